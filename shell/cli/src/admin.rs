@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use tallyport_client::{Client, Error, redis};
 use tallyport_model::placement::{AdminAnswer, Overview, RecoverRequest, Status};
 
-pub const ASK_EVERY: Duration = Duration::from_millis(100);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a command that waits goes on trying a node that does not answer.
 const TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -26,11 +26,11 @@ pub struct Admin(Client);
 
 impl Admin {
     /// Gives up on the first failure to get an answer.
-    pub fn once(client: Client) -> Admin {
+    pub fn without_retries(client: Client) -> Admin {
         Admin(client.with_timeout(Duration::ZERO))
     }
 
-    pub fn patient(client: Client) -> Admin {
+    pub fn with_retries(client: Client) -> Admin {
         Admin(client.with_timeout(TIMEOUT))
     }
 

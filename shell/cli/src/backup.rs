@@ -1,9 +1,9 @@
 //! `tallyport backup` and `tallyport restore`. Each thread moves one page at a time, so neither
 //! needs more memory for a larger cluster or a larger hash.
 
+mod create;
 mod format;
 mod restore;
-mod take;
 
 use std::{
     sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
@@ -22,8 +22,8 @@ use tallyport_model::{
 };
 
 pub use self::{
+    create::{BackupArgs, Partial, backup},
     restore::{RestoreArgs, restore},
-    take::{BackupArgs, Partial, backup},
 };
 use crate::{options::Host, progress::Progress};
 
@@ -64,7 +64,7 @@ impl Cluster {
             while !threads.iter().all(|thread| thread.is_finished()) {
                 let (so_far, done) = (ByteSize(bytes.load(Relaxed)), finished.load(Relaxed));
                 let of = total.map(|total| format!(" of {}", ByteSize(total))).unwrap_or_default();
-                progress.say(format!("{verb} {so_far}{of}, {done} of {count} shards"));
+                progress.show(format!("{verb} {so_far}{of}, {done} of {count} shards"));
                 thread::sleep(Duration::from_millis(20));
             }
             threads.into_iter().try_for_each(|thread| {
@@ -77,18 +77,18 @@ impl Cluster {
 }
 
 /// Gives an order to one shard or to all, until each has reported. Any order may be repeated.
-fn give(
+fn send_control(
     client: &mut Client,
     shard: Option<usize>,
     control: ControlRequest,
 ) -> Result<Vec<ControlResponse>> {
     let encoded = codec::encode(&(shard.map(|shard| GroupId(shard as u16)), control));
     let parts: Vec<_> = encoded.chunks(MAX_VALUE_BYTES).collect();
-    let reply: Vec<u8> = client.insist(redis::cmd("ARCHIVE").arg(parts)).map_err(advise)?;
+    let reply: Vec<u8> = client.insist(redis::cmd("ARCHIVE").arg(parts)).map_err(add_advice)?;
     codec::decode(&reply).context("use the release that the node runs")
 }
 
-fn advise(error: tallyport_client::Error) -> anyhow::Error {
+fn add_advice(error: tallyport_client::Error) -> anyhow::Error {
     if error.is_lockout() {
         anyhow!("{error}; give an admin's --user, and its password by --password-file")
     } else {
@@ -97,8 +97,8 @@ fn advise(error: tallyport_client::Error) -> anyhow::Error {
 }
 
 fn describe(manifest: &format::Manifest) -> String {
-    let (keys, outcomes) = (manifest.total(|it| it.keys), manifest.total(|it| it.outcomes));
-    let bytes = ByteSize(manifest.total(|it| it.bytes));
+    let (keys, outcomes) = (manifest.total(|item| item.keys), manifest.total(|item| item.outcomes));
+    let bytes = ByteSize(manifest.total(|item| item.bytes));
     let partial = if manifest.partial_without_shards.is_empty() { "" } else { ", PARTIAL" };
     format!("{keys} keys and {outcomes} outcomes ({bytes}{partial}) as of {}", manifest.taken)
 }

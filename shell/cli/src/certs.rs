@@ -25,7 +25,7 @@ const AUTHORITY_KEY: &str = "ca.key";
 const ADMIN_HASH: &str = "admin.hash";
 /// The last is where `dev` serves its consoles.
 const LOOPBACK: &str = "localhost,127.0.0.1,::1,127.0.0.3";
-const LASTS: &str = "730days";
+const DEFAULT_VALIDITY: &str = "730days";
 
 const PUBLIC: u32 = 0o644;
 const PRIVATE: u32 = 0o600;
@@ -45,7 +45,7 @@ pub struct Args {
     #[arg(long = "client", value_name = "NAME", value_parser = file_name)]
     clients: Vec<String>,
     /// How long the nodes' and clients' certificates last
-    #[arg(long, default_value = LASTS)]
+    #[arg(long, default_value = DEFAULT_VALIDITY)]
     valid_for: humantime::Duration,
 }
 
@@ -55,11 +55,12 @@ pub fn run(Args { dir, mut nodes, clients, valid_for }: Args) -> Result<()> {
     }
     let authority = open_authority(&dir)?;
     for hosts in nodes {
-        let own = certify_node(&dir, &authority, &hosts, *valid_for)?;
+        let own = issue_node_certificate(&dir, &authority, &hosts, *valid_for)?;
         println!("node {hosts}: start it with --certs {}", own.display());
     }
     for name in clients {
-        let (folder, pem) = (dir.join("clients"), authority.certify_client(&name, *valid_for)?);
+        let (folder, pem) =
+            (dir.join("clients"), authority.issue_client_certificate(&name, *valid_for)?);
         write_pair(&folder, &name, &pem)?;
         let stem = folder.join(&name);
         println!("client {name}: --tls-cert {0}.crt --tls-key {0}.key", stem.display());
@@ -70,8 +71,12 @@ pub fn run(Args { dir, mut nodes, clients, valid_for }: Args) -> Result<()> {
 
 /// Makes what a cluster on this machine needs. Returns the nodes' folder, and the way in.
 pub fn for_loopback(dir: &Path) -> Result<(PathBuf, Credentials)> {
-    let own =
-        certify_node(dir, &open_authority(dir)?, LOOPBACK, humantime::parse_duration(LASTS)?)?;
+    let own = issue_node_certificate(
+        dir,
+        &open_authority(dir)?,
+        LOOPBACK,
+        humantime::parse_duration(DEFAULT_VALIDITY)?,
+    )?;
     let login = (FIRST_ADMIN.to_owned(), read(dir, ADMIN_PASSWORD)?.trim_end().to_owned());
     let authority = Some(read(dir, AUTHORITY)?);
     Ok((own, Credentials { authority, identity: None, login: Some(login) }))
@@ -99,7 +104,7 @@ pub fn load(own: &Path, require_client_certificates: bool) -> Result<Security> {
 fn open_authority(dir: &Path) -> Result<Authority> {
     if !dir.join(AUTHORITY).exists() {
         ensure!(!dir.join(AUTHORITY_KEY).exists(), "put {AUTHORITY} back beside {AUTHORITY_KEY}");
-        write_pair(dir, "ca", &Authority::found()?)?;
+        write_pair(dir, "ca", &Authority::generate()?)?;
     }
     if !dir.join(ADMIN_HASH).exists() {
         let (password, hash) = tallyport_server::new_password();
@@ -109,14 +114,15 @@ fn open_authority(dir: &Path) -> Result<Authority> {
     Authority::with_key(&read(dir, AUTHORITY_KEY)?)
 }
 
-fn certify_node(
+fn issue_node_certificate(
     dir: &Path,
     authority: &Authority,
     hosts: &str,
-    lasts: Duration,
+    validity: Duration,
 ) -> Result<PathBuf> {
     let hosts: Vec<String> = hosts.split(',').map(Into::into).collect();
-    let (pem, trusted) = (authority.certify_node(&hosts, lasts)?, read(dir, AUTHORITY)?);
+    let (pem, trusted) =
+        (authority.issue_node_certificate(&hosts, validity)?, read(dir, AUTHORITY)?);
     NodeTls::new(&trusted, &pem).context("choose another --dir: its authority cannot be used")?;
     let own = dir.join("nodes").join(&hosts[0]);
     write_pair(&own, "node", &pem)?;

@@ -10,7 +10,7 @@ use tallyport_client::Client;
 use tallyport_model::placement::{AdminAnswer, Role};
 
 use crate::{
-    admin::{ASK_EVERY, Admin, reason_to_wait},
+    admin::{Admin, POLL_INTERVAL, reason_to_wait},
     options::{Host, address},
     progress::Progress,
     status::LOST_MAJORITY,
@@ -30,7 +30,7 @@ pub struct Args {
 
 pub fn run(Args { node, host }: Args) -> Result<()> {
     // The node exits when it is done, so it cannot be the one to say so.
-    let status = Admin::once(host.client()?).status()?;
+    let status = Admin::without_retries(host.client()?).status()?;
     ensure!(!status.lost_majority, "no node can be decommissioned now, because {LOST_MAJORITY}");
     let stays = status.nodes.into_iter().filter(|other| other.up && other.role == Role::Active);
     let mut hosts: Vec<_> = stays.map(|other| other.addr).collect();
@@ -39,7 +39,7 @@ pub fn run(Args { node, host }: Args) -> Result<()> {
     if hosts.iter().any(|host| *host != node) {
         hosts.retain(|host| *host != node);
     }
-    let mut admin = Admin::patient(Client::new(hosts).with_credentials(credentials));
+    let mut admin = Admin::with_retries(Client::new(hosts).with_credentials(credentials));
     let mut progress = Progress::new();
     let (mut checked, mut lost_majority) = (Instant::now(), false);
     loop {
@@ -51,8 +51,8 @@ pub fn run(Args { node, host }: Args) -> Result<()> {
             lost_majority = admin.status().is_ok_and(|status| status.lost_majority);
             checked = Instant::now();
         }
-        progress.say(if lost_majority { format!("{reason}; {LOST_MAJORITY}") } else { reason });
-        sleep(ASK_EVERY);
+        progress.show(if lost_majority { format!("{reason}; {LOST_MAJORITY}") } else { reason });
+        sleep(POLL_INTERVAL);
     }
     drop(progress);
     println!("{node} holds nothing and has left the cluster");

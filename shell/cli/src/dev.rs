@@ -4,7 +4,7 @@
 //! that one can be killed and brought back by hand. None outlives this command, however it ends.
 
 mod nodes;
-mod plan;
+mod topology;
 
 use std::{
     io::Write,
@@ -18,20 +18,20 @@ use std::{
 
 use anyhow::{Result, bail};
 use nodes::{Node, Nodes};
-pub use plan::Args;
-use plan::Plan;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tallyport_client::{Client, Error};
 use tallyport_model::placement::AdminAnswer;
+pub use topology::Args;
+use topology::Topology;
 
 use crate::{
-    admin::{ASK_EVERY, Admin, reason_to_wait},
+    admin::{Admin, POLL_INTERVAL, reason_to_wait},
     init::Readiness,
     progress::Progress,
 };
 
 /// How long a node whose `init` was refused has to find the cluster that already exists.
-const REJOIN_WITHIN: Duration = Duration::from_secs(20);
+const REJOIN_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub fn run(args: Args) -> Result<()> {
     let stop = Arc::new(AtomicBool::new(false));
@@ -40,41 +40,41 @@ pub fn run(args: Args) -> Result<()> {
     }
     let stopped = || stop.load(Ordering::Relaxed);
 
-    let plan = Plan::new(args)?;
+    let topology = Topology::new(args)?;
     let mut nodes = Nodes(Vec::new());
-    for index in (0..plan.nodes).take_while(|_| !stopped()) {
-        let node = Node::start(&plan, index)?;
-        let (pid, address) = (node.child.id(), plan.client_address(index));
+    for index in (0..topology.nodes).take_while(|_| !stopped()) {
+        let node = Node::start(&topology, index)?;
+        let (pid, address) = (node.child.id(), topology.client_address(index));
         say(format!("node {} pid {pid} at {address} restart: {}", node.number, node.restart));
         nodes.0.push(node);
     }
 
-    let mut startup = Startup::new(&plan);
+    let mut startup = Startup::new(&topology);
     let mut progress = Progress::new();
-    while let Some(lack) = startup.lacks()? {
+    while let Some(reason) = startup.waiting_for()? {
         if stopped() {
             return Ok(());
         }
         if let Some((node, _)) = nodes.reap().first() {
-            bail!("node {} stopped: {}", node.number, node.last_words());
+            bail!("node {} stopped: {}", node.number, node.last_log_line());
         }
-        progress.say(lack);
-        sleep(ASK_EVERY);
+        progress.show(reason);
+        sleep(POLL_INTERVAL);
     }
     drop(progress);
-    let scheme = if plan.security.is_some() { "https" } else { "http" };
+    let scheme = if topology.security.is_some() { "https" } else { "http" };
     say(format!(
         "ready: {} nodes; try `{}` or the console at {scheme}://{}/; Ctrl-C stops them",
-        plan.nodes,
-        plan.way_in(),
-        plan.http_address(0)
+        topology.nodes,
+        topology.redis_cli_command(),
+        topology.http_address(0)
     ));
 
     while !stopped() {
         for (Node { number, restart, .. }, how) in nodes.reap() {
             say(format!("node {number} ended ({how}); bring it back with: {restart}"));
         }
-        sleep(ASK_EVERY);
+        sleep(POLL_INTERVAL);
     }
     Ok(())
 }
@@ -86,22 +86,28 @@ fn say(line: String) {
 
 /// Forms the cluster, unless the nodes have one already, and waits for it to serve.
 struct Startup<'a> {
-    plan: &'a Plan,
+    topology: &'a Topology,
     admin: Admin,
     readiness: Readiness,
     first_refusal: Option<Instant>,
 }
 
 impl Startup<'_> {
-    fn new(plan: &Plan) -> Startup<'_> {
-        let credentials = plan.security.clone().map(|(_, admin)| admin).unwrap_or_default();
-        let admin =
-            Admin::once(Client::new([plan.client_address(0)]).with_credentials(credentials));
-        Startup { plan, admin, readiness: Readiness::new(plan.nodes.into()), first_refusal: None }
+    fn new(topology: &Topology) -> Startup<'_> {
+        let credentials = topology.security.clone().map(|(_, admin)| admin).unwrap_or_default();
+        let admin = Admin::without_retries(
+            Client::new([topology.client_address(0)]).with_credentials(credentials),
+        );
+        Startup {
+            topology,
+            admin,
+            readiness: Readiness::new(topology.nodes.into()),
+            first_refusal: None,
+        }
     }
 
     /// Takes the next step, and says what is still missing.
-    fn lacks(&mut self) -> Result<Option<String>> {
+    fn waiting_for(&mut self) -> Result<Option<String>> {
         let starting = Ok(Some("the nodes are starting".to_owned()));
         let status = match self.admin.status() {
             Ok(status) => status,
@@ -110,14 +116,14 @@ impl Startup<'_> {
             Err(_) => return starting,
         };
         if status.cluster.is_some() {
-            return Ok(self.readiness.lacks(&status));
+            return Ok(self.readiness.waiting_for(&status));
         }
-        match self.admin.init(self.plan.nodes, self.plan.shards()) {
+        match self.admin.init(self.topology.nodes, self.topology.shards()) {
             Ok(AdminAnswer::Formed(formed)) => Ok(Some(formed.to_string())),
             // The first node's disk may be empty while the others' are not.
             Ok(AdminAnswer::Refused(reason))
                 if self.first_refusal.get_or_insert_with(Instant::now).elapsed()
-                    < REJOIN_WITHIN =>
+                    < REJOIN_TIMEOUT =>
             {
                 Ok(Some(reason))
             }

@@ -10,13 +10,13 @@ use clap::value_parser;
 use tallyport_model::placement::{AdminAnswer, Status};
 
 use crate::{
-    admin::{ASK_EVERY, Admin, reason_to_wait},
+    admin::{Admin, POLL_INTERVAL, reason_to_wait},
     options::{Host, Shards},
     progress::Progress,
 };
 
 /// How long after every shard serves to go on waiting for the last replicas to catch up.
-const STRAGGLERS: Duration = Duration::from_secs(5);
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,7 +33,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let mut admin = Admin::patient(args.host.client()?);
+    let mut admin = Admin::with_retries(args.host.client()?);
     let mut progress = Progress::new();
     let began = Instant::now();
     let formed = loop {
@@ -42,15 +42,15 @@ pub fn run(args: Args) -> Result<()> {
             other => reason_to_wait(other)?,
         };
         ensure!(began.elapsed() < args.timeout, "gave up waiting: {reason}");
-        progress.say(reason);
-        sleep(ASK_EVERY);
+        progress.show(reason);
+        sleep(POLL_INTERVAL);
     };
     let began = Instant::now();
     let mut readiness = Readiness::new(formed.nodes);
-    while let Some(lack) = readiness.lacks(&admin.status()?) {
-        ensure!(began.elapsed() < args.timeout, "formed, but {lack}; see `tallyport status`");
-        progress.say(lack);
-        sleep(ASK_EVERY);
+    while let Some(reason) = readiness.waiting_for(&admin.status()?) {
+        ensure!(began.elapsed() < args.timeout, "formed, but {reason}; see `tallyport status`");
+        progress.show(reason);
+        sleep(POLL_INTERVAL);
     }
     drop(progress);
     println!("{formed}");
@@ -75,7 +75,7 @@ impl Readiness {
     }
 
     /// What is still missing. Every shard must serve; full health is awaited only for a while.
-    pub fn lacks(&mut self, status: &Status) -> Option<String> {
+    pub fn waiting_for(&mut self, status: &Status) -> Option<String> {
         let shards = &status.shards;
         if status.cluster.is_none() || shards.unavailable > 0 {
             let serving = shards.total - shards.unavailable;
@@ -84,6 +84,6 @@ impl Readiness {
         let up = status.nodes.iter().filter(|node| node.up).count();
         let waited = self.serving_since.get_or_insert_with(Instant::now).elapsed();
         let whole = status.healthy && up >= self.nodes;
-        (!whole && waited < STRAGGLERS).then(|| "replicas are catching up".to_owned())
+        (!whole && waited < CATCH_UP_TIMEOUT).then(|| "replicas are catching up".to_owned())
     }
 }

@@ -60,7 +60,7 @@ fn main() -> ExitCode {
     let parse = |program: clap::Command| Command::from_arg_matches(&program.try_get_matches()?);
     let result = match program.map(parse) {
         Ok(Ok(command)) => run(command),
-        Ok(Err(error)) => return misuse(error),
+        Ok(Err(error)) => return report_usage_error(error),
         Err(error) => Err(error),
     };
     result.map_or_else(
@@ -97,7 +97,7 @@ fn run(command: Command) -> Result<()> {
     }
 }
 
-fn misuse(error: clap::Error) -> ExitCode {
+fn report_usage_error(error: clap::Error) -> ExitCode {
     if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand {
         error.exit();
     }

@@ -11,13 +11,13 @@ use tracing_subscriber::EnvFilter;
 use crate::{certs, options::address};
 
 pub const DEFAULT_MEMORY: ByteSize = ByteSize::gib(2);
-pub const LEAST_MEMORY: ByteSize = ByteSize::mib(16);
-const LEAST_COPY_RATE: ByteSize = ByteSize::mib(4);
+pub const MIN_MEMORY: ByteSize = ByteSize::mib(16);
+const MIN_COPY_RATE: ByteSize = ByteSize::mib(4);
 pub const MAX_THREADS: i64 = 256;
 /// Set for a node that `dev` started.
 pub const STARTED_BY_DEV: &str = "TALLYPORT_STARTED_BY_DEV";
 /// Beyond this, more threads make batches thinner faster than they add capacity.
-const MOST_THREADS_BY_DEFAULT: usize = 16;
+const MAX_DEFAULT_THREADS: usize = 16;
 /// raft-engine warns that it is truncating its log after every kill, and also when it has only been
 /// asked to check the files. The node reports any real loss itself.
 const DEFAULT_LOG_FILTER: &str = "warn,tallyport=info,raft_engine=error";
@@ -107,15 +107,15 @@ enum LogFormat {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    ensure!(args.copy_rate >= LEAST_COPY_RATE, "--copy-rate must be at least {LEAST_COPY_RATE}");
-    ensure!(args.memory >= LEAST_MEMORY, "--memory must be at least {LEAST_MEMORY}");
+    ensure!(args.copy_rate >= MIN_COPY_RATE, "--copy-rate must be at least {MIN_COPY_RATE}");
+    ensure!(args.memory >= MIN_MEMORY, "--memory must be at least {MIN_MEMORY}");
     ensure!(
         args.certs.is_some() || !args.require_client_certs,
         "--require-client-certs needs --certs"
     );
     let security =
         args.certs.map(|own| certs::load(&own, args.require_client_certs)).transpose()?;
-    die_with_dev();
+    exit_with_parent();
     crate::allocator::fit_to(args.memory);
     start_logging(args.log_format);
     tallyport_server::run(&Config {
@@ -158,7 +158,7 @@ fn start_logging(format: LogFormat) {
 /// The log, the engine and compaction need the rest, and a worker that waits for a core delays every
 /// request that passes through it.
 pub fn threads_for(cores: usize) -> usize {
-    (cores * 3 / 4).clamp(1, MOST_THREADS_BY_DEFAULT)
+    (cores * 3 / 4).clamp(1, MAX_DEFAULT_THREADS)
 }
 
 pub fn cores() -> usize {
@@ -166,7 +166,7 @@ pub fn cores() -> usize {
 }
 
 /// In a node that `dev` started, has the kernel end this process when `dev` ends.
-fn die_with_dev() {
+fn exit_with_parent() {
     #[cfg(target_os = "linux")]
     if std::env::var_os(STARTED_BY_DEV).is_some() {
         rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use indicatif::{ProgressBar, ProgressFinish};
 
 /// Plain lines come no faster than this, so a quick command prints none.
-const LINE_EVERY: Duration = Duration::from_secs(2);
+const LINE_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct Progress {
     spinner: ProgressBar,
@@ -18,11 +18,11 @@ impl Progress {
         Progress { spinner, last_line: (Instant::now(), String::new()) }
     }
 
-    pub fn say(&mut self, what: String) {
+    pub fn show(&mut self, what: String) {
         if !self.spinner.is_hidden() {
             self.spinner.set_message(what);
             self.spinner.tick();
-        } else if self.last_line.0.elapsed() >= LINE_EVERY && self.last_line.1 != what {
+        } else if self.last_line.0.elapsed() >= LINE_INTERVAL && self.last_line.1 != what {
             println!("... {what}");
             self.last_line = (Instant::now(), what);
         }

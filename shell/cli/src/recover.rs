@@ -16,7 +16,7 @@ use tallyport_model::{
 };
 
 use crate::{
-    admin::{ASK_EVERY, Admin, reason_to_wait},
+    admin::{Admin, POLL_INTERVAL, reason_to_wait},
     options::{Host, address},
     progress::Progress,
     shards,
@@ -42,7 +42,7 @@ pub struct Args {
 }
 
 pub fn run(Args { lost, accept_data_loss, json, host }: Args) -> Result<()> {
-    let mut admin = Admin::patient(host.client()?);
+    let mut admin = Admin::with_retries(host.client()?);
     let mut request =
         RecoverRequest { run: RandomState::new().hash_one(&lost), lost, accept_data_loss: false };
     let AdminAnswer::RecoveryReport(report) = await_answer(&mut admin, &request, json)? else {
@@ -92,9 +92,9 @@ fn await_answer(admin: &mut Admin, request: &RecoverRequest, quiet: bool) -> Res
                 return Ok(answer);
             }
             other if quiet => drop(reason_to_wait(other)?),
-            other => progress.say(reason_to_wait(other)?),
+            other => progress.show(reason_to_wait(other)?),
         }
-        sleep(ASK_EVERY);
+        sleep(POLL_INTERVAL);
     }
 }
 
@@ -104,7 +104,7 @@ fn ensure_unreachable(lost: &[LostNode], cluster: &Option<String>, host: &Host) 
     let credentials = host.credentials.load()?;
     let is_alive = |node: &LostNode| {
         let client = Client::new([&node.addr]).with_credentials(credentials.clone());
-        let status = Admin::once(client.with_reply_timeout(PROBE_TIMEOUT)).status();
+        let status = Admin::without_retries(client.with_reply_timeout(PROBE_TIMEOUT)).status();
         status.is_ok_and(|status| {
             status.cluster == *cluster && status.nodes.iter().any(|it| it.up && it.id == node.id)
         })

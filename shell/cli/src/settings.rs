@@ -28,8 +28,8 @@ pub fn with_environment(program: Command) -> Command {
 
 /// If `node` is being run with a file of settings, makes those its defaults.
 pub fn with_file(mut program: Command) -> Result<Command> {
-    let glance = program.clone().ignore_errors(true).try_get_matches().unwrap_or_default();
-    let path = glance.subcommand().filter(|(name, _)| *name == NODE);
+    let matches = program.clone().ignore_errors(true).try_get_matches().unwrap_or_default();
+    let path = matches.subcommand().filter(|(name, _)| *name == NODE);
     let Some(path) = path.and_then(|(_, node)| node.get_one::<PathBuf>(FILE)) else {
         return Ok(program);
     };

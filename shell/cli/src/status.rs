@@ -23,7 +23,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let status = Admin::once(args.host.client()?).status()?;
+    let status = Admin::without_retries(args.host.client()?).status()?;
     let out = &mut io::stdout().lock();
     let written = match args.json {
         true => writeln!(out, "{}", serde_json::to_string_pretty(&status)?),

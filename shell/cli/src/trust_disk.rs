@@ -16,7 +16,7 @@ pub struct Args {
 
 pub fn run(Args { host }: Args) -> Result<()> {
     let node = &host.host;
-    match Admin::once(host.client()?).trust_disk()? {
+    match Admin::without_retries(host.client()?).trust_disk()? {
         AdminAnswer::DiskTrusted { replicas: 0 } => println!("no replica on {node} was waiting"),
         AdminAnswer::DiskTrusted { replicas } => {
             println!("{replicas} replicas on {node} now take part, with the disk as it is");

@@ -27,7 +27,7 @@ use tallyport_tls::NodeTls;
 
 use crate::{
     config::{Config, Security},
-    mail::{Arrival, Mail, Notice},
+    mail::{Mail, Notice, PendingClient},
     mailbox::{Mailbox, MailboxReceiver},
     net::socket::Socket,
     peers::PendingPeer,
@@ -116,7 +116,7 @@ impl Acceptor {
         }
         let is_signal = |notice: &Notice| matches!(notice, Notice::Terminate | Notice::Interrupt);
         self.notices.retain(is_signal);
-        self.mailbox().dispatcher_with(|waiting| waiting.retain(is_signal));
+        self.mailbox().send_with(|waiting| waiting.retain(is_signal));
     }
 
     /// Lets connections in until there is a notice, or until `deadline`.
@@ -135,7 +135,7 @@ impl Acceptor {
             let knocked = |port| retry || events.iter().any(|event| event.token() == port);
             for event in &events {
                 if let Some((stranger, _)) = self.strangers.get_mut(event.token().0) {
-                    stranger.socket.note(event);
+                    stranger.socket.handle_event(event);
                     self.question(event.token().0, node);
                 }
             }
@@ -167,15 +167,15 @@ impl Acceptor {
             counts.min_by_key(|(_, count)| count.load(Relaxed)).expect("a worker");
         count.fetch_add(1, Relaxed);
         self.clients_so_far += 1;
-        let (socket, id) = (Socket::new(stream).through(tunnel), self.clients_so_far);
+        let (socket, id) = (Socket::new(stream).with_tls(tunnel), self.clients_so_far);
         match node.config.security {
-            Some(_) => node.tls_handshaker.dispatcher(Some(Arrival {
+            Some(_) => node.tls_handshaker.send(Some(PendingClient {
                 socket,
                 id,
                 worker,
                 since: Instant::now(),
             })),
-            None => node.mailbox(worker).dispatcher(Mail::Client(socket, id)),
+            None => node.mailbox(worker).send(Mail::Client(socket, id)),
         }
     }
 
@@ -185,7 +185,7 @@ impl Acceptor {
             let oldest = self.strangers.iter().min_by_key(|(_, (_, since))| *since);
             self.strangers.remove(oldest.expect("there are many").0);
         }
-        let mut socket = Socket::new(stream).through(tunnel);
+        let mut socket = Socket::new(stream).with_tls(tunnel);
         if socket.register(self.receiver.registry(), Token(self.strangers.vacant_key())).is_ok() {
             self.strangers.insert((PendingPeer::new(socket), Instant::now()));
         }
@@ -203,8 +203,7 @@ impl Acceptor {
                 let rank = node.address_book.rank_of(hello.from).unwrap_or(0);
                 let owner = hello.lane.owner(rank, node.config.threads);
                 if stranger.socket.deregister(self.receiver.registry()).is_ok() {
-                    node.mailbox(owner)
-                        .dispatcher(Mail::Peer(Box::new(stranger.into_accepted(hello))));
+                    node.mailbox(owner).send(Mail::Peer(Box::new(stranger.into_accepted(hello))));
                 }
             }
         }
@@ -221,11 +220,7 @@ fn hear_signals(acceptor: Arc<Mailbox<Notice>>) -> Result<()> {
     let mut signals = Signals::new([SIGTERM, SIGINT])?;
     std::thread::Builder::new().name("signals".into()).spawn(move || {
         for signal in &mut signals {
-            acceptor.dispatcher(if signal == SIGTERM {
-                Notice::Terminate
-            } else {
-                Notice::Interrupt
-            });
+            acceptor.send(if signal == SIGTERM { Notice::Terminate } else { Notice::Interrupt });
         }
     })?;
     Ok(())

@@ -18,7 +18,7 @@ use std::{
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use edit::OVERLOADED;
-use passwords::Proven;
+use passwords::PasswordCache;
 pub use passwords::{Argon, new_password};
 use policy::PolicyStore;
 use tallyport_model::users::{DEFAULT_USER, Users};
@@ -30,92 +30,92 @@ use crate::{config::Config, mail::Mail, mailbox::Mailbox, net::http::Reply, syst
 const MAX_LOGINS_WAITING: usize = 4096;
 const MAX_EDITS_WAITING: usize = 64;
 /// So are those that have waited this long, which leaves time to answer within 3 seconds.
-const STALE_AFTER: Duration = Duration::from_secs(2);
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 /// On a core that a worker wants too, checking passwords gets about a tenth. Edits do not give way:
 /// only an admin can ask for one, and it may be a revocation.
 const LOGIN_NICENESS: i32 = 10;
 
-pub type Answer = Box<dyn FnOnce(Response) + Send>;
+pub type OnResponse = Box<dyn FnOnce(Response) + Send>;
 
 /// What a web page demands of its reader.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Need {
+pub enum Privilege {
     User,
     Admin,
 }
 
 pub struct Authenticator {
-    register: Arc<PolicyStore>,
-    proven: Arc<Proven>,
-    logins: Queue<(Password, Vec<String>)>,
-    edits: Queue<UserEdit>,
+    store: Arc<PolicyStore>,
+    verified: Arc<PasswordCache>,
+    logins: JobQueue<(Password, Vec<String>)>,
+    edits: JobQueue<UserEdit>,
 }
 
 impl Authenticator {
     /// Its threads end when it is dropped.
     pub fn start(config: &Config, workers: Vec<Arc<Mailbox<Mail>>>) -> io::Result<Authenticator> {
-        let (register, proven) =
-            (Arc::new(PolicyStore::new(config, workers)), Arc::<Proven>::default());
-        let (for_logins, for_edits) = (proven.clone(), register.clone());
+        let (store, verified) =
+            (Arc::new(PolicyStore::new(config, workers)), Arc::<PasswordCache>::default());
+        let (for_logins, for_edits) = (verified.clone(), store.clone());
         let check = move |(password, hashes): (Password, Vec<String>), since: Instant| {
             // Of a crowd that came with one password, only the first is hashed.
-            match for_logins.recall(&password, &hashes) {
-                None if since.elapsed() > STALE_AFTER => Response::Refused(OVERLOADED.into()),
-                None => Response::Verified(for_logins.prove(&password, hashes)),
+            match for_logins.lookup(&password, &hashes) {
+                None if since.elapsed() > QUEUE_TIMEOUT => Response::Refused(OVERLOADED.into()),
+                None => Response::Verified(for_logins.verify_and_cache(&password, hashes)),
                 known => Response::Verified(known),
             }
         };
         let change = move |edit, since: Instant| {
-            edit::commit(&edit, &for_edits, since + STALE_AFTER).unwrap_or_else(Response::Refused)
+            edit::commit(&edit, &for_edits, since + QUEUE_TIMEOUT).unwrap_or_else(Response::Refused)
         };
         Ok(Authenticator {
-            logins: Queue::start("passwords", LOGIN_NICENESS, MAX_LOGINS_WAITING, check)?,
-            edits: Queue::start("users", 0, MAX_EDITS_WAITING, change)?,
-            register,
-            proven,
+            logins: JobQueue::start("passwords", LOGIN_NICENESS, MAX_LOGINS_WAITING, check)?,
+            edits: JobQueue::start("users", 0, MAX_EDITS_WAITING, change)?,
+            store,
+            verified,
         })
     }
 
     pub fn policy(&self) -> Arc<Policy> {
-        self.register.policy()
+        self.store.policy()
     }
 
     /// Takes the cluster's users from a map. If they are news, every worker is told.
-    pub fn learn(&self, users: &Users) {
-        self.register.learn(users);
+    pub fn update(&self, users: &Users) {
+        self.store.update(users);
     }
 
     /// Answers at once if the password is known, and otherwise from another thread.
-    pub fn verify(&self, password: Password, hashes: Vec<String>, answer: Answer) {
-        match self.proven.recall(&password, &hashes) {
+    pub fn verify(&self, password: Password, hashes: Vec<String>, answer: OnResponse) {
+        match self.verified.lookup(&password, &hashes) {
             None => self.logins.push((password, hashes), answer),
             known => answer(Response::Verified(known)),
         }
     }
 
     /// Answers once the cluster has committed the edit, and this node enforces it.
-    pub fn edit(&self, edit: UserEdit, answer: Answer) {
+    pub fn edit(&self, edit: UserEdit, answer: OnResponse) {
         self.edits.push(edit, answer);
     }
 
     /// Admits a web request by its `Authorization` header. It may block for a few seconds.
-    pub fn authorize(&self, header: Option<&str>, need: Need) -> Result<(), Reply> {
-        let (name, proven) = match header.and_then(basic_credentials) {
+    pub fn authorize(&self, header: Option<&str>, required: Privilege) -> Result<(), Reply> {
+        let (name, verified) = match header.and_then(basic_credentials) {
             Some((name, password)) => {
                 let hashes = self.policy().enabled(&name).map(|user| user.passwords.clone());
                 let (sender, response) = mpsc::channel();
                 let answer = Box::new(move |response| _ = sender.send(response));
                 self.verify(password, hashes.unwrap_or_default(), answer);
-                let Ok(Response::Verified(proven)) = response.recv() else {
+                let Ok(Response::Verified(verified)) = response.recv() else {
                     return Err(Reply::text(503, "too many logins are waiting\n"));
                 };
-                (name, proven)
+                (name, verified)
             }
             None => (DEFAULT_USER.to_owned(), None),
         };
-        match self.policy().admit(&name, proven.as_deref()) {
-            Some(user) if user.is_admin || need == Need::User => Ok(()),
-            _ if need == Need::Admin => Err(Reply::text(401, "log in as an admin\n")),
+        match self.policy().admit(&name, verified.as_deref()) {
+            Some(user) if user.is_admin || required == Privilege::User => Ok(()),
+            _ if required == Privilege::Admin => Err(Reply::text(401, "log in as an admin\n")),
             _ => Err(Reply::text(401, "log in as any user\n")),
         }
     }
@@ -132,25 +132,25 @@ fn basic_credentials(header: &str) -> Option<(String, Password)> {
 }
 
 /// Jobs for one thread.
-struct Queue<T>(SyncSender<(T, Instant, Answer)>);
+struct JobQueue<T>(SyncSender<(T, Instant, OnResponse)>);
 
-impl<T: Send + 'static> Queue<T> {
+impl<T: Send + 'static> JobQueue<T> {
     fn start(
         name: &str,
         niceness: i32,
         cap: usize,
         work: impl Fn(T, Instant) -> Response + Send + 'static,
-    ) -> io::Result<Queue<T>> {
-        let (sender, jobs) = mpsc::sync_channel::<(T, Instant, Answer)>(cap);
+    ) -> io::Result<JobQueue<T>> {
+        let (sender, jobs) = mpsc::sync_channel::<(T, Instant, OnResponse)>(cap);
         let serve = move || {
-            system::give_way(niceness);
+            system::lower_priority(niceness);
             jobs.iter().for_each(|(job, since, answer)| answer(work(job, since)));
         };
         std::thread::Builder::new().name(name.into()).spawn(serve)?;
-        Ok(Queue(sender))
+        Ok(JobQueue(sender))
     }
 
-    fn push(&self, job: T, answer: Answer) {
+    fn push(&self, job: T, answer: OnResponse) {
         if let Err(TrySendError::Full((_, _, answer))) =
             self.0.try_send((job, Instant::now(), answer))
         {

@@ -40,7 +40,7 @@ use crate::{net::socket::Socket, observe::slowlog::SlowLog};
 /// flight, more replies will soon be ready, and are worth waiting for.
 const BURST: usize = 32;
 /// They are gathered for so long after a write, or until they fill a buffer.
-const GATHER_FOR: Duration = Duration::from_micros(500);
+const COALESCE_DELAY: Duration = Duration::from_micros(500);
 /// Large requests that are arriving or unanswered may take this fraction of the clients' memory.
 const LARGE_REQUESTS_DIVISOR: usize = 4;
 /// The connections that are pipelining share this fraction of it for the commands that they have
@@ -64,14 +64,14 @@ fn key_of(ticket: Ticket) -> usize {
 }
 
 /// The key in a ticket that the console holds. No node has so many connections.
-const INQUIRY_KEY: u64 = (1 << KEY_BITS) - 1;
+const CONSOLE_KEY: u64 = (1 << KEY_BITS) - 1;
 
-pub fn ticket_for_inquiry(number: u64) -> Ticket {
-    Ticket(number << 8 << KEY_BITS | INQUIRY_KEY)
+pub fn console_ticket(number: u64) -> Ticket {
+    Ticket(number << 8 << KEY_BITS | CONSOLE_KEY)
 }
 
-pub fn is_inquiry(ticket: Ticket) -> bool {
-    ticket.0 & INQUIRY_KEY == INQUIRY_KEY
+pub fn is_console_ticket(ticket: Ticket) -> bool {
+    ticket.0 & CONSOLE_KEY == CONSOLE_KEY
 }
 
 /// What all of a node's clients hold between them.
@@ -101,9 +101,9 @@ struct Connection {
     calls: HashMap<Ticket, CallId>,
     /// When their replies may next be written, and whether some are waiting for that.
     write_at: Instant,
-    gathering: bool,
-    /// Whether it is in `Clients::listed`, and in `Clients::rotation`.
-    listed: bool,
+    coalescing: bool,
+    /// Whether it is in `Clients::to_flush`, and in `Clients::rotation`.
+    to_flush: bool,
     in_rotation: bool,
     /// Whether it has been read in this turn.
     was_read: bool,
@@ -139,15 +139,15 @@ pub struct Clients {
     policy: Arc<Policy>,
     connections: Slab<Connection>,
     /// Connections to flush at the end of this turn.
-    listed: Vec<usize>,
+    to_flush: Vec<usize>,
     /// Connections that may have input to read or a call to make, with the next at the front.
     rotation: VecDeque<usize>,
     /// How many calls the one at the front has made since it got there.
-    visit_length: usize,
+    burst_length: usize,
     /// Connections whose replies are gathering, and until when.
-    gathering: Vec<(Instant, usize)>,
+    coalescing: Vec<(Instant, usize)>,
     /// Releases of the snapshots of clients that have gone. There is at most one for each pin.
-    farewells: Vec<Request>,
+    pending_unpins: Vec<Request>,
     large_requests: LargeRequests,
     /// The memory for commands that are compiled ahead, and how many connections are sharing it.
     pipeline_budget: usize,
@@ -180,11 +180,11 @@ impl Clients {
             worker: worker.into(),
             policy,
             connections: Slab::new(),
-            listed: Vec::new(),
+            to_flush: Vec::new(),
             rotation: VecDeque::new(),
-            visit_length: 0,
-            gathering: Vec::new(),
-            farewells: Vec::new(),
+            burst_length: 0,
+            coalescing: Vec::new(),
+            pending_unpins: Vec::new(),
             calls: 0,
             evicted: 0,
             buffered: 0,
@@ -200,8 +200,8 @@ impl Clients {
             session: Session::new(client_id).under(self.policy.clone()),
             calls: HashMap::default(),
             write_at: Instant(0),
-            gathering: false,
-            listed: false,
+            coalescing: false,
+            to_flush: false,
             in_rotation: false,
             was_read: false,
             ended: false,
@@ -223,15 +223,15 @@ impl Clients {
         for key in 0..self.connections.capacity() {
             let Some(connection) = self.connections.get_mut(key) else { continue };
             connection.session.change_policy(policy.clone());
-            self.list(key);
+            self.schedule_flush(key);
         }
         self.policy = policy;
     }
 
-    pub fn note(&mut self, event: &Event) {
+    pub fn handle_event(&mut self, event: &Event) {
         let key = event.token().0;
         let Some(connection) = self.connections.get_mut(key) else { return };
-        connection.socket.note(event);
+        connection.socket.handle_event(event);
         // The end of the input does not show that a client has gone, since it may still be reading.
         // One that has gone resets the connection at the first reply, and nothing more is run for it.
         if event.is_error() || event.is_write_closed() {
@@ -243,7 +243,7 @@ impl Clients {
 
     /// Whether [`Clients::next_call`] has any connection left to try.
     pub fn may_have_calls(&self) -> bool {
-        !self.rotation.is_empty() || !self.farewells.is_empty()
+        !self.rotation.is_empty() || !self.pending_unpins.is_empty()
     }
 
     /// Gives the next connection its turn, and returns its call if it makes one. The call must be
@@ -254,14 +254,14 @@ impl Clients {
         shedder: Option<&mut LoadShedder>,
         now: Instant,
     ) -> Option<(Ticket, Call)> {
-        if let Some(request) = self.farewells.pop() {
+        if let Some(request) = self.pending_unpins.pop() {
             return Some((NOBODY, Call::Request(request)));
         }
         let key = self.rotation.pop_front()?;
         self.connections.get_mut(key)?.in_rotation = false;
-        self.list(key);
+        self.schedule_flush(key);
         self.read(key, scratch, now)?;
-        let visit_length = std::mem::take(&mut self.visit_length) + 1;
+        let burst_length = std::mem::take(&mut self.burst_length) + 1;
         let connection = &mut self.connections[key];
         connection.session.limit_pipeline(self.pipeline_budget / (self.pipelining + 1));
         if let Some(refuses) = shedder
@@ -282,8 +282,8 @@ impl Clients {
         }
         if self.connections[key].session.needs_poll() {
             self.connections[key].in_rotation = true;
-            if visit_length < BURST {
-                self.visit_length = visit_length;
+            if burst_length < BURST {
+                self.burst_length = burst_length;
                 self.rotation.push_front(key);
             } else {
                 self.rotation.push_back(key);
@@ -321,53 +321,55 @@ impl Clients {
     pub fn respond(&mut self, ticket: Ticket, response: Response) {
         self.large_requests.release(ticket);
         let key = key_of(ticket);
-        let caller =
-            self.connections.get_mut(key).and_then(|it| Some((it.calls.remove(&ticket)?, it)));
+        let caller = self
+            .connections
+            .get_mut(key)
+            .and_then(|connection| Some((connection.calls.remove(&ticket)?, connection)));
         let Some((id, connection)) = caller else {
             if let Response::Answer(Answer::Pinned(pin)) = response {
-                self.farewells.push(Request::Unpin(pin));
+                self.pending_unpins.push(Request::Unpin(pin));
             }
             return;
         };
         connection.session.respond(id, response);
         self.add_to_rotation(key);
-        self.list(key);
+        self.schedule_flush(key);
     }
 
     /// Ends the turn: writes once to each connection that has something.
     pub fn flush(&mut self, now: Instant) {
-        while let Some(place) = self.gathering.iter().position(|&(until, _)| until <= now) {
-            let (_, key) = self.gathering.swap_remove(place);
+        while let Some(place) = self.coalescing.iter().position(|&(until, _)| until <= now) {
+            let (_, key) = self.coalescing.swap_remove(place);
             if let Some(connection) = self.connections.get_mut(key) {
-                connection.gathering = false;
-                self.list(key);
+                connection.coalescing = false;
+                self.schedule_flush(key);
             }
         }
-        let mut listed = std::mem::take(&mut self.listed);
-        listed.drain(..).for_each(|key| self.flush_one(key, now));
-        self.listed = listed;
+        let mut to_flush = std::mem::take(&mut self.to_flush);
+        to_flush.drain(..).for_each(|key| self.flush_one(key, now));
+        self.to_flush = to_flush;
         self.keep_within_budget();
         self.admit_large_requests(now);
     }
 
     /// Whether some connection has more to do without any further event.
     pub fn is_busy(&self) -> bool {
-        !self.listed.is_empty() || self.may_have_calls()
+        !self.to_flush.is_empty() || self.may_have_calls()
     }
 
     /// When some replies will have waited for long enough, or a large command will have waited.
     pub fn deadline(&self) -> Option<Instant> {
-        self.gathering.iter().map(|&(until, _)| until).chain(self.large_requests.recheck_at).min()
+        self.coalescing.iter().map(|&(until, _)| until).chain(self.large_requests.recheck_at).min()
     }
 
     /// Reads no more, and closes each connection once the commands that were read from it have been
     /// answered. Says whether all of them are closed.
-    pub fn wind_down(&mut self) -> bool {
+    pub fn close_gracefully(&mut self) -> bool {
         if !std::mem::replace(&mut self.closing, true) {
             let keys: Vec<_> = self.connections.iter().map(|(key, _)| key).collect();
             for key in keys {
                 self.connections[key].ended = true;
-                self.list(key);
+                self.schedule_flush(key);
             }
         }
         self.connections.is_empty()
@@ -376,17 +378,17 @@ impl Clients {
     fn flush_one(&mut self, key: usize, now: Instant) {
         let Some(connection) = self.connections.get_mut(key) else { return };
         let Connection { socket, session, .. } = connection;
-        let gathers = connection.calls.len() >= BURST
+        let coalesces = connection.calls.len() >= BURST
             && now < connection.write_at
             && (1..BUFFER_BYTES).contains(&session.output().len());
-        if !gathers {
+        if !coalesces {
             let Ok(written) = socket.write(session.output()) else { return self.close(key) };
             session.written(written);
             if written > 0 {
-                connection.write_at = now + GATHER_FOR;
+                connection.write_at = now + COALESCE_DELAY;
             }
-        } else if !std::mem::replace(&mut connection.gathering, true) {
-            self.gathering.push((connection.write_at, key));
+        } else if !std::mem::replace(&mut connection.coalescing, true) {
+            self.coalescing.push((connection.write_at, key));
         }
 
         // The session may have stopped for want of room, and no event will say so.
@@ -405,7 +407,7 @@ impl Clients {
         }
         self.buffered = self.buffered - connection.buffered + session.buffered_bytes();
         connection.buffered = session.buffered_bytes();
-        (connection.listed, connection.was_read) = (false, false);
+        (connection.to_flush, connection.was_read) = (false, false);
         if has_more || may_read {
             self.add_to_rotation(key);
         }
@@ -436,8 +438,9 @@ impl Clients {
     fn next_to_evict(&self) -> Option<(usize, usize)> {
         let holdings = |is_logged_in| {
             let all = self.connections.iter();
-            let chosen = all.filter(move |(_, it)| it.session.is_logged_in() == is_logged_in);
-            chosen.map(|(key, it)| (it.buffered, key))
+            let chosen = all
+                .filter(move |(_, connection)| connection.session.is_logged_in() == is_logged_in);
+            chosen.map(|(key, connection)| (connection.buffered, key))
         };
         let allowed =
             self.load.max_buffered / UNAUTHENTICATED_DIVISOR / self.load.connections.len();
@@ -454,9 +457,9 @@ impl Clients {
         }
     }
 
-    fn list(&mut self, key: usize) {
-        if !std::mem::replace(&mut self.connections[key].listed, true) {
-            self.listed.push(key);
+    fn schedule_flush(&mut self, key: usize) {
+        if !std::mem::replace(&mut self.connections[key].to_flush, true) {
+            self.to_flush.push(key);
         }
     }
 
@@ -464,7 +467,7 @@ impl Clients {
         self.large_requests.dequeue(key, &mut self.connections[key].arriving);
         let Connection { session, buffered, is_pipelining, .. } = self.connections.remove(key);
         self.pipelining -= usize::from(is_pipelining);
-        self.farewells.extend(session.close());
+        self.pending_unpins.extend(session.close());
         self.buffered -= buffered;
         self.load.connections[self.worker].fetch_sub(1, Relaxed);
     }

@@ -16,13 +16,13 @@ use tallyport_model::{
 };
 use tallyport_storage::{self as storage, Disk, OpenError, quarantine};
 
-use crate::{config::Config, system::once_released};
+use crate::{config::Config, system::retry_while_held};
 
 /// The empty disk on which a node runs while its own is unusable. It never holds any data.
 const TEMPORARY: &str = "waiting-node.tmp";
 /// A disk that goes bad more often than this is itself the fault.
 const MAX_REPLACEMENTS: usize = 3;
-const MAX_REPLACEMENTS_WITHIN: Duration = Duration::from_secs(600);
+const REPLACEMENT_TTL: Duration = Duration::from_secs(600);
 /// For the engine's cache, which a salvage hardly uses.
 const SALVAGE_MEMORY: usize = 64 << 20;
 const KNOWN_TO_BE_OLD: &str = "the cluster has seen a later state of this disk, or replaced it";
@@ -66,9 +66,9 @@ impl DataFiles {
         // If this fails, so does the opening that needs it.
         _ = fs::remove_dir_all(&temporary);
         let open = || Disk::open(&config, deliver());
-        match once_released(open, |error| matches!(error, OpenError::Locked)) {
+        match retry_while_held(open, |error| matches!(error, OpenError::Locked)) {
             Err(OpenError::Damaged(reason)) if !is_unusable => {
-                self.worsen("damaged", &reason)?;
+                self.mark_bad("damaged", &reason)?;
                 self.open(memory, deliver)
             }
             result => {
@@ -132,17 +132,17 @@ impl DataFiles {
             ),
             Stop::Relocated | Stop::Separated => {}
             Stop::OldDisk(Some(group)) => {
-                self.worsen("old", &format!("{group:?} has lost writes that it had synced"))?;
+                self.mark_bad("old", &format!("{group:?} has lost writes that it had synced"))?;
             }
-            Stop::OldDisk(None) => self.worsen("old", KNOWN_TO_BE_OLD)?,
-            Stop::Damaged(reason) => self.worsen("damaged", &reason)?,
+            Stop::OldDisk(None) => self.mark_bad("old", KNOWN_TO_BE_OLD)?,
+            Stop::Damaged(reason) => self.mark_bad("damaged", &reason)?,
             Stop::Replaceable(cluster) => self.set_aside(cluster)?,
         }
         Ok(true)
     }
 
     /// Records that the files have been found `damaged` or `old`.
-    fn worsen(&mut self, how: &str, reason: &str) -> Result<()> {
+    fn mark_bad(&mut self, how: &str, reason: &str) -> Result<()> {
         let dir = self.dir.display();
         if storage::discard_if_unused(&self.dir)
             .with_context(|| format!("cannot use --dir {dir}"))?
@@ -179,7 +179,7 @@ impl DataFiles {
 
     /// Forgets what was known of the files, which make way for new ones, unless that keeps happening.
     fn note_replacement(&mut self) -> Result<()> {
-        self.replacements.retain(|at| at.elapsed() < MAX_REPLACEMENTS_WITHIN);
+        self.replacements.retain(|at| at.elapsed() < REPLACEMENT_TTL);
         ensure!(
             self.replacements.len() < MAX_REPLACEMENTS,
             "{} keeps going bad; replace its device",

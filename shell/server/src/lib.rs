@@ -36,7 +36,7 @@ pub use crate::{
     auth::new_password,
     config::{Config, FIRST_ADMIN, Security},
     data_files::salvage,
-    system::once_released,
+    system::retry_while_held,
 };
 
 /// Runs a node until it is told to stop. If its files prove old or damaged, and the cluster can do
@@ -49,7 +49,11 @@ pub fn run(config: &Config) -> Result<()> {
     );
     worker::watchdog::log_panics();
     // Peers check no host, so a node that was moved with its old certificate looks well to them.
-    if config.security.as_ref().is_some_and(|it| !it.tls.is_valid_for(&config.advertise)) {
+    if config
+        .security
+        .as_ref()
+        .is_some_and(|security| !security.tls.is_valid_for(&config.advertise))
+    {
         let host = tallyport_tls::host_of(&config.advertise);
         tracing::warn!(
             "this node's certificate does not name {host}, so clients that dial that host will \
@@ -58,7 +62,7 @@ pub fn run(config: &Config) -> Result<()> {
     }
     let mut acceptor = Acceptor::open(config)?;
     let mut files = DataFiles::new(config);
-    while let Some(stop) = lifecycle::live(config, &mut files, &mut acceptor)?
+    while let Some(stop) = lifecycle::run_once(config, &mut files, &mut acceptor)?
         && files.prepare_restart(stop)?
     {}
     tracing::info!("stopped");

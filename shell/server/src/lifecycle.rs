@@ -28,12 +28,12 @@ use crate::{
 };
 
 /// How long a node that leads nothing stays, to point other nodes' coordinators at its successors.
-const REDIRECT_FOR: Duration = Duration::from_millis(400);
+const SHUTDOWN_DELAY: Duration = Duration::from_millis(400);
 /// A little over the time within which every request is answered.
-const ANSWER_WITHIN: Duration = Duration::from_millis(3200);
+const CLOSE_TIMEOUT: Duration = Duration::from_millis(3200);
 
 /// Returns why the node stopped, or `None` after a signal that does not wait.
-pub fn live(
+pub fn run_once(
     config: &Config,
     files: &mut DataFiles,
     acceptor: &mut Acceptor,
@@ -52,7 +52,7 @@ pub fn live(
     let chunk_bytes = node::Tuning::default().replication.message_bytes;
     let shared = Arc::new(Shared {
         config: config.clone(),
-        born: Instant::now(),
+        started_at: Instant::now(),
         address_book: Arc::new(AddressBook::new(
             name,
             config.peer_advertise.clone(),
@@ -69,7 +69,7 @@ pub fn live(
         slow_log: Arc::new(SlowLog::new(config.threads)),
         events: EventLog::default(),
         cache_allowance: shares.caches.into(),
-        tallies: mailboxes.iter().map(|_| Mutex::default()).collect(),
+        worker_metrics: mailboxes.iter().map(|_| Mutex::default()).collect(),
         mailboxes,
     });
 
@@ -102,7 +102,7 @@ pub fn live(
         );
     }
     drop(recovered);
-    drivers[0].recall();
+    drivers[0].apply_recovered_state();
     acceptor.take_clients()?;
 
     let watchdog = &TurnWatchdog::default();
@@ -118,7 +118,7 @@ pub fn live(
             thread.spawn_scoped(scope, move || watchdog.run(&all_finished)).map(drop)
         });
         let started = started.and_then(|()| {
-            let thread = std::thread::Builder::new().name("porter".into());
+            let thread = std::thread::Builder::new().name("tls-handshaker".into());
             thread.spawn_scoped(scope, || tls_handshaker::run(&shared, tls_handshaker)).map(drop)
         });
         #[cfg(target_os = "linux")]
@@ -130,8 +130,8 @@ pub fn live(
             thread.spawn_scoped(scope, monitor).map(|_| monitoring)
         };
         let ending = started.map(|()| supervise(&shared, acceptor));
-        shared.tls_handshaker.dispatcher(None);
-        shared.tell_all(|| Mail::Exit);
+        shared.tls_handshaker.send(None);
+        shared.broadcast(|| Mail::Exit);
         ending.context("use fewer --threads")
     })
     .inspect(|_| {
@@ -144,15 +144,15 @@ pub fn live(
 fn supervise(shared: &Arc<Shared>, acceptor: &mut Acceptor) -> Option<Stop> {
     let (mut draining, mut next_console_metrics) =
         (false, Instant::now() + web::CONSOLE_METRICS_INTERVAL);
-    let (mut memory_monitor, mut next_look) =
+    let (mut memory_monitor, mut next_check) =
         (MemoryMonitor::new(shared.config.memory), next_console_metrics);
     let mut disk_usage = None;
     shared.publish_disk_usage(&mut disk_usage);
     let stop = loop {
-        match acceptor.serve(shared, next_look) {
+        match acceptor.serve(shared, next_check) {
             Some(Notice::Terminate) if !draining => {
                 tracing::info!("handing over leadership before stopping");
-                shared.mailbox(0).dispatcher(Mail::Input(Input::Drain));
+                shared.mailbox(0).send(Mail::Input(Input::Drain));
                 draining = true;
             }
             Some(Notice::Interrupt) => return None,
@@ -174,34 +174,34 @@ fn supervise(shared: &Arc<Shared>, acceptor: &mut Acceptor) -> Option<Stop> {
             }
             Some(Notice::Event(event)) => shared.events.record(event),
             Some(Notice::Dispose(garbage)) => drop(garbage),
-            Some(Notice::Terminate | Notice::WoundDown) => {}
+            Some(Notice::Terminate | Notice::ClientsClosed) => {}
             None => {
                 let (now, resident) = (Instant::now(), memory::resident().unwrap_or(0));
-                let wait = memory_monitor.look(resident, || shared.relieve_memory());
+                let wait = memory_monitor.check(resident, || shared.relieve_memory());
                 if now >= next_console_metrics {
                     web::take_console_metrics(shared);
                     shared.fit_caches();
                     shared.publish_disk_usage(&mut disk_usage);
                     next_console_metrics = now + web::CONSOLE_METRICS_INTERVAL;
                 }
-                next_look = next_console_metrics.min(now + wait);
+                next_check = next_console_metrics.min(now + wait);
             }
         }
     };
 
-    let deadline = Instant::now() + REDIRECT_FOR;
+    let deadline = Instant::now() + SHUTDOWN_DELAY;
     while let Some(notice) = acceptor.serve(shared, deadline) {
         if matches!(notice, Notice::Interrupt) {
             return None;
         }
     }
 
-    shared.tell_all(|| Mail::WindDown);
-    let deadline = Instant::now() + ANSWER_WITHIN;
+    shared.broadcast(|| Mail::CloseClients);
+    let deadline = Instant::now() + CLOSE_TIMEOUT;
     let mut busy = shared.config.threads;
     while busy > 0 {
         match acceptor.serve(shared, deadline) {
-            Some(Notice::WoundDown) => busy -= 1,
+            Some(Notice::ClientsClosed) => busy -= 1,
             Some(Notice::Interrupt) | None => break,
             Some(Notice::Event(event)) => shared.events.record(event),
             Some(_) => {}
@@ -214,7 +214,7 @@ fn deliver_to(mailboxes: Vec<Arc<Mailbox<Mail>>>) -> impl Fn(usize, Vec<DiskEven
     move |worker, events| {
         events.iter().for_each(warn_of_damage);
         let mail = events.into_iter().map(|event| Mail::Input(Input::Disk(event)));
-        mailboxes[worker].dispatcher_with(|waiting| waiting.extend(mail));
+        mailboxes[worker].send_with(|waiting| waiting.extend(mail));
     }
 }
 

@@ -29,7 +29,7 @@ pub enum Mail {
     /// For the worker that holds the ping lane to this peer, which some worker could not dial.
     DialFailed(NodeId),
     /// Read no more from clients, and tell the acceptor once the last of them is answered and closed.
-    WindDown,
+    CloseClients,
     Exit,
 }
 
@@ -42,8 +42,8 @@ pub enum Notice {
     /// This cluster no longer needs the files that are in quarantine.
     DeleteQuarantined(ClusterId),
     Stop(Stop),
-    /// A worker has closed all of its connections after [`Mail::WindDown`].
-    WoundDown,
+    /// A worker has closed all of its connections after [`Mail::CloseClients`].
+    ClientsClosed,
     /// To be logged. Writing the log may block, which no worker may do.
     Event(Event),
     /// Too large for a worker to stop and free.
@@ -51,7 +51,7 @@ pub enum Notice {
 }
 
 /// For the tls handshaker: a client that the acceptor has counted in.
-pub struct Arrival {
+pub struct PendingClient {
     pub socket: Socket,
     pub id: u64,
     pub worker: u16,

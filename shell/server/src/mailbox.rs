@@ -27,12 +27,12 @@ struct State<T> {
 }
 
 impl<T> Mailbox<T> {
-    pub fn dispatcher(&self, mail: T) {
-        self.dispatcher_with(|waiting| waiting.push(mail));
+    pub fn send(&self, mail: T) {
+        self.send_with(|waiting| waiting.push(mail));
     }
 
     /// Lets `add` see what is waiting, and add to it.
-    pub fn dispatcher_with(&self, add: impl FnOnce(&mut Vec<T>)) {
+    pub fn send_with(&self, add: impl FnOnce(&mut Vec<T>)) {
         let mut state = self.lock();
         add(&mut state.mail);
         let wake = std::mem::take(&mut state.asleep);
@@ -123,14 +123,14 @@ mod tests {
                 receiver.sleep(Duration::from_secs(60), &mut events, &mut mail);
                 assert!(began.elapsed() < Duration::from_secs(60));
                 if let Some(round) = mail.pop() {
-                    other.dispatcher(round + 1);
+                    other.send(round + 1);
                     if round >= ROUNDS {
                         return;
                     }
                 }
             }
         };
-        to_left.dispatcher(0);
+        to_left.send(0);
         std::thread::scope(|scope| {
             scope.spawn(|| play(left, to_right));
             scope.spawn(|| play(right, to_left));

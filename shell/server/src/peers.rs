@@ -22,7 +22,7 @@ use std::{
     time::Duration,
 };
 
-pub use copy_throttle::{Copies, CopyBudget};
+pub use copy_throttle::{CopyBudget, CopyThrottle};
 pub use handshake::{AcceptedPeer, AddressBook, PendingPeer};
 pub use identify::node_at;
 pub use lanes::Lane;
@@ -37,22 +37,22 @@ use crate::net::socket::Socket;
 /// Links have the tokens from this one up, and clients have those below.
 pub const FIRST_TOKEN: usize = 1 << 30;
 
-const CHECK_EVERY: Duration = Duration::from_millis(250);
-const FIRST_BACKOFF: Duration = Duration::from_millis(20);
-const LONGEST_BACKOFF: Duration = Duration::from_millis(500);
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const MIN_BACKOFF: Duration = Duration::from_millis(20);
+const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// A peer that nobody has dialled for this long starts with a clean record.
-const FORGET_AFTER: Duration = Duration::from_secs(60);
+const BACKOFF_TTL: Duration = Duration::from_secs(60);
 
 /// The most unsent bytes that the kernel may hold for a link, since nothing can overtake them.
 const KERNEL_UNSENT: u32 = 256 << 10;
 
 /// Why a link closed.
 #[derive(Debug, thiserror::Error)]
-pub enum Fault {
+pub enum LinkError {
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error("what arrived is not Tallyport's peer protocol; check the peer address and --certs")]
-    Garbage,
+    Malformed,
     #[error("a frame failed its checksum")]
     Checksum,
     #[error("message format {0} cannot be read as format {ours}; run one release", ours = frame::FORMAT)]
@@ -66,16 +66,16 @@ pub enum Fault {
     #[error("too many links hold unfinished frames")]
     OutOfMemory,
     #[error("no answer")]
-    Silent,
+    Unresponsive,
     #[error("idle")]
     Idle,
 }
 
-impl Fault {
+impl LinkError {
     /// Whether a dial found nothing listening. A process that is ending resets those it had queued.
     fn is_refusal(&self) -> bool {
         use io::ErrorKind::{ConnectionRefused, ConnectionReset};
-        matches!(self, Fault::Io(error) if matches!(error.kind(), ConnectionRefused | ConnectionReset))
+        matches!(self, LinkError::Io(error) if matches!(error.kind(), ConnectionRefused | ConnectionReset))
     }
 }
 
@@ -166,9 +166,9 @@ impl Peers {
         }
     }
 
-    pub fn accept(&mut self, guest: AcceptedPeer, now: Instant) {
-        let key = self.links.insert(Link::accept(guest, &self.address_book, now));
-        self.greeted(key);
+    pub fn accept(&mut self, peer: AcceptedPeer, now: Instant) {
+        let key = self.links.insert(Link::accept(peer, &self.address_book, now));
+        self.handle_handshake_done(key);
         self.list_to_read(key);
         self.register(key, now);
     }
@@ -210,15 +210,15 @@ impl Peers {
     pub fn close_ping_link(&mut self, peer: NodeId, now: Instant) {
         let route = self.routes.get(&(Target::Node(peer), Lane::PING));
         if let Some(&key) = route.filter(|&&key| self.links[key].peer.is_some()) {
-            self.close(key, Fault::Idle, now);
+            self.close(key, LinkError::Idle, now);
         }
     }
 
-    pub fn note(&mut self, event: &Event) {
+    pub fn handle_event(&mut self, event: &Event) {
         let key = event.token().0 - FIRST_TOKEN;
         let Some(link) = self.links.get_mut(key) else { return };
         let Some(socket) = &mut link.socket else { return };
-        socket.note(event);
+        socket.handle_event(event);
         if socket.is_readable() {
             self.list_to_read(key);
         }
@@ -238,10 +238,10 @@ impl Peers {
             link.listed_to_read = false;
             let was_greeted = link.peer.is_some();
             match link.read(scratch, &self.address_book, now, &mut deliver) {
-                Err(fault) => self.close(key, fault, now),
+                Err(error) => self.close(key, error, now),
                 Ok(more) => {
                     if !was_greeted {
-                        self.greeted(key);
+                        self.handle_handshake_done(key);
                     }
                     if more {
                         self.list_to_read(key);
@@ -259,7 +259,7 @@ impl Peers {
         }
         for position in (0..self.to_flush.len()).rev() {
             let link = self.links.get_mut(self.to_flush[position]);
-            if link.is_some_and(|link| !link.take_turn(&self.address_book, now)) {
+            if link.is_some_and(|link| !link.admit_write(&self.address_book, now)) {
                 continue;
             }
             let key = self.to_flush.swap_remove(position);
@@ -270,7 +270,7 @@ impl Peers {
             match flushed {
                 Ok(false) => {}
                 Ok(true) => self.list_to_flush(key),
-                Err(fault) => self.close(key, fault, now),
+                Err(error) => self.close(key, error, now),
             }
         }
     }
@@ -318,7 +318,7 @@ impl Peers {
     fn connect(&mut self, key: usize, address: SocketAddr, now: Instant) {
         let open = || -> io::Result<Socket> {
             let tunnel = self.tls.as_ref().map(NodeTls::dial_peer).transpose()?;
-            Ok(Socket::new(TcpStream::connect(address)?).through(tunnel))
+            Ok(Socket::new(TcpStream::connect(address)?).with_tls(tunnel))
         };
         match open() {
             Ok(socket) => {
@@ -338,11 +338,11 @@ impl Peers {
     }
 
     /// Once a link's peer is known, decides whether it is now the way to reach that peer on its lane.
-    fn greeted(&mut self, key: usize) {
+    fn handle_handshake_done(&mut self, key: usize) {
         let link = &self.links[key];
         let Some(peer) = link.peer else { return };
         let target = link.dialled.clone().unwrap_or(Target::Node(peer));
-        if self.backoffs.remove(&target).is_some_and(|backoff| backoff.pause == LONGEST_BACKOFF) {
+        if self.backoffs.remove(&target).is_some_and(|backoff| backoff.pause == MAX_BACKOFF) {
             tracing::info!(peer = link.address, "reachable again");
         }
         // When both ends dial at once, both choose the link that the lower ID dialled. Sharing one
@@ -357,7 +357,7 @@ impl Peers {
         }
     }
 
-    fn close(&mut self, key: usize, fault: Fault, now: Instant) {
+    fn close(&mut self, key: usize, error: LinkError, now: Instant) {
         let link = self.links.remove(key);
         self.failed_dials.extend(link.unanswered_dial(Duration::ZERO, now));
         let Some(target) = link.dialled.or(link.peer.map(Target::Node)) else { return };
@@ -366,35 +366,37 @@ impl Peers {
             return;
         }
         self.routes.remove(&route);
-        if link.peer.is_some() && matches!(fault, Fault::Io(_) | Fault::Silent | Fault::Idle) {
+        if link.peer.is_some()
+            && matches!(error, LinkError::Io(_) | LinkError::Unresponsive | LinkError::Idle)
+        {
             // It worked until now, so another may work at once.
-            return tracing::debug!(peer = link.address, "link closed: {fault}");
+            return tracing::debug!(peer = link.address, "link closed: {error}");
         }
         if let Target::Node(peer) = target {
             self.address_book.unreachable_at(peer, &link.address);
         }
         let before = self.backoffs.get(&target).map_or(Duration::ZERO, |backoff| backoff.pause);
-        if before.is_zero() && fault.is_refusal() {
+        if before.is_zero() && error.is_refusal() {
             self.exits.extend(target.node());
         }
-        let pause = (before * 2).clamp(FIRST_BACKOFF, LONGEST_BACKOFF);
-        if pause == LONGEST_BACKOFF && before < pause {
-            tracing::warn!(peer = link.address, "unreachable: {fault}");
+        let pause = (before * 2).clamp(MIN_BACKOFF, MAX_BACKOFF);
+        if pause == MAX_BACKOFF && before < pause {
+            tracing::warn!(peer = link.address, "unreachable: {error}");
         }
         self.backoffs.insert(target, Backoff { until: now + pause, pause });
     }
 
     fn check(&mut self, now: Instant) {
-        self.next_check = now + CHECK_EVERY;
-        self.backoffs.retain(|_, backoff| now - backoff.until < FORGET_AFTER);
+        self.next_check = now + CHECK_INTERVAL;
+        self.backoffs.retain(|_, backoff| now - backoff.until < BACKOFF_TTL);
         for key in 0..self.links.capacity() {
             let Some(link) = self.links.get_mut(key) else { continue };
-            self.failed_dials.extend(link.unanswered_dial(CHECK_EVERY, now));
+            self.failed_dials.extend(link.unanswered_dial(CHECK_INTERVAL, now));
             self.packet_counts.extend(link.count_packets());
             link.trim_if_quiet(now);
             link.acknowledge(now);
-            match link.verdict(now) {
-                Err(fault) => self.close(key, fault, now),
+            match link.check_timeouts(now) {
+                Err(error) => self.close(key, error, now),
                 Ok(()) if link.has_backlog() => self.list_to_flush(key),
                 Ok(()) => {}
             }

@@ -16,7 +16,7 @@ use crate::{
     auth::Authenticator,
     clients::{ClientLoad, console_requests::ConsoleRequests},
     config::Config,
-    mail::{Arrival, Mail, Notice},
+    mail::{Mail, Notice, PendingClient},
     mailbox::Mailbox,
     observe::{events::EventLog, metrics::WorkerMetrics, slowlog::SlowLog},
     peers::{AddressBook, CopyBudget},
@@ -26,13 +26,13 @@ use crate::{
 
 pub struct Shared {
     pub config: Config,
-    pub born: Instant,
+    pub started_at: Instant,
     pub address_book: Arc<AddressBook>,
     pub copying: CopyBudget,
     pub disk: Disk,
     pub clients: Arc<ClientLoad>,
     pub acceptor: Arc<Mailbox<Notice>>,
-    pub tls_handshaker: Arc<Mailbox<Option<Arrival>>>,
+    pub tls_handshaker: Arc<Mailbox<Option<PendingClient>>>,
     pub authenticator: Arc<Authenticator>,
     pub activity: Arc<WorkerActivity>,
     pub console_requests: ConsoleRequests,
@@ -42,12 +42,12 @@ pub struct Shared {
     pub cache_allowance: AtomicUsize,
     /// These two have an entry for each worker.
     pub mailboxes: Vec<Arc<Mailbox<Mail>>>,
-    pub tallies: Vec<Mutex<WorkerMetrics>>,
+    pub worker_metrics: Vec<Mutex<WorkerMetrics>>,
 }
 
 impl Shared {
     pub fn now(&self) -> tallyport_model::Instant {
-        tallyport_model::Instant(self.born.elapsed().as_nanos() as u64)
+        tallyport_model::Instant(self.started_at.elapsed().as_nanos() as u64)
     }
 
     pub fn mailbox(&self, worker: u16) -> &Mailbox<Mail> {
@@ -55,28 +55,30 @@ impl Shared {
     }
 
     /// A copy of what each worker last published.
-    pub fn tallies(&self) -> Vec<WorkerMetrics> {
-        let copy =
-            |tally: &Mutex<WorkerMetrics>| tally.lock().expect("a panic stops the node").clone();
-        self.tallies.iter().map(copy).collect()
+    pub fn worker_metrics(&self) -> Vec<WorkerMetrics> {
+        let copy = |metrics: &Mutex<WorkerMetrics>| {
+            metrics.lock().expect("a panic stops the node").clone()
+        };
+        self.worker_metrics.iter().map(copy).collect()
     }
 
     /// Gives the workers' caches whatever memory the rest of the process leaves.
     pub fn fit_caches(&self) {
         let Some(resident) = memory::resident() else { return };
-        let cached = self.tallies().iter().map(|tally| tally.cached_bytes).sum::<u64>() as usize;
+        let cached =
+            self.worker_metrics().iter().map(|metrics| metrics.cached_bytes).sum::<u64>() as usize;
         // A tally may be from before the last cut.
         let cached = cached.min(self.cache_allowance.load(Relaxed));
         let allowance = Shares::of(self.config.memory).cache_allowance(cached, resident);
         if self.cache_allowance.swap(allowance, Relaxed) != allowance {
-            self.tell_all(|| Mail::CacheAllowance(allowance / self.mailboxes.len()));
+            self.broadcast(|| Mail::CacheAllowance(allowance / self.mailboxes.len()));
         }
     }
 
     /// Frees what costs nothing, and cuts the caches only if that was not enough.
     pub fn relieve_memory(&self) {
         (self.config.release_memory)();
-        if memory::resident() > Some(Shares::of(self.config.memory).brink) {
+        if memory::resident() > Some(Shares::of(self.config.memory).high_watermark) {
             self.fit_caches();
         }
     }
@@ -85,11 +87,11 @@ impl Shared {
     pub fn publish_disk_usage(&self, last: &mut Option<Arc<DiskUsage>>) {
         let usage = Arc::new(self.disk.space_usage());
         if last.replace(usage.clone()).as_ref() != Some(&usage) {
-            self.tell_all(|| Mail::Input(Input::DiskUsage(usage.clone())));
+            self.broadcast(|| Mail::Input(Input::DiskUsage(usage.clone())));
         }
     }
 
-    pub fn tell_all(&self, mail: impl Fn() -> Mail) {
-        self.mailboxes.iter().for_each(|mailbox| mailbox.dispatcher(mail()));
+    pub fn broadcast(&self, mail: impl Fn() -> Mail) {
+        self.mailboxes.iter().for_each(|mailbox| mailbox.send(mail()));
     }
 }

@@ -8,18 +8,18 @@ use tallyport_model::Timestamp;
 /// The most that a ticket has room for, and more than any machine has.
 const MAX_FILES: u64 = 1 << 24;
 /// How long a process that was just killed may take to let go of its ports and files.
-const RELEASE_WITHIN: Duration = Duration::from_secs(3);
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Repeats `take` for a moment while what it wants `is_held`, so that a restart can follow a kill
 /// immediately.
-pub fn once_released<T, E>(
+pub fn retry_while_held<T, E>(
     mut take: impl FnMut() -> Result<T, E>,
     is_held: impl Fn(&E) -> bool,
 ) -> Result<T, E> {
     let began = Instant::now();
     loop {
         match take() {
-            Err(error) if is_held(&error) && began.elapsed() < RELEASE_WITHIN => {
+            Err(error) if is_held(&error) && began.elapsed() < RELEASE_TIMEOUT => {
                 std::thread::sleep(Duration::from_millis(20));
             }
             result => return result,
@@ -28,7 +28,7 @@ pub fn once_released<T, E>(
 }
 
 /// Lets the threads that trade go ahead of the calling one.
-pub fn give_way(niceness: i32) {
+pub fn lower_priority(niceness: i32) {
     // Elsewhere it would slow the whole process.
     if cfg!(target_os = "linux") {
         _ = rustix::process::nice(niceness);

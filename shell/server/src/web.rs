@@ -15,20 +15,20 @@ mod node_metrics;
 
 use std::{io, net::TcpListener, sync::Arc, time::Duration};
 
-use console::Overviews;
+use console::OverviewCache;
 pub use console_metrics::{CONSOLE_METRICS_INTERVAL, take_console_metrics};
 pub use node_handle::NodeHandle;
 pub use node_metrics::info_fields;
 use tallyport_tls::NodeTls;
 
 use crate::{
-    auth::Need,
+    auth::Privilege,
     net::http::{self, Reply, Request},
     shared::Shared,
 };
 
 /// A worker publishes at least once a second, so one that has not for this long is stuck.
-const STUCK_AFTER: Duration = Duration::from_secs(10);
+const STUCK_TIMEOUT: Duration = Duration::from_secs(10);
 
 const PROMETHEUS: &str = "text/plain; version=0.0.4; charset=utf-8";
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
@@ -39,65 +39,73 @@ const DRAWING: &str = include_str!("../console/draw.js");
 
 /// Serves the pages of whichever node is shown in the window that it returns.
 pub fn serve(listener: TcpListener, tls: Option<NodeTls>) -> io::Result<Arc<NodeHandle>> {
-    let (node_handle, overviews) = (Arc::<NodeHandle>::default(), Overviews::default());
+    let (node_handle, cache) = (Arc::<NodeHandle>::default(), OverviewCache::default());
     let node = node_handle.clone();
     http::serve(listener, tls, move |request| {
-        let page = admit(request, &node).and_then(|()| page(request.url, &node, &overviews));
+        let page = authorize(request, &node).and_then(|()| page(request.url, &node, &cache));
         page.unwrap_or_else(|refusal| refusal)
     })?;
     Ok(node_handle)
 }
 
 /// A page that is not named here is for admins.
-fn admit(request: &Request, node_handle: &NodeHandle) -> Result<(), Reply> {
-    let need = match request.url {
+fn authorize(request: &Request, node_handle: &NodeHandle) -> Result<(), Reply> {
+    let required = match request.url {
         "/health" | "/ready" => return Ok(()),
-        "/metrics" => Need::User,
-        _ => Need::Admin,
+        "/metrics" => Privilege::User,
+        _ => Privilege::Admin,
     };
-    node_handle.look(|node| node.authenticator.clone())?.authorize(request.authorization, need)
+    node_handle
+        .with_node(|node| node.authenticator.clone())?
+        .authorize(request.authorization, required)
 }
 
 /// The pages under `/api` may take a few seconds.
-fn page(url: &str, node_handle: &NodeHandle, overviews: &Overviews) -> Result<Reply, Reply> {
+fn page(url: &str, node_handle: &NodeHandle, cache: &OverviewCache) -> Result<Reply, Reply> {
     let (path, query) = url.split_once('?').unwrap_or((url, ""));
     match path {
         "/" => Ok(Reply::found("text/html; charset=utf-8", INDEX)),
         "/console.css" => Ok(Reply::found("text/css; charset=utf-8", STYLE)),
         "/console.js" => Ok(Reply::found(JAVASCRIPT, SCRIPT)),
         "/draw.js" => Ok(Reply::found(JAVASCRIPT, DRAWING)),
-        "/health" => Ok(verdict(node_handle.look(stuck).unwrap_or(None))),
-        "/ready" => node_handle.look(|node| verdict(stuck(node).or_else(|| unready(node)))),
+        "/health" => Ok(probe_reply(node_handle.with_node(why_unhealthy).unwrap_or(None))),
+        "/ready" => node_handle
+            .with_node(|node| probe_reply(why_unhealthy(node).or_else(|| why_unready(node)))),
         "/metrics" => {
-            node_handle.look(|node| Reply::found(PROMETHEUS, node_metrics::prometheus(node)))
+            node_handle.with_node(|node| Reply::found(PROMETHEUS, node_metrics::prometheus(node)))
         }
-        "/api/overview" => console::overview(node_handle, overviews),
+        "/api/overview" => console::overview(node_handle, cache),
         "/api/transaction" => console::transaction(node_handle, query),
         _ => Err(Reply::text(404, "try /, /metrics, /health or /ready\n")),
     }
 }
 
-fn verdict(complaint: Option<&str>) -> Reply {
-    complaint.map_or_else(|| Reply::text(200, "ok\n"), |why| Reply::text(503, format!("{why}\n")))
+fn probe_reply(problem: Option<&str>) -> Reply {
+    problem.map_or_else(|| Reply::text(200, "ok\n"), |why| Reply::text(503, format!("{why}\n")))
 }
 
 /// Only what a restart might cure. A node that is recovering or cut off is healthy.
-fn stuck(node: &Shared) -> Option<&'static str> {
-    let (tallies, now) = (node.tallies(), node.now());
-    tallies.iter().any(|tally| now - tally.at >= STUCK_AFTER).then_some("a worker is stuck")
+fn why_unhealthy(node: &Shared) -> Option<&'static str> {
+    let (worker_metrics, now) = (node.worker_metrics(), node.now());
+    worker_metrics
+        .iter()
+        .any(|metrics| now - metrics.at >= STUCK_TIMEOUT)
+        .then_some("a worker is stuck")
 }
 
 /// Why clients would do better to ask another node.
-fn unready(node: &Shared) -> Option<&'static str> {
-    let tallies = node.tallies();
-    let holds_replicas = tallies.iter().any(|tally| tally.replicas > 0);
+fn why_unready(node: &Shared) -> Option<&'static str> {
+    let worker_metrics = node.worker_metrics();
+    let holds_replicas = worker_metrics.iter().any(|metrics| metrics.replicas > 0);
     if node.address_book.cluster().is_none() {
         Some("not in a cluster yet")
-    } else if tallies.iter().any(|tally| tally.draining) {
+    } else if worker_metrics.iter().any(|metrics| metrics.draining) {
         Some("shutting down")
-    } else if tallies.iter().any(|tally| tally.slow) {
+    } else if worker_metrics.iter().any(|metrics| metrics.slow) {
         Some("much slower than its neighbours")
-    } else if holds_replicas && tallies.iter().all(|tally| tally.leaderless == tally.replicas) {
+    } else if holds_replicas
+        && worker_metrics.iter().all(|metrics| metrics.leaderless == metrics.replicas)
+    {
         Some("in touch with no leader")
     } else {
         None

@@ -12,7 +12,7 @@ use rcgen::{
 use crate::NODE_NAME;
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
-const AUTHORITY_LASTS: Duration = DAY.saturating_mul(20 * 365);
+const AUTHORITY_VALIDITY: Duration = DAY.saturating_mul(20 * 365);
 
 /// A certificate and its private key, as the text of their files.
 pub struct Pem {
@@ -24,7 +24,7 @@ pub struct Authority(Issuer<'static, KeyPair>);
 
 impl Authority {
     /// A new authority's own certificate and key.
-    pub fn found() -> Result<Pem> {
+    pub fn generate() -> Result<Pem> {
         let key = KeyPair::generate()?;
         let certificate = own_params()?.self_signed(&key)?.pem();
         Ok(Pem { certificate, key: key.serialize_pem() })
@@ -35,13 +35,13 @@ impl Authority {
     }
 
     /// For a node that clients reach by any of `hosts`, which are names or IP addresses.
-    pub fn certify_node(&self, hosts: &[String], lasts: Duration) -> Result<Pem> {
+    pub fn issue_node_certificate(&self, hosts: &[String], validity: Duration) -> Result<Pem> {
         let names = [hosts, &[NODE_NAME.to_owned()]].concat();
-        self.sign(params(&names[0], &names, lasts)?, &[ServerAuth, ClientAuth])
+        self.sign(params(&names[0], &names, validity)?, &[ServerAuth, ClientAuth])
     }
 
-    pub fn certify_client(&self, name: &str, lasts: Duration) -> Result<Pem> {
-        self.sign(params(name, &[], lasts)?, &[ClientAuth])
+    pub fn issue_client_certificate(&self, name: &str, validity: Duration) -> Result<Pem> {
+        self.sign(params(name, &[], validity)?, &[ClientAuth])
     }
 
     fn sign(&self, mut params: CertificateParams, uses: &[ExtendedKeyUsagePurpose]) -> Result<Pem> {
@@ -55,18 +55,18 @@ impl Authority {
 }
 
 fn own_params() -> Result<CertificateParams> {
-    let mut params = params("Tallyport cluster authority", &[], AUTHORITY_LASTS)?;
+    let mut params = params("Tallyport cluster authority", &[], AUTHORITY_VALIDITY)?;
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
     Ok(params)
 }
 
-fn params(subject: &str, names: &[String], lasts: Duration) -> Result<CertificateParams> {
+fn params(subject: &str, names: &[String], validity: Duration) -> Result<CertificateParams> {
     let mut params = CertificateParams::new(names)?;
     params.distinguished_name = DistinguishedName::new();
     params.distinguished_name.push(DnType::CommonName, subject);
     let now = date_time_ymd(1970, 1, 1) + SystemTime::UNIX_EPOCH.elapsed()?;
     // A machine whose clock is behind should still accept it.
-    (params.not_before, params.not_after) = (now - DAY, now + lasts.min(AUTHORITY_LASTS));
+    (params.not_before, params.not_after) = (now - DAY, now + validity.min(AUTHORITY_VALIDITY));
     Ok(params)
 }

@@ -5,11 +5,11 @@
 //! client port and never the peer port.
 
 mod authority;
-mod trust;
+mod config;
 mod tunnel;
 
 pub use authority::{Authority, Pem};
-pub use trust::{ClientTls, NodeTls, host_of};
+pub use config::{ClientTls, NodeTls, host_of};
 pub use tunnel::Tunnel;
 
 /// The name that makes a certificate a node's. No public authority may issue it.

@@ -11,28 +11,28 @@ use rustls::{
 };
 
 /// The most that is encrypted ahead of the socket. The rest waits with the caller.
-const MAX_SEALED: usize = 128 << 10;
+const MAX_ENCRYPTED_BYTES: usize = 128 << 10;
 /// What the emptied buffer of plain text may keep.
-const SPARE: usize = 16 << 10;
+const SPARE_BYTES: usize = 16 << 10;
 
 pub struct Tunnel {
     connection: Connection,
     /// A name that the other end's certificate has yet to be checked for.
-    demanded: Option<ServerName<'static>>,
+    required_name: Option<ServerName<'static>>,
     /// Decrypted, and not yet taken.
-    plain: Vec<u8>,
+    plaintext: Vec<u8>,
     /// How many of the caller's next bytes are encrypted already.
-    sealed: usize,
+    encrypted: usize,
 }
 
 impl Tunnel {
     pub(crate) fn new(
         connection: Result<impl Into<Connection>, Error>,
-        demanded: Option<ServerName<'static>>,
+        required_name: Option<ServerName<'static>>,
     ) -> io::Result<Tunnel> {
         let mut connection: Connection = connection.map_err(io::Error::other)?.into();
-        connection.set_buffer_limit(Some(MAX_SEALED));
-        Ok(Tunnel { connection, demanded, plain: Vec::new(), sealed: 0 })
+        connection.set_buffer_limit(Some(MAX_ENCRYPTED_BYTES));
+        Ok(Tunnel { connection, required_name, plaintext: Vec::new(), encrypted: 0 })
     }
 
     pub fn is_handshaking(&self) -> bool {
@@ -44,23 +44,25 @@ impl Tunnel {
         self.connection.wants_write()
     }
 
-    pub fn has_plain(&self) -> bool {
-        !self.plain.is_empty()
+    pub fn has_plaintext(&self) -> bool {
+        !self.plaintext.is_empty()
     }
 
     /// Decrypts what has arrived, and sends what the handshake has to say to that.
-    pub fn absorb(&mut self, mut arrived: &[u8], socket: &mut impl Write) -> io::Result<()> {
+    pub fn receive(&mut self, mut arrived: &[u8], socket: &mut impl Write) -> io::Result<()> {
         let was_handshaking = self.is_handshaking();
         // Nothing more is taken once the other end has said goodbye.
         while !arrived.is_empty() && self.connection.read_tls(&mut arrived)? > 0 {
-            if let Err(error) = self.connection.process_new_packets().map(drop).and(self.vet()) {
-                self.explain(&error, socket);
+            if let Err(error) =
+                self.connection.process_new_packets().map(drop).and(self.verify_peer_name())
+            {
+                self.send_alert(&error, socket);
                 return Err(io::Error::new(ErrorKind::InvalidData, error));
             }
             let mut reader = self.connection.reader();
             while let Ok(chunk @ [_, ..]) = reader.fill_buf() {
                 let length = chunk.len();
-                self.plain.extend_from_slice(chunk);
+                self.plaintext.extend_from_slice(chunk);
                 reader.consume(length);
             }
         }
@@ -69,27 +71,27 @@ impl Tunnel {
 
     /// Moves as much plain text as fits into `buffer`.
     pub fn take<'a>(&mut self, buffer: &'a mut [u8]) -> &'a [u8] {
-        let count = self.plain.len().min(buffer.len());
-        buffer[..count].copy_from_slice(&self.plain[..count]);
-        self.plain.drain(..count);
-        self.plain.shrink_to(SPARE);
+        let count = self.plaintext.len().min(buffer.len());
+        buffer[..count].copy_from_slice(&self.plaintext[..count]);
+        self.plaintext.drain(..count);
+        self.plaintext.shrink_to(SPARE_BYTES);
         &buffer[..count]
     }
 
     /// Says how much of `bytes` has gone. The rest must be offered again, unchanged.
     pub fn write(&mut self, bytes: &[u8], socket: &mut impl Write) -> io::Result<usize> {
-        let mut gone = 0;
+        let mut written = 0;
         loop {
             self.flush(socket)?;
             if self.is_blocked() || self.is_handshaking() {
-                return Ok(gone);
+                return Ok(written);
             }
-            gone += std::mem::take(&mut self.sealed);
-            if gone == bytes.len() {
-                return Ok(gone);
+            written += std::mem::take(&mut self.encrypted);
+            if written == bytes.len() {
+                return Ok(written);
             }
-            self.sealed = self.connection.writer().write(&bytes[gone..])?;
-            if self.sealed == 0 {
+            self.encrypted = self.connection.writer().write(&bytes[written..])?;
+            if self.encrypted == 0 {
                 return Err(ErrorKind::WriteZero.into());
             }
         }
@@ -101,10 +103,10 @@ impl Tunnel {
         buffer: &'a mut [u8],
         socket: &mut (impl Read + Write),
     ) -> io::Result<&'a [u8]> {
-        if !self.has_plain() {
+        if !self.has_plaintext() {
             match socket.read(buffer)? {
                 0 => return Err(ErrorKind::UnexpectedEof.into()),
-                count => self.absorb(&buffer[..count], socket)?,
+                count => self.receive(&buffer[..count], socket)?,
             }
         }
         Ok(self.take(buffer))
@@ -121,18 +123,18 @@ impl Tunnel {
         Ok(())
     }
 
-    fn vet(&mut self) -> Result<(), Error> {
-        if let Some(name) = self.demanded.as_ref().filter(|_| !self.is_handshaking()) {
+    fn verify_peer_name(&mut self) -> Result<(), Error> {
+        if let Some(name) = self.required_name.as_ref().filter(|_| !self.is_handshaking()) {
             let shown = self.connection.peer_certificates().and_then(<[_]>::first);
             let shown = shown.ok_or(Error::NoCertificatesPresented)?;
             verify_server_name(&ParsedCertificate::try_from(shown)?, name)?;
-            self.demanded = None;
+            self.required_name = None;
         }
         Ok(())
     }
 
     /// Tells the other end why it is being dropped, in words that it may understand.
-    fn explain(&mut self, error: &Error, socket: &mut impl Write) {
+    fn send_alert(&mut self, error: &Error, socket: &mut impl Write) {
         if *error == InvalidMessage::InvalidContentType.into() && self.is_handshaking() {
             _ = socket.write(b"-ERR this port speaks TLS\r\n");
         } else {
@@ -167,17 +169,17 @@ mod tests {
     }
 
     /// Sends until the sender thinks that all has gone, and returns what had arrived by then.
-    fn convey(mut from: Tunnel, mut to: Tunnel, mut bytes: &[u8]) -> io::Result<Vec<u8>> {
+    fn transfer(mut from: Tunnel, mut to: Tunnel, mut bytes: &[u8]) -> io::Result<Vec<u8>> {
         let mut rng = fastrand::Rng::with_seed(1);
         let (mut there, mut back) = (Pipe(Vec::new(), 0), Pipe(Vec::new(), usize::MAX));
         let (mut received, mut buffer) = (Vec::new(), [0; 5000]);
         while !bytes.is_empty() {
             let most = 1 << rng.u32(..19);
             there.1 = rng.usize(..most);
-            from.absorb(&std::mem::take(&mut back.0), &mut there)?;
+            from.receive(&std::mem::take(&mut back.0), &mut there)?;
             bytes = &bytes[from.write(bytes, &mut there)?..];
-            to.absorb(&std::mem::take(&mut there.0), &mut back)?;
-            while to.has_plain() {
+            to.receive(&std::mem::take(&mut there.0), &mut back)?;
+            while to.has_plaintext() {
                 received.extend_from_slice(to.take(&mut buffer));
             }
         }
@@ -185,9 +187,9 @@ mod tests {
     }
 
     fn cluster() -> (String, Authority, NodeTls) {
-        let Pem { certificate, key } = Authority::found().unwrap();
+        let Pem { certificate, key } = Authority::generate().unwrap();
         let authority = Authority::with_key(&key).unwrap();
-        let node = authority.certify_node(&["db1".into()], HOUR).unwrap();
+        let node = authority.issue_node_certificate(&["db1".into()], HOUR).unwrap();
         let node = NodeTls::new(&certificate, &node).unwrap();
         (certificate, authority, node)
     }
@@ -196,25 +198,28 @@ mod tests {
     fn all_that_counts_as_written_arrives_however_the_socket_stalls() {
         let (_, _, node) = cluster();
         let sent: Vec<u8> = (0..1_000_000u32).flat_map(u32::to_le_bytes).collect();
-        let received = convey(node.dial_peer().unwrap(), node.accept_peer().unwrap(), &sent);
+        let received = transfer(node.dial_peer().unwrap(), node.accept_peer().unwrap(), &sent);
         assert!(received.unwrap() == sent);
     }
 
     #[test]
     fn only_a_node_of_the_same_authority_passes_for_a_peer() {
         let ((trusted, authority, node), (_, other, _)) = (cluster(), cluster());
-        let knock = |own: Option<&Pem>, port: io::Result<Tunnel>| {
+        let connects = |own: Option<&Pem>, port: io::Result<Tunnel>| {
             let dialler = ClientTls::new(&trusted, own).unwrap().dial("db1:1").unwrap();
-            convey(dialler, port.unwrap(), b"hello").is_ok()
+            transfer(dialler, port.unwrap(), b"hello").is_ok()
         };
-        let peer = authority.certify_node(&["db2".into()], HOUR).unwrap();
-        let client = authority.certify_client(NODE_NAME, HOUR).unwrap();
-        let foreigner = other.certify_node(&["db2".into()], HOUR).unwrap();
+        let peer = authority.issue_node_certificate(&["db2".into()], HOUR).unwrap();
+        let client = authority.issue_client_certificate(NODE_NAME, HOUR).unwrap();
+        let foreigner = other.issue_node_certificate(&["db2".into()], HOUR).unwrap();
         let callers = [Some(&peer), Some(&client), Some(&foreigner), None];
-        assert_eq!(callers.map(|own| knock(own, node.accept_peer())), [true, false, false, false]);
-        let as_clients = callers.map(|own| knock(own, node.accept_client(true)));
+        assert_eq!(
+            callers.map(|own| connects(own, node.accept_peer())),
+            [true, false, false, false]
+        );
+        let as_clients = callers.map(|own| connects(own, node.accept_client(true)));
         assert_eq!(as_clients, [true, true, false, false]);
-        assert!(knock(None, node.accept_client(false)));
+        assert!(connects(None, node.accept_client(false)));
         assert!(NodeTls::new(&trusted, &client).is_err());
     }
 
@@ -222,7 +227,7 @@ mod tests {
     fn a_dialler_checks_the_authority_and_the_host() {
         let ((trusted, _, node), (_, _, impostor)) = (cluster(), cluster());
         let reaches = |dialler: io::Result<Tunnel>, node: &NodeTls| {
-            convey(dialler.unwrap(), node.accept_client(false).unwrap(), b"hello").is_ok()
+            transfer(dialler.unwrap(), node.accept_client(false).unwrap(), b"hello").is_ok()
         };
         let client = ClientTls::new(&trusted, None).unwrap();
         assert!(reaches(client.dial("db1:1"), &node));

@@ -39,7 +39,7 @@ pub struct Manifest {
     /// The outcomes of IDs made before this may be missing, so those must stay expired.
     #[serde(rename = "horizon")]
     pub retention_cutoff: UnixMillis,
-    pub files: Vec<Tally>,
+    pub files: Vec<FileSummary>,
     /// The shards that were down, whose files are empty. A complete backup does not have this field,
     /// so a release that does not know it finds the checksum of a partial one wrong.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -48,7 +48,7 @@ pub struct Manifest {
 
 /// What one shard's file holds.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-pub struct Tally {
+pub struct FileSummary {
     pub keys: u64,
     pub outcomes: u64,
     pub bytes: u64,
@@ -56,7 +56,7 @@ pub struct Tally {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Sealed {
+struct ManifestFile {
     version: u64,
     checksum: u64,
     backup: Manifest,
@@ -69,16 +69,16 @@ impl Manifest {
             writeln!(file, "{warning}")?;
             file.sync_all()?;
         }
-        let sealed = Sealed { version: VERSION, checksum: self.checksum(), backup: self };
+        let contents = ManifestFile { version: VERSION, checksum: self.checksum(), backup: self };
         let draft = dir.join("manifest.draft");
         let mut file = create(&draft)?;
-        file.write_all(&serde_json::to_vec_pretty(&sealed)?)?;
+        file.write_all(&serde_json::to_vec_pretty(&contents)?)?;
         file.sync_all()?;
         // The other files' names must be durable before the manifest's is.
         File::open(dir)?.sync_all()?;
         fs::rename(draft, dir.join(MANIFEST))?;
         File::open(dir)?.sync_all()?;
-        Ok(sealed.backup)
+        Ok(contents.backup)
     }
 
     pub fn read(dir: &Path) -> Result<Manifest> {
@@ -88,7 +88,8 @@ impl Manifest {
         let json: serde_json::Value = serde_json::from_slice(&text).with_context(damaged)?;
         let version = &json["version"];
         ensure!(*version == VERSION, "its format is {version}, and this release reads {VERSION}");
-        let Sealed { checksum, backup, .. } = serde_json::from_value(json).with_context(damaged)?;
+        let ManifestFile { checksum, backup, .. } =
+            serde_json::from_value(json).with_context(damaged)?;
         ensure!(checksum == backup.checksum(), damaged());
         Ok(backup)
     }
@@ -108,7 +109,7 @@ impl Manifest {
         })
     }
 
-    pub fn total(&self, count: impl Fn(&Tally) -> u64) -> u64 {
+    pub fn total(&self, count: impl Fn(&FileSummary) -> u64) -> u64 {
         self.files.iter().map(count).sum()
     }
 
@@ -124,20 +125,20 @@ impl Manifest {
         let mut file =
             File::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
         ensure!(file.metadata()?.len() == expected.bytes, damaged());
-        let (mut tally, mut page) = (Tally::start(self.id, shard), Vec::new());
-        while tally.bytes < expected.bytes {
+        let (mut summary, mut page) = (FileSummary::start(self.id, shard), Vec::new());
+        while summary.bytes < expected.bytes {
             let mut header = [0; HEADER_BYTES];
             file.read_exact(&mut header).with_context(damaged)?;
             let length = u32::from_le_bytes(*header.first_chunk().expect("it is longer")) as usize;
             ensure!(length <= MAX_PAGE_BYTES, damaged());
             page.resize(length, 0);
             file.read_exact(&mut page).with_context(damaged)?;
-            ensure!(header == tally.chain(&page), damaged());
+            ensure!(header == summary.chain(&page), damaged());
             let entries: Vec<Entry> = codec::decode(&page).with_context(damaged)?;
-            tally.count(&entries);
+            summary.count(&entries);
             take(entries, HEADER_BYTES + length)?;
         }
-        ensure!(tally == expected, damaged());
+        ensure!(summary == expected, damaged());
         Ok(())
     }
 
@@ -146,9 +147,9 @@ impl Manifest {
     }
 }
 
-impl Tally {
-    fn start(id: u64, shard: usize) -> Tally {
-        Tally { checksum: id.wrapping_add(shard as u64), ..Tally::default() }
+impl FileSummary {
+    fn start(id: u64, shard: usize) -> FileSummary {
+        FileSummary { checksum: id.wrapping_add(shard as u64), ..FileSummary::default() }
     }
 
     /// Takes in a page's bytes, and returns its header.
@@ -169,27 +170,30 @@ impl Tally {
 
 pub struct PageWriter {
     file: File,
-    tally: Tally,
+    summary: FileSummary,
 }
 
 impl PageWriter {
     pub fn create(dir: &Path, id: u64, shard: usize) -> Result<PageWriter> {
-        Ok(PageWriter { file: create(&path_of(dir, shard))?, tally: Tally::start(id, shard) })
+        Ok(PageWriter {
+            file: create(&path_of(dir, shard))?,
+            summary: FileSummary::start(id, shard),
+        })
     }
 
     /// Returns how many bytes it wrote.
     pub fn append(&mut self, entries: &[Entry]) -> Result<usize> {
         let page = codec::encode(entries);
         ensure!(page.len() <= MAX_PAGE_BYTES, "a shard sent a page of {} bytes", page.len());
-        self.tally.count(entries);
-        self.file.write_all(&self.tally.chain(&page))?;
+        self.summary.count(entries);
+        self.file.write_all(&self.summary.chain(&page))?;
         self.file.write_all(&page)?;
         Ok(HEADER_BYTES + page.len())
     }
 
-    pub fn finish(self) -> Result<Tally> {
+    pub fn finish(self) -> Result<FileSummary> {
         self.file.sync_all()?;
-        Ok(self.tally)
+        Ok(self.summary)
     }
 }
 

@@ -14,7 +14,7 @@ use tallyport_model::{
     control::{Content, ControlRequest, ControlResponse, Entry, RestorePhase},
 };
 
-use super::{Cluster, describe, format::Manifest, give};
+use super::{Cluster, describe, format::Manifest, send_control};
 
 const NOT_EMPTY: &str = "the cluster is not empty: it has keys or outcomes, or part of another \
                          backup; restore into a new one";
@@ -35,7 +35,7 @@ pub struct RestoreArgs {
 }
 
 pub fn restore(RestoreArgs { from, check, allow_partial, cluster }: RestoreArgs) -> Result<()> {
-    let (manifest, keys_by_slot) = examine(&cluster, &from)
+    let (manifest, keys_by_slot) = verify_backup(&cluster, &from)
         .with_context(|| format!("nothing was restored from {}", from.display()))?;
     let warning = manifest.warning();
     if let Some(warning) = &warning {
@@ -51,8 +51,9 @@ pub fn restore(RestoreArgs { from, check, allow_partial, cluster }: RestoreArgs)
         return Ok(());
     }
     let client = &mut cluster.host.client()?;
-    let mut tell_all = |phase| give(client, None, ControlRequest::Restore(manifest.id, phase));
-    let mut reports = tell_all(RestorePhase::Inspect)?;
+    let mut send_to_all =
+        |phase| send_control(client, None, ControlRequest::Restore(manifest.id, phase));
+    let mut reports = send_to_all(RestorePhase::Inspect)?;
     let is_restored = |report: &ControlResponse| *report == ControlResponse::Restored;
     ensure!(
         !reports.iter().all(is_restored),
@@ -61,10 +62,10 @@ pub fn restore(RestoreArgs { from, check, allow_partial, cluster }: RestoreArgs)
     // No shard is finished until all are filled.
     let is_filled = reports.iter().any(is_restored);
     if !is_filled && !reports.contains(&ControlResponse::Occupied) {
-        reports = tell_all(RestorePhase::Claim)?;
+        reports = send_to_all(RestorePhase::Claim)?;
     }
     if reports.contains(&ControlResponse::Occupied) {
-        tell_all(RestorePhase::Cancel)?;
+        send_to_all(RestorePhase::Cancel)?;
         bail!(NOT_EMPTY);
     }
 
@@ -81,7 +82,7 @@ pub fn restore(RestoreArgs { from, check, allow_partial, cluster }: RestoreArgs)
     let finish = |client: &mut Client, shard: usize, _: &AtomicU64| {
         let phase =
             RestorePhase::Finish { keys: keys[shard], retention_cutoff: manifest.retention_cutoff };
-        tell(client, shard, manifest.id, phase)
+        send_phase(client, shard, manifest.id, phase)
     };
     cluster.in_parallel(("opened", None), shards.into(), finish).context(unfinished)?;
     println!("restored {} into {shards} shards", describe(&manifest));
@@ -89,7 +90,7 @@ pub fn restore(RestoreArgs { from, check, allow_partial, cluster }: RestoreArgs)
 }
 
 /// Reads every byte of the backup, and counts the keys in each slot.
-fn examine(cluster: &Cluster, dir: &Path) -> Result<(Manifest, Vec<AtomicU64>)> {
+fn verify_backup(cluster: &Cluster, dir: &Path) -> Result<(Manifest, Vec<AtomicU64>)> {
     let manifest = Manifest::read(dir)?;
     let keys: Vec<_> = (0..Slot::COUNT).map(|_| AtomicU64::new(0)).collect();
     let task = ("checked", Some(manifest.total(|file| file.bytes)));
@@ -109,12 +110,12 @@ fn fill(cluster: &Cluster, manifest: &Manifest, dir: &Path, shards: u16) -> Resu
     let home = |entry: &Entry| usize::from(entry.slot().shard(shards).0);
     let task = ("restored", Some(manifest.total(|file| file.bytes)));
     let filled = cluster.in_parallel(task, manifest.files.len(), |client, file, bytes| {
-        let mut weigher = Weigher::default();
+        let mut sizer = CollectionSizer::default();
         manifest.read_pages(dir, file, |entries, size| {
-            let entries: Vec<_> = entries.into_iter().flat_map(|it| weigher.pass(it)).collect();
+            let entries: Vec<_> = entries.into_iter().flat_map(|item| sizer.pass(item)).collect();
             // Entries come in the order of their slots, so each shard's are together.
             for run in entries.chunk_by(|a, b| home(a) == home(b)) {
-                tell(client, home(&run[0]), manifest.id, RestorePhase::Fill(run.to_vec()))?;
+                send_phase(client, home(&run[0]), manifest.id, RestorePhase::Fill(run.to_vec()))?;
             }
             bytes.fetch_add(size as u64, Relaxed);
             Ok(())
@@ -126,12 +127,12 @@ fn fill(cluster: &Cluster, manifest: &Manifest, dir: &Path, shards: u16) -> Resu
 /// Brings an old backup's hashes and sets up to date. Each is held back until its last field has
 /// passed, and then says how many bytes its fields hold.
 #[derive(Default)]
-struct Weigher {
+struct CollectionSizer {
     held: Option<Entry>,
     fields_left: u64,
 }
 
-impl Weigher {
+impl CollectionSizer {
     fn pass(&mut self, mut entry: Entry) -> impl Iterator<Item = Entry> + use<> {
         match (&entry.content, self.held.as_mut().map(|held| &mut held.content)) {
             (&Content::UnweighedCollection { size, is_set, expires }, _) => {
@@ -149,8 +150,8 @@ impl Weigher {
     }
 }
 
-fn tell(client: &mut Client, shard: usize, backup: u64, phase: RestorePhase) -> Result<()> {
-    match give(client, Some(shard), ControlRequest::Restore(backup, phase))?[..] {
+fn send_phase(client: &mut Client, shard: usize, backup: u64, phase: RestorePhase) -> Result<()> {
+    match send_control(client, Some(shard), ControlRequest::Restore(backup, phase))?[..] {
         [ControlResponse::Done | ControlResponse::Restored] => Ok(()),
         [ControlResponse::Full] => bail!("shard {shard}'s disks are full; free some space"),
         ref other => bail!("shard {shard} answered {other:?}"),
@@ -162,7 +163,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_hash_of_an_old_backup_is_weighed_as_its_fields_pass() {
+    fn a_hash_from_an_old_backup_gets_its_size_from_its_fields() {
         let entry = |content| Entry { name: "bag".into(), content };
         let field = |name: &str| entry(Content::Field { field: name.into(), value: "+3".into() });
         let (size, is_set, expires) = (2, false, Some(7));
@@ -171,8 +172,8 @@ mod tests {
             field("axe"),
             field("sword"),
         ];
-        let mut weigher = Weigher::default();
-        let new: Vec<_> = old.into_iter().flat_map(|it| weigher.pass(it)).collect();
+        let mut sizer = CollectionSizer::default();
+        let new: Vec<_> = old.into_iter().flat_map(|item| sizer.pass(item)).collect();
         let head = entry(Content::Collection { size, is_set, expires, bytes: 12 });
         assert_eq!(new, [field("axe"), field("sword"), head]);
     }

@@ -11,10 +11,10 @@ use std::{
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
 
-use super::plan::{Plan, quote};
+use super::topology::{Topology, quote};
 use crate::node::STARTED_BY_DEV;
 
-const STOP_WITHIN: Duration = Duration::from_secs(8);
+const STOP_TIMEOUT: Duration = Duration::from_secs(8);
 
 pub struct Node {
     pub number: u16,
@@ -25,10 +25,10 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn start(plan: &Plan, index: u16) -> Result<Node> {
+    pub fn start(topology: &Topology, index: u16) -> Result<Node> {
         let number = index + 1;
-        let (program, arguments) = (std::env::current_exe()?, plan.arguments(index));
-        let log = plan.log(index);
+        let (program, arguments) = (std::env::current_exe()?, topology.arguments(index));
+        let log = topology.log(index);
         let output = File::options().create(true).append(true).open(&log);
         let output = output.with_context(|| format!("choose another --dir: {}", log.display()))?;
         let child = Command::new(&program)
@@ -46,7 +46,7 @@ impl Node {
         Ok(Node { number, child, restart, log })
     }
 
-    pub fn last_words(&self) -> String {
+    pub fn last_log_line(&self) -> String {
         let log = fs::read_to_string(&self.log).unwrap_or_default();
         let line = log.lines().last().unwrap_or("it logged nothing");
         format!("{} (see {})", line.trim_start_matches("error: "), self.log.display())
@@ -78,7 +78,7 @@ impl Drop for Nodes {
             }
         }
         let began = Instant::now();
-        while !self.0.is_empty() && began.elapsed() < STOP_WITHIN {
+        while !self.0.is_empty() && began.elapsed() < STOP_TIMEOUT {
             sleep(Duration::from_millis(10));
             self.reap();
         }

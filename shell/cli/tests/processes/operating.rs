@@ -81,7 +81,7 @@ fn a_node_does_not_erase_what_another_version_wrote() {
     cluster.kill(&[0]);
     let config = Config::new(cluster.path("node1"), 64 << 20, 2);
     let open =
-        || tallyport_server::once_released(|| Disk::open(&config, |_, _| {}), |_| true).unwrap();
+        || tallyport_server::retry_while_held(|| Disk::open(&config, |_, _| {}), |_| true).unwrap();
     let record = b"\xff intact, but of another format".to_vec();
     open().0.submit([DiskRequest::SaveNode { save: 1, record: record.clone().into() }]);
 

@@ -5,7 +5,7 @@ use std::{io::ErrorKind, net::SocketAddr, time::Duration};
 use anyhow::{Context, Result, bail, ensure};
 use socket2::{Domain, TcpKeepalive, Type};
 
-use crate::{config::Config, peers, system::once_released};
+use crate::{config::Config, peers, system::retry_while_held};
 
 const BACKLOG: i32 = 16_384;
 /// A client whose machine has vanished is noticed some time after this.
@@ -32,7 +32,7 @@ fn check_not_taken(config: &Config) -> Result<()> {
         ),
         None => Ok(()),
     };
-    once_released(check, |_| true)
+    retry_while_held(check, |_| true)
 }
 
 /// `option` is the flag that named the address.
@@ -62,7 +62,7 @@ fn open(option: &str, address: &str, listens: bool) -> Result<std::net::TcpListe
         }
         Ok(socket.into())
     };
-    once_released(bind, |error: &std::io::Error| error.kind() == ErrorKind::AddrInUse)
+    retry_while_held(bind, |error: &std::io::Error| error.kind() == ErrorKind::AddrInUse)
         .with_context(context)
 }
 

@@ -12,65 +12,63 @@ use mio::{Events, Token};
 use slab::Slab;
 
 use crate::{
-    mail::{Arrival, Mail},
+    mail::{Mail, PendingClient},
     mailbox::MailboxReceiver,
     shared::Shared,
     system,
 };
 
 /// With this many handshakes unfinished, a new one displaces the oldest.
-const MAX_ARRIVALS: usize = 4096;
-const SHAKE_WITHIN: Duration = Duration::from_secs(10);
-const CHECK_EVERY: Duration = Duration::from_secs(1);
-const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
+const MAX_PENDING: usize = 4096;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_SLEEP: Duration = Duration::from_secs(3600);
 /// On a core that a worker wants too, handshakes get about a quarter.
 const NICENESS: i32 = 5;
 
 /// Runs until it is mailed `None`.
-pub fn run(node: &Shared, mut receiver: MailboxReceiver<Option<Arrival>>) {
-    system::give_way(NICENESS);
+pub fn run(node: &Shared, mut receiver: MailboxReceiver<Option<PendingClient>>) {
+    system::lower_priority(NICENESS);
     let (mut events, mut mail) = (Events::with_capacity(256), Vec::new());
-    let mut arrivals = Slab::<Arrival>::new();
-    let turn_away = |arrival: &Arrival| {
-        node.clients.connections[usize::from(arrival.worker)].fetch_sub(1, Relaxed);
+    let mut pending = Slab::<PendingClient>::new();
+    let reject = |client: &PendingClient| {
+        node.clients.connections[usize::from(client.worker)].fetch_sub(1, Relaxed);
     };
     loop {
-        let limit = if arrivals.is_empty() { LONGEST_SLEEP } else { CHECK_EVERY };
+        let limit = if pending.is_empty() { MAX_SLEEP } else { CHECK_INTERVAL };
         receiver.sleep(limit, &mut events, &mut mail);
         for event in &events {
-            let Some(arrival) = arrivals.get_mut(event.token().0) else { continue };
-            arrival.socket.note(event);
-            let shaken = arrival.socket.shake_hands();
-            if let Ok(false) = shaken {
+            let Some(client) = pending.get_mut(event.token().0) else { continue };
+            client.socket.handle_event(event);
+            let progress = client.socket.advance_handshake();
+            if let Ok(false) = progress {
                 continue;
             }
-            let mut arrival = arrivals.remove(event.token().0);
-            match shaken.and_then(|_| arrival.socket.deregister(receiver.registry())) {
-                Ok(()) => node
-                    .mailbox(arrival.worker)
-                    .dispatcher(Mail::Client(arrival.socket, arrival.id)),
+            let mut client = pending.remove(event.token().0);
+            match progress.and_then(|_| client.socket.deregister(receiver.registry())) {
+                Ok(()) => node.mailbox(client.worker).send(Mail::Client(client.socket, client.id)),
                 Err(error) => {
                     tracing::debug!("a client's handshake failed: {error}");
-                    turn_away(&arrival);
+                    reject(&client);
                 }
             }
         }
-        for arrival in mail.drain(..) {
-            let Some(mut arrival) = arrival else { return };
-            if arrivals.len() >= MAX_ARRIVALS {
-                let oldest = arrivals.iter().min_by_key(|(_, arrival)| arrival.since);
-                turn_away(&arrivals.remove(oldest.expect("there are many").0));
+        for client in mail.drain(..) {
+            let Some(mut client) = client else { return };
+            if pending.len() >= MAX_PENDING {
+                let oldest = pending.iter().min_by_key(|(_, client)| client.since);
+                reject(&pending.remove(oldest.expect("there are many").0));
             }
-            match arrival.socket.register(receiver.registry(), Token(arrivals.vacant_key())) {
-                Ok(()) => drop(arrivals.insert(arrival)),
-                Err(_) => turn_away(&arrival),
+            match client.socket.register(receiver.registry(), Token(pending.vacant_key())) {
+                Ok(()) => drop(pending.insert(client)),
+                Err(_) => reject(&client),
             }
         }
         let now = Instant::now();
-        arrivals.retain(|_, arrival| {
-            let is_late = now - arrival.since > SHAKE_WITHIN;
+        pending.retain(|_, client| {
+            let is_late = now - client.since > HANDSHAKE_TIMEOUT;
             if is_late {
-                turn_away(arrival);
+                reject(client);
             }
             !is_late
         });

@@ -13,28 +13,24 @@ use tallyport_redis::{Response, UserEdit};
 use super::{passwords::Argon, policy::PolicyStore};
 
 pub const OVERLOADED: &str = "OVERLOADED too many logins or changes to users are waiting";
-const PROPOSE_EVERY: Duration = Duration::from_millis(200);
+const PROPOSE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// An error is the line to answer with.
-pub fn commit(
-    edit: &UserEdit,
-    register: &PolicyStore,
-    deadline: Instant,
-) -> Result<Response, String> {
+pub fn commit(edit: &UserEdit, store: &PolicyStore, deadline: Instant) -> Result<Response, String> {
     let mut policy =
-        register.settled_policy().ok_or("UNAVAILABLE this node is not yet part of a cluster")?;
+        store.cluster_policy().ok_or("UNAVAILABLE this node is not yet part of a cluster")?;
     let mut failure = OVERLOADED;
     while Instant::now() < deadline {
         let proposed = Arc::new(edit.apply(&policy.users, &Argon)?);
-        if register.is_secure() && proposed.by_name.values().any(|user| user.needs_no_password) {
+        if store.is_secure() && proposed.by_name.values().any(|user| user.needs_no_password) {
             return Err("ERR nopass is not allowed in a secure cluster".into());
         }
         let removed = policy.users.by_name.len().saturating_sub(proposed.by_name.len());
         failure = "UNKNOWN the shard map's group has not agreed yet; send the same change again";
         // Even if hashing took all the time, or on a slow node no try would ever be proposed.
-        policy = register.propose(&proposed, PROPOSE_EVERY);
+        policy = store.propose(&proposed, PROPOSE_INTERVAL);
         while policy.users.edition < proposed.edition && Instant::now() < deadline {
-            policy = register.propose(&proposed, PROPOSE_EVERY);
+            policy = store.propose(&proposed, PROPOSE_INTERVAL);
         }
         if policy.users == *proposed {
             match edit {

@@ -23,7 +23,7 @@ use tallyport_redis::{
 /// How every hash begins: 19 MiB and two passes. No other cost is accepted from a client.
 const SCHEME: &str = "$argon2id$v=19$m=19456,t=2,p=1$";
 /// With this many proven, most belong to passwords that are gone, and all are forgotten.
-const MAX_PROVEN: usize = 2 * MAX_USERS * MAX_PASSWORDS;
+const MAX_CACHED: usize = 2 * MAX_USERS * MAX_PASSWORDS;
 
 pub struct Argon;
 
@@ -58,31 +58,31 @@ fn entropy<const BYTES: usize>() -> [u8; BYTES] {
 
 /// For each hash that a password has matched, that password's digest.
 #[derive(Default)]
-pub struct Proven(RwLock<HashMap<String, hmac::Tag>>);
+pub struct PasswordCache(RwLock<HashMap<String, hmac::Tag>>);
 
 static KEY: LazyLock<hmac::Key> =
     LazyLock::new(|| hmac::Key::new(hmac::HMAC_SHA256, &entropy::<32>()));
 
-impl Proven {
+impl PasswordCache {
     /// The hash that this password has matched before. It is quick.
-    pub fn recall(&self, password: &Password, hashes: &[String]) -> Option<String> {
-        let proven = self.0.read().expect("a panic stops the node");
+    pub fn lookup(&self, password: &Password, hashes: &[String]) -> Option<String> {
+        let verified = self.0.read().expect("a panic stops the node");
         let fits = |tag: &hmac::Tag| hmac::verify(&KEY, &password.0, tag.as_ref()).is_ok();
-        hashes.iter().find(|hash| proven.get(*hash).is_some_and(fits)).cloned()
+        hashes.iter().find(|hash| verified.get(*hash).is_some_and(fits)).cloned()
     }
 
     /// The hash that this password matches. It is slow, even if there are none to try.
-    pub fn prove(&self, password: &Password, hashes: Vec<String>) -> Option<String> {
+    pub fn verify_and_cache(&self, password: &Password, hashes: Vec<String>) -> Option<String> {
         if hashes.is_empty() {
             Argon.hash(password);
         }
         let hash = hashes.into_iter().find(|hash| Argon.verify(password, hash))?;
         let tag = hmac::sign(&KEY, &password.0);
-        let mut proven = self.0.write().expect("a panic stops the node");
-        if proven.len() >= MAX_PROVEN {
-            proven.clear();
+        let mut verified = self.0.write().expect("a panic stops the node");
+        if verified.len() >= MAX_CACHED {
+            verified.clear();
         }
-        proven.insert(hash.clone(), tag);
+        verified.insert(hash.clone(), tag);
         Some(hash)
     }
 }

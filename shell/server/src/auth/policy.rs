@@ -25,7 +25,7 @@ use crate::{
 
 pub struct PolicyStore {
     /// The hash of the founder's password, on a secure node.
-    founder: Option<String>,
+    initial_admin_hash: Option<String>,
     require_ids: bool,
     workers: Vec<Arc<Mailbox<Mail>>>,
     /// The policy, and whether it comes from a map.
@@ -35,19 +35,22 @@ pub struct PolicyStore {
 
 impl PolicyStore {
     pub fn new(config: &Config, workers: Vec<Arc<Mailbox<Mail>>>) -> PolicyStore {
-        let mut register = PolicyStore {
-            founder: config.security.as_ref().map(|security| security.admin_hash.clone()),
+        let mut store = PolicyStore {
+            initial_admin_hash: config
+                .security
+                .as_ref()
+                .map(|security| security.admin_hash.clone()),
             require_ids: config.require_ids,
             workers,
             current: Mutex::default(),
             changed: Condvar::new(),
         };
-        register.current = Mutex::new((register.derive(None), false));
-        register
+        store.current = Mutex::new((store.derive(None), false));
+        store
     }
 
     pub fn is_secure(&self) -> bool {
-        self.founder.is_some()
+        self.initial_admin_hash.is_some()
     }
 
     pub fn policy(&self) -> Arc<Policy> {
@@ -55,26 +58,26 @@ impl PolicyStore {
     }
 
     /// `None` until the node is part of a cluster.
-    pub fn settled_policy(&self) -> Option<Arc<Policy>> {
+    pub fn cluster_policy(&self) -> Option<Arc<Policy>> {
         let (policy, has_map) = &*self.current.lock().expect("a panic stops the node");
         has_map.then(|| policy.clone())
     }
 
-    pub fn learn(&self, users: &Users) {
+    pub fn update(&self, users: &Users) {
         let mut current = self.current.lock().expect("a panic stops the node");
         if current.1 && current.0.users.edition == users.edition {
             return;
         }
         *current = (self.derive(Some(users)), true);
         // Posted under the lock, so that an edit's answer cannot overtake its effect.
-        self.workers.iter().for_each(|worker| worker.dispatcher(Mail::PolicyChanged));
+        self.workers.iter().for_each(|worker| worker.send(Mail::PolicyChanged));
         self.changed.notify_all();
     }
 
     /// Offers the next edition, and returns the policy once it has got that far, or after `limit`.
     pub fn propose(&self, users: &Arc<Users>, limit: Duration) -> Arc<Policy> {
         let request = AdminRequest::ProposeUsers(users.clone());
-        self.workers[0].dispatcher(Mail::Input(Input::Admin(NOBODY, request)));
+        self.workers[0].send(Mail::Input(Input::Admin(NOBODY, request)));
         let current = self.current.lock().expect("a panic stops the node");
         let is_behind = |current: &mut (Arc<Policy>, bool)| current.0.users.edition < users.edition;
         let waited = self.changed.wait_timeout_while(current, limit, is_behind);
@@ -88,7 +91,7 @@ impl PolicyStore {
             users.by_name.retain(|_, user| !user.needs_no_password);
         }
         if !users.has_admin() {
-            users.by_name.extend(match &self.founder {
+            users.by_name.extend(match &self.initial_admin_hash {
                 Some(hash) => {
                     let admin = User { passwords: vec![hash.clone()], ..User::superuser() };
                     [(FIRST_ADMIN.to_owned(), Arc::new(admin))].into()

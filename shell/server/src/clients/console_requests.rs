@@ -14,42 +14,42 @@ use tallyport_model::{
 
 use crate::clients;
 
-pub enum Heard {
+pub enum ConsoleResponse {
     Answer(Answer),
     Admin(AdminAnswer),
 }
 
 #[derive(Default)]
-pub struct ConsoleRequests(Mutex<Book>);
+pub struct ConsoleRequests(Mutex<Pending>);
 
 #[derive(Default)]
-struct Book {
+struct Pending {
     so_far: u64,
-    awaited: HashMap<Ticket, SyncSender<Heard>>,
+    awaited: HashMap<Ticket, SyncSender<ConsoleResponse>>,
 }
 
 impl ConsoleRequests {
     /// A ticket to ask under, and where its answer will come.
-    pub fn open(&self) -> (Ticket, Receiver<Heard>) {
-        let (mut book, (asker, reply)) = (self.book(), sync_channel(1));
-        book.so_far += 1;
-        let ticket = clients::ticket_for_inquiry(book.so_far);
-        book.awaited.insert(ticket, asker);
+    pub fn open(&self) -> (Ticket, Receiver<ConsoleResponse>) {
+        let (mut pending, (asker, reply)) = (self.pending(), sync_channel(1));
+        pending.so_far += 1;
+        let ticket = clients::console_ticket(pending.so_far);
+        pending.awaited.insert(ticket, asker);
         (ticket, reply)
     }
 
     /// Never blocks: there is room for the one reply.
-    pub fn answer(&self, ticket: Ticket, reply: Heard) {
-        if let Some(asker) = self.book().awaited.remove(&ticket) {
+    pub fn answer(&self, ticket: Ticket, reply: ConsoleResponse) {
+        if let Some(asker) = self.pending().awaited.remove(&ticket) {
             _ = asker.try_send(reply);
         }
     }
 
     pub fn abandon(&self, ticket: Ticket) {
-        self.book().awaited.remove(&ticket);
+        self.pending().awaited.remove(&ticket);
     }
 
-    fn book(&self) -> MutexGuard<'_, Book> {
+    fn pending(&self) -> MutexGuard<'_, Pending> {
         self.0.lock().expect("a panic stops the node")
     }
 }

@@ -94,9 +94,9 @@ impl Clients {
             } else {
                 large.recheck_at = Some(now + SENDER_TIMEOUT / 4);
             }
-            if is_readable && connection.may_read() && !connection.listed {
-                connection.listed = true;
-                self.listed.push(key);
+            if is_readable && connection.may_read() && !connection.to_flush {
+                connection.to_flush = true;
+                self.to_flush.push(key);
             }
             stays
         });

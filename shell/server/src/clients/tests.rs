@@ -62,7 +62,7 @@ impl Node {
             let limit = Duration::from_secs(if self.clients.is_busy() { 0 } else { 60 });
             self.poll.poll(&mut events, Some(limit)).unwrap();
             assert!(limit.is_zero() || !events.is_empty(), "a connection was forgotten");
-            events.iter().for_each(|event| self.clients.note(event));
+            events.iter().for_each(|event| self.clients.handle_event(event));
             while let Some((ticket, call)) = self.next_call(Instant(0)) {
                 let Call::Request(Request::Read(steps) | Request::MergedRead(steps)) = call else {
                     panic!("{call:?}")
@@ -135,7 +135,7 @@ fn async_replies_gather_for_a_moment_while_many_more_are_due() {
     let mut tickets = Vec::new();
     while tickets.len() < 3 * BURST {
         node.poll.poll(&mut events, None).unwrap();
-        events.iter().for_each(|event| node.clients.note(event));
+        events.iter().for_each(|event| node.clients.handle_event(event));
         tickets.extend(std::iter::from_fn(|| Some(node.next_call(Instant(0))?.0)));
     }
     let mut is_held_after = |answers: usize, now| {
@@ -145,7 +145,7 @@ fn async_replies_gather_for_a_moment_while_many_more_are_due() {
         node.clients.flush(now);
         !node.clients.connections[0].session.output().is_empty()
     };
-    let (start, later) = (Instant(0), Instant(0) + GATHER_FOR);
+    let (start, later) = (Instant(0), Instant(0) + COALESCE_DELAY);
     assert!(!is_held_after(1, start), "the first goes at once");
     assert!(is_held_after(1, start));
     assert!(!is_held_after(0, later));
@@ -159,7 +159,7 @@ impl Node {
         let mut events = Events::with_capacity(64);
         let limit = Duration::from_millis(if self.clients.is_busy() { 0 } else { 5 });
         self.poll.poll(&mut events, Some(limit)).unwrap();
-        events.iter().for_each(|event| self.clients.note(event));
+        events.iter().for_each(|event| self.clients.handle_event(event));
         let calls = std::iter::from_fn(|| Some(self.next_call(now)?.0)).collect();
         self.clients.flush(now);
         calls
@@ -180,7 +180,7 @@ fn a_stopping_node_closes_each_connection_as_soon_as_its_commands_are_answered()
     let (mut idle, mut busy) = (node.connect(), node.connect());
     busy.write_all(b"DEL a\r\nDEL a\r\n").unwrap();
     let first = node.await_call(Instant(0));
-    assert!(!node.clients.wind_down());
+    assert!(!node.clients.close_gracefully());
     node.turn(Instant(0));
     for client in [&mut idle, &mut node.connect()] {
         assert_eq!(client.read(&mut [0]).unwrap(), 0, "it has nothing to wait for");
@@ -189,7 +189,7 @@ fn a_stopping_node_closes_each_connection_as_soon_as_its_commands_are_answered()
     let second = node.await_call(Instant(0));
     node.clients.respond(second, Response::Answer(Answer::Unknown));
     node.turn(Instant(0));
-    assert!(node.clients.wind_down());
+    assert!(node.clients.close_gracefully());
     assert_eq!(std::io::read_to_string(busy).unwrap().matches("-UNKNOWN").count(), 2);
 }
 

@@ -19,7 +19,7 @@ const MAX_REQUEST_BYTES: usize = 16 << 10;
 const MAX_HEADERS: usize = 64;
 const TIMEOUT: Duration = Duration::from_secs(5);
 /// How soon to accept again after running out of file descriptors.
-const RETRY_AFTER: Duration = Duration::from_millis(100);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub struct Request<'a> {
     /// The path and the query.
@@ -73,7 +73,7 @@ pub fn serve(
                     _ = thread.spawn(move || exchange(stream, tunnel, &*respond));
                 }
                 (Ok(_), _) => {}
-                (Err(_), _) => thread::sleep(RETRY_AFTER),
+                (Err(_), _) => thread::sleep(ACCEPT_RETRY_DELAY),
             }
         }
     };

@@ -30,14 +30,14 @@ impl Socket {
     }
 
     /// Encrypts a new socket, if there is a tunnel.
-    pub fn through(self, tunnel: Option<Tunnel>) -> Socket {
+    pub fn with_tls(self, tunnel: Option<Tunnel>) -> Socket {
         Socket { tunnel: tunnel.map(Box::new), ..self }
     }
 
     /// Takes the handshake as far as it can go, and says whether it is over. Reading does it too.
-    pub fn shake_hands(&mut self) -> io::Result<bool> {
+    pub fn advance_handshake(&mut self) -> io::Result<bool> {
         let is_over =
-            |socket: &Socket| socket.tunnel.as_ref().is_none_or(|it| !it.is_handshaking());
+            |socket: &Socket| socket.tunnel.as_ref().is_none_or(|tunnel| !tunnel.is_handshaking());
         self.write(&[])?;
         while self.readable && !is_over(self) {
             self.receive(&mut [0; HANDSHAKE_READ])?;
@@ -88,27 +88,27 @@ impl Socket {
         registry.deregister(&mut self.stream)
     }
 
-    pub fn note(&mut self, event: &Event) {
+    pub fn handle_event(&mut self, event: &Event) {
         self.hung_up |= event.is_read_closed() || event.is_error();
         self.readable |= event.is_readable() || self.hung_up;
         self.writable |= event.is_writable() || event.is_error();
     }
 
     pub fn is_readable(&self) -> bool {
-        self.readable || self.has_plain()
+        self.readable || self.has_plaintext()
     }
 
     /// Reads at most once. The end of the stream is [`ErrorKind::UnexpectedEof`].
     pub fn read<'a>(&mut self, scratch: &'a mut [u8]) -> io::Result<&'a [u8]> {
-        let count = if self.readable && !self.has_plain() { self.receive(scratch)? } else { 0 };
+        let count = if self.readable && !self.has_plaintext() { self.receive(scratch)? } else { 0 };
         Ok(match &mut self.tunnel {
             Some(tunnel) => tunnel.take(scratch),
             None => &scratch[..count],
         })
     }
 
-    fn has_plain(&self) -> bool {
-        self.tunnel.as_ref().is_some_and(|tunnel| tunnel.has_plain())
+    fn has_plaintext(&self) -> bool {
+        self.tunnel.as_ref().is_some_and(|tunnel| tunnel.has_plaintext())
     }
 
     fn receive(&mut self, scratch: &mut [u8]) -> io::Result<usize> {
@@ -121,7 +121,7 @@ impl Socket {
                 // A short read has emptied the kernel's buffer, and more data will raise an event.
                 self.readable = count == scratch.len() || self.hung_up;
                 if let Some(tunnel) = &mut self.tunnel {
-                    tunnel.absorb(&scratch[..count], &mut self.stream)?;
+                    tunnel.receive(&scratch[..count], &mut self.stream)?;
                 }
                 Ok(count)
             }

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use tallyport_model::{NodeId, event::Event, placement::ShardMap};
 
 /// What is kept travels in every answer to `status`, so it must be little.
-const KEPT_OF_EACH_KIND: usize = 8;
-const KEPT_FOR: Duration = Duration::from_secs(3600);
+const MAX_PER_KIND: usize = 8;
+const EVENT_TTL: Duration = Duration::from_secs(3600);
 
 /// An event, and when it happened by its node's wall clock.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -49,7 +49,7 @@ impl EventLog {
 
         let mut recent = lock(&self.recent);
         let is_alike = |kept: &RecordedEvent| kept.event.kind() == kind;
-        if recent.iter().filter(|kept| is_alike(kept)).count() == KEPT_OF_EACH_KIND {
+        if recent.iter().filter(|kept| is_alike(kept)).count() == MAX_PER_KIND {
             let oldest = recent.iter().position(is_alike).expect("some were counted");
             recent.remove(oldest);
         }
@@ -58,7 +58,7 @@ impl EventLog {
 
     /// The latest events of each kind, the oldest first.
     pub fn recent(&self) -> Vec<RecordedEvent> {
-        let cutoff = unix_ms().saturating_sub(KEPT_FOR.as_millis() as u64);
+        let cutoff = unix_ms().saturating_sub(EVENT_TTL.as_millis() as u64);
         let mut recent = lock(&self.recent);
         recent.retain(|kept| kept.unix_ms >= cutoff);
         recent.iter().cloned().collect()
@@ -85,7 +85,7 @@ mod tests {
         log.record(Event::hot_key(b"stock", 70));
         (1..=100).for_each(|term| log.record(Event::Elected { group: GroupId(0), term }));
         let kept: Vec<_> = log.recent().into_iter().map(|kept| kept.event).collect();
-        assert_eq!(kept.len(), 1 + KEPT_OF_EACH_KIND);
+        assert_eq!(kept.len(), 1 + MAX_PER_KIND);
         assert_eq!(kept[0], Event::hot_key(b"stock", 70));
         assert_eq!(kept.last(), Some(&Event::Elected { group: GroupId(0), term: 100 }));
     }

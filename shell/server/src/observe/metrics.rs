@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use tallyport_model::{Blob, GroupId, HashMap, Instant};
 use tallyport_node::{Counters, Latency, Report, ShardCounters, Worker};
 
-const TALLY_EVERY: Duration = Duration::from_millis(250);
-const PULSE_EVERY: Duration = Duration::from_secs(1);
+const PUBLISH_INTERVAL: Duration = Duration::from_millis(250);
+const RATE_INTERVAL: Duration = Duration::from_secs(1);
 /// How many of the hottest keys are shown, and how much of each.
 const HOT_KEYS: usize = 5;
 const HOT_KEY_BYTES: usize = 128;
@@ -55,69 +55,69 @@ pub struct Rates {
 
 /// A worker's side of its [`WorkerMetrics`].
 #[derive(Default)]
-pub struct Metrics {
-    tally: WorkerMetrics,
+pub struct MetricsPublisher {
+    latest: WorkerMetrics,
     /// Where the current pulse began.
-    base: WorkerMetrics,
+    interval_start: WorkerMetrics,
     /// Each led shard's last counters, which begin again at each election.
-    seen: HashMap<GroupId, ShardCounters>,
+    shard_counters: HashMap<GroupId, ShardCounters>,
 }
 
-impl Metrics {
+impl MetricsPublisher {
     pub fn publish_if_due(
         &mut self,
         worker: &Worker,
         published: &Mutex<WorkerMetrics>,
         now: Instant,
     ) {
-        if now - self.tally.at >= TALLY_EVERY {
+        if now - self.latest.at >= PUBLISH_INTERVAL {
             self.read(worker.report(), now);
-            published.lock().expect("a panic stops the node").clone_from(&self.tally);
+            published.lock().expect("a panic stops the node").clone_from(&self.latest);
         }
     }
 
     fn read(&mut self, report: Report, now: Instant) {
-        let mut tally = WorkerMetrics {
+        let mut latest = WorkerMetrics {
             at: now,
             counters: report.counters,
-            conflicts: self.tally.conflicts,
-            pushes: self.tally.pushes,
-            lookups: self.tally.lookups,
+            conflicts: self.latest.conflicts,
+            pushes: self.latest.pushes,
+            lookups: self.latest.lookups,
             in_flight: report.requests_in_flight as u64,
             disk_full: report.disk_full,
             log_memory: report.log_memory as u64,
             slow: report.slow,
             draining: report.draining,
-            rates: std::mem::take(&mut self.tally.rates),
+            rates: std::mem::take(&mut self.latest.rates),
             ..WorkerMetrics::default()
         };
-        let before = std::mem::take(&mut self.seen);
+        let before = std::mem::take(&mut self.shard_counters);
         for replica in &report.replicas {
-            tally.replicas += 1;
-            tally.leaderless += u64::from(!replica.knows_leader);
+            latest.replicas += 1;
+            latest.leaderless += u64::from(!replica.knows_leader);
             if let Some(leading) = &replica.leading {
                 let mut voters = leading.membership.voters.iter();
-                tally.leaders += 1;
-                tally.lagging += u64::from(voters.any(|voter| !leading.caught_up.contains(voter)));
+                latest.leaders += 1;
+                latest.lagging += u64::from(voters.any(|voter| !leading.caught_up.contains(voter)));
             }
             if let Some(shard) = &replica.shard {
                 let old = before.get(&replica.group).copied().unwrap_or_default();
-                tally.conflicts += shard.counters.conflicts.saturating_sub(old.conflicts);
-                tally.pushes += shard.counters.pushes.saturating_sub(old.pushes);
-                tally.lookups += shard.counters.lookups.saturating_sub(old.lookups);
-                self.seen.insert(replica.group, shard.counters);
-                tally.waiting += shard.waiting as u64;
-                tally.cached_bytes += shard.cached_bytes as u64;
-                tally.open_intents += shard.open_intents as u64;
-                tally.oldest_intent = tally.oldest_intent.max(shard.oldest_intent);
+                latest.conflicts += shard.counters.conflicts.saturating_sub(old.conflicts);
+                latest.pushes += shard.counters.pushes.saturating_sub(old.pushes);
+                latest.lookups += shard.counters.lookups.saturating_sub(old.lookups);
+                self.shard_counters.insert(replica.group, shard.counters);
+                latest.waiting += shard.waiting as u64;
+                latest.cached_bytes += shard.cached_bytes as u64;
+                latest.open_intents += shard.open_intents as u64;
+                latest.oldest_intent = latest.oldest_intent.max(shard.oldest_intent);
             }
         }
-        if now - self.base.at >= PULSE_EVERY {
-            tally.rates = Rates::between(&self.base, &tally, &report.hot_keys);
-            self.base.clone_from(&tally);
+        if now - self.interval_start.at >= RATE_INTERVAL {
+            latest.rates = Rates::between(&self.interval_start, &latest, &report.hot_keys);
+            self.interval_start.clone_from(&latest);
         }
-        log_changes(&self.tally, &tally);
-        self.tally = tally;
+        log_changes(&self.latest, &latest);
+        self.latest = latest;
     }
 }
 

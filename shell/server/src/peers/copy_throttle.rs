@@ -12,7 +12,7 @@ use std::{
 use tallyport_model::{Envelope, Instant, Message, replication::Body};
 
 /// What would have to wait longer is dropped, and its copy asks again.
-const LONGEST_WAIT: Duration = Duration::from_secs(2);
+const MAX_DELAY: Duration = Duration::from_secs(2);
 
 /// What a node's workers share.
 pub struct CopyBudget {
@@ -31,7 +31,7 @@ impl CopyBudget {
     }
 
     /// When `envelope` may leave, if ever.
-    fn book(&self, envelope: &Envelope, now: Instant) -> Option<Instant> {
+    fn reserve(&self, envelope: &Envelope, now: Instant) -> Option<Instant> {
         let Message::Replication(message) = &envelope.message else { return Some(now) };
         let (taken, bytes) = match &message.body {
             Body::SnapshotFetch { .. } => (&self.receiving, self.chunk_bytes),
@@ -41,28 +41,27 @@ impl CopyBudget {
             _ => return Some(now),
         };
         let length = bytes as u64 * 1_000_000_000 / self.bytes_per_second;
-        let extend =
-            |until| (Instant(until) - now <= LONGEST_WAIT).then(|| until.max(now.0) + length);
+        let extend = |until| (Instant(until) - now <= MAX_DELAY).then(|| until.max(now.0) + length);
         taken.fetch_update(Relaxed, Relaxed, extend).ok().map(Instant)
     }
 }
 
 /// One worker's envelopes that wait for their share of the budget.
 #[derive(Default)]
-pub struct Copies {
+pub struct CopyThrottle {
     waiting: BTreeMap<(Instant, u64), Envelope>,
     serial: u64,
 }
 
-impl Copies {
+impl CopyThrottle {
     /// Gives the envelope back if it may leave now.
-    pub fn pass(
+    pub fn admit(
         &mut self,
         envelope: Envelope,
         budget: &CopyBudget,
         now: Instant,
     ) -> Option<Envelope> {
-        let due = budget.book(&envelope, now)?;
+        let due = budget.reserve(&envelope, now)?;
         if due <= now {
             return Some(envelope);
         }

@@ -13,21 +13,21 @@ use serde::Serialize;
 use tallyport_model::{ClusterId, codec, transport::QueueLimits};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::Fault;
+use super::LinkError;
 
 const MAGIC: [u8; 2] = *b"TP";
 /// Rises whenever older nodes could misread what newer ones send.
 pub const FORMAT: u16 = 9;
-const HEADER: usize = 24;
+const HEADER_BYTES: usize = 24;
 /// The largest payload. A frame that is nearly full has room for any message that is not large.
 pub const MAX_PAYLOAD: usize = 1 << 20;
-const _: () = assert!(FULL + QueueLimits::SERVER.large_message <= MAX_PAYLOAD);
+const _: () = assert!(FULL_FRAME_BYTES + QueueLimits::SERVER.large_message <= MAX_PAYLOAD);
 /// The size of the pieces into which a large message is cut.
-pub const FRAGMENT: usize = 128 << 10;
+pub const FRAGMENT_BYTES: usize = 128 << 10;
 /// A frame that has grown this large takes no more messages.
-const FULL: usize = 256 << 10;
+const FULL_FRAME_BYTES: usize = 256 << 10;
 /// What an emptied buffer may keep, so that a burst does not cost memory for ever.
-const SPARE: usize = 2 * FULL;
+const SPARE_BYTES: usize = 2 * FULL_FRAME_BYTES;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
@@ -46,23 +46,23 @@ pub struct Frame<'a> {
 }
 
 /// Takes one frame from the front of `bytes`, if it is all there.
-pub fn take<'a>(bytes: &mut &'a [u8], max_payload: usize) -> Result<Option<Frame<'a>>, Fault> {
-    let Some((header, rest)) = bytes.split_first_chunk::<HEADER>() else { return Ok(None) };
+pub fn take<'a>(bytes: &mut &'a [u8], max_payload: usize) -> Result<Option<Frame<'a>>, LinkError> {
+    let Some((header, rest)) = bytes.split_first_chunk::<HEADER_BYTES>() else { return Ok(None) };
     let word = |at: usize| u64::from_le_bytes(header[at..at + 8].try_into().expect("8 bytes"));
     let (format, length) = ((word(0) >> 16) as u16, (word(0) >> 32) as usize & 0xff_ffff);
     if header[..2] != MAGIC {
-        return Err(Fault::Garbage);
+        return Err(LinkError::Malformed);
     }
     if format != FORMAT {
-        return Err(Fault::Format(format));
+        return Err(LinkError::Format(format));
     }
     let kinds = [Kind::Messages, Kind::Fragment, Kind::LastFragment];
     let Some(&kind) = kinds.get(usize::from(header[7])).filter(|_| length <= max_payload) else {
-        return Err(Fault::Garbage);
+        return Err(LinkError::Malformed);
     };
     let Some((payload, rest)) = rest.split_at_checked(length) else { return Ok(None) };
     if checksum(payload, kind, word(8)) != word(16) {
-        return Err(Fault::Checksum);
+        return Err(LinkError::Checksum);
     }
     *bytes = rest;
     Ok(Some(Frame { kind, cluster: (word(8) != 0).then(|| ClusterId(word(8))), payload }))
@@ -82,8 +82,8 @@ impl Inbound {
         &mut self,
         fresh: &[u8],
         max_payload: usize,
-        mut each: impl FnMut(Frame) -> Result<(), Fault>,
-    ) -> Result<(), Fault> {
+        mut each: impl FnMut(Frame) -> Result<(), LinkError>,
+    ) -> Result<(), LinkError> {
         let in_place = self.0.is_empty();
         if !in_place {
             self.0.extend_from_slice(fresh);
@@ -97,7 +97,7 @@ impl Inbound {
             self.0.extend_from_slice(&fresh[fresh.len() - left..]);
         } else if left < self.0.len() {
             self.0.drain(..self.0.len() - left);
-            self.0.shrink_to(SPARE);
+            self.0.shrink_to(SPARE_BYTES);
         }
         Ok(())
     }
@@ -171,12 +171,15 @@ impl Outbound {
     fn open_frame(&mut self) {
         if self.open.is_none() {
             self.open = Some(self.bytes.len());
-            self.bytes.extend_from_slice(&[0; HEADER]);
+            self.bytes.extend_from_slice(&[0; HEADER_BYTES]);
         }
     }
 
     pub fn seal_if_full(&mut self, cluster: Option<ClusterId>) {
-        if self.open.is_some_and(|start| self.bytes.len() - start - HEADER >= FULL) {
+        if self
+            .open
+            .is_some_and(|start| self.bytes.len() - start - HEADER_BYTES >= FULL_FRAME_BYTES)
+        {
             self.seal(cluster);
         }
     }
@@ -188,7 +191,7 @@ impl Outbound {
 
     fn seal_as(&mut self, kind: Kind, cluster: Option<ClusterId>) {
         let Some(start) = self.open.take() else { return };
-        let (header, payload) = self.bytes[start..].split_at_mut(HEADER);
+        let (header, payload) = self.bytes[start..].split_at_mut(HEADER_BYTES);
         let cluster = cluster.map_or(0, |cluster| cluster.0);
         header[..2].copy_from_slice(&MAGIC);
         header[2..4].copy_from_slice(&FORMAT.to_le_bytes());
@@ -217,7 +220,7 @@ impl Outbound {
         self.written += taken;
         if self.written >= self.backlog() {
             self.bytes.drain(..self.written);
-            self.bytes.shrink_to(SPARE);
+            self.bytes.shrink_to(SPARE_BYTES);
             self.written = 0;
         }
         Ok(taken)

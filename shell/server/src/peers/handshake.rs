@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tallyport_model::{ClusterId, HashMap, NodeId, codec};
 
 use super::{
-    Fault, Lane,
+    Lane, LinkError,
     frame::{self, Frame, Inbound, Outbound},
     receive_budget::ReceiveBudget,
 };
@@ -140,18 +140,18 @@ impl AddressBook {
     }
 
     /// Checked for every frame, since either end may join a cluster after the handshake.
-    pub fn admit(&self, frame: &Frame) -> Result<(), Fault> {
+    pub fn admit(&self, frame: &Frame) -> Result<(), LinkError> {
         match (frame.cluster, self.cluster()) {
-            (Some(theirs), Some(ours)) if theirs != ours => Err(Fault::OtherCluster),
+            (Some(theirs), Some(ours)) if theirs != ours => Err(LinkError::OtherCluster),
             _ => Ok(()),
         }
     }
 
-    pub fn read_greeting(&self, frame: &Frame) -> Result<Hello, Fault> {
-        match codec::decode(frame.payload).map_err(|_| Fault::Garbage)? {
-            Greeting::Refused(reason) => Err(Fault::Refused(reason)),
+    pub fn read_greeting(&self, frame: &Frame) -> Result<Hello, LinkError> {
+        match codec::decode(frame.payload).map_err(|_| LinkError::Malformed)? {
+            Greeting::Refused(reason) => Err(LinkError::Refused(reason)),
             Greeting::Hello(Hello { to: Some(wanted), .. }) if wanted != self.node => {
-                Err(Fault::OtherNode { wanted, found: self.node })
+                Err(LinkError::OtherNode { wanted, found: self.node })
             }
             Greeting::Hello(hello) => {
                 self.admit(frame)?;
@@ -182,10 +182,10 @@ impl PendingPeer {
     }
 
     /// Reads what has arrived. A greeting that is refused is told why.
-    pub fn listen(&mut self, address_book: &AddressBook) -> Result<Option<Hello>, Fault> {
+    pub fn listen(&mut self, address_book: &AddressBook) -> Result<Option<Hello>, LinkError> {
         let result = self.read_hello(address_book);
-        if let Err(fault) = &result {
-            let mut refusal = address_book.opening(Greeting::Refused(fault.to_string()));
+        if let Err(error) = &result {
+            let mut refusal = address_book.opening(Greeting::Refused(error.to_string()));
             _ = refusal.flush(address_book.cluster(), |bytes| self.socket.write(bytes));
         }
         result
@@ -195,7 +195,7 @@ impl PendingPeer {
         AcceptedPeer { socket: self.socket, hello, inbound: self.received.into() }
     }
 
-    fn read_hello(&mut self, address_book: &AddressBook) -> Result<Option<Hello>, Fault> {
+    fn read_hello(&mut self, address_book: &AddressBook) -> Result<Option<Hello>, LinkError> {
         while self.socket.is_readable() {
             self.received.extend_from_slice(self.socket.read(&mut [0; MAX_GREETING])?);
             let mut rest = &self.received[..];

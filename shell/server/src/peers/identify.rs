@@ -6,11 +6,11 @@ use mio::{Events, Poll, Token, net::TcpStream};
 use tallyport_model::NodeId;
 use tallyport_tls::NodeTls;
 
-use super::{AddressBook, Fault, Lane, PendingPeer, resolve};
+use super::{AddressBook, Lane, LinkError, PendingPeer, resolve};
 use crate::net::socket::Socket;
 
 /// An address that swallows packets delays a node's start by this much.
-const ANSWER_WITHIN: Duration = Duration::from_millis(500);
+const REPLY_TIMEOUT: Duration = Duration::from_millis(500);
 /// No node has this name.
 const NOBODY: NodeId = NodeId(0);
 
@@ -19,23 +19,23 @@ pub fn node_at(address: &str, tls: Option<&NodeTls>) -> Option<NodeId> {
     greet(address, tls).ok()
 }
 
-fn greet(address: &str, tls: Option<&NodeTls>) -> Result<NodeId, Fault> {
+fn greet(address: &str, tls: Option<&NodeTls>) -> Result<NodeId, LinkError> {
     let (mut poll, mut events) = (Poll::new()?, Events::with_capacity(1));
     let tunnel = tls.map(NodeTls::dial_peer).transpose()?;
-    let mut socket = Socket::new(TcpStream::connect(resolve(address)?)?).through(tunnel);
+    let mut socket = Socket::new(TcpStream::connect(resolve(address)?)?).with_tls(tunnel);
     socket.register(poll.registry(), Token(0))?;
 
     let address_book = AddressBook::new(NOBODY, String::new(), 0);
     let (mut greeting, mut peer) =
-        (address_book.greet(None, Lane::FOR_STRANGERS), PendingPeer::new(socket));
-    let deadline = Instant::now() + ANSWER_WITHIN;
+        (address_book.greet(None, Lane::FOR_UNKNOWN_NODE), PendingPeer::new(socket));
+    let deadline = Instant::now() + REPLY_TIMEOUT;
     while let Some(left) = deadline.checked_duration_since(Instant::now()) {
         poll.poll(&mut events, Some(left))?;
-        events.iter().for_each(|event| peer.socket.note(event));
+        events.iter().for_each(|event| peer.socket.handle_event(event));
         if let Some(hello) = peer.listen(&address_book)? {
             return Ok(hello.from);
         }
         greeting.flush(None, |bytes| peer.socket.write(bytes))?;
     }
-    Err(Fault::Silent)
+    Err(LinkError::Unresponsive)
 }

@@ -17,11 +17,11 @@ use tallyport_model::{Endpoint, Envelope, Instant, Message};
 /// Up to this many peers, every worker has links of its own and writes to them on every turn.
 const FEW_PEERS: usize = 2;
 /// Beyond that, a node's links together are written about this often.
-const PACKET_EVERY: Duration = Duration::from_micros(100);
+const PACKET_INTERVAL: Duration = Duration::from_micros(100);
 /// In a fleet so large that this is reached, a link has too little traffic to gather anyway.
-const LONGEST_GAP: Duration = Duration::from_millis(4);
+const MAX_GAP: Duration = Duration::from_millis(4);
 /// Every commit and read waits for Raft, whose traffic crews keep to a few links.
-const LONGEST_GAP_FOR_RAFT: Duration = Duration::from_millis(1);
+const MAX_GAP_FOR_RAFT: Duration = Duration::from_millis(1);
 /// How many writes a link that has been quiet may make without a gap.
 const BURST: u32 = 3;
 
@@ -41,7 +41,7 @@ enum Class {
 
 impl Lane {
     /// For a link to whoever is at an address. No envelope for a known node takes it.
-    pub const FOR_STRANGERS: Lane = Lane { number: 0, of: 0, class: Class::Data };
+    pub const FOR_UNKNOWN_NODE: Lane = Lane { number: 0, of: 0, class: Class::Data };
 
     /// For the link monitor's pings and pongs. Each node sends these only on a connection that it
     /// dialled itself, so a firewall that stops one node from dialling counts as a broken link.
@@ -54,15 +54,15 @@ impl Lane {
             message if message.is_control() => Class::Control,
             _ => Class::Data,
         };
-        let place = match (envelope.from.endpoint, envelope.to.endpoint) {
+        let endpoint = match (envelope.from.endpoint, envelope.to.endpoint) {
             (shard @ Endpoint::Group(_), Endpoint::Coordinator(_)) => shard,
-            (_, place) => place,
+            (_, endpoint) => endpoint,
         };
         let of = match peers <= FEW_PEERS {
             true => workers,
             false => (usize::from(workers) / peers).max(1) as u16,
         };
-        Lane { number: place.worker(workers) % of, of, class }
+        Lane { number: endpoint.worker(workers) % of, of, class }
     }
 
     /// The worker that holds this end of the lane to the peer of this rank. Links are dealt out
@@ -74,29 +74,29 @@ impl Lane {
     /// The time between two writes, while the link is busy.
     pub fn gap(self, peers: usize, carries_raft: bool) -> Duration {
         let links = if peers <= FEW_PEERS { 0 } else { peers * usize::from(self.of) };
-        let longest = if carries_raft { LONGEST_GAP_FOR_RAFT } else { LONGEST_GAP };
-        (PACKET_EVERY * links as u32).min(longest)
+        let longest = if carries_raft { MAX_GAP_FOR_RAFT } else { MAX_GAP };
+        (PACKET_INTERVAL * links as u32).min(longest)
     }
 }
 
 /// Spaces out one link's writes.
 #[derive(Default)]
-pub struct Spacing {
+pub struct WritePacer {
     /// When the writes so far would have ended, had each waited for its gap.
-    booked: Instant,
+    reserved_until: Instant,
 }
 
-impl Spacing {
+impl WritePacer {
     /// When the next write is due.
     pub fn due(&self, gap: Duration) -> Instant {
-        Instant(self.booked.0.saturating_sub((gap * BURST).as_nanos() as u64))
+        Instant(self.reserved_until.0.saturating_sub((gap * BURST).as_nanos() as u64))
     }
 
     /// Whether to write now. A little early will do, so that one wake-up serves several links.
     pub fn admit(&mut self, gap: Duration, now: Instant) -> bool {
         let is_due = self.due(gap) <= now + gap / 2;
         if is_due {
-            self.booked = self.booked.max(now).min(now + gap * (BURST + 1)) + gap;
+            self.reserved_until = self.reserved_until.max(now).min(now + gap * (BURST + 1)) + gap;
         }
         is_due
     }
@@ -148,9 +148,9 @@ mod tests {
         for peers in [4, 14, 39] {
             let mut packets = 0;
             for lane in lanes(peers) {
-                let (mut spacing, gap) = (Spacing::default(), lane.gap(peers, false));
+                let (mut write_pacer, gap) = (WritePacer::default(), lane.gap(peers, false));
                 let turns = (0..100_000).map(|turn| Instant(turn * 10_000));
-                packets += peers * turns.filter(|&now| spacing.admit(gap, now)).count();
+                packets += peers * turns.filter(|&now| write_pacer.admit(gap, now)).count();
             }
             assert!((10_000..10_200).contains(&packets), "{packets} to {peers} peers");
         }
@@ -158,7 +158,7 @@ mod tests {
 
     #[test]
     fn a_quiet_link_does_not_wait() {
-        let (mut spacing, now) = (Spacing::default(), Instant(1_000_000_000));
-        assert!((0..BURST).all(|_| spacing.admit(LONGEST_GAP, now)));
+        let (mut write_pacer, now) = (WritePacer::default(), Instant(1_000_000_000));
+        assert!((0..BURST).all(|_| write_pacer.admit(MAX_GAP, now)));
     }
 }

@@ -8,21 +8,21 @@ use std::time::Duration;
 use tallyport_model::{Envelope, Instant, Message, NodeId, codec, health::PacketCount};
 
 use super::{
-    AddressBook, Fault, Lane, Target,
+    AddressBook, Lane, LinkError, Target,
     frame::{Inbound, Kind, MAX_PAYLOAD},
     handshake::AcceptedPeer,
-    lanes::Spacing,
+    lanes::WritePacer,
     receive_budget::{Reassembly, Reservation},
     send_queue::SendQueue,
 };
 use crate::net::socket::Socket;
 
 /// How long to wait for a message that would show the peer that we heard it.
-const ACKNOWLEDGE_AFTER: Duration = Duration::from_millis(250);
-const DEAD_AFTER: Duration = Duration::from_millis(1750);
+const ACK_DELAY: Duration = Duration::from_millis(250);
+const DEAD_TIMEOUT: Duration = Duration::from_millis(1750);
 /// A link that is this quiet gives back its buffers, since a node may have a thousand such.
-const QUIET_AFTER: Duration = Duration::from_millis(250);
-const IDLE_AFTER: Duration = Duration::from_secs(60);
+const TRIM_DELAY: Duration = Duration::from_millis(250);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Link {
     /// Missing while a name is being resolved.
@@ -41,13 +41,13 @@ pub struct Link {
     /// The fragments so far of the large message that is arriving.
     fragments: Reassembly,
     outbound: SendQueue,
-    spacing: Spacing,
+    write_pacer: WritePacer,
     /// Whether there is a Raft message among what is unsent.
     carries_raft: bool,
     /// Since when we have been sending without hearing anything.
     waiting_since: Option<Instant>,
     /// Since when we have been hearing without sending anything.
-    owing_since: Option<Instant>,
+    unacknowledged_since: Option<Instant>,
     last_heard: Instant,
     /// The socket's totals when they were last read, and whether it has been written to since.
     packets_counted: PacketCount,
@@ -75,8 +75,8 @@ impl Link {
             listed_to_flush: false,
             inbound: Inbound::default(),
             waiting_since: Some(now),
-            owing_since: None,
-            spacing: Spacing::default(),
+            unacknowledged_since: None,
+            write_pacer: WritePacer::default(),
             carries_raft: false,
             last_heard: now,
             packets_counted: PacketCount::default(),
@@ -102,8 +102,8 @@ impl Link {
             listed_to_flush: false,
             inbound,
             waiting_since: None,
-            owing_since: None,
-            spacing: Spacing::default(),
+            unacknowledged_since: None,
+            write_pacer: WritePacer::default(),
             carries_raft: false,
             last_heard: now,
             packets_counted: PacketCount::default(),
@@ -114,22 +114,22 @@ impl Link {
     pub fn send(&mut self, envelope: &Envelope, address_book: &AddressBook, now: Instant) {
         self.outbound.push(envelope, address_book.cluster());
         self.waiting_since.get_or_insert(now);
-        self.owing_since = None;
+        self.unacknowledged_since = None;
         self.carries_raft |= matches!(envelope.message, Message::Replication(_));
     }
 
     /// When what is unsent should be written.
     pub fn due(&self, address_book: &AddressBook) -> Instant {
-        self.spacing.due(self.lane.gap(address_book.peers(), self.carries_raft))
+        self.write_pacer.due(self.lane.gap(address_book.peers(), self.carries_raft))
     }
 
     /// Whether to [`flush`](Link::flush) now, or to let more gather.
-    pub fn take_turn(&mut self, address_book: &AddressBook, now: Instant) -> bool {
-        self.spacing.admit(self.lane.gap(address_book.peers(), self.carries_raft), now)
+    pub fn admit_write(&mut self, address_book: &AddressBook, now: Instant) -> bool {
+        self.write_pacer.admit(self.lane.gap(address_book.peers(), self.carries_raft), now)
     }
 
     /// Writes what it can, and says whether it could write more at once.
-    pub fn flush(&mut self, address_book: &AddressBook) -> Result<bool, Fault> {
+    pub fn flush(&mut self, address_book: &AddressBook) -> Result<bool, LinkError> {
         self.carries_raft = false;
         self.has_uncounted_packets = true;
         let Some(socket) = &mut self.socket else { return Ok(false) };
@@ -161,7 +161,7 @@ impl Link {
         address_book: &AddressBook,
         now: Instant,
         deliver: &mut impl FnMut(Envelope),
-    ) -> Result<bool, Fault> {
+    ) -> Result<bool, LinkError> {
         let Some(socket) = &mut self.socket else { return Ok(false) };
         let fresh = socket.read(scratch)?;
         let mut delivered = false;
@@ -176,38 +176,38 @@ impl Link {
                 if frame.kind == Kind::LastFragment
                     && let Some(encoded) = self.fragments.finish()
                 {
-                    deliver(codec::decode(&encoded).map_err(|_| Fault::Garbage)?);
+                    deliver(codec::decode(&encoded).map_err(|_| LinkError::Malformed)?);
                 }
                 delivered = true;
                 return Ok(());
             }
             while !frame.payload.is_empty() {
-                deliver(codec::take(&mut frame.payload).map_err(|_| Fault::Garbage)?);
+                deliver(codec::take(&mut frame.payload).map_err(|_| LinkError::Malformed)?);
                 delivered = true;
             }
             Ok(())
         })?;
         if !self.inbound_memory.resize(self.inbound.memory()) {
-            return Err(Fault::OutOfMemory);
+            return Err(LinkError::OutOfMemory);
         }
         if !fresh.is_empty() {
             (self.waiting_since, self.last_heard) = (None, now);
         }
         if delivered || !self.inbound.is_empty() {
-            self.owing_since.get_or_insert(now);
+            self.unacknowledged_since.get_or_insert(now);
         }
         Ok(socket.is_readable())
     }
 
     /// Queues an empty frame if one is due.
     pub fn acknowledge(&mut self, now: Instant) {
-        if self.owing_since.take_if(|since| now - *since >= ACKNOWLEDGE_AFTER).is_some() {
+        if self.unacknowledged_since.take_if(|since| now - *since >= ACK_DELAY).is_some() {
             self.outbound.push_empty();
         }
     }
 
     pub fn trim_if_quiet(&mut self, now: Instant) {
-        if now - self.last_heard >= QUIET_AFTER && !self.has_backlog() && self.inbound.is_empty() {
+        if now - self.last_heard >= TRIM_DELAY && !self.has_backlog() && self.inbound.is_empty() {
             self.inbound.trim();
             self.inbound_memory.resize(0);
             self.outbound.trim();
@@ -222,10 +222,10 @@ impl Link {
     }
 
     /// Fails if the link should close.
-    pub fn verdict(&self, now: Instant) -> Result<(), Fault> {
+    pub fn check_timeouts(&self, now: Instant) -> Result<(), LinkError> {
         match self.waiting_since {
-            Some(since) if now - since >= DEAD_AFTER => Err(Fault::Silent),
-            None if now - self.last_heard >= IDLE_AFTER => Err(Fault::Idle),
+            Some(since) if now - since >= DEAD_TIMEOUT => Err(LinkError::Unresponsive),
+            None if now - self.last_heard >= IDLE_TIMEOUT => Err(LinkError::Idle),
             _ => Ok(()),
         }
     }

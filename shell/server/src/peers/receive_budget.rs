@@ -11,7 +11,7 @@ use std::sync::{
 use tallyport_model::rows::MAX_ENTRY_BYTES;
 
 /// The largest message always fits, however little memory the node has.
-const LEAST_BYTES: usize = MAX_ENTRY_BYTES + (16 << 20);
+const MIN_BYTES: usize = MAX_ENTRY_BYTES + (16 << 20);
 /// Each budget is this fraction of the node's memory, if that is more.
 const MEMORY_DIVISOR: usize = 4;
 
@@ -30,7 +30,7 @@ pub struct Reservation {
 
 impl ReceiveBudget {
     pub fn for_node_with(memory: usize) -> ReceiveBudget {
-        ReceiveBudget { limit: LEAST_BYTES.max(memory / MEMORY_DIVISOR), used: Arc::default() }
+        ReceiveBudget { limit: MIN_BYTES.max(memory / MEMORY_DIVISOR), used: Arc::default() }
     }
 
     pub fn empty_reservation(&self) -> Reservation {

@@ -8,7 +8,7 @@ use std::{collections::VecDeque, io};
 
 use tallyport_model::{ClusterId, Envelope, GroupId, transport::QueueLimits};
 
-use super::frame::{FRAGMENT, Outbound};
+use super::frame::{FRAGMENT_BYTES, Outbound};
 
 const LIMITS: QueueLimits = QueueLimits::SERVER;
 /// The most that one flush cuts into fragments, so that a fast link cannot hold up a turn.
@@ -90,7 +90,8 @@ impl SendQueue {
     }
 
     fn must_follow_large(&self, envelope: &Envelope) -> bool {
-        let same_stream = |stream| self.large.iter().any(|it| it.append_stream == Some(stream));
+        let same_stream =
+            |stream| self.large.iter().any(|queued| queued.append_stream == Some(stream));
         !self.large.is_empty() && envelope.append_stream().is_some_and(same_stream)
     }
 
@@ -119,10 +120,10 @@ impl SendQueue {
         if self.large.is_empty() || self.until_last_fragment > 0 {
             return 0;
         }
-        let (share, mut cut) = (self.frames.backlog().max(FRAGMENT), 0);
+        let (share, mut cut) = (self.frames.backlog().max(FRAGMENT_BYTES), 0);
         while let Some(message) = self.large.front_mut().filter(|_| cut < share) {
             let rest = &message.encoded[message.framed..];
-            let (length, is_last) = (rest.len().min(FRAGMENT), rest.len() <= FRAGMENT);
+            let (length, is_last) = (rest.len().min(FRAGMENT_BYTES), rest.len() <= FRAGMENT_BYTES);
             self.frames.push_fragment(&rest[..length], is_last, cluster);
             message.framed += length;
             self.sent_bulk |= message.is_bulk;

@@ -20,7 +20,7 @@ struct End {
     address_book: Arc<AddressBook>,
     peers: Peers,
     strangers: Vec<PendingPeer>,
-    refusals: Vec<Fault>,
+    refusals: Vec<LinkError>,
     received: Vec<u64>,
     /// The most that one turn reads from a link.
     read_size: usize,
@@ -66,7 +66,7 @@ impl End {
         self.peers.send(Target::Node(NodeId(to)), Lane::of(&envelope, 1, 1), &envelope, self.now);
     }
 
-    fn dispatcher(&mut self, envelope: &Envelope) {
+    fn send_envelope(&mut self, envelope: &Envelope) {
         self.peers.send(
             Target::Node(envelope.to.node),
             Lane::of(envelope, 1, 1),
@@ -86,7 +86,7 @@ impl End {
 
     fn greet(&mut self, address: String) {
         let envelope = self.envelope(0, 0);
-        self.peers.send(Target::Address(address), Lane::FOR_STRANGERS, &envelope, self.now);
+        self.peers.send(Target::Address(address), Lane::FOR_UNKNOWN_NODE, &envelope, self.now);
     }
 
     fn sends_on_its_own_link(&self, to: u64) -> bool {
@@ -105,14 +105,14 @@ impl End {
         self.poll.poll(&mut events, Some(Duration::from_millis(1))).unwrap();
         for event in &events {
             if event.token() != Token(0) {
-                self.peers.note(event);
+                self.peers.handle_event(event);
                 continue;
             }
             let mut stranger = self.strangers.pop().unwrap();
-            stranger.socket.note(event);
+            stranger.socket.handle_event(event);
             match stranger.listen(&self.address_book) {
                 Ok(None) => self.strangers.push(stranger),
-                Err(fault) => self.refusals.push(fault),
+                Err(error) => self.refusals.push(error),
                 Ok(Some(hello)) => {
                     stranger.socket.deregister(self.poll.registry()).unwrap();
                     self.peers.accept(stranger.into_accepted(hello), self.now);
@@ -185,7 +185,7 @@ fn nothing_reaches_another_cluster_or_an_addresss_new_owner() {
         run_until(&mut a, &mut b, |a, _| a.peers.links.is_empty());
         assert!(matches!(
             (node, &b.refusals[..]),
-            (2, [Fault::OtherCluster]) | (3, [Fault::OtherNode { .. }])
+            (2, [LinkError::OtherCluster]) | (3, [LinkError::OtherNode { .. }])
         ));
         a.send(2, 2);
         assert!(b.received.is_empty() && a.peers.links.is_empty(), "it backs off");
@@ -197,7 +197,7 @@ fn a_silent_peer_is_given_up_within_two_seconds() {
     let (mut a, _silent) = linked();
     a.send(2, 1);
     for _ in 0..8 {
-        a.now = a.now + CHECK_EVERY;
+        a.now = a.now + CHECK_INTERVAL;
         a.turn();
     }
     assert!(a.peers.links.is_empty());
@@ -208,23 +208,23 @@ fn a_peer_with_nothing_to_say_still_shows_that_it_listens() {
     let (mut a, mut b) = linked();
     a.send(2, 1);
     run_until(&mut a, &mut b, |_, b| b.received == [0, 1]);
-    b.now = b.now + CHECK_EVERY;
+    b.now = b.now + CHECK_INTERVAL;
     let two_seconds = Instant(0) + Duration::from_secs(2);
-    run_until(&mut a, &mut b, |a, _| a.peers.links[0].verdict(two_seconds).is_ok());
+    run_until(&mut a, &mut b, |a, _| a.peers.links[0].check_timeouts(two_seconds).is_ok());
 }
 
 #[test]
 fn all_of_a_nodes_copies_share_one_rate_and_nothing_else_waits() {
     let (end, second) = (End::new(1, 7), Duration::from_secs(1));
     let (budget, mut workers) =
-        (CopyBudget::new(1000, 100), [Copies::default(), Copies::default()]);
+        (CopyBudget::new(1000, 100), [CopyThrottle::default(), CopyThrottle::default()]);
     let (from, to) = (ReplicaId::new(NodeId(1), 0), ReplicaId::new(NodeId(2), 0));
     let body = Body::SnapshotFetch { index: 1, after: None };
     let pull = replication::Message::new(from, to, 1, Health::Empty, body);
     let pull = Envelope { message: Message::Replication(pull), ..end.envelope(2, 0) };
-    let at_once = (0..100).filter_map(|nth| workers[nth % 2].pass(pull.clone(), &budget, end.now));
+    let at_once = (0..100).filter_map(|nth| workers[nth % 2].admit(pull.clone(), &budget, end.now));
     assert_eq!(at_once.count(), 1);
-    assert!(workers[0].pass(end.envelope(2, 0), &budget, end.now).is_some());
+    assert!(workers[0].admit(end.envelope(2, 0), &budget, end.now).is_some());
 
     let mut due_by = |now| -> usize {
         workers.iter_mut().map(|copies| std::iter::from_fn(|| copies.take_due(now)).count()).sum()
@@ -242,10 +242,10 @@ fn append(bytes: usize) -> Body {
 fn small_messages_overtake_a_large_one_but_its_groups_appends_do_not() {
     let (mut a, mut b) = linked();
     b.read_size = 1 << 20;
-    a.dispatcher(&a.raft(0, 1, append(20 << 20)));
+    a.send_envelope(&a.raft(0, 1, append(20 << 20)));
     a.turn();
-    a.dispatcher(&a.raft(0, 2, append(10)));
-    a.dispatcher(&a.raft(1, 3, append(10)));
+    a.send_envelope(&a.raft(0, 2, append(10)));
+    a.send_envelope(&a.raft(1, 3, append(10)));
     a.send(2, 4);
     run_until(&mut a, &mut b, |_, b| b.received.len() == 5);
     assert_eq!(b.received, [0, 3, 4, 1, 2]);
@@ -273,11 +273,11 @@ fn each_packet_is_counted_once() {
 fn a_message_of_any_size_arrives_and_a_resend_of_it_is_not_queued() {
     let (mut a, mut b) = linked();
     b.read_size = 1 << 20;
-    a.dispatcher(&a.raft(0, 1, append(1 << 20)));
-    a.dispatcher(&a.raft(0, 2, append(1 << 20)));
-    a.dispatcher(&a.raft(0, 3, append(70 << 20)));
+    a.send_envelope(&a.raft(0, 1, append(1 << 20)));
+    a.send_envelope(&a.raft(0, 2, append(1 << 20)));
+    a.send_envelope(&a.raft(0, 3, append(70 << 20)));
     // The queue of large messages is now full, and that of small ones is not.
-    a.dispatcher(&a.raft(1, 4, append(1 << 20)));
+    a.send_envelope(&a.raft(1, 4, append(1 << 20)));
     a.send(2, 5);
     run_until(&mut a, &mut b, |_, b| b.received.contains(&3));
     assert_eq!(b.received, [0, 5, 1, 3]);
@@ -287,9 +287,9 @@ fn a_message_of_any_size_arrives_and_a_resend_of_it_is_not_queued() {
 #[test]
 fn a_heartbeat_overtakes_data_that_has_already_been_written() {
     let (mut a, mut b) = linked();
-    (1..=1000).for_each(|number| a.dispatcher(&a.raft(0, number, append(5000))));
+    (1..=1000).for_each(|number| a.send_envelope(&a.raft(0, number, append(5000))));
     a.turn();
-    a.dispatcher(&a.raft(
+    a.send_envelope(&a.raft(
         0,
         9999,
         Body::Heartbeat { commit: Position::default(), needed_after: 0 },
@@ -306,15 +306,15 @@ fn a_node_that_cannot_dial_answers_no_ping_and_says_so() {
         ..end.envelope(to, 1)
     };
     a.address_book.learn(NodeId(2), &b.address());
-    a.dispatcher(&ping(&a, 2));
+    a.send_envelope(&ping(&a, 2));
     run_until(&mut a, &mut b, |_, b| b.received == [1]);
 
     // From now on nothing listens at the address that `b` has for `a`.
     b.address_book.learn(NodeId(1), "127.0.0.1:1");
-    b.dispatcher(&ping(&b, 1));
+    b.send_envelope(&ping(&b, 1));
     run_until(&mut a, &mut b, |_, b| !b.peers.backoffs.is_empty());
     assert_eq!(b.peers.take_failed_dial(), None);
-    b.now = b.now + LONGEST_BACKOFF;
+    b.now = b.now + MAX_BACKOFF;
     b.send(1, 2);
     run_until(&mut a, &mut b, |_, b| b.peers.failed_dials == [NodeId(1)]);
     assert_eq!(b.peers.exits, [NodeId(1)], "two dials were refused, and only the first is news");

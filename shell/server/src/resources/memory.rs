@@ -8,18 +8,18 @@
 use std::time::Duration;
 
 /// Room for the largest request, however little memory there is.
-const LEAST_FOR_CLIENTS: usize = 32 << 20;
+const MIN_CLIENT_BYTES: usize = 32 << 20;
 /// A worker writes a reply in one turn, so more memory does not allow a larger one than this.
-const MOST_FOR_A_REPLY: usize = 256 << 20;
+const MAX_REPLY_BYTES: usize = 256 << 20;
 /// What a burst of large requests needs, however little memory there is.
-const LEAST_FOR_BURSTS: usize = 128 << 20;
+const MIN_BURST_BYTES: usize = 128 << 20;
 /// The caches keep this fraction of their share, whoever else is at fault.
-const LEAST_CACHE_DIVISOR: usize = 8;
+const MIN_CACHE_DIVISOR: usize = 8;
 
 /// About as fast as a node has been seen to grow, in bytes a second.
-const FASTEST_GROWTH: f64 = 1e9;
-const SOONEST_LOOK: Duration = Duration::from_millis(20);
-const LATEST_LOOK: Duration = Duration::from_millis(500);
+const MAX_GROWTH_RATE: f64 = 1e9;
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy)]
 pub struct Shares {
@@ -27,28 +27,28 @@ pub struct Shares {
     pub storage: usize,
     pub clients: usize,
     /// The resident size to stay under. The rest of the memory is for bursts between two looks.
-    aim: usize,
+    target: usize,
     /// Halfway from there to the bound.
-    pub brink: usize,
+    pub high_watermark: usize,
 }
 
 impl Shares {
     pub fn of(memory: usize) -> Shares {
         let eighth = memory / 8;
-        let clients = eighth.max(LEAST_FOR_CLIENTS);
-        let aim = memory - eighth.max(LEAST_FOR_BURSTS).min(memory / 3);
+        let clients = eighth.max(MIN_CLIENT_BYTES);
+        let target = memory - eighth.max(MIN_BURST_BYTES).min(memory / 3);
         Shares {
             caches: 3 * eighth,
             storage: 3 * eighth,
             clients,
-            aim,
-            brink: aim.midpoint(memory),
+            target,
+            high_watermark: target.midpoint(memory),
         }
     }
 
     /// A buffer grows by doubling, so the client of a larger reply might be closed before it had read it.
     pub fn largest_reply(&self) -> usize {
-        (self.clients / 2).min(MOST_FOR_A_REPLY)
+        (self.clients / 2).min(MAX_REPLY_BYTES)
     }
 
     /// The most that one transaction may edit in place. Each byte is copied about eight times.
@@ -58,41 +58,42 @@ impl Shares {
 
     /// The most that one request may need in a shard's cache at once.
     pub fn largest_request(&self) -> usize {
-        (self.caches / 3 * 2).max(LEAST_FOR_CLIENTS)
+        (self.caches / 3 * 2).max(MIN_CLIENT_BYTES)
     }
 
     /// What the caches may hold next, given what they and the process hold now. They take only half
     /// of any room, since a cached byte costs more than a byte.
     pub fn cache_allowance(&self, cached: usize, resident: usize) -> usize {
-        let allowance = match self.aim.checked_sub(resident) {
+        let allowance = match self.target.checked_sub(resident) {
             Some(room) => cached + room / 2,
-            None => cached.saturating_sub(resident - self.aim),
+            None => cached.saturating_sub(resident - self.target),
         };
-        allowance.clamp(self.caches / LEAST_CACHE_DIVISOR, self.caches)
+        allowance.clamp(self.caches / MIN_CACHE_DIVISOR, self.caches)
     }
 }
 
 /// Looks at the resident size more often, the nearer that is to the bound.
 pub struct MemoryMonitor {
-    brink: usize,
+    high_watermark: usize,
     last: usize,
 }
 
 impl MemoryMonitor {
     pub fn new(memory: usize) -> MemoryMonitor {
-        MemoryMonitor { brink: Shares::of(memory).brink, last: 0 }
+        MemoryMonitor { high_watermark: Shares::of(memory).high_watermark, last: 0 }
     }
 
     /// Calls `relieve` if need be, and says how soon to look again.
-    pub fn look(&mut self, resident: usize, relieve: impl FnOnce()) -> Duration {
+    pub fn check(&mut self, resident: usize, relieve: impl FnOnce()) -> Duration {
         if std::mem::replace(&mut self.last, resident) == resident {
-            return LATEST_LOOK;
+            return MAX_CHECK_INTERVAL;
         }
-        if resident > self.brink {
+        if resident > self.high_watermark {
             relieve();
         }
-        let room = self.brink.saturating_sub(resident) as f64;
-        Duration::from_secs_f64(room / FASTEST_GROWTH).clamp(SOONEST_LOOK, LATEST_LOOK)
+        let room = self.high_watermark.saturating_sub(resident) as f64;
+        Duration::from_secs_f64(room / MAX_GROWTH_RATE)
+            .clamp(MIN_CHECK_INTERVAL, MAX_CHECK_INTERVAL)
     }
 }
 
@@ -119,14 +120,14 @@ mod tests {
     }
 
     #[test]
-    fn a_memory_monitor_hurries_only_near_the_bound_and_only_while_something_is_happening() {
+    fn memory_is_checked_more_often_only_while_it_changes_near_the_bound() {
         let mut memory_monitor = MemoryMonitor::new(1600 * MIB);
-        let mut look = |resident| {
+        let mut check = |resident| {
             let mut released = false;
-            (memory_monitor.look(resident * MIB, || released = true).as_millis(), released)
+            (memory_monitor.check(resident * MIB, || released = true).as_millis(), released)
         };
-        let looks = [100, 1400, 1550, 1550].map(&mut look);
-        assert_eq!(looks, [(500, false), (104, false), (20, true), (500, false)]);
+        let checks = [100, 1400, 1550, 1550].map(&mut check);
+        assert_eq!(checks, [(500, false), (104, false), (20, true), (500, false)]);
     }
 
     #[test]

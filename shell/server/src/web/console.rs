@@ -19,54 +19,54 @@ use tallyport_redis::limits::MAX_ID_BYTES;
 
 use super::{console_metrics::ConsoleMetrics, node_handle::NodeHandle};
 use crate::{
-    clients::console_requests::Heard,
+    clients::console_requests::ConsoleResponse,
     net::http::Reply,
     observe::{events::RecordedEvent, metrics::Rates},
 };
 
 const JSON: &str = "application/json";
 /// An overview is reused for this long, and for longer in a larger cluster, where it costs more.
-const FRESH_FOR: Duration = Duration::from_millis(900);
-const FRESH_FOR_EACH_NODE: Duration = Duration::from_millis(4);
+const OVERVIEW_TTL: Duration = Duration::from_millis(900);
+const OVERVIEW_TTL_PER_NODE: Duration = Duration::from_millis(4);
 
 /// How many of the whole cluster's events an overview lists.
 const LISTED_EVENTS: usize = 100;
 
 /// The last overview and when it expires. All viewers share it.
 #[derive(Default)]
-pub struct Overviews(Mutex<Option<(String, Instant)>>);
+pub struct OverviewCache(Mutex<Option<(String, Instant)>>);
 
-pub fn overview(node_handle: &NodeHandle, overviews: &Overviews) -> Result<Reply, Reply> {
-    let mut last = overviews.0.lock().expect("a panic stops the node");
+pub fn overview(node_handle: &NodeHandle, cache: &OverviewCache) -> Result<Reply, Reply> {
+    let mut last = cache.0.lock().expect("a panic stops the node");
     if let Some((page, _)) = last.as_ref().filter(|(_, expires)| Instant::now() < *expires) {
         return Ok(Reply::found(JSON, page));
     }
     let asked = Instant::now();
-    let Heard::Admin(AdminAnswer::Overview(overview)) =
+    let ConsoleResponse::Admin(AdminAnswer::Overview(overview)) =
         node_handle.ask(|ticket| Input::Admin(ticket, AdminRequest::Overview))?
     else {
         return Err(Reply::text(503, "the node is too busy to ask the others\n"));
     };
-    let lasts = FRESH_FOR + FRESH_FOR_EACH_NODE * overview.status.nodes.len() as u32;
-    let page = describe(&overview, lasts).to_string();
-    *last = Some((page.clone(), asked + lasts));
+    let ttl = OVERVIEW_TTL + OVERVIEW_TTL_PER_NODE * overview.status.nodes.len() as u32;
+    let page = describe(&overview, ttl).to_string();
+    *last = Some((page.clone(), asked + ttl));
     Ok(Reply::found(JSON, page))
 }
 
-fn describe(Overview { status, console_metrics, shards }: &Overview, lasts: Duration) -> Value {
+fn describe(Overview { status, console_metrics, shards }: &Overview, ttl: Duration) -> Value {
     let mut total = Rates::default();
     let mut events = Vec::new();
     let console_metrics: Vec<_> = (console_metrics.iter().zip(&status.nodes))
-        .map(|(console_metrics, node)| {
+        .map(|(encoded, node)| {
             // A node of another release may say it differently. It is then shown without.
-            let console_metrics: ConsoleMetrics = codec::decode(console_metrics).ok()?;
-            total.add(&console_metrics.rates);
-            events.extend(console_metrics.events.into_iter().map(|event| (node, event)));
+            let metrics: ConsoleMetrics = codec::decode(encoded).ok()?;
+            total.add(&metrics.rates);
+            events.extend(metrics.events.into_iter().map(|event| (node, event)));
             Some(json!({
-                "rates": rates(&console_metrics.rates),
-                "clients": console_metrics.clients,
-                "uptime_seconds": console_metrics.uptime_seconds,
-                "disk": {"used": console_metrics.disk_used, "free": console_metrics.disk_free, "full": console_metrics.disk_full},
+                "rates": rates(&metrics.rates),
+                "clients": metrics.clients,
+                "uptime_seconds": metrics.uptime_seconds,
+                "disk": {"used": metrics.disk_used, "free": metrics.disk_free, "full": metrics.disk_full},
             }))
         })
         .collect();
@@ -75,7 +75,7 @@ fn describe(Overview { status, console_metrics, shards }: &Overview, lasts: Dura
         json!({"key": text(key), "heat": heat, "shard": shard})
     };
     json!({
-        "refresh_ms": lasts.as_millis() as u64,
+        "refresh_ms": ttl.as_millis() as u64,
         "taken_ms": SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         "status": status,
         "rates": rates(&total),
@@ -139,15 +139,15 @@ pub fn transaction(node_handle: &NodeHandle, query: &str) -> Result<Reply, Reply
     }
     let peek = Request::Peek { id: Blob::new(&id) };
     let outcome = match node_handle.ask(|ticket| Input::Request(ticket, peek))? {
-        Heard::Answer(Answer::NoOutcome) => json!({"outcome": null}),
-        Heard::Answer(Answer::Final(Outcome::Committed { outputs, .. })) => {
+        ConsoleResponse::Answer(Answer::NoOutcome) => json!({"outcome": null}),
+        ConsoleResponse::Answer(Answer::Final(Outcome::Committed { outputs, .. })) => {
             json!({"outcome": "committed", "values": outputs.iter().map(value).collect::<Vec<_>>()})
         }
-        Heard::Answer(Answer::Final(Outcome::Aborted(fault))) => {
+        ConsoleResponse::Answer(Answer::Final(Outcome::Aborted(fault))) => {
             let (reason, clause) = tallyport_redis::explain(&fault);
             json!({"outcome": "aborted", "reason": reason, "clause": clause})
         }
-        Heard::Answer(Answer::Expired) => {
+        ConsoleResponse::Answer(Answer::Expired) => {
             return Err(Reply::text(410, "this ID is older than outcomes are kept\n"));
         }
         _ => return Err(Reply::text(503, "the shard that holds this ID cannot answer now\n")),

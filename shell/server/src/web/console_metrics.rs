@@ -28,17 +28,18 @@ pub struct ConsoleMetrics {
 
 /// Not for a worker to call, since asking the disk for its size may take a lock.
 pub fn take_console_metrics(node: &Shared) {
-    let (tallies, disk, mut rates) = (node.tallies(), node.disk.usage(), Rates::default());
-    tallies.iter().for_each(|tally| rates.add(&tally.rates));
+    let (worker_metrics, disk, mut rates) =
+        (node.worker_metrics(), node.disk.usage(), Rates::default());
+    worker_metrics.iter().for_each(|metrics| rates.add(&metrics.rates));
     let console_metrics = ConsoleMetrics {
         rates,
         clients: node.clients.total_connections(),
-        uptime_seconds: node.born.elapsed().as_secs(),
+        uptime_seconds: node.started_at.elapsed().as_secs(),
         disk_used: disk.log_bytes + disk.engine_bytes,
         disk_free: disk.free_bytes,
-        disk_full: tallies.iter().any(|tally| tally.disk_full),
+        disk_full: worker_metrics.iter().any(|metrics| metrics.disk_full),
         events: node.events.recent(),
     };
     node.mailbox(0)
-        .dispatcher(Mail::Input(Input::ConsoleMetrics(codec::encode(&console_metrics).into())));
+        .send(Mail::Input(Input::ConsoleMetrics(codec::encode(&console_metrics).into())));
 }

@@ -8,7 +8,9 @@ use std::{
 use tallyport_model::request::Ticket;
 use tallyport_node::Input;
 
-use crate::{clients::console_requests::Heard, mail::Mail, net::http::Reply, shared::Shared};
+use crate::{
+    clients::console_requests::ConsoleResponse, mail::Mail, net::http::Reply, shared::Shared,
+};
 
 /// A little over the time within which every request is answered.
 const TIMEOUT: Duration = Duration::from_secs(4);
@@ -22,21 +24,21 @@ impl NodeHandle {
         *self.0.lock().expect("a panic stops the node") = node;
     }
 
-    pub fn look<T>(&self, look: impl FnOnce(&Shared) -> T) -> Result<T, Reply> {
+    pub fn with_node<T>(&self, with_node: impl FnOnce(&Shared) -> T) -> Result<T, Reply> {
         let node = self.0.lock().expect("a panic stops the node");
-        let seen = node.upgrade().as_deref().map(look);
+        let seen = node.upgrade().as_deref().map(with_node);
         seen.ok_or_else(|| Reply::text(503, "opening its disk\n"))
     }
 
     /// Puts a question to worker 0, and waits for its answer.
-    pub fn ask(&self, question: impl FnOnce(Ticket) -> Input) -> Result<Heard, Reply> {
-        let (ticket, reply) = self.look(|node| {
+    pub fn ask(&self, question: impl FnOnce(Ticket) -> Input) -> Result<ConsoleResponse, Reply> {
+        let (ticket, reply) = self.with_node(|node| {
             let (ticket, reply) = node.console_requests.open();
-            node.mailbox(0).dispatcher(Mail::Input(question(ticket)));
+            node.mailbox(0).send(Mail::Input(question(ticket)));
             (ticket, reply)
         })?;
         reply.recv_timeout(TIMEOUT).or_else(|_| {
-            self.look(|node| node.console_requests.abandon(ticket))?;
+            self.with_node(|node| node.console_requests.abandon(ticket))?;
             Err(Reply::text(503, "the node did not answer\n"))
         })
     }

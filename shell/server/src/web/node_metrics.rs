@@ -9,55 +9,59 @@ use tallyport_redis::InfoField;
 use crate::{observe::metrics::WorkerMetrics, resources::memory, shared::Shared};
 
 /// Every figure, under its heading in `INFO`. Names that begin with `total_` only rise.
-fn figures(node: &Shared, tallies: &[WorkerMetrics]) -> Vec<(&'static str, &'static str, u64)> {
-    let sum = |figure: fn(&WorkerMetrics) -> u64| tallies.iter().map(figure).sum();
-    let max = |figure: fn(&WorkerMetrics) -> u64| tallies.iter().map(figure).max().unwrap_or(0);
+fn node_metrics(
+    node: &Shared,
+    worker_metrics: &[WorkerMetrics],
+) -> Vec<(&'static str, &'static str, u64)> {
+    let sum = |value: fn(&WorkerMetrics) -> u64| worker_metrics.iter().map(value).sum();
+    let max =
+        |value: fn(&WorkerMetrics) -> u64| worker_metrics.iter().map(value).max().unwrap_or(0);
     let disk = node.disk.usage();
     vec![
-        ("Server", "uptime_in_seconds", node.born.elapsed().as_secs()),
+        ("Server", "uptime_in_seconds", node.started_at.elapsed().as_secs()),
         ("Server", "worker_threads", node.config.threads.into()),
         ("Clients", "connected_clients", node.clients.total_connections() as u64),
-        ("Clients", "requests_in_flight", sum(|tally| tally.in_flight)),
+        ("Clients", "requests_in_flight", sum(|metrics| metrics.in_flight)),
         ("Memory", "maxmemory", node.config.memory as u64),
         ("Memory", "used_memory_rss", memory::resident().unwrap_or(0) as u64),
         ("Memory", "cache_allowance_bytes", node.cache_allowance.load(Relaxed) as u64),
         ("Memory", "client_buffer_bytes", node.clients.buffered.load(Relaxed) as u64),
-        ("Memory", "cache_bytes", sum(|tally| tally.cached_bytes)),
-        ("Memory", "log_memory_bytes", sum(|tally| tally.log_memory)),
+        ("Memory", "cache_bytes", sum(|metrics| metrics.cached_bytes)),
+        ("Memory", "log_memory_bytes", sum(|metrics| metrics.log_memory)),
         ("Memory", "storage_memory_bytes", disk.memory_bytes),
         ("Disk", "log_bytes", disk.log_bytes),
         ("Disk", "engine_bytes", disk.engine_bytes),
         ("Disk", "free_bytes", disk.free_bytes),
-        ("Disk", "disk_full", max(|tally| tally.disk_full.into())),
+        ("Disk", "disk_full", max(|metrics| metrics.disk_full.into())),
         ("Disk", "total_syncs", disk.syncs),
-        ("Disk", "total_log_entries", sum(|tally| tally.counters.entries)),
-        ("Disk", "total_log_entry_bytes", sum(|tally| tally.counters.entry_bytes)),
-        ("Disk", "total_quick_loads", sum(|tally| tally.counters.quick_loads)),
-        ("Disk", "total_slow_loads", sum(|tally| tally.counters.slow_loads)),
-        ("Shards", "replicas", sum(|tally| tally.replicas)),
-        ("Shards", "leaderless_replicas", sum(|tally| tally.leaderless)),
-        ("Shards", "leaders", sum(|tally| tally.leaders)),
-        ("Shards", "slow", max(|tally| tally.slow.into())),
-        ("Shards", "leaders_short_of_a_replica", sum(|tally| tally.lagging)),
-        ("Shards", "open_intents", sum(|tally| tally.open_intents)),
-        ("Shards", "oldest_intent_ms", max(|tally| tally.oldest_intent.as_millis() as u64)),
-        ("Shards", "requests_waiting_for_keys", sum(|tally| tally.waiting)),
-        ("Shards", "total_conflicts", sum(|tally| tally.conflicts)),
-        ("Shards", "total_pushes", sum(|tally| tally.pushes)),
-        ("Shards", "total_lookups", sum(|tally| tally.lookups)),
-        ("Shards", "total_elections_won", sum(|tally| tally.counters.elections_won)),
-        ("Stats", "total_messages_relayed", sum(|tally| tally.counters.relayed)),
-        ("Stats", "total_reads", sum(|tally| tally.counters.answers.snapshots)),
-        ("Stats", "total_values_read", sum(|tally| tally.counters.answers.values_read)),
-        ("Stats", "total_committed", sum(|tally| tally.counters.answers.committed)),
-        ("Stats", "total_aborted", sum(|tally| tally.counters.answers.aborted)),
-        ("Stats", "total_unavailable", sum(|tally| tally.counters.answers.unavailable)),
-        ("Stats", "total_overloaded", sum(|tally| tally.counters.answers.overloaded)),
-        ("Stats", "total_unknown", sum(|tally| tally.counters.answers.unknown)),
-        ("Stats", "total_retries", sum(|tally| tally.counters.answers.retries)),
-        ("Stats", "total_rereads", sum(|tally| tally.counters.answers.rereads)),
-        ("Stats", "total_turns", sum(|tally| tally.counters.turns)),
-        ("Stats", "total_envelopes_sent", sum(|tally| tally.counters.sent)),
+        ("Disk", "total_log_entries", sum(|metrics| metrics.counters.entries)),
+        ("Disk", "total_log_entry_bytes", sum(|metrics| metrics.counters.entry_bytes)),
+        ("Disk", "total_quick_loads", sum(|metrics| metrics.counters.quick_loads)),
+        ("Disk", "total_slow_loads", sum(|metrics| metrics.counters.slow_loads)),
+        ("Shards", "replicas", sum(|metrics| metrics.replicas)),
+        ("Shards", "leaderless_replicas", sum(|metrics| metrics.leaderless)),
+        ("Shards", "leaders", sum(|metrics| metrics.leaders)),
+        ("Shards", "slow", max(|metrics| metrics.slow.into())),
+        ("Shards", "leaders_short_of_a_replica", sum(|metrics| metrics.lagging)),
+        ("Shards", "open_intents", sum(|metrics| metrics.open_intents)),
+        ("Shards", "oldest_intent_ms", max(|metrics| metrics.oldest_intent.as_millis() as u64)),
+        ("Shards", "requests_waiting_for_keys", sum(|metrics| metrics.waiting)),
+        ("Shards", "total_conflicts", sum(|metrics| metrics.conflicts)),
+        ("Shards", "total_pushes", sum(|metrics| metrics.pushes)),
+        ("Shards", "total_lookups", sum(|metrics| metrics.lookups)),
+        ("Shards", "total_elections_won", sum(|metrics| metrics.counters.elections_won)),
+        ("Stats", "total_messages_relayed", sum(|metrics| metrics.counters.relayed)),
+        ("Stats", "total_reads", sum(|metrics| metrics.counters.answers.snapshots)),
+        ("Stats", "total_values_read", sum(|metrics| metrics.counters.answers.values_read)),
+        ("Stats", "total_committed", sum(|metrics| metrics.counters.answers.committed)),
+        ("Stats", "total_aborted", sum(|metrics| metrics.counters.answers.aborted)),
+        ("Stats", "total_unavailable", sum(|metrics| metrics.counters.answers.unavailable)),
+        ("Stats", "total_overloaded", sum(|metrics| metrics.counters.answers.overloaded)),
+        ("Stats", "total_unknown", sum(|metrics| metrics.counters.answers.unknown)),
+        ("Stats", "total_retries", sum(|metrics| metrics.counters.answers.retries)),
+        ("Stats", "total_rereads", sum(|metrics| metrics.counters.answers.rereads)),
+        ("Stats", "total_turns", sum(|metrics| metrics.counters.turns)),
+        ("Stats", "total_envelopes_sent", sum(|metrics| metrics.counters.sent)),
     ]
 }
 
@@ -72,8 +76,8 @@ pub fn info_fields(node: &Shared) -> Vec<InfoField> {
             value: format!("{:?}", node.address_book.node),
         },
     ];
-    let figures = figures(node, &node.tallies()).into_iter();
-    info_fields.extend(figures.map(|(section, name, value)| InfoField {
+    let node_metrics = node_metrics(node, &node.worker_metrics()).into_iter();
+    info_fields.extend(node_metrics.map(|(section, name, value)| InfoField {
         section,
         name,
         value: value.to_string(),
@@ -83,11 +87,11 @@ pub fn info_fields(node: &Shared) -> Vec<InfoField> {
 
 /// The same figures and the latencies, in Prometheus's text format.
 pub fn prometheus(node: &Shared) -> String {
-    let tallies = node.tallies();
-    let mut text: String = figures(node, &tallies).into_iter().map(metric).collect();
-    let answers = || tallies.iter().map(|tally| &tally.counters.answers);
-    text += &histogram("read", answers().map(|it| &it.read_latency).collect());
-    text += &histogram("write", answers().map(|it| &it.write_latency).collect());
+    let worker_metrics = node.worker_metrics();
+    let mut text: String = node_metrics(node, &worker_metrics).into_iter().map(metric).collect();
+    let answers = || worker_metrics.iter().map(|metrics| &metrics.counters.answers);
+    text += &histogram("read", answers().map(|answers| &answers.read_latency).collect());
+    text += &histogram("write", answers().map(|answers| &answers.write_latency).collect());
     text
 }
 

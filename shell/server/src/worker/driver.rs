@@ -16,18 +16,18 @@ use tallyport_redis::{Call, LoadShedder, Location, Moment, Response};
 
 use crate::{
     auth,
-    clients::{self, Clients, console_requests::Heard},
+    clients::{self, Clients, console_requests::ConsoleResponse},
     mail::{Mail, Notice},
     mailbox::{MAIL, MailboxReceiver},
-    observe::metrics::Metrics,
-    peers::{self, Copies, Lane, Peers, Target},
+    observe::metrics::MetricsPublisher,
+    peers::{self, CopyThrottle, Lane, Peers, Target},
     shared::Shared,
     system, web,
     worker::{admin_commands, pacing::Pacer, watchdog::TurnCounter},
 };
 
 /// The most that one read takes from a peer.
-const SCRATCH: usize = 1 << 20;
+const READ_BUFFER_BYTES: usize = 1 << 20;
 /// The most sockets attended to in one turn. The rest keep their place for the next.
 const EVENTS_PER_TURN: usize = 1024;
 /// With this much mail unread by a sibling, expendable envelopes are dropped; with the second, any
@@ -36,7 +36,7 @@ const BUSY_MAILBOX: usize = 1 << 16;
 const FULL_MAILBOX: usize = 1 << 18;
 /// The clock is read, and the turn's budget for new requests checked, after this many.
 const CALLS_PER_CHECK: usize = 16;
-const LONGEST_SLEEP: Duration = Duration::from_secs(1);
+const MAX_SLEEP: Duration = Duration::from_secs(1);
 
 pub struct Driver {
     worker: Worker,
@@ -47,9 +47,9 @@ pub struct Driver {
     mail: Vec<Mail>,
     pacer: Pacer,
     intake: IntakeBudget,
-    winding_down: bool,
+    closing_clients: bool,
     exiting: bool,
-    metrics: Metrics,
+    metrics: MetricsPublisher,
 }
 
 /// Takes a turn's output to wherever it is going.
@@ -57,7 +57,7 @@ struct Dispatcher {
     node: Arc<Shared>,
     index: u16,
     peers: Peers,
-    copies: Copies,
+    copy_throttle: CopyThrottle,
     /// The address book's, without its lock.
     ranks: HashMap<NodeId, usize>,
     for_siblings: Vec<Vec<Mail>>,
@@ -75,7 +75,7 @@ impl Driver {
         receiver: MailboxReceiver<Mail>,
     ) -> io::Result<Driver> {
         let mailbox = receiver.mailbox();
-        let on_resolved = move |resolved| mailbox.dispatcher(Mail::Resolved(Box::new(resolved)));
+        let on_resolved = move |resolved| mailbox.send(Mail::Resolved(Box::new(resolved)));
         Ok(Driver {
             worker,
             pacer: Pacer::new(node.activity.clone()),
@@ -94,7 +94,7 @@ impl Driver {
                     on_resolved,
                 ),
                 for_siblings: node.mailboxes.iter().map(|_| Vec::new()).collect(),
-                copies: Copies::default(),
+                copy_throttle: CopyThrottle::default(),
                 ranks: HashMap::default(),
                 for_disk: Vec::new(),
                 for_peers: Vec::new(),
@@ -103,18 +103,18 @@ impl Driver {
                 index,
             },
             receiver,
-            scratch: vec![0; SCRATCH],
+            scratch: vec![0; READ_BUFFER_BYTES],
             mail: Vec::new(),
             intake: IntakeBudget::default(),
-            winding_down: false,
+            closing_clients: false,
             exiting: false,
-            metrics: Metrics::default(),
+            metrics: MetricsPublisher::default(),
         })
     }
 
     /// Acts on what the disk held. Worker 0 must do so before any client is let in, since the
     /// users are among it.
-    pub fn recall(&mut self) {
+    pub fn apply_recovered_state(&mut self) {
         self.turn(self.dispatcher.node.now());
     }
 
@@ -130,12 +130,12 @@ impl Driver {
             self.pacer.count(events.iter().count());
             for event in events.iter().filter(|event| event.token() != MAIL) {
                 if event.token().0 < peers::FIRST_TOKEN {
-                    self.clients.note(event);
+                    self.clients.handle_event(event);
                 } else {
-                    self.dispatcher.peers.note(event);
+                    self.dispatcher.peers.handle_event(event);
                 }
             }
-            self.open_mail(now);
+            self.handle_mail(now);
             let refusing = self.turn(now);
             let ended = self.dispatcher.node.now();
             self.intake.end_turn(ended - now, refusing);
@@ -147,36 +147,42 @@ impl Driver {
 
     /// Returns with the sockets' events and the mail, or when something falls due.
     fn await_input(&mut self, events: &mut Events) {
-        let found = self.pacer.poll(self.time_to_spare(), || {
+        let found = self.pacer.poll(self.time_until_deadline(), || {
             self.receiver.sleep(Duration::ZERO, events, &mut self.mail);
             !events.is_empty() || !self.mail.is_empty()
         });
         if !found {
-            self.receiver.sleep(self.time_to_spare(), events, &mut self.mail);
+            self.receiver.sleep(self.time_until_deadline(), events, &mut self.mail);
         }
     }
 
-    fn time_to_spare(&self) -> Duration {
+    fn time_until_deadline(&self) -> Duration {
         if self.clients.is_busy() {
             return Duration::ZERO;
         }
-        let Dispatcher { peers, copies, .. } = &self.dispatcher;
-        let deadlines =
-            [self.worker.deadline(), peers.deadline(), copies.deadline(), self.clients.deadline()];
-        deadlines.into_iter().flatten().min().map_or(LONGEST_SLEEP, |deadline| {
-            LONGEST_SLEEP.min(deadline - self.dispatcher.node.now())
-        })
+        let Dispatcher { peers, copy_throttle, .. } = &self.dispatcher;
+        let deadlines = [
+            self.worker.deadline(),
+            peers.deadline(),
+            copy_throttle.deadline(),
+            self.clients.deadline(),
+        ];
+        deadlines
+            .into_iter()
+            .flatten()
+            .min()
+            .map_or(MAX_SLEEP, |deadline| MAX_SLEEP.min(deadline - self.dispatcher.node.now()))
     }
 
     /// Returns the time that went on writing to clients, if requests are being refused.
     fn turn(&mut self, now: Instant) -> Duration {
         self.worker.set_slow_threshold(self.dispatcher.node.slow_log.threshold());
         self.read_peers(now);
-        self.trade_mail(now);
+        self.exchange_mail(now);
         self.take_calls(now);
-        self.trade_mail(now);
+        self.exchange_mail(now);
         self.work(now);
-        if self.trade_mail(now) {
+        if self.exchange_mail(now) {
             self.work(now);
         }
         self.dispatcher.flush(&self.worker, now);
@@ -191,12 +197,12 @@ impl Driver {
         let refusing =
             flush_began.map_or(Duration::ZERO, |began| self.dispatcher.node.now() - began);
 
-        if self.winding_down && self.clients.wind_down() {
-            self.winding_down = false;
-            self.dispatcher.node.acceptor.dispatcher(Notice::WoundDown);
+        if self.closing_clients && self.clients.close_gracefully() {
+            self.closing_clients = false;
+            self.dispatcher.node.acceptor.send(Notice::ClientsClosed);
         }
-        let tally = &self.dispatcher.node.tallies[usize::from(self.dispatcher.index)];
-        self.metrics.publish_if_due(&self.worker, tally, now);
+        let published = &self.dispatcher.node.worker_metrics[usize::from(self.dispatcher.index)];
+        self.metrics.publish_if_due(&self.worker, published, now);
         refusing
     }
 
@@ -206,7 +212,7 @@ impl Driver {
             let disk = &self.dispatcher.node.disk;
             self.worker.turn(now, &mut |group, query| disk.try_load(group, query));
             for effect in self.worker.effects() {
-                self.dispatcher.carry_out(effect, &mut self.clients, now);
+                self.dispatcher.dispatch(effect, &mut self.clients, now);
             }
             if !self.take_calls(now) {
                 break;
@@ -227,15 +233,15 @@ impl Driver {
     }
 
     /// Gives siblings their mail and opens our own. Says whether there was any.
-    fn trade_mail(&mut self, now: Instant) -> bool {
+    fn exchange_mail(&mut self, now: Instant) -> bool {
         self.dispatcher.flush_siblings();
         self.receiver.collect(&mut self.mail);
         let any = !self.mail.is_empty();
-        self.open_mail(now);
+        self.handle_mail(now);
         any
     }
 
-    fn open_mail(&mut self, now: Instant) {
+    fn handle_mail(&mut self, now: Instant) {
         self.pacer.count(self.mail.len());
         for mail in self.mail.drain(..) {
             match mail {
@@ -247,13 +253,13 @@ impl Driver {
                     self.clients.enforce(self.dispatcher.node.authenticator.policy())
                 }
                 Mail::CacheAllowance(bytes) => self.worker.allow_cache(bytes),
-                Mail::Peer(guest) => self.dispatcher.peers.accept(*guest, now),
+                Mail::Peer(peer) => self.dispatcher.peers.accept(*peer, now),
                 Mail::Resolved(resolved) => self.dispatcher.peers.resolved(*resolved, now),
                 Mail::DialFailed(peer) => {
                     self.dispatcher.peers.close_ping_link(peer, now);
                     self.worker.handle(now, Input::Unreachable(peer));
                 }
-                Mail::WindDown => self.winding_down = true,
+                Mail::CloseClients => self.closing_clients = true,
                 Mail::Exit => self.exiting = true,
             }
         }
@@ -266,7 +272,7 @@ impl Driver {
         while self.clients.may_have_calls() && !self.intake.is_spent() {
             let began = self.dispatcher.node.now();
             self.worker.catch_up_clock(began);
-            given |= self.take_a_few_calls(now);
+            given |= self.take_call_batch(now);
             let ended = self.dispatcher.node.now();
             self.worker.catch_up_clock(ended);
             self.intake.spend(ended - began);
@@ -274,7 +280,7 @@ impl Driver {
         given
     }
 
-    fn take_a_few_calls(&mut self, now: Instant) -> bool {
+    fn take_call_batch(&mut self, now: Instant) -> bool {
         let mut given = false;
         for _ in 0..CALLS_PER_CHECK {
             let is_shedding = self.worker.is_shedding(now);
@@ -298,7 +304,7 @@ impl Driver {
                             .push(Mail::Input(Input::Admin(ticket, request)));
                         continue;
                     }
-                    Err(complaint) => Response::Admin(Err(complaint)),
+                    Err(error) => Response::Admin(Err(error)),
                 },
                 Call::Locate(key) => {
                     self.worker.handle(now, Input::Locate(ticket, key));
@@ -333,13 +339,13 @@ impl Driver {
 }
 
 impl Dispatcher {
-    fn carry_out(&mut self, effect: Effect, clients: &mut Clients, now: Instant) {
+    fn dispatch(&mut self, effect: Effect, clients: &mut Clients, now: Instant) {
         match effect {
-            Effect::Answer(ticket, answer) if clients::is_inquiry(ticket) => {
-                self.node.console_requests.answer(ticket, Heard::Answer(answer));
+            Effect::Answer(ticket, answer) if clients::is_console_ticket(ticket) => {
+                self.node.console_requests.answer(ticket, ConsoleResponse::Answer(answer));
             }
-            Effect::Admin(ticket, answer) if clients::is_inquiry(ticket) => {
-                self.node.console_requests.answer(ticket, Heard::Admin(answer));
+            Effect::Admin(ticket, answer) if clients::is_console_ticket(ticket) => {
+                self.node.console_requests.answer(ticket, ConsoleResponse::Admin(answer));
             }
             Effect::Answer(ticket, answer) => {
                 clients.times.finish(ticket, &answer, now);
@@ -356,33 +362,32 @@ impl Dispatcher {
             }
             Effect::Admin(ticket, answer) => {
                 let response = Box::new(Response::Admin(Ok(admin_commands::render(&answer))));
-                self.hand_to(clients::worker_of(ticket), Mail::Response(ticket, response));
+                self.send_to_worker(clients::worker_of(ticket), Mail::Response(ticket, response));
             }
             Effect::Send(envelope) => {
-                if let Some(envelope) = self.copies.pass(envelope, &self.node.copying, now) {
+                if let Some(envelope) = self.copy_throttle.admit(envelope, &self.node.copying, now)
+                {
                     self.send(envelope);
                 }
             }
             Effect::SendToAddress(address, envelope) => {
-                self.peers.send(Target::Address(address), Lane::FOR_STRANGERS, &envelope, now);
+                self.peers.send(Target::Address(address), Lane::FOR_UNKNOWN_NODE, &envelope, now);
             }
             Effect::Disk(request) => self.for_disk.push(request),
-            Effect::WorkerMessage(worker, note) => {
-                self.hand_to(worker, Mail::Input(Input::WorkerMessage(note)))
+            Effect::WorkerMessage(worker, message) => {
+                self.send_to_worker(worker, Mail::Input(Input::WorkerMessage(message)))
             }
             Effect::Map(map) => {
                 self.node.events.set_map(map.clone());
-                self.node.authenticator.learn(&map.users);
+                self.node.authenticator.update(&map.users);
                 clients.enforce(self.node.authenticator.policy());
-                self.learn(map);
+                self.update_addresses(map);
             }
-            Effect::Dispose(garbage) => self.node.acceptor.dispatcher(Notice::Dispose(garbage)),
-            Effect::Event(event) => self.node.acceptor.dispatcher(Notice::Event(event)),
-            Effect::DeleteQuarantined(id) => {
-                self.node.acceptor.dispatcher(Notice::DeleteQuarantined(id))
-            }
+            Effect::Dispose(garbage) => self.node.acceptor.send(Notice::Dispose(garbage)),
+            Effect::Event(event) => self.node.acceptor.send(Notice::Event(event)),
+            Effect::DeleteQuarantined(id) => self.node.acceptor.send(Notice::DeleteQuarantined(id)),
             Effect::Delivered(_) => unreachable!("no echo was asked for"),
-            Effect::Stop(stop) => self.node.acceptor.dispatcher(Notice::Stop(stop)),
+            Effect::Stop(stop) => self.node.acceptor.send(Notice::Stop(stop)),
         }
     }
 
@@ -391,7 +396,7 @@ impl Dispatcher {
         let next_hop = envelope.next_hop();
         if next_hop == address_book.node {
             let owner = envelope.to.endpoint.worker(workers);
-            return self.hand_to(owner, Mail::Input(Input::Envelope(envelope)));
+            return self.send_to_worker(owner, Mail::Input(Input::Envelope(envelope)));
         }
         let lane = Lane::of(&envelope, workers, address_book.peers());
         let rank = match self.ranks.entry(next_hop) {
@@ -402,21 +407,21 @@ impl Dispatcher {
         };
         match lane.owner(rank, workers) {
             owner if owner == self.index => self.for_peers.push((lane, envelope)),
-            owner => self.hand_to(owner, Mail::Outgoing(lane, envelope)),
+            owner => self.send_to_worker(owner, Mail::Outgoing(lane, envelope)),
         }
     }
 
-    fn answer_later(&self, ticket: Ticket) -> auth::Answer {
+    fn answer_later(&self, ticket: Ticket) -> auth::OnResponse {
         let mailbox = self.node.mailboxes[usize::from(self.index)].clone();
-        Box::new(move |response| mailbox.dispatcher(Mail::Response(ticket, Box::new(response))))
+        Box::new(move |response| mailbox.send(Mail::Response(ticket, Box::new(response))))
     }
 
-    fn hand_to(&mut self, worker: u16, mail: Mail) {
+    fn send_to_worker(&mut self, worker: u16, mail: Mail) {
         self.for_siblings[usize::from(worker)].push(mail);
     }
 
     /// Takes only what has changed, since a node that has moved greets us before the map knows.
-    fn learn(&mut self, map: Arc<ShardMap>) {
+    fn update_addresses(&mut self, map: Arc<ShardMap>) {
         self.node.address_book.join(map.cluster);
         for (&id, member) in &map.members {
             let before = self.map.as_ref().and_then(|before| before.profile(id));
@@ -429,7 +434,7 @@ impl Dispatcher {
 
     /// The slowest first: the disk, then other threads, then the network.
     fn flush(&mut self, worker: &Worker, now: Instant) {
-        while let Some(envelope) = self.copies.take_due(now) {
+        while let Some(envelope) = self.copy_throttle.take_due(now) {
             self.send(envelope);
         }
         if !self.for_disk.is_empty() {
@@ -445,19 +450,19 @@ impl Dispatcher {
             self.node
                 .mailboxes
                 .iter()
-                .for_each(|it| it.dispatcher(Mail::Input(Input::PeerExited(peer))));
+                .for_each(|mailbox| mailbox.send(Mail::Input(Input::PeerExited(peer))));
         }
         while let Some(peer) = self.peers.take_failed_dial() {
             let rank = self.node.address_book.rank_of(peer).unwrap_or(0);
             let owner = Lane::PING.owner(rank, self.node.config.threads);
-            self.node.mailbox(owner).dispatcher(Mail::DialFailed(peer));
+            self.node.mailbox(owner).send(Mail::DialFailed(peer));
         }
     }
 
     fn flush_siblings(&mut self) {
         for (mailbox, batch) in self.node.mailboxes.iter().zip(&mut self.for_siblings) {
             if !batch.is_empty() {
-                mailbox.dispatcher_with(|waiting| {
+                mailbox.send_with(|waiting| {
                     let unread = waiting.len();
                     if unread >= BUSY_MAILBOX {
                         batch.retain(|mail| mail.is_worth_queueing_behind(unread));

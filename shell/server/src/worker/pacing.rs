@@ -18,15 +18,15 @@ use std::{
 use tallyport_model::Instant;
 
 /// The least time from the start of one turn to the start of the next, while busy.
-const STRIDE: Duration = Duration::from_micros(100);
+const TURN_INTERVAL: Duration = Duration::from_micros(100);
 /// A worker is busy while a stride brings it at least this many sockets and pieces of mail.
 const BUSY_INPUTS: u32 = 4;
 /// Busyness is judged afresh this often.
-const WINDOW: Duration = Duration::from_millis(10);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 /// A shorter sleep would cost more than the wake-up that it might save.
-const SHORTEST_PAUSE: Duration = Duration::from_micros(30);
+const MIN_PAUSE: Duration = Duration::from_micros(30);
 /// A worker that has polled for this long in vain goes to sleep.
-const LONGEST_POLL: Duration = Duration::from_millis(1);
+const POLL_TIMEOUT: Duration = Duration::from_millis(1);
 /// Between two polls the core is left to its other hardware thread, for a microsecond or two.
 const SPINS_PER_POLL: u32 = 64;
 
@@ -103,7 +103,7 @@ impl Pacer {
         let (began, mut waited) = (std::time::Instant::now(), Duration::ZERO);
         let found = loop {
             let found = has_input();
-            if found || waited >= limit.min(LONGEST_POLL) {
+            if found || waited >= limit.min(POLL_TIMEOUT) {
                 break found;
             }
             (0..SPINS_PER_POLL).for_each(|_| std::hint::spin_loop());
@@ -118,13 +118,13 @@ impl Pacer {
     fn pause_after(&mut self, began: Instant, ended: Instant) -> Option<Duration> {
         self.worked += ended - began;
         let window = ended - self.window_began;
-        if window >= WINDOW {
-            self.is_busy = STRIDE * self.inputs >= window * BUSY_INPUTS;
+        if window >= SAMPLE_INTERVAL {
+            self.is_busy = TURN_INTERVAL * self.inputs >= window * BUSY_INPUTS;
             self.polls = self.activity.are_pinned.load(Relaxed);
             self.activity.working_nanos.fetch_add(self.worked.as_nanos() as u64, Relaxed);
             (self.window_began, self.inputs, self.worked) = (ended, 0, Duration::ZERO);
         }
-        STRIDE.checked_sub(ended - began).filter(|pause| self.is_busy && *pause >= SHORTEST_PAUSE)
+        TURN_INTERVAL.checked_sub(ended - began).filter(|pause| self.is_busy && *pause >= MIN_PAUSE)
     }
 }
 
@@ -143,7 +143,7 @@ mod tests {
     }
 
     #[test]
-    fn only_a_crowd_is_kept_waiting() {
+    fn a_worker_pauses_only_when_inputs_are_frequent() {
         assert!(pauses_at_one_input_every(Duration::from_micros(10)));
         assert!(!pauses_at_one_input_every(Duration::from_micros(200)));
     }
@@ -152,13 +152,13 @@ mod tests {
     fn only_a_pinned_worker_polls_and_it_does_not_poll_for_long() {
         let activity = Arc::new(WorkerActivity::new(1));
         let (mut pacer, for_ever) = (Pacer::new(activity.clone()), Duration::MAX);
-        pacer.end_turn(Instant(0), Instant(0) + WINDOW);
+        pacer.end_turn(Instant(0), Instant(0) + SAMPLE_INTERVAL);
         assert!(!pacer.poll(for_ever, || unreachable!()));
         activity.are_pinned.store(true, Relaxed);
-        pacer.end_turn(Instant(0) + WINDOW, Instant(0) + 2 * WINDOW);
+        pacer.end_turn(Instant(0) + SAMPLE_INTERVAL, Instant(0) + 2 * SAMPLE_INTERVAL);
         assert!(pacer.poll(for_ever, || true));
         assert!(!pacer.poll(for_ever, || false));
-        assert!(pacer.polling_time() >= LONGEST_POLL);
-        assert_eq!(activity.working_time(), 2 * WINDOW);
+        assert!(pacer.polling_time() >= POLL_TIMEOUT);
+        assert_eq!(activity.working_time(), 2 * SAMPLE_INTERVAL);
     }
 }

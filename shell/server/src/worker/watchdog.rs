@@ -141,7 +141,8 @@ impl TurnWatchdog {
             let mut threads = self.threads.lock().expect("a panic stops the node");
             threads.retain(|thread| Arc::strong_count(&thread.turns) > 1);
             for thread in threads.iter_mut() {
-                if let Some(fault) = thread.sample().and_then(|it| thread.turn.observe(it)) {
+                if let Some(fault) = thread.sample().and_then(|sample| thread.turn.observe(sample))
+                {
                     abort_even_if_log_blocks();
                     tracing::error!(
                         activity = thread.activity(),
@@ -168,8 +169,8 @@ impl WatchedThread {
 
     /// A loop may enter and leave its request many times, so this is the fullest of several looks.
     fn activity(&self) -> String {
-        let looks = (0..1000).map(|_| self.activities.describe());
-        looks.max_by_key(String::len).unwrap_or_default()
+        let samples = (0..1000).map(|_| self.activities.describe());
+        samples.max_by_key(String::len).unwrap_or_default()
     }
 }
 
@@ -185,7 +186,7 @@ mod tests {
             cpu_time: Duration::from_secs(seconds),
             is_asleep,
         };
-        samples.map(sample).take_while(|&it| usage.observe(it).is_none()).count()
+        samples.map(sample).take_while(|&sample| usage.observe(sample).is_none()).count()
     }
 
     #[test]

@@ -168,8 +168,8 @@ impl Link {
                 Ok(count) => {
                     match &mut self.tunnel {
                         Some(tunnel) => {
-                            tunnel.absorb(&scratch[..count], stream)?;
-                            while tunnel.has_plain() {
+                            tunnel.receive(&scratch[..count], stream)?;
+                            while tunnel.has_plaintext() {
                                 self.input.extend_from_slice(tunnel.take(scratch));
                             }
                         }

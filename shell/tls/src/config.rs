@@ -17,8 +17,8 @@ use crate::{NODE_NAME, Pem, Tunnel};
 /// A node's side of all its connections.
 #[derive(Clone)]
 pub struct NodeTls {
-    for_anyone: Arc<ServerConfig>,
-    for_certified: Arc<ServerConfig>,
+    without_client_auth: Arc<ServerConfig>,
+    with_client_auth: Arc<ServerConfig>,
     to_peers: Arc<ClientConfig>,
     certificate: CertificateDer<'static>,
 }
@@ -46,8 +46,8 @@ impl NodeTls {
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
         to_peers.resumption = Resumption::disabled();
         Ok(NodeTls {
-            for_anyone: serve(WebPkiClientVerifier::no_client_auth())?,
-            for_certified: serve(
+            without_client_auth: serve(WebPkiClientVerifier::no_client_auth())?,
+            with_client_auth: serve(
                 WebPkiClientVerifier::builder_with_provider(roots, provider()).build()?,
             )?,
             to_peers: Arc::new(to_peers),
@@ -59,16 +59,19 @@ impl NodeTls {
     pub fn is_valid_for(&self, address: &str) -> bool {
         let certificate = ParsedCertificate::try_from(&self.certificate).ok();
         let name = ServerName::try_from(host_of(address)).ok();
-        certificate.zip(name).is_some_and(|(it, name)| verify_server_name(&it, &name).is_ok())
+        certificate
+            .zip(name)
+            .is_some_and(|(certificate, name)| verify_server_name(&certificate, &name).is_ok())
     }
 
     pub fn accept_client(&self, needs_certificate: bool) -> io::Result<Tunnel> {
-        let config = if needs_certificate { &self.for_certified } else { &self.for_anyone };
+        let config =
+            if needs_certificate { &self.with_client_auth } else { &self.without_client_auth };
         Tunnel::new(ServerConnection::new(config.clone()), None)
     }
 
     pub fn accept_peer(&self) -> io::Result<Tunnel> {
-        Tunnel::new(ServerConnection::new(self.for_certified.clone()), Some(node_name()))
+        Tunnel::new(ServerConnection::new(self.with_client_auth.clone()), Some(node_name()))
     }
 
     pub fn dial_peer(&self) -> io::Result<Tunnel> {

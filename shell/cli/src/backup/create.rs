@@ -20,11 +20,11 @@ use tallyport_model::{
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    Cluster, advise, describe,
-    format::{Manifest, PageWriter, Tally},
-    give,
+    Cluster, add_advice, describe,
+    format::{FileSummary, Manifest, PageWriter},
+    send_control,
 };
-use crate::admin::{ASK_EVERY, Admin};
+use crate::admin::{Admin, POLL_INTERVAL};
 
 /// A snapshot is lost when any shard changes its leader. This many are tried.
 const TRIES: usize = 5;
@@ -78,16 +78,16 @@ pub fn backup(BackupArgs { to, allow_partial, cluster }: BackupArgs) -> Result<(
 
 /// Returns how many shards there are, and those that stay without a leader.
 fn find_down_shards(cluster: &Cluster) -> Result<(usize, Vec<u16>)> {
-    let (mut admin, began) = (Admin::patient(cluster.host.client()?), Instant::now());
+    let (mut admin, began) = (Admin::with_retries(cluster.host.client()?), Instant::now());
     loop {
         let Overview { status, shards, .. } = admin.overview()?;
-        let down = (0..).zip(&shards).filter(|(_, it)| it.condition == Condition::Unavailable);
+        let down = (0..).zip(&shards).filter(|(_, item)| item.condition == Condition::Unavailable);
         let down: Vec<u16> = down.map(|(shard, _)| shard).collect();
         if down.is_empty() && !shards.is_empty() || began.elapsed() >= ELECTION_TIMEOUT {
             ensure!(down.len() < shards.len(), "no shard can be backed up: {}", status.verdict);
             return Ok((shards.len(), down));
         }
-        sleep(ASK_EVERY);
+        sleep(POLL_INTERVAL);
     }
 }
 
@@ -97,8 +97,8 @@ fn copy_snapshot(cluster: &Cluster, dir: &Path) -> Result<Manifest> {
     let (shards, down) = find_down_shards(cluster)?;
     let mut begin = redis::cmd("SNAPSHOT");
     begin.arg("BEGIN").arg((!down.is_empty()).then_some("WITHOUT")).arg(&down);
-    holder.insist::<()>(&begin).map_err(advise)?;
-    let token: Vec<u8> = holder.call(redis::cmd("SNAPSHOT").arg("TOKEN")).map_err(advise)?;
+    holder.insist::<()>(&begin).map_err(add_advice)?;
+    let token: Vec<u8> = holder.call(redis::cmd("SNAPSHOT").arg("TOKEN")).map_err(add_advice)?;
     let (pin, id) = (codec::decode(&token)?, xxh3_64(&token));
     let taken = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
     let copied = cluster.in_parallel(("copied", None), shards, |client, shard, bytes| {
@@ -110,7 +110,7 @@ fn copy_snapshot(cluster: &Cluster, dir: &Path) -> Result<Manifest> {
     })?;
     let retention_cutoff =
         copied.iter().map(|(_, retention_cutoff)| *retention_cutoff).max().unwrap_or_default();
-    let files = copied.into_iter().map(|(tally, _)| tally).collect();
+    let files = copied.into_iter().map(|(summary, _)| summary).collect();
     Ok(Manifest { id, taken, retention_cutoff, files, partial_without_shards: down })
 }
 
@@ -120,16 +120,18 @@ fn copy_shard(
     shard: usize,
     mut file: PageWriter,
     bytes: &AtomicU64,
-) -> Result<(Tally, UnixMillis)> {
-    let mut bookmark = Blob::default();
+) -> Result<(FileSummary, UnixMillis)> {
+    let mut cursor = Blob::default();
     loop {
-        let page = match give(client, Some(shard), ControlRequest::Export(pin, bookmark))?.pop() {
+        let page = match send_control(client, Some(shard), ControlRequest::Export(pin, cursor))?
+            .pop()
+        {
             Some(ControlResponse::Page(page)) => page,
             Some(ControlResponse::Lost) => bail!(Lost),
             other => bail!("shard {shard} answered {other:?}; use the release that the node runs"),
         };
         bytes.fetch_add(file.append(&page.entries)? as u64, Relaxed);
         let Some(next) = page.next else { return Ok((file.finish()?, page.retention_cutoff)) };
-        bookmark = next;
+        cursor = next;
     }
 }

@@ -15,7 +15,7 @@ use tallyport_client::Credentials;
 
 use crate::{
     certs,
-    node::{DEFAULT_MEMORY, LEAST_MEMORY, MAX_THREADS, cores, threads_for},
+    node::{DEFAULT_MEMORY, MAX_THREADS, MIN_MEMORY, cores, threads_for},
     options::Shards,
 };
 
@@ -29,7 +29,7 @@ const PEER_PORT_OFFSET: u16 = 10_000;
 const HTTP_PORT_OFFSET: u16 = 20_000;
 const CERTS: &str = "certs";
 const SEEDS: u16 = 3;
-const MOST_THREADS_BY_DEFAULT: usize = 4;
+const MAX_DEFAULT_THREADS: usize = 4;
 /// By default the nodes' memory adds up to no more than this.
 const TOTAL_MEMORY: ByteSize = ByteSize::gib(32);
 
@@ -67,7 +67,7 @@ pub struct Args {
 }
 
 /// The arguments, with the defaults worked out.
-pub struct Plan {
+pub struct Topology {
     args: Args,
     pub nodes: u16,
     has_peer_host: bool,
@@ -75,8 +75,8 @@ pub struct Plan {
     pub security: Option<(PathBuf, Credentials)>,
 }
 
-impl Plan {
-    pub fn new(mut args: Args) -> Result<Plan> {
+impl Topology {
+    pub fn new(mut args: Args) -> Result<Topology> {
         let dir = &args.dir;
         args.dir = (fs::create_dir_all(dir).and_then(|()| dir.canonicalize()))
             .with_context(|| format!("choose another --dir: cannot use {}", dir.display()))?;
@@ -93,16 +93,16 @@ impl Plan {
         let has_peer_host = TcpListener::bind((PEER_HOST, 0)).is_ok();
         let security =
             args.secure.then(|| certs::for_loopback(&args.dir.join(CERTS))).transpose()?;
-        let plan = Plan { args, nodes, has_peer_host, security };
-        plan.check_ports()?;
-        Ok(plan)
+        let topology = Topology { args, nodes, has_peer_host, security };
+        topology.check_ports()?;
+        Ok(topology)
     }
 
     /// Otherwise whatever holds a port might be taken for one of our nodes, and sent an `init`.
     fn check_ports(&self) -> Result<()> {
         for address in (0..self.nodes).map(|index| self.client_address(index)) {
             let is_taken = |error: &std::io::Error| error.kind() == ErrorKind::AddrInUse;
-            tallyport_server::once_released(|| TcpListener::bind(&address), is_taken)
+            tallyport_server::retry_while_held(|| TcpListener::bind(&address), is_taken)
                 .with_context(|| format!("choose another --port: cannot listen on {address}"))?;
         }
         Ok(())
@@ -117,7 +117,7 @@ impl Plan {
     }
 
     /// A `redis-cli` command line that reaches the cluster.
-    pub fn way_in(&self) -> String {
+    pub fn redis_cli_command(&self) -> String {
         let plain = format!("redis-cli -p {}", self.args.port);
         if !self.args.secure {
             return plain;
@@ -153,9 +153,9 @@ impl Plan {
 
     pub fn arguments(&self, index: u16) -> Vec<OsString> {
         let Args { dir, threads, memory, zones, dead_after, .. } = &self.args;
-        let share = threads_for(cores() / usize::from(self.nodes)).min(MOST_THREADS_BY_DEFAULT);
+        let share = threads_for(cores() / usize::from(self.nodes)).min(MAX_DEFAULT_THREADS);
         let memory = memory.unwrap_or_else(|| {
-            ByteSize(TOTAL_MEMORY.0 / u64::from(self.nodes)).clamp(LEAST_MEMORY, DEFAULT_MEMORY)
+            ByteSize(TOTAL_MEMORY.0 / u64::from(self.nodes)).clamp(MIN_MEMORY, DEFAULT_MEMORY)
         });
         let seeds: Vec<_> =
             (0..self.nodes.min(SEEDS)).map(|seed| self.peer_address(seed)).collect();
