@@ -110,7 +110,7 @@ The second and third pairs are void, as the generator fell behind, and are shown
 Copysets stay: a fifth fewer packets and quicker answers, for 1 to 4% more CPU on loopback, where packets are cheap. Spreading would rebuild a dead node faster, which was not measured.
 
 Moves at first ignored copysets, so a cluster drifted towards the second row. Now, of the places that even out the workers, a move takes the one that already shares most with
-the shard's other replicas, and the moves that gain most in that way go first ([`moves.rs`](../core/placement/src/planner/moves.rs)).
+the shard's other replicas, and the moves that gain most in that way go first ([`rebalance.rs`](../core/placement/src/planner/rebalance.rs)).
 In placement's scenarios, these are the nodes that a node shares a shard with, on average, and in brackets the moves made:
 
 | | 3 to 9 nodes | 12 to 24 | 24 to 27 | 30 to 60 | 10 of 30 die and are replaced, in turn |

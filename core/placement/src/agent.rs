@@ -1,30 +1,32 @@
-//! One node's part in placement. It decides which maps to believe, and passes the rest of the work
-//! to its parts.
+//! One node's part in placement.
+//!
+//! The agent adopts a shard map only if it is sound, newer than its own and from its own cluster.
+//! It routes every other input to one of its parts.
+
+mod forming;
 
 use std::{sync::Arc, time::Duration, vec::Drain};
 
 use bytes::Bytes;
 use fastrand::Rng;
 use tallyport_model::{
-    ClusterId, GroupId, Instant, NodeId, ReplicaId, Slot,
+    ClusterId, GroupId, Instant, NodeId, ReplicaId,
     codec::Malformed,
+    consistency::Consistency,
     coverage,
     disk::{DiskCondition, DiskUsage, Recovered},
     health::Slowness,
-    placement::{
-        AdminAnswer, AdminRequest, BootstrapState, Candidate, Claim, Delta, Message, Profile,
-        ReplicaReport, ShardMap,
-    },
+    placement::{AdminAnswer, AdminRequest, Delta, Message, Profile, ReplicaReport, ShardMap},
     quorum_recovery::RecoveryPlan,
     request::Ticket,
     rows::Row,
+    verify,
 };
 
 use crate::{
     Effect, Identity, Stop, Tuning,
     decommission::Decommissions,
-    heartbeater::Heartbeater,
-    layout,
+    heartbeater::{AWAITING_PLANNER, Heartbeater},
     local_map_store::{self, LocalMapStore, Record},
     outbox::Outbox,
     planner::Planner,
@@ -38,20 +40,19 @@ use crate::{
     status::{self, requests::StatusRequests},
 };
 
-/// How many initiators each one passes the first map on to.
-const FAN_OUT: usize = 8;
 /// How long a decommissioned node stays, so that an operator who is asking it hears the end.
 const EXIT_DELAY: Duration = Duration::from_millis(1500);
 /// How many members a node tells that it has started, in case it has been declared lost.
 const STARTUP_WITNESSES: usize = 8;
 /// How long a node that has been declared lost may take to write that down before it stops.
 const DECLARED_LOST_TIMEOUT: Duration = Duration::from_millis(200);
-pub(crate) const AWAITING_PLANNER: &str = "waiting for the shard map's group to agree";
 const RELOCATING: &str = "WAITING: this node has a new peer address, and has yet to find its \
     cluster through --join; see its log";
 const UNUSABLE: &str = "WAITING: this node's files are damaged or old, and it keeps them until the \
     other nodes hold every shard without them; see its log";
 
+/// One node's placement state machine. Messages, time and the disk's results go in, and [`Effect`]s
+/// come out.
 pub struct Agent {
     tuning: Tuning,
     rng: Rng,
@@ -65,7 +66,8 @@ pub struct Agent {
     recoveries: Recoveries,
     decommissions: Decommissions,
     console_metrics: Bytes,
-    init: Option<Bootstrap>,
+    /// The `init` that this node is running.
+    bootstrap: Option<Bootstrap>,
     /// An `init` that is answered once its map is durable.
     init_ticket: Option<Ticket>,
     /// While this node leads the map's group.
@@ -75,7 +77,7 @@ pub struct Agent {
 }
 
 impl Agent {
-    /// `seed` must differ for each start of the process.
+    /// Starts from what was found on the disk. `seed` must differ for each start of the process.
     pub fn new(
         node: NodeId,
         workers: u16,
@@ -106,7 +108,7 @@ impl Agent {
             recoveries: Recoveries::default(),
             decommissions: Decommissions::new(tuning.report_interval * 2),
             console_metrics: Bytes::new(),
-            init: None,
+            bootstrap: None,
             init_ticket: None,
             planner: None,
             exit_at: None,
@@ -153,15 +155,18 @@ impl Agent {
         }
     }
 
+    /// Takes what the node must do as a result of the calls so far.
     pub fn effects(&mut self) -> Drain<'_, Effect> {
         self.out.effects.drain(..)
     }
 
+    /// Takes a message from another node's agent.
     pub fn receive(&mut self, from: NodeId, message: Message, now: Instant) {
         self.dispatch(from, message, now);
         self.tick(now);
     }
 
+    /// Takes an operator's request. Its ticket gets exactly one [`Effect::Answer`].
     pub fn admin(&mut self, ticket: Ticket, request: AdminRequest, now: Instant) {
         if let Some(reason) = self.reason_to_wait() {
             let answer = match request {
@@ -237,11 +242,13 @@ impl Agent {
         self.heartbeater.sync_seq = self.heartbeater.sync_seq.max(sync_seq);
     }
 
+    /// Notes whether the disk is full, so that the planner moves replicas off it.
     pub fn set_disk_full(&mut self, full: bool) {
         self.heartbeater.disk_full = full;
         self.heartbeater.report_soon();
     }
 
+    /// Notes the disk's free space and the size of each replica, for the next report.
     pub fn set_disk_usage(&mut self, usage: Arc<DiskUsage>) {
         self.heartbeater.disk_usage = Some(usage);
     }
@@ -292,6 +299,7 @@ impl Agent {
         Ok(())
     }
 
+    /// This node no longer leads the map's group, so its planner is dropped.
     pub fn deposed(&mut self) {
         self.planner = None;
     }
@@ -301,6 +309,7 @@ impl Agent {
         self.planner.as_mut()?.take_batch()
     }
 
+    /// The entries from [`Agent::take_batch`] have committed, up to and including this one.
     pub fn committed(&mut self, batch: u64, now: Instant) {
         if let Some(planner) = &mut self.planner {
             planner.committed(batch, now, &mut self.out);
@@ -317,6 +326,7 @@ impl Agent {
         }
     }
 
+    /// When [`Agent::tick`] is next needed.
     pub fn deadline(&self) -> Instant {
         if let Some(relocation) = &self.relocation {
             return relocation.deadline();
@@ -328,11 +338,22 @@ impl Agent {
             reports.then(|| self.heartbeater.deadline()),
             self.status_requests.deadline(),
             self.redundancy.deadline(self.local_map_store.published().map(Arc::as_ref)),
-            self.init.as_ref().map(Bootstrap::deadline),
+            self.bootstrap.as_ref().map(Bootstrap::deadline),
             self.planner.as_ref().map(Planner::deadline),
             self.exit_at.filter(|_| !self.stopped),
         ];
         deadlines.into_iter().flatten().min().expect("a node greets, reports or asks")
+    }
+
+    /// Checks that the agent's parts agree with each other. The simulator calls it after every
+    /// turn.
+    pub fn verify(&self) -> Consistency {
+        verify!(self.out.to_self.is_empty(), "the agent has left a message to itself unread");
+        let has_map = self.local_map_store.record().map.is_some();
+        verify!(!has_map || self.bootstrap.is_none(), "a member is forming another cluster");
+        verify!(has_map || self.planner.is_none(), "a node without a map runs a planner");
+        self.local_map_store.verify()?;
+        self.planner.as_ref().map_or(Ok(()), Planner::verify)
     }
 
     /// Says why the node runs under a temporary name, if it does. It then joins no cluster.
@@ -341,6 +362,7 @@ impl Agent {
         relocating.or(self.redundancy.is_unusable().then_some(UNUSABLE))
     }
 
+    /// Whether discovery must run, because the node has no map or cannot find the planner.
     fn needs_greeting(&self) -> bool {
         self.reason_to_wait().is_none()
             && (self.local_map_store.record().map.is_none() || self.heartbeater.has_lost_planner())
@@ -351,7 +373,7 @@ impl Agent {
             return relocation.tick(now, &mut self.out);
         }
         self.redundancy.tick(self.local_map_store.published().map(Arc::as_ref), now, &mut self.out);
-        let outcome = self.init.as_mut().and_then(|init| init.tick(now, &mut self.out));
+        let outcome = self.bootstrap.as_mut().and_then(|init| init.tick(now, &mut self.out));
         self.conclude_init(outcome, now);
         self.local_map_store.tick(now, &mut self.out);
         self.heartbeater.tick(self.local_map_store.record(), now, &mut self.out);
@@ -389,6 +411,7 @@ impl Agent {
             return relocation.receive(from, message, now, &mut self.out);
         }
         match message {
+            // Damaged or old files. A node whose files are unusable ignores everything else.
             Message::RedundancyResponse { cluster, redundancy }
                 if from == self.out.me.id || self.redundancy.is_unusable() =>
             {
@@ -417,6 +440,8 @@ impl Agent {
                     self.status_requests.request_redundancy(from);
                 }
             }
+
+            // Nodes that have moved, and nodes that are looking for their cluster.
             Message::Moved { .. }
             | Message::Unmoved { .. }
             | Message::Renamed { .. }
@@ -435,21 +460,26 @@ impl Agent {
                     self.out.offer_map(from, map, now);
                 }
             }
+
+            // Forming a cluster.
             Message::BootstrapProbe { attempt, address } => {
                 self.answer_bootstrap_probe(from, attempt, address)
             }
             Message::BootstrapProbeResponse { attempt, address, node, peers } => {
-                let init = self.init.as_mut().filter(|init| init.attempt() == attempt);
+                let init = self.bootstrap.as_mut().filter(|init| init.attempt() == attempt);
                 let outcome =
                     init.and_then(|it| it.probe_answered(address, node, peers, now, &mut self.out));
                 self.conclude_init(outcome, now);
             }
             Message::Claim { claim, replacing } => self.handle_claim(from, claim, replacing, now),
             Message::Claimed { attempt, granted } => {
-                if let Some(init) = self.init.as_mut().filter(|init| init.attempt() == attempt) {
+                if let Some(init) = self.bootstrap.as_mut().filter(|init| init.attempt() == attempt)
+                {
                     init.claimed(from, granted, now, &self.out);
                 }
             }
+
+            // New maps, and the planner's answers to reports.
             Message::Founded(map) | Message::Map(map) => self.consider_map(map, now),
             Message::Changes { cluster, deltas, quiet_period } => {
                 self.apply_deltas(from, cluster, &deltas, quiet_period, now)
@@ -459,6 +489,8 @@ impl Agent {
                 self.stop(Stop::OldDisk(None));
             }
             Message::OldDisk { .. } => {}
+
+            // Status, and loss-of-quorum recovery.
             Message::StatusRequest { call } => {
                 self.heartbeater.mark_silent_workers(self.tuning.stall_timeout, now);
                 if let Some(report) =
@@ -483,6 +515,8 @@ impl Agent {
                 }
             }
             Message::Started | Message::Inspect { .. } => {}
+
+            // Requests for the planner, which are dropped unless it runs here.
             Message::NodeReport(_)
             | Message::ForwardJoin { .. }
             | Message::Decommission { .. }
@@ -494,6 +528,7 @@ impl Agent {
         }
     }
 
+    /// Answers discovery: a new node is proposed to the planner, and a member is sent a newer map.
     fn handle_hello(&mut self, profile: Profile, holds: Option<(ClusterId, u64)>, now: Instant) {
         let Some(map) = self.local_map_store.published() else {
             return self.discovery.greeted_by(profile.peer, now);
@@ -509,6 +544,7 @@ impl Agent {
         }
     }
 
+    /// Adopts a map that another node has sent, if this node may believe it.
     fn consider_map(&mut self, map: Arc<ShardMap>, now: Instant) {
         let (me, record) = (self.out.me.id, self.local_map_store.record());
         match &record.map {
@@ -528,6 +564,7 @@ impl Agent {
         }
     }
 
+    /// Takes the planner's answer to a report.
     fn apply_deltas(
         &mut self,
         from: NodeId,
@@ -559,95 +596,6 @@ impl Agent {
         } else {
             coverage::reached("placement: a forgotten node returns");
             self.stop(Stop::OldDisk(None));
-        }
-    }
-
-    fn start_init(&mut self, ticket: Ticket, wanted: (u16, Option<u16>), now: Instant) {
-        let refusal = if self.local_map_store.record().map.is_some() {
-            bootstrap::ALREADY_FORMED.into()
-        } else if self.init.as_ref().is_some_and(|init| init.ticket().is_some()) {
-            bootstrap::RIVAL.into()
-        } else if wanted.0 == 0 || wanted.1.is_some_and(|it| !(1..=Slot::COUNT).contains(&it)) {
-            format!("ask for at least one node, and between 1 and {} shards", Slot::COUNT)
-        } else {
-            self.init.take_if(|init| init.wanted() != wanted);
-            let fresh =
-                || Bootstrap::new(wanted, self.rng.fork(), self.tuning.clone(), now, &self.out);
-            return self.init.get_or_insert_with(fresh).serve(ticket, now);
-        };
-        self.out.answer(ticket, AdminAnswer::Refused(refusal));
-    }
-
-    fn conclude_init(&mut self, outcome: Option<Outcome>, now: Instant) {
-        let Some(outcome) = outcome else { return };
-        let Some(ticket) = self.init.take().and_then(|init| init.ticket()) else { return };
-        match outcome {
-            Outcome::Refused(why) => self.out.answer(ticket, AdminAnswer::Refused(why)),
-            Outcome::Formed(map) => {
-                self.init_ticket = Some(ticket);
-                self.local_map_store.adopt(Arc::new(map), now, &mut self.out);
-            }
-        }
-    }
-
-    fn answer_bootstrap_probe(&mut self, from: NodeId, attempt: ClusterId, address: String) {
-        let record = self.local_map_store.record();
-        let bootstrap_state = if record.map.is_some() {
-            BootstrapState::Member
-        } else if self.init.is_some() && from != self.out.me.id {
-            BootstrapState::Founding
-        } else {
-            BootstrapState::Unformed { claimed_by: record.claimed_by() }
-        };
-        let node = Candidate { profile: self.out.me.clone(), bootstrap_state };
-        let peers = self.discovery.peers(record);
-        self.out.send(from, Message::BootstrapProbeResponse { attempt, address, node, peers });
-    }
-
-    fn handle_claim(
-        &mut self,
-        from: NodeId,
-        claim: Claim,
-        replacing: Option<ClusterId>,
-        now: Instant,
-    ) {
-        let record = self.local_map_store.record();
-        if record.claimed_by() == Some(claim.cluster) {
-            return self.grant_claim();
-        }
-        // An initiator claims itself first, so this also turns away the rivals of its own `init`.
-        if record.map.is_some() || record.claimed_by() != replacing {
-            return self
-                .out
-                .send(from, Message::Claimed { attempt: claim.cluster, granted: false });
-        }
-        self.local_map_store.claim(claim, now, &mut self.out);
-    }
-
-    fn grant_claim(&mut self) {
-        if let Some(Claim { cluster, initiator }) = &self.local_map_store.record().claim
-            && self.local_map_store.durable_claim() == Some(*cluster)
-        {
-            self.out
-                .send_to_address(initiator, Message::Claimed { attempt: *cluster, granted: true });
-        }
-    }
-
-    /// This node's first map is durable. A new cluster's spreads down a tree, so that no node has
-    /// to send it a thousand times. Whoever the tree misses gets it by greeting.
-    fn broadcast_first_map(&mut self, map: &Arc<ShardMap>) {
-        if map.version != ShardMap::FIRST_VERSION {
-            return;
-        }
-        let mut children = Vec::new();
-        if let Some(ticket) = self.init_ticket.take() {
-            self.out.answer(ticket, AdminAnswer::Formed(layout::describe(map)));
-            children.extend(map.members.keys().take(FAN_OUT));
-        }
-        let rank = map.members.range(..self.out.me.id).count();
-        children.extend(map.members.keys().skip((rank + 1) * FAN_OUT).take(FAN_OUT));
-        for &child in children {
-            self.out.send(child, Message::Founded(map.clone()));
         }
     }
 }

@@ -18,50 +18,65 @@ pub struct Identity {
     pub client: String,
     /// The advertised peer address.
     pub peer: String,
-    /// Empty if none was given.
+    /// The node's zone, or empty if none was given.
     pub zone: String,
-    /// Peer addresses to greet. They may include this node's own.
+    /// The peer addresses at which discovery begins. They may include this node's own.
     pub join: Vec<String>,
     /// If the node has moved and finds no member that has not, it and the other nodes that were
     /// given this name become a cluster of their own, without waiting for the rest.
     pub new_cluster: Option<String>,
 }
 
+/// Something that the node must do for its agent.
 #[derive(Debug, Clone)]
 pub enum Effect {
-    /// To that node's agent: a node in the map, or one that has just been heard from. Never this.
+    /// Sends a message to the agent of another node, which is in the map or has just been heard
+    /// from.
     Send {
+        /// The receiver, which is never this node.
         to: NodeId,
+        /// The message, which may be lost.
         message: Message,
     },
-    /// To the agent of whichever node is at this peer address.
+    /// Sends a message to the agent of whichever node is at a peer address.
     SendToAddress {
+        /// The peer address.
         address: String,
+        /// The message, which may be lost.
         message: Message,
     },
-    /// To that node's replica of this group. The node may be this one.
+    /// Sends a message to one replica of a group.
     SendToReplica {
+        /// The replica's node, which may be this one.
         node: NodeId,
+        /// The replica's group.
         group: GroupId,
+        /// The message, which may be lost.
         message: Message,
     },
     /// Replace the node's record, and then call [`Agent::saved`](crate::Agent::saved).
     Save {
+        /// The number to pass to `saved`.
         save: u64,
+        /// The encoded record.
         record: Bytes,
     },
     /// Route by this from now on, and run exactly the replicas that it asks for.
     Publish(PlacementView),
+    /// Answers an operator's request.
     Answer {
+        /// The ticket with which the request was made.
         ticket: Ticket,
+        /// The request's only answer.
         answer: AdminAnswer,
     },
-    /// For the node's log.
+    /// Records an event in the node's log.
     Event(Event),
     /// The files from this cluster that are in quarantine are no longer needed.
     DeleteQuarantined(ClusterId),
     /// An operator says that the disk is current, so its replicas need wait no longer.
     TrustDisk,
+    /// Stops the node, for this reason.
     Stop(Stop),
 }
 
@@ -71,31 +86,37 @@ pub enum Effect {
 /// dropped at once, and will never be asked for again.
 #[derive(Debug, Clone)]
 pub struct PlacementView {
+    /// The shard map to route by.
     pub map: Arc<ShardMap>,
-    /// In order of group.
+    /// The replicas that this node must run, in order of group.
     pub replica_assignments: Vec<ReplicaAssignment>,
 }
 
 /// A replica that this node should run.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ReplicaAssignment {
+    /// The Raft group.
     pub group: GroupId,
+    /// This node's replica of the group.
     pub replica: ReplicaId,
     /// If the disk has no trace of the replica, it starts the group with these voters. If there
     /// are none, it starts empty and waits for the leader to add it as a learner.
     pub initial_voters: Vec<ReplicaId>,
 }
 
+/// The timers and limits of placement.
 #[derive(Debug, Clone)]
 pub struct Tuning {
-    /// How often a node greets its peers until it has a map, and `init` repeats its questions.
+    /// How often a node without a map sends `Hello` to its peers, and `init` repeats its questions.
     pub discovery_interval: Duration,
     /// How long `init` looks for nodes before it says whom it is waiting for.
     pub init_timeout: Duration,
+    /// How often a node reports to the planner.
     pub report_interval: Duration,
-    /// After this long without news, nodes that have nothing new to say may rest.
+    /// After this long without a change, nodes that have nothing new to say may stop reporting.
     pub quiesce_delay: Duration,
-    /// A rest is up to this long for each node of the cluster, so the planner's work stays the same.
+    /// A quiet period is up to this long for each node of the cluster, so the planner's work does
+    /// not grow with the cluster.
     pub quiet_interval_per_node: Duration,
     /// How long a map that does not change this node's replica assignments may go unsaved.
     pub save_delay: Duration,
@@ -113,18 +134,19 @@ pub struct Tuning {
     /// How long a node must have been up, or a group left alone, before a move made for balance.
     pub rebalance_delay: Duration,
     /// How often the planner makes durable the sync sequence numbers that it has heard.
-    pub mark_save_interval: Duration,
-    /// How many copies a node may be sending or receiving when one more starts, to restore a
-    /// replica or empty a node, and for balance.
+    pub sync_seq_save_interval: Duration,
+    /// How many copies a node may be sending or receiving when one more starts for a repair.
     pub repairs_per_node: usize,
+    /// The same limit for a copy that starts for balance.
     pub moves_per_node: usize,
     /// Requests a second below which a shard is never thought hot.
     pub busy_rate: u64,
     /// The size of the ping that tests whether a slow node's link has bandwidth again. The default
     /// is late on a link of less than about 140 Mbit/s.
     pub bandwidth_test_bytes: usize,
-    /// How many shards `init` gives each worker thread to lead, and the fewest that it makes.
+    /// How many shards `init` gives each worker thread to lead.
     pub shards_per_worker: usize,
+    /// The fewest shards that `init` makes by default.
     pub min_shards: usize,
 }
 
@@ -143,7 +165,7 @@ impl Default for Tuning {
             down_timeout: Duration::from_secs(2),
             dead_timeout: Duration::from_secs(300),
             rebalance_delay: Duration::from_secs(3),
-            mark_save_interval: Duration::from_secs(5),
+            sync_seq_save_interval: Duration::from_secs(5),
             repairs_per_node: 6,
             moves_per_node: 2,
             busy_rate: 1000,

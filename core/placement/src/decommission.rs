@@ -11,7 +11,11 @@ use tallyport_model::{
     placement::{AdminAnswer, Message, Profile, Role, ShardMap},
 };
 
-use crate::{agent::AWAITING_PLANNER, heartbeater::Heartbeater, layout, outbox::Outbox};
+use crate::{
+    heartbeater::{AWAITING_PLANNER, Heartbeater},
+    layout,
+    outbox::Outbox,
+};
 
 pub(crate) struct Decommissions {
     /// How long an address must ignore invitations before it counts as vacant.
@@ -75,7 +79,7 @@ impl Decommissions {
             .retain(|&node, _| map.profile(node).is_some_and(|it| it.client != client));
     }
 
-    /// Invites whoever is at the former node's address. A new node there answers with a greeting.
+    /// Invites whoever is at the former node's address. A new node there answers with `Hello`.
     fn await_vacancy(&mut self, former: &Profile, now: Instant, out: &mut Outbox) -> AdminAnswer {
         let since = *self.vacant_since.entry(former.id).or_insert(now);
         let is_own_address = former.client == out.me.client;

@@ -1,8 +1,8 @@
-//! What a node tells the planner, and how it finds it.
+//! Heartbeats: the reports that a node sends to the planner, and how it finds the planner.
 //!
 //! A report goes to the node that answered the last one. After an unanswered report, it goes to
-//! every replica of the map's group, and only the leader answers. While the planner lets it rest, a
-//! node leaves out any report that is the same as the last.
+//! every replica of the map's group, and only the leader answers. During a quiet period that the
+//! planner has granted, a node leaves out any report that is the same as the last.
 
 use std::{sync::Arc, time::Duration};
 
@@ -20,8 +20,11 @@ use crate::{local_map_store::Record, outbox::Outbox};
 
 /// After this many unanswered reports, the map's group may have moved away altogether.
 const LOST_AFTER_REPORTS: u32 = 6;
+/// What an operator is told while a request that was sent to the planner has had no effect.
+pub(crate) const AWAITING_PLANNER: &str = "waiting for the shard map's group to agree";
 
 pub(crate) struct Heartbeater {
+    /// A random number that tells this process from the node's earlier ones.
     pub incarnation: u64,
     pub sync_seq: u64,
     pub draining: bool,
@@ -41,6 +44,7 @@ pub(crate) struct Heartbeater {
     interval: Duration,
     last: Instant,
     next: Instant,
+    /// The node that answered last.
     planner: Option<NodeId>,
     unanswered: u32,
     last_sent: Option<NodeReport>,
@@ -111,6 +115,7 @@ impl Heartbeater {
         replicas.filter(|replica| replica.participation == Participation::Waiting).count()
     }
 
+    /// Brings the next report forward, since something has changed that the planner acts on.
     pub fn report_soon(&mut self) {
         self.next = self.next.min(self.last + self.interval / 10);
     }
@@ -154,7 +159,7 @@ impl Heartbeater {
         (self.planner, self.unanswered, self.quiet_until) = (Some(planner), 0, quiet_until);
     }
 
-    /// The planner may have changed during the rest, with no unanswered report to show it.
+    /// The planner may have changed during the quiet period, with no unanswered report to show it.
     pub fn end_quiet_period(&mut self, planner: NodeId, now: Instant) {
         if now < self.quiet_until {
             (self.planner, self.quiet_until) = (Some(planner), now);

@@ -1,4 +1,4 @@
-//! The first map.
+//! A new cluster's first shard map, and how many replicas each group should have.
 //!
 //! Nodes form copysets of three that hold the same shards, so a node replicates to two peers (four in
 //! the last copyset, if the nodes do not divide by three) and its packets coalesce. A copyset shares no
@@ -7,11 +7,11 @@
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use tallyport_model::{
-    ClusterId, Endpoint, GroupId, HashMap, NodeId, ReplicaId,
+    ClusterId, GroupId, HashMap, NodeId, ReplicaId,
     placement::{Assignment, Formed, Member, Profile, Role, ShardMap},
 };
 
-use crate::Tuning;
+use crate::{Tuning, failure_domain::FailureDomain, worker_loads::WorkerLoads};
 
 pub(crate) const REPLICAS: usize = 3;
 /// From this many nodes on, two are down at once often enough for the map to want five replicas.
@@ -19,45 +19,13 @@ const BIG_CLUSTER: usize = 16;
 /// Beyond this, shards would differ by more than a quarter in their numbers of slots.
 const MAX_DEFAULT_SHARDS: usize = 4096;
 
+/// The replication factor of this group, in a cluster of this many nodes.
 pub(crate) fn replicas_wanted(group: GroupId, nodes: usize) -> usize {
     nodes.min(if group == GroupId::MAP && nodes >= BIG_CLUSTER { 5 } else { REPLICAS })
 }
 
-/// What a node may fail together with.
-#[derive(Debug, Clone, Copy)]
-pub(crate) struct FailureDomain {
-    address: usize,
-    machine: usize,
-    zone: usize,
-}
-
-impl FailureDomain {
-    pub fn of_each<'a>(nodes: impl Iterator<Item = &'a Profile>) -> Vec<FailureDomain> {
-        let mut names = HashMap::default();
-        let mut number = |name: &'a str| {
-            let next = names.len();
-            *names.entry(name).or_insert(next)
-        };
-        nodes
-            .map(|node| FailureDomain {
-                address: number(&node.peer),
-                machine: number(node.machine()),
-                zone: number(&node.zone),
-            })
-            .collect()
-    }
-
-    pub fn is_at(self, other: FailureDomain) -> bool {
-        self.address == other.address
-    }
-
-    /// How many of `others` share its machine, and its zone. Less is better.
-    pub fn overlaps(self, others: &[FailureDomain]) -> (usize, usize) {
-        let machines = others.iter().filter(|other| other.machine == self.machine).count();
-        (machines, others.iter().filter(|other| other.zone == self.zone).count())
-    }
-}
-
+/// The map with which these nodes start a cluster. Without `shards`, their number follows the
+/// workers.
 pub(crate) fn first_map(
     cluster: ClusterId,
     nodes: Vec<Profile>,
@@ -172,53 +140,7 @@ fn leaders(nodes: &[Profile], shards: u16) -> impl Iterator<Item = (GroupId, usi
     })
 }
 
-/// Something that shards put on a node, added up for each of its workers.
-#[derive(Debug, Clone)]
-pub(crate) struct WorkerLoads {
-    workers: Vec<u32>,
-    total: u32,
-}
-
-/// The load on one worker, and then on the node's average worker, in thousandths.
-pub(crate) type Level = (u32, u32);
-
-impl WorkerLoads {
-    pub fn new(workers: u16) -> WorkerLoads {
-        WorkerLoads { workers: vec![0; usize::from(workers.max(1))], total: 0 }
-    }
-
-    pub fn workers(&self) -> usize {
-        self.workers.len()
-    }
-
-    pub fn total(&self) -> usize {
-        self.total as usize
-    }
-
-    pub fn worker(&self, group: GroupId) -> usize {
-        usize::from(Endpoint::Group(group).worker(self.workers.len() as u16))
-    }
-
-    /// Where `group` would run, how high the level would be with `weight` more. Moving a shard only
-    /// to where it makes a lower level than it leaves evens things out, and can never go in circles.
-    pub fn with(&self, group: GroupId, weight: u32) -> Level {
-        let average = (self.total + weight) * 1000 / self.workers.len() as u32;
-        (self.workers[self.worker(group)] + weight, average)
-    }
-
-    pub fn add(&mut self, group: GroupId, weight: u32) {
-        let worker = self.worker(group);
-        self.workers[worker] += weight;
-        self.total += weight;
-    }
-
-    pub fn remove(&mut self, group: GroupId, weight: u32) {
-        let worker = self.worker(group);
-        self.workers[worker] -= weight;
-        self.total -= weight;
-    }
-}
-
+/// What `init` tells the operator about the cluster that it has formed.
 pub(crate) fn describe(map: &ShardMap) -> Formed {
     let nodes = map.members.len();
     let workers: usize = map.members.values().map(|node| usize::from(node.profile.workers)).sum();

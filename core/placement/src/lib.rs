@@ -1,16 +1,31 @@
-//! Who is in the cluster, and which replicas each node holds.
+//! Cluster membership and replica placement: which nodes exist, and which replicas each one holds.
 //!
-//! Every node has an [`Agent`]. It finds the other nodes, keeps a durable copy of the shard map,
-//! and reports to the planner, which runs inside the agent of whichever node leads the map's own
-//! Raft group. The planner only writes down where each group should be; the groups' leaders take
-//! them there. None of this is on the data path: without a planner nothing moves, and all serves.
+//! Every node has an [`Agent`]. It discovers the other nodes, keeps a durable copy of the shard
+//! map, and sends heartbeats to the *planner*, which does the job of TiKV's placement driver.
+//! Unlike that, the planner is no separate service: it runs in the agent of whichever node leads
+//! the map's own Raft group. It only records where each group should be, and the groups' leaders
+//! take them there. None of this is on the data path, so without a planner nothing moves but every
+//! shard serves.
 //!
-//! An idle node sends one report and gets one answer each interval, however large the cluster is.
-//! Beside the agent, a [`slow_nodes::SlowNodeDetector`] pings a few neighbours to find one that is slow.
+//! | module | subject |
+//! |---|---|
+//! | `agent`, `api`, `outbox` | one node's inputs and outputs |
+//! | `startup` | discovery, bootstrap, and starting with moved, copied or damaged files |
+//! | `local_map_store` | the node's durable copy of the map |
+//! | `heartbeater` | the node's reports to the planner |
+//! | `planner` | the failure detector, repair, and rebalancing of replicas and leaders |
+//! | `layout`, `failure_domain`, `worker_loads` | the first map, and the measures of a good placement |
+//! | `status` | cluster health, for `tallyport status` |
+//! | `decommission` | removing a node |
+//! | `quorum_recovery` | rebuilding groups that have lost their majority for good |
+//! | [`slow_nodes`] | finding a node that is slow but not dead |
+
+#![warn(missing_docs)]
 
 mod agent;
 mod api;
 mod decommission;
+mod failure_domain;
 mod heartbeater;
 mod layout;
 mod local_map_store;
@@ -20,6 +35,7 @@ mod quorum_recovery;
 pub mod slow_nodes;
 mod startup;
 mod status;
+mod worker_loads;
 
 pub use agent::Agent;
 pub use api::{Effect, Identity, PlacementView, ReplicaAssignment, Tuning};

@@ -1,12 +1,15 @@
 //! The node's durable record: its claim, its copy of the map, and where it last ran.
 //!
-//! A change to this node's own replica assignments is published only once it is durable. So after any crash the
-//! record never asks for a replica that was dropped, which would vote with no memory, and never
-//! disowns one that has run. So is a change to the users, so that no restart brings back one who was
-//! revoked, and so is the loss or departure of a node, so that no restart trusts it or waits for it
-//! again. Other changes are published at once.
-//! They are saved at leisure, unless they change which nodes share this node's
-//! groups: after a restart it could not reach a node that its record does not name.
+//! Three kinds of change to the map are published only once they are durable:
+//!
+//! - This node's replica assignments. After a crash the record must never ask for a replica that
+//!   was dropped, which would vote with no memory, nor omit one that has run.
+//! - The users, so that no restart brings back one who was revoked.
+//! - The loss or departure of a node, so that no restart trusts it or waits for it again.
+//!
+//! Other changes are published at once, and saved within `save_delay`. They are saved at once if
+//! they change which nodes share this node's groups, since after a restart it could not reach a
+//! node that its record does not name.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -14,7 +17,9 @@ use serde::{Deserialize, Serialize};
 use tallyport_model::{
     ClusterId, Instant, NodeId,
     codec::{self, Malformed},
+    consistency::Consistency,
     placement::{Claim, Role, ShardMap},
+    verify,
 };
 
 use crate::{Effect, PlacementView, ReplicaAssignment, outbox::Outbox};
@@ -183,6 +188,16 @@ impl LocalMapStore {
             let record = codec::encode(&self.record).into();
             out.effects.push(Effect::Save { save: self.saves, record });
         }
+    }
+
+    /// Checks that what is published is no newer than the record, and is about to be saved.
+    pub fn verify(&self) -> Consistency {
+        let version = |map: Option<&Arc<ShardMap>>| map.map(|map| map.version);
+        let (published, newest) = (version(self.published()), version(self.record.map.as_ref()));
+        verify!(published <= newest, "map {published:?} is published, but {newest:?} is held");
+        let is_pending = !self.is_saved() || self.record.declared_lost;
+        verify!(published == newest || is_pending, "map {newest:?} is saved but not published");
+        Ok(())
     }
 
     pub fn deadline(&self) -> Option<Instant> {

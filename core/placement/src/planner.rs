@@ -1,8 +1,16 @@
-//! The state machine of the map's group, which runs on its leader only.
+//! The planner: the state machine of the map's Raft group, which runs on its leader only.
 //!
-//! It hears reports, and edits the map: who is a member, where each group should be, and which
-//! replicas may go. Nodes see an edit only once it has committed. What it knows of who is alive is
-//! not replicated, so a new planner gives every node a fresh grace.
+//! It takes the nodes' reports, and edits the map: who is a member, where each group should be, and
+//! which replicas may go. Nodes see an edit only once it has committed. What it knows of who is
+//! alive is not replicated, so a new planner gives every node a fresh grace period.
+//!
+//! | module | subject |
+//! |---|---|
+//! | `liveness`, `quiescence` | the failure detector, and fewer reports while nothing changes |
+//! | `cluster_load` | what each node holds, as one round of planning sees it |
+//! | `repair`, `rebalance`, `moves` | which replicas move, and where to |
+//! | `leader_balance` | which replica of each group should lead |
+//! | `map_store` | the map as replicated rows |
 
 mod cluster_load;
 mod leader_balance;
@@ -10,25 +18,31 @@ mod liveness;
 mod map_store;
 mod moves;
 mod quiescence;
+mod rebalance;
+mod repair;
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cluster_load::ClusterLoad;
-use liveness::{Liveness, ReportKind, ReportResult};
-use map_store::MapStore;
-pub use map_store::map_query;
-use quiescence::Quiescence;
 use tallyport_model::{
     GroupId, HashMap, HashSet, Instant, NodeId,
     codec::Malformed,
+    consistency::Consistency,
     coverage,
     event::Event,
     placement::{Member, Message, NodeReport, Profile, Role, ShardMap},
     quorum_recovery::RecoveryPlan,
     rows::Row,
+    verify,
 };
 
+pub use self::map_store::map_query;
+use self::{
+    cluster_load::ClusterLoad,
+    liveness::{Liveness, ReportKind, ReportResult},
+    map_store::MapStore,
+    quiescence::Quiescence,
+};
 use crate::{Effect, Tuning, layout, outbox::Outbox, quorum_recovery};
 
 /// Further nodes are not admitted.
@@ -44,8 +58,8 @@ pub(crate) struct Planner {
     planned: Instant,
     plan_at: Instant,
     invite_at: Instant,
-    save_marks_at: Instant,
-    /// Where the search for better places goes on.
+    save_sync_seqs_at: Instant,
+    /// The group at which the next round of rebalancing begins.
     cursor: GroupId,
 }
 
@@ -56,7 +70,7 @@ impl Planner {
         tuning: Tuning,
         now: Instant,
     ) -> Result<Planner, Malformed> {
-        let (mut map_store, marks) = MapStore::load(rows, cached)?;
+        let (mut map_store, sync_seqs) = MapStore::load(rows, cached)?;
         for left_behind in cached.members.values().filter(|it| it.profile.peer.is_empty()) {
             if let Some(member) = map_store.draft().members.get(&left_behind.profile.id)
                 && !member.profile.peer.is_empty()
@@ -66,13 +80,13 @@ impl Planner {
             }
         }
         Ok(Planner {
-            liveness: Liveness::new(map_store.draft(), marks, tuning.clone(), now),
+            liveness: Liveness::new(map_store.draft(), sync_seqs, tuning.clone(), now),
             map_store,
             quiescence: Quiescence::new(now),
             planned: now,
             plan_at: now + tuning.plan_interval,
             invite_at: now,
-            save_marks_at: now,
+            save_sync_seqs_at: now,
             cursor: GroupId(0),
             tuning,
         })
@@ -144,6 +158,7 @@ impl Planner {
         }
     }
 
+    /// Takes a node's report, and answers with the changes to the map that the node lacks.
     fn record_report(&mut self, report: NodeReport, now: Instant, out: &mut Outbox) {
         let node = report.profile.id;
         if report.version > self.map_store.committed_map().version {
@@ -253,6 +268,7 @@ impl Planner {
         }
     }
 
+    /// Something has changed, so quiet periods end and planning returns to its normal pace.
     fn note_change(&mut self, now: Instant) {
         self.quiescence.note_change(now);
         self.resume_planning(now);
@@ -262,14 +278,26 @@ impl Planner {
         self.plan_at = self.plan_at.min(now.max(self.planned + self.tuning.plan_interval));
     }
 
+    /// Brings the next round of planning forward.
     fn plan_soon(&mut self, now: Instant) {
         self.plan_at = self.plan_at.min(now.max(self.planned + self.tuning.plan_interval / 5));
+    }
+
+    /// Checks that the failure detector watches exactly the members, and that the versions agree.
+    pub fn verify(&self) -> Consistency {
+        let members = self.map_store.draft().members.keys();
+        verify!(
+            members.eq(self.liveness.nodes()),
+            "the planner watches other nodes than its members"
+        );
+        self.map_store.verify()
     }
 
     pub fn deadline(&self) -> Instant {
         self.plan_at
     }
 
+    /// Runs a round of planning, if one is due.
     pub fn tick(&mut self, now: Instant, out: &mut Outbox) {
         if now < self.plan_at {
             return;
@@ -280,19 +308,24 @@ impl Planner {
             self.liveness.restart_grace_periods(now);
             self.quiescence.note_change(now);
         }
+
+        // Bring the membership and the estimates up to date.
         self.update_quiescence(now, out);
         self.detect_replaced_disks(now);
         self.retire_empty_nodes();
         self.finish_rebuilds(now);
         self.liveness.update_weights();
         self.liveness.raise_size_estimates(self.map_store.draft(), now);
+
+        // Plan moves, the most urgent first, since each uses up some of the copies that may run at
+        // once.
         let mut cluster_load = ClusterLoad::new(self.map_store.draft(), &self.liveness, now);
-        let short_of_room = moves::repair(&mut cluster_load, &mut self.map_store, &self.tuning);
-        moves::promote_second_replicas(&mut cluster_load, &mut self.map_store);
-        moves::relieve_full_disks(&mut cluster_load, &mut self.map_store, &self.tuning);
+        let short_of_room = repair::repair(&mut cluster_load, &mut self.map_store, &self.tuning);
+        repair::promote_second_replicas(&mut cluster_load, &mut self.map_store);
+        repair::relieve_full_disks(&mut cluster_load, &mut self.map_store, &self.tuning);
         self.cursor =
-            moves::balance(&mut cluster_load, &mut self.map_store, self.cursor, &self.tuning);
-        let searched = moves::balance_stride(&cluster_load);
+            rebalance::balance(&mut cluster_load, &mut self.map_store, self.cursor, &self.tuning);
+        let searched = rebalance::balance_stride(&cluster_load);
         let changed = leader_balance::choose(&mut cluster_load, &mut self.map_store);
         out.effects.extend(cluster_load.events.into_iter().map(Effect::Event));
         for group in changed {
@@ -307,13 +340,13 @@ impl Planner {
             self.invite_silent_members(now, out);
             short_of_room.into_iter().for_each(|node| out.send(node, Message::RoomNeeded));
         }
-        if now >= self.save_marks_at {
-            self.save_marks_at = now + self.tuning.mark_save_interval;
-            self.map_store.save_marks(self.liveness.take_new_marks());
+        if now >= self.save_sync_seqs_at {
+            self.save_sync_seqs_at = now + self.tuning.sync_seq_save_interval;
+            self.map_store.save_sync_seqs(self.liveness.take_new_sync_seqs());
         }
     }
 
-    /// There is no calm while a node is missed, until its replicas have been rebuilt.
+    /// No node may be quiet while another is missing, until its replicas have been rebuilt.
     fn update_quiescence(&mut self, now: Instant, out: &mut Outbox) {
         let members = self.map_store.draft().members.iter();
         let present = members.filter(|(_, it)| !it.role.is_gone()).map(|(&node, _)| node);
@@ -323,14 +356,14 @@ impl Planner {
             self.quiescence.note_change(now);
         }
         if self.quiescence.must_end_quiet_periods(&self.tuning, now) {
-            coverage::reached("placement: rests are ended");
+            coverage::reached("placement: quiet periods are ended");
             self.liveness.end_quiet_periods(now);
             present.for_each(|node| out.send(node, Message::Invite));
         }
     }
 
-    /// An address belongs to whoever speaks from it. A silent node whose address another has taken
-    /// has lost its disk, so there is no point in waiting for it.
+    /// An address belongs to the node that reports from it. A silent node whose address another has
+    /// taken has lost its disk, so there is no point in waiting for it.
     fn detect_replaced_disks(&mut self, now: Instant) {
         let members = &self.map_store.draft().members;
         let reporting = members.iter().filter(|(node, _)| self.liveness.is_reporting(**node, now));
@@ -351,6 +384,7 @@ impl Planner {
         changes.into_iter().for_each(|(node, role)| self.map_store.set_role(node, role));
     }
 
+    /// Completes the removal of the leaving and replaced nodes that hold no more replicas.
     fn retire_empty_nodes(&mut self) {
         let map = self.map_store.draft();
         let with_role = |role| -> Vec<NodeId> {

@@ -18,8 +18,6 @@ mod tests;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-pub(crate) use plan::{amend, recovered_map};
-use poll::Poll;
 use tallyport_model::{
     GroupId, Instant, NodeId, ReplicaId,
     placement::{AdminAnswer, Message, NodeReport, RecoverRequest, Role, ShardMap},
@@ -29,6 +27,8 @@ use tallyport_model::{
     },
 };
 
+pub(crate) use self::plan::{amend, recovered_map};
+use self::poll::Poll;
 use crate::outbox::Outbox;
 
 /// The oldest run is dropped to make room for another.

@@ -1,17 +1,19 @@
-//! Finds the node that is slow but not dead, so that its leaders can be moved elsewhere.
+//! Gray-failure detection: finding a node that is slow but not dead, so that its leaders can move.
 //!
-//! A node is judged by its neighbours, the nodes with which it shares shards, and only in comparison
-//! with their other neighbours. A cluster that is slow or busy everywhere therefore has no slow node.
+//! A node is judged by its neighbours, the nodes with which it shares shards, and only in
+//! comparison with their other neighbours. A cluster that is slow or busy everywhere therefore has
+//! no slow node.
 //!
-//! 1. Each node pings a few neighbours ([`neighbours`]). The answers also say how long the
+//! 1. Each node pings a few neighbours (`neighbours`). The answers also say how long the
 //!    neighbour's disk takes, and whether its threads were paused or merely busy.
-//! 2. At the end of each period it notes which of them were much later than the rest ([`judge`]). It
-//!    *suspects* a neighbour that is late in most periods, and tells it so.
-//! 3. A node that half of its neighbours suspect, and at least two, accepts that it is *slow* ([`verdict`]). Its
-//!    replicas then give up their leaderships, and its reports tell the planner and `status`.
+//! 2. At the end of each period it notes which of them were much later than the rest (`lateness`).
+//!    It *suspects* a neighbour that is late in most periods, and tells it so.
+//! 3. A node that half of its neighbours suspect, and at least two, accepts that it is *slow*
+//!    (`slow_state`). Its replicas then give up their leaderships, and its reports tell the planner
+//!    and `status`.
 //!
 //! The planner takes no part, because it may be running on the slow node. Nothing here bears on
-//! safety: a wrong verdict only moves leaders.
+//! safety, since a mistake only moves leaders.
 
 mod lateness;
 mod neighbours;
@@ -21,8 +23,6 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration, vec::Drain};
 
 use bytes::Bytes;
 use fastrand::Rng;
-use lateness::{History, Sample};
-use slow_state::SlowState;
 use tallyport_model::{
     Instant, NodeId,
     event::Event,
@@ -30,13 +30,17 @@ use tallyport_model::{
     placement::ShardMap,
 };
 
+use self::{
+    lateness::{History, Sample},
+    slow_state::SlowState,
+};
 use crate::{PlacementView, Tuning};
 
 /// Neighbours are compared once in each period. It is three of Raft's heartbeats, so that an idle
 /// node never wakes merely to ping.
 const PERIOD: Duration = Duration::from_millis(450);
-/// A node with work, or with doubts, pings every one or two of these, at random so that it cannot
-/// fall into step with a regular pause.
+/// A node with work, or with a late neighbour, pings every one or two of these, at random so that
+/// it cannot fall into step with a regular pause.
 const PING_UNIT: Duration = Duration::from_millis(50);
 /// It keeps up that pace for this long after it last had work.
 const ACTIVE_TTL: Duration = Duration::from_secs(2);
@@ -44,21 +48,27 @@ const ACTIVE_TTL: Duration = Duration::from_secs(2);
 const ACTIVE_LOG_RATE: u32 = 4096;
 /// A node watches this many neighbours of its own choice, and as many again at their request.
 const WATCHED: usize = 6;
-/// What a node said in an opinion is believed for this long.
+/// What a node said in a suspicion report is believed for this long.
 const MESSAGE_TTL: Duration = Duration::from_secs(3);
 
+/// Something that the node must do for its detector.
 #[derive(Debug, Clone)]
 pub enum Effect {
+    /// Sends a message to another node's detector.
     Send {
+        /// The receiver.
         to: NodeId,
+        /// The message, which may be lost.
         message: Message,
     },
+    /// Records an event in the node's log.
     Event(Event),
     /// The nodes that should not lead, as far as this one knows: itself if it is slow, and the
     /// neighbours that it suspects or that say they are slow. Each list replaces the last.
     SlowNodes(Vec<(NodeId, Slowness)>),
 }
 
+/// One node's detector, which judges its neighbours and learns what they think of it.
 pub struct SlowNodeDetector {
     me: NodeId,
     rng: Rng,
@@ -93,7 +103,7 @@ struct Peer {
     history: History,
     /// When the first ping since its last answer was sent.
     unanswered_since: Option<Instant>,
-    /// What it last said of itself in an opinion, and when.
+    /// What it last said of itself in a suspicion report, and when.
     says_slow: Option<Slowness>,
     metrics: NodeMetrics,
     hears_us: bool,
@@ -101,7 +111,7 @@ struct Peer {
 }
 
 impl Peer {
-    /// A link can be so choked that no answer arrives in a whole period. If opinions still pass in
+    /// A link can be so choked that no answer arrives in a whole period. If suspicion reports still pass in
     /// both directions then the peer is alive, and its round trip is at least as long as the wait so far.
     fn count_missing_answer(&mut self, now: Instant) {
         let Some(since) = self.unanswered_since else { return };
@@ -123,6 +133,7 @@ impl Peer {
 }
 
 impl SlowNodeDetector {
+    /// Makes a detector that has no neighbours until it is given a view.
     pub fn new(me: NodeId, seed: u64, tuning: &Tuning, now: Instant) -> SlowNodeDetector {
         SlowNodeDetector {
             me,
@@ -143,17 +154,19 @@ impl SlowNodeDetector {
         }
     }
 
+    /// Takes what the node must do as a result of the calls so far.
     pub fn effects(&mut self) -> Drain<'_, Effect> {
         self.effects.drain(..)
     }
 
+    /// Chooses the neighbours to watch from a new view.
     pub fn set_view(&mut self, view: &PlacementView, now: Instant) {
         self.chosen = neighbours::choose(self.me, view, WATCHED);
         self.map = Some(view.map.clone());
         self.update_peers(now);
     }
 
-    /// `metrics` is this node's own.
+    /// Takes a message from another node's detector. `metrics` are this node's own.
     pub fn receive(&mut self, from: NodeId, message: Message, metrics: NodeMetrics, now: Instant) {
         if from == self.me || self.map.as_ref().is_none_or(|map| map.profile(from).is_none()) {
             return;
@@ -204,13 +217,15 @@ impl SlowNodeDetector {
         }
     }
 
-    /// There is nothing to do for a node without neighbours.
+    /// When [`SlowNodeDetector::tick`] is next needed, which is never for a node without
+    /// neighbours.
     pub fn deadline(&self) -> Option<Instant> {
         let has_work = !self.peers.is_empty() || !self.slow_nodes.is_empty();
         has_work.then_some(self.next_ping)
     }
 
-    /// `metrics` is this node's own.
+    /// Sends the pings that are due, and judges a period that has ended. `metrics` are this node's
+    /// own.
     pub fn tick(&mut self, metrics: NodeMetrics, now: Instant) {
         if self.deadline().is_none_or(|due| now < due) {
             return;
@@ -333,7 +348,7 @@ impl SlowNodeDetector {
         samples.iter().map(judge).collect()
     }
 
-    /// Brings this node's verdict on itself up to date, and announces any change in who is slow.
+    /// Brings this node's own state up to date, and announces any change in who is slow.
     fn update_slow_nodes(&mut self, now: Instant) {
         if let Some(event) = self.slow_state.update(now) {
             self.peers.values_mut().for_each(|peer| peer.history = History::default());

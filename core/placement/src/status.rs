@@ -1,28 +1,30 @@
-//! Turns a status request into a verdict. A replica counts only if its own node says that it runs
-//! and has room, the planner has accepted that node's disk, and its leader says that it votes and
-//! has caught up. A shard is healthy only if its leader also says that it is not stalled.
+//! Cluster health: turning every node's answer to a status request into what `tallyport status`
+//! shows.
+//!
+//! [`requests`] collects the answers, and [`summary`] decides which replicas count. A shard is
+//! healthy if all of its replicas count and its leader says that it is not stalled.
 
 pub(crate) mod requests;
+mod summary;
+mod verdict;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use tallyport_model::{
     GroupId, HashMap, HashSet, NodeId, ReplicaId,
-    disk::Membership,
     health::Slowness,
     placement::{
-        AdminAnswer, AdminRequest, Assignment, Condition, IntentStatus, LeaderStatus, NodeReport,
-        NodeStatus, Overview, Participation, Redundancy, ReplicaReport, Role, ShardDetail,
-        ShardMap, StalledShard, Status,
+        AdminAnswer, AdminRequest, Assignment, Condition, IntentStatus, NodeReport, NodeStatus,
+        Overview, Participation, Redundancy, ReplicaReport, Role, ShardDetail, ShardMap,
+        StalledShard, Status,
     },
 };
 
-/// The verdict names at most this many stalled shards.
-const MAX_NAMED: usize = 8;
-
-/// Each node's report and vitals, or `None` if it has not answered.
-pub(crate) type Responses = BTreeMap<NodeId, Option<(NodeReport, Bytes)>>;
+use self::{
+    summary::{Responses, StatusSummary},
+    verdict::verdict,
+};
 
 /// Answers a request for a status or an overview.
 pub(crate) fn answer(request: &AdminRequest, overview: &Overview) -> AdminAnswer {
@@ -32,6 +34,7 @@ pub(crate) fn answer(request: &AdminRequest, overview: &Overview) -> AdminAnswer
     }
 }
 
+/// The status of a node that is in no cluster.
 pub(crate) fn unformed() -> Overview {
     only_verdict("NO CLUSTER: this node is in none yet; run `tallyport init`, or check --join")
 }
@@ -42,84 +45,7 @@ pub(crate) fn only_verdict(verdict: &str) -> Overview {
     Overview { status, ..Overview::default() }
 }
 
-/// What the nodes that answered say that they run.
-#[derive(Default)]
-struct StatusSummary<'a> {
-    running: HashSet<(GroupId, ReplicaId)>,
-    /// Nodes whose disks are full or damaged, or may yet be found old.
-    unsound_nodes: HashSet<NodeId>,
-    /// The claimant with the highest term.
-    leaders: HashMap<GroupId, (NodeId, &'a LeaderStatus)>,
-}
-
-impl<'a> StatusSummary<'a> {
-    fn take(reports: impl Iterator<Item = &'a NodeReport> + Clone) -> StatusSummary<'a> {
-        let unsound_nodes = reports
-            .clone()
-            .filter(|it| it.disk_full || it.disk_damaged || !it.accepted)
-            .map(|it| it.profile.id)
-            .collect();
-        let mut summary = StatusSummary { unsound_nodes, ..StatusSummary::default() };
-        for replica in reports.flat_map(|report| &report.replicas) {
-            summary.running.insert((replica.group, replica.replica));
-            if let Some(leading) = &replica.leading
-                && summary.leaders.get(&replica.group).is_none_or(|(_, it)| it.term < leading.term)
-            {
-                summary.leaders.insert(replica.group, (replica.replica.node(), leading));
-            }
-        }
-        summary
-    }
-
-    /// The group's leader, unless it has lost its majority and not yet noticed.
-    fn leader(&self, group: GroupId) -> Option<(NodeId, &'a LeaderStatus)> {
-        let &(node, leading) = self.leaders.get(&group)?;
-        let has_majority = |voters: &[ReplicaId]| {
-            let running = voters.iter().filter(|&&voter| self.running.contains(&(group, voter)));
-            voters.is_empty() || running.count() > voters.len() / 2
-        };
-        let membership = &leading.membership;
-        (has_majority(&membership.voters) && has_majority(&membership.outgoing))
-            .then_some((node, leading))
-    }
-
-    /// While its voters change, a group needs a majority of the old ones and of the new. So this is
-    /// the count, and the size, of whichever of the two has less to spare.
-    fn sound_voters(&self, group: GroupId, leading: &LeaderStatus) -> (usize, usize) {
-        let Membership { voters, outgoing, .. } = &leading.membership;
-        let sets = [voters, outgoing].into_iter().filter(|set| !set.is_empty());
-        let counts = sets.map(|set| (self.count_sound(group, leading, set), set.len()));
-        counts
-            .min_by_key(|&(sound, size)| (sound.saturating_sub(size / 2), sound))
-            .unwrap_or_default()
-    }
-
-    fn count_sound(&self, group: GroupId, leading: &LeaderStatus, voters: &[ReplicaId]) -> usize {
-        let voters = voters.iter().filter(|it| !self.unsound_nodes.contains(&it.node()));
-        voters
-            .filter(|&&it| self.running.contains(&(group, it)) && leading.caught_up.contains(&it))
-            .count()
-    }
-
-    /// Whether the group can do without its unsound replicas, now and after any change under way.
-    fn has_sound_majority(&self, group: GroupId) -> bool {
-        self.leader(group).is_some_and(|(_, leading)| {
-            let Membership { voters, outgoing, learners } = &leading.membership;
-            // A learner may have become a voter since its leader reported, on the strength of
-            // something that it said before it failed. So an unsound one counts as a voter.
-            let is_sound = |it: &&ReplicaId| {
-                self.running.contains(&(group, **it)) && !self.unsound_nodes.contains(&it.node())
-            };
-            let unsound_learners = learners.iter().filter(|it| !is_sound(it)).count();
-            [voters, outgoing].into_iter().all(|voters| {
-                let size = voters.len() + unsound_learners;
-                voters.is_empty() || self.count_sound(group, leading, voters) > size / 2
-            })
-        })
-    }
-}
-
-/// `status` is the verdict on the same status request.
+/// How well the groups are held without their unsound replicas. `status` is from the same round.
 pub(crate) fn redundancy(map: &ShardMap, responses: &Responses, status: &Status) -> Redundancy {
     let summary = StatusSummary::take(responses.values().flatten().map(|(report, _)| report));
     // No files may go while some hold writes that their group has lost.
@@ -148,20 +74,22 @@ fn slow_nodes(responses: &Responses) -> HashMap<NodeId, Slowness> {
     slow
 }
 
+/// Describes the cluster from the answers to one round of status requests.
 pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
     let summary = StatusSummary::take(responses.values().flatten().map(|(report, _)| report));
     let cluster = Some(format!("{:016x}", map.cluster.0));
     let mut status = Status { cluster, tolerates: usize::MAX, ..Status::default() };
 
+    // The nodes, in order of address.
     let slow = slow_nodes(responses);
     let mut listed: Vec<_> =
         responses.iter().map(|(id, response)| (&map.members[id], response)).collect();
     // A replaced node's address now names its successor.
     listed.retain(|(member, response)| member.role != Role::Replaced || response.is_some());
     listed.sort_by_key(|(member, _)| (member.profile.client.len(), &member.profile.client));
-    let (mut places, mut console_metrics) = (HashMap::default(), Vec::new());
+    let (mut indexes, mut console_metrics) = (HashMap::default(), Vec::new());
     for (member, response) in listed {
-        places.insert(member.profile.id, status.nodes.len());
+        indexes.insert(member.profile.id, status.nodes.len());
         console_metrics.push(
             response
                 .as_ref()
@@ -188,13 +116,14 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
         });
     }
 
+    // The shards, and how many more failures the weakest of them tolerates.
     let mut shards = Vec::new();
     for (&group, assignment) in map.groups.range(..GroupId::MAP) {
-        let place = |node: &NodeId| places.get(node).copied();
+        let index_of = |node: &NodeId| indexes.get(node).copied();
         let mut shard = ShardDetail {
             condition: Condition::Unavailable,
             leader: None,
-            replicas: map.nodes_of(group).iter().filter_map(place).collect(),
+            replicas: map.nodes_of(group).iter().filter_map(index_of).collect(),
             requests: 0,
             intents: IntentStatus::default(),
         };
@@ -217,15 +146,16 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
                 let why = cause.describe().into();
                 status.stalled.push(StalledShard { shard: group.0, leader, cause, why });
             }
-            (shard.leader, shard.requests) = (place(&leader), leading.requests);
+            (shard.leader, shard.requests) = (index_of(&leader), leading.requests);
             let oldest_ms = leading.oldest_intent.as_millis() as u64;
             shard.intents = IntentStatus { open: leading.open_intents, oldest_ms };
         }
         status.tolerates = status.tolerates.min(spare);
-        count(&shard, &mut status);
+        count_shard(&shard, &mut status);
         shards.push(shard);
     }
 
+    // The map's own group, and then the cluster as a whole.
     let name = |node| Some(map.profile(node)?.client.clone());
     let planner = summary.leader(GroupId::MAP);
     status.map.version = map.version;
@@ -340,7 +270,7 @@ fn note_broken_links(map: &ShardMap, responses: &Responses, status: &mut Status)
     status.broken_links.sort();
 }
 
-fn count(shard: &ShardDetail, Status { shards, nodes, intents, .. }: &mut Status) {
+fn count_shard(shard: &ShardDetail, Status { shards, nodes, intents, .. }: &mut Status) {
     let unavailable = shard.condition == Condition::Unavailable;
     shards.total += 1;
     shards.unavailable += usize::from(unavailable);
@@ -350,110 +280,4 @@ fn count(shard: &ShardDetail, Status { shards, nodes, intents, .. }: &mut Status
     shard.leader.iter().for_each(|&node| nodes[node].leaders += 1);
     intents.open = intents.open.saturating_add(shard.intents.open);
     intents.oldest_ms = intents.oldest_ms.max(shard.intents.oldest_ms);
-}
-
-fn verdict(status: &Status, map_is_whole: bool) -> String {
-    let shards = &status.shards;
-    let total = shards.total;
-    let full = status.nodes.iter().filter(|node| node.disk_full).count();
-    let slow: Vec<_> = status.nodes.iter().filter(|node| node.slow).collect();
-    let mut parts = vec![match (shards.unavailable, shards.under_replicated) {
-        (0, _) if shards.stalled > 0 => format!("STALLED: {}", describe_stalls(status)),
-        (0, 0) if status.healthy && slow.is_empty() => format!("HEALTHY: all {total} shards serve"),
-        (0, 0) => format!("DEGRADED: all {total} shards serve"),
-        (0, short) => format!("DEGRADED: all {total} shards serve, {short} short of a replica"),
-        (down, _) => {
-            format!("UNAVAILABLE: {down} of {total} shards have no leader with a majority")
-        }
-    }];
-    if shards.unavailable > 0 && shards.stalled > 0 {
-        parts.push(describe_stalls(status));
-    }
-    let down = status.nodes.iter().filter(|node| !node.up).count();
-    if down > 0 {
-        parts.push(format!("{down} of {} nodes down", status.nodes.len()));
-    }
-    match status.nodes_needed {
-        0 => {}
-        1 => parts.push("add 1 node to restore every replica".into()),
-        many => parts.push(format!("add {many} nodes to restore every replica")),
-    }
-    match status.broken_links.len() {
-        0 => {}
-        1 => parts.push("1 link between nodes is broken, and relayed".into()),
-        many => parts.push(format!("{many} links between nodes are broken, and relayed")),
-    }
-    if full > 0 {
-        parts
-            .push(format!("{full} of {} disks full, so writes may be refused", status.nodes.len()));
-    }
-    let damaged =
-        status.nodes.iter().filter(|it| it.disk_damaged || it.damaged_replicas > 0).count();
-    if damaged > 0 {
-        parts.push(format!("{damaged} of {} disks damaged", status.nodes.len()));
-    }
-    match slow[..] {
-        [] => {}
-        [node] => parts.push(format!("{} is slow, and is kept from leading", node.addr)),
-        _ => parts.push(format!("{} nodes are slow, and are kept from leading", slow.len())),
-    }
-    if status.map.leader.is_none() {
-        parts.push("the shard map's group has no leader, so nothing is repaired or moved".into());
-    } else if !map_is_whole {
-        parts.push("the shard map's group is short of a replica".into());
-    }
-    if shards.moving > 0 {
-        parts.push(format!("{} moving", shards.moving));
-    }
-    parts.join("; ")
-}
-
-/// For example, "2 of 12 shards commit nothing (3, 7: too many disks are full)".
-fn describe_stalls(status: &Status) -> String {
-    let mut by_cause = BTreeMap::<_, Vec<_>>::new();
-    for stalled in status.stalled.iter().take(MAX_NAMED) {
-        by_cause.entry(stalled.cause).or_default().push(stalled.shard.to_string());
-    }
-    let named =
-        by_cause.iter().map(|(cause, it)| format!("{}: {}", it.join(", "), cause.describe()));
-    let more = (status.stalled.len() > MAX_NAMED).then(|| "and more".to_string());
-    let list = named.chain(more).collect::<Vec<_>>().join("; ");
-    format!("{} of {} shards commit nothing ({list})", status.shards.stalled, status.shards.total)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_group_that_is_growing_to_three_voters_is_as_weak_as_the_two_that_it_had() {
-        let replicas = [1, 2, 3].map(|node| ReplicaId::new(NodeId(node), 0));
-        let membership = Membership {
-            voters: replicas.into(),
-            outgoing: replicas[..2].into(),
-            learners: vec![],
-        };
-        let leading =
-            LeaderStatus { membership, caught_up: replicas.into(), ..LeaderStatus::default() };
-        let mut summary = StatusSummary::default();
-        summary.running.extend(replicas.map(|replica| (GroupId::MAP, replica)));
-        assert_eq!(summary.sound_voters(GroupId::MAP, &leading), (2, 2));
-    }
-
-    #[test]
-    fn a_stopped_learner_counts_as_a_voter_that_is_missing() {
-        let [voter, learner] = [1, 2].map(|node| ReplicaId::new(NodeId(node), 0));
-        let has_sound_majority = |learners: &[ReplicaId]| {
-            let membership =
-                Membership { voters: vec![voter], outgoing: vec![], learners: learners.into() };
-            let leading =
-                LeaderStatus { membership, caught_up: vec![voter], ..LeaderStatus::default() };
-            let mut summary = StatusSummary::default();
-            summary.running.insert((GroupId::MAP, voter));
-            summary.leaders.insert(GroupId::MAP, (voter.node(), &leading));
-            summary.has_sound_majority(GroupId::MAP)
-        };
-        assert!(!has_sound_majority(&[learner]));
-        assert!(has_sound_majority(&[]));
-    }
 }

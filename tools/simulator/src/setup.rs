@@ -157,7 +157,7 @@ fn shrunken_tuning(rng: &mut SeededRng) -> Tuning {
         placement.save_delay => [millis(500)];
         placement.dead_timeout => [seconds(2), seconds(3)];
         placement.rebalance_delay => [millis(500)];
-        placement.mark_save_interval => [millis(500)];
+        placement.sync_seq_save_interval => [millis(500)];
         placement.repairs_per_node => [1];
         placement.busy_rate => [20];
     }

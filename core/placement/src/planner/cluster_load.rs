@@ -9,8 +9,11 @@ use tallyport_model::{
     placement::{Assignment, Role, ShardMap},
 };
 
-use super::liveness::{GroupState, Liveness};
-use crate::layout::{FailureDomain, WorkerLoads};
+use super::{
+    liveness::{GroupState, Liveness},
+    map_store::MapStore,
+};
+use crate::{failure_domain::FailureDomain, worker_loads::WorkerLoads};
 
 pub(super) struct NodeLoad {
     pub node: NodeId,
@@ -19,7 +22,7 @@ pub(super) struct NodeLoad {
     pub silence: Duration,
     /// Up, and staying: it may be given replicas and leaders.
     pub is_available: bool,
-    /// Open for long enough to be given them merely for balance.
+    /// Available for long enough to be given them merely for balance.
     pub is_steady: bool,
     /// It may still be given a replica if no other node can, but no leadership.
     pub slow: bool,
@@ -233,7 +236,7 @@ impl<'a> ClusterLoad<'a> {
     /// Changes an assignment, and keeps the counts true.
     pub fn edit(
         &mut self,
-        map_store: &mut super::MapStore,
+        map_store: &mut MapStore,
         group: GroupId,
         edit: impl FnOnce(&mut Assignment),
     ) {

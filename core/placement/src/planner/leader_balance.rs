@@ -1,8 +1,8 @@
-//! Which replica each group should prefer as its leader.
+//! Leader balancing: which replica each group should prefer as its leader.
 //!
-//! A preference leaves a node that is down, going or slow at once. Otherwise it moves only if that evens
-//! out the worker threads, by the shards' weights, and then one at a time for each node, and never
-//! while the cluster is working off the backlog of a failure.
+//! A preference leaves a node that is down, leaving or slow at once. Otherwise it moves only if
+//! that evens out the worker threads, by the shards' weights. Such moves are made one at a time for
+//! each node, and never while the cluster is working off the backlog of a failure.
 
 use std::{collections::VecDeque, iter};
 
@@ -12,7 +12,7 @@ use tallyport_model::{
 
 use super::{cluster_load::ClusterLoad, map_store::MapStore};
 
-/// How many workers a search for a chain of handovers may visit.
+/// How many workers a search for a chain of transfers may visit.
 const CHAIN_SEARCH: usize = 16;
 
 type Transfer = (GroupId, ReplicaId);
@@ -27,11 +27,11 @@ pub(super) fn choose(cluster_load: &mut ClusterLoad, map_store: &mut MapStore) -
         let worker = worker(cluster_load, group, preferred(map_store.draft(), group));
         led.entry(worker).or_default().push(group);
     }
-    let is_available = cluster_load
+    let available = cluster_load
         .node_loads
         .iter()
         .filter(|node_load| node_load.is_available && !node_load.slow);
-    let workers: usize = is_available.map(|node_load| node_load.leaders.workers()).sum();
+    let workers: usize = available.map(|node_load| node_load.leaders.workers()).sum();
     let weight: u32 =
         led.values().flatten().map(|&group| cluster_load.liveness.weight(group)).sum();
     let fair_share = weight.div_ceil(workers.max(1) as u32);
@@ -99,7 +99,7 @@ fn eligible_leaders(
     })
 }
 
-/// Those of them that may be asked to merely for balance.
+/// The eligible replicas that may be asked to lead merely for balance.
 fn balance_candidates(
     cluster_load: &ClusterLoad,
     map: &ShardMap,
@@ -114,7 +114,7 @@ fn balance_candidates(
     })
 }
 
-/// Whoever has taken over already is left to it: a failure is no time for a second election.
+/// A replica that has taken over already keeps the leadership, which saves a second election.
 fn successor(cluster_load: &ClusterLoad, map: &ShardMap, group: GroupId) -> Option<Transfer> {
     let (leader, weight) = (cluster_load.state(group)?.leader, cluster_load.liveness.weight(group));
     let best = eligible_leaders(cluster_load, map, group).min_by_key(|replica| {
@@ -126,6 +126,7 @@ fn successor(cluster_load: &ClusterLoad, map: &ShardMap, group: GroupId) -> Opti
     Some((group, best?))
 }
 
+/// The one transfer that would most even out the workers, if any would.
 fn improvement(
     cluster_load: &ClusterLoad,
     map: &ShardMap,
@@ -153,7 +154,7 @@ fn chain(
     let (start, weight) = (preferred(map, first), cluster_load.liveness.weight(first));
     let (here, _) = cluster_load.node_load(start.node()).leaders.with(first, 0);
     let mut visited = vec![worker(cluster_load, first, start)];
-    // The handovers so far, and a shard that the last receiver could hand on.
+    // The transfers so far, and a shard that the last receiver could hand on.
     let mut queue = VecDeque::from([(Vec::new(), first)]);
     while let Some((transfers, group)) = queue.pop_front() {
         for to in balance_candidates(cluster_load, map, group, involved) {

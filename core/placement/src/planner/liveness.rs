@@ -1,5 +1,9 @@
-//! What the planner has heard: which nodes are alive, how far their disks have got, and what each
-//! group's leader says. Only the marks outlive this planner.
+//! The failure detector, and everything else that the planner learns from reports.
+//!
+//! A node is down after `down_timeout` without a report, and dead after `dead_timeout`. A wrong
+//! guess only moves leaders or replicas. Reports also say how far each disk has synced, which
+//! exposes a disk that was rolled back, and what each group's leader sees. Only the sync sequence
+//! numbers are replicated, and so outlive this planner.
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
@@ -17,15 +21,16 @@ const MAX_WEIGHT: u32 = 16;
 
 /// The furthest that a node's disk is known to have synced, and which process said so.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
-pub(super) struct Mark {
+pub(super) struct SyncSeq {
     incarnation: u64,
     synced: u64,
 }
 
 pub(super) enum ReportResult {
     Accepted(ReportKind),
-    /// From a stranger, or overtaken by a later report.
+    /// The report is from a node that is no member, or a later one has overtaken it.
     Ignored,
+    /// The node started on a disk that is behind what it had reported as synced.
     OldDisk {
         /// The process with the current disk is running too, so this one must give up the name.
         is_duplicate: bool,
@@ -44,10 +49,11 @@ pub(super) enum ReportKind {
     Urgent,
 }
 
+/// What one member has reported.
 #[derive(Default)]
 pub(super) struct NodeState {
-    /// When it last reported, or its grace began, or its rest will end.
-    heard: Instant,
+    /// When it last reported, or its grace period began, or its quiet period will end.
+    heard_at: Instant,
     /// Since when it has been up without a break. `None` until it reports.
     up_since: Option<Instant>,
     incarnation: u64,
@@ -59,8 +65,8 @@ pub(super) struct NodeState {
     version: u64,
     /// A version of the map that lists it.
     listed_in: u64,
-    sync_seq: Mark,
-    mark_is_new: bool,
+    sync_seq: SyncSeq,
+    is_sync_seq_new: bool,
     pub draining: bool,
     /// Since when its disk has been full.
     pub full_since: Option<Instant>,
@@ -72,10 +78,11 @@ pub(super) struct NodeState {
     lost_changed: Instant,
 }
 
+/// What one group's leader has reported.
 pub(super) struct GroupState {
     pub leader: NodeId,
     pub leading: LeaderStatus,
-    heard: Instant,
+    heard_at: Instant,
     /// The count of requests when `rate` was last updated.
     sample: (Instant, u64),
     /// Requests a second, smoothed.
@@ -99,44 +106,45 @@ pub(super) struct Liveness {
 impl Liveness {
     pub fn new(
         map: &ShardMap,
-        marks: Vec<(NodeId, Mark)>,
+        sync_seqs: Vec<(NodeId, SyncSeq)>,
         tuning: Tuning,
         now: Instant,
     ) -> Liveness {
         let mut liveness = Liveness { tuning, nodes: BTreeMap::new(), groups: HashMap::default() };
         map.members.keys().for_each(|&node| liveness.expect(node, map.version, now));
-        for (node, sync_seq) in marks {
+        for (node, sync_seq) in sync_seqs {
             liveness.nodes.entry(node).and_modify(|node| node.sync_seq = sync_seq);
         }
         liveness
     }
 
+    /// Starts watching a new member, which gets a grace period.
     pub fn expect(&mut self, node: NodeId, listed_in: u64, now: Instant) {
-        self.nodes.insert(node, NodeState { heard: now, listed_in, ..NodeState::default() });
+        self.nodes.insert(node, NodeState { heard_at: now, listed_in, ..NodeState::default() });
     }
 
     pub fn forget(&mut self, node: NodeId) {
         self.nodes.remove(&node);
     }
 
-    /// Gives every node a fresh grace.
+    /// Gives every node a fresh grace period, after the planner itself was paused.
     pub fn restart_grace_periods(&mut self, now: Instant) {
-        self.nodes.values_mut().for_each(|node| (node.heard, node.up_since) = (now, None));
+        self.nodes.values_mut().for_each(|node| (node.heard_at, node.up_since) = (now, None));
     }
 
     /// From now on, silence counts.
     pub fn end_quiet_periods(&mut self, now: Instant) {
-        self.nodes.values_mut().for_each(|node| node.heard = node.heard.min(now));
-        self.groups.values_mut().for_each(|group| group.heard = group.heard.min(now));
+        self.nodes.values_mut().for_each(|node| node.heard_at = node.heard_at.min(now));
+        self.groups.values_mut().for_each(|group| group.heard_at = group.heard_at.min(now));
     }
 
-    /// What it has just reported holds good until then.
+    /// What the node has just reported is believed until its quiet period ends.
     pub fn extend_report(&mut self, report: &NodeReport, until: Instant) {
         let node = report.profile.id;
-        self.nodes.entry(node).and_modify(|node| node.heard = until);
+        self.nodes.entry(node).and_modify(|node| node.heard_at = until);
         for replica in report.replicas.iter().filter(|replica| replica.leading.is_some()) {
             let led = self.groups.get_mut(&replica.group).filter(|group| group.leader == node);
-            led.into_iter().for_each(|group| group.heard = until);
+            led.into_iter().for_each(|group| group.heard_at = until);
         }
     }
 
@@ -144,6 +152,8 @@ impl Liveness {
         let Some(node) = self.nodes.get_mut(&report.profile.id) else {
             return ReportResult::Ignored;
         };
+
+        // A new process that started behind what its node had synced is running on an old disk.
         if report.incarnation != node.sync_seq.incarnation
             && report.boot_sync_seq < node.sync_seq.synced
         {
@@ -160,16 +170,20 @@ impl Liveness {
             }
             return ReportResult::OldDisk { is_duplicate };
         }
+
+        // Otherwise the report counts, unless it has been overtaken.
         let restarted = report.incarnation != node.incarnation;
         if !restarted && report.sequence <= node.sequence {
             return ReportResult::Ignored;
         }
         if report.sync_seq > node.sync_seq.synced {
-            node.sync_seq = Mark { incarnation: report.incarnation, synced: report.sync_seq };
-            node.mark_is_new = true;
+            node.sync_seq = SyncSeq { incarnation: report.incarnation, synced: report.sync_seq };
+            node.is_sync_seq_new = true;
         }
+
+        // Take what it says, and note how soon the planner must act on that.
         let mut report_kind = ReportKind::Nothing;
-        if restarted || node.up_since.is_none() || now - node.heard >= self.tuning.down_timeout {
+        if restarted || node.up_since.is_none() || now - node.heard_at >= self.tuning.down_timeout {
             (node.up_since, report_kind) = (Some(now), ReportKind::Change);
         }
         if node.draining != report.draining || node.lost != report.lost {
@@ -186,7 +200,8 @@ impl Liveness {
         if mem::replace(&mut node.slow, slow) != slow {
             report_kind = ReportKind::Urgent;
         }
-        (node.heard, node.incarnation, node.sequence) = (now, report.incarnation, report.sequence);
+        (node.heard_at, node.incarnation, node.sequence) =
+            (now, report.incarnation, report.sequence);
         (node.version, node.draining) = (report.version, report.draining);
         node.disk_damaged = report.disk_damaged;
         if node.lost != report.lost {
@@ -212,7 +227,7 @@ impl Liveness {
         let group = self.groups.entry(group).or_insert_with(|| GroupState {
             leader,
             leading: leading.clone(),
-            heard: now,
+            heard_at: now,
             sample,
             rate: 0,
             weight: 1,
@@ -241,7 +256,7 @@ impl Liveness {
             group.rate = group.rate - group.rate / 8 + rate.min(u32::MAX.into()) / 8;
             group.sample = sample;
         }
-        (group.leader, group.heard) = (leader, now);
+        (group.leader, group.heard_at) = (leader, now);
         group.leading.clone_from(leading);
         report_kind
     }
@@ -300,7 +315,11 @@ impl Liveness {
 
     /// `None` unless its leader has reported lately.
     pub fn group(&self, group: GroupId, now: Instant) -> Option<&GroupState> {
-        self.groups.get(&group).filter(|group| now - group.heard < self.tuning.down_timeout)
+        self.groups.get(&group).filter(|group| now - group.heard_at < self.tuning.down_timeout)
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = &NodeId> {
+        self.nodes.keys()
     }
 
     pub fn node(&self, node: NodeId) -> &NodeState {
@@ -315,7 +334,7 @@ impl Liveness {
 
     /// Whether the leader's last report of a group must describe a time after this replica was lost.
     pub fn is_report_after_loss(&self, state: &GroupState, lost: ReplicaId) -> bool {
-        state.heard - self.node(lost.node()).lost_changed >= self.tuning.report_interval * 2
+        state.heard_at - self.node(lost.node()).lost_changed >= self.tuning.report_interval * 2
     }
 
     /// The version of the map on a node that is up.
@@ -324,7 +343,7 @@ impl Liveness {
         node.uptime(now, &self.tuning).map(|_| node.version)
     }
 
-    /// It has missed a report, which is too little to act on by itself.
+    /// One missed report is too little to act on by itself.
     pub fn has_missed_a_report(&self, node: NodeId, now: Instant) -> bool {
         self.node(node).silence(now) >= self.tuning.report_interval * 2
     }
@@ -338,10 +357,10 @@ impl Liveness {
         self.node(occupant).version >= self.node(other).listed_in
     }
 
-    pub fn take_new_marks(&mut self) -> impl Iterator<Item = (NodeId, Mark)> + '_ {
+    pub fn take_new_sync_seqs(&mut self) -> impl Iterator<Item = (NodeId, SyncSeq)> + '_ {
         let nodes = self.nodes.iter_mut();
         nodes.filter_map(|(&id, node)| {
-            mem::take(&mut node.mark_is_new).then_some((id, node.sync_seq))
+            mem::take(&mut node.is_sync_seq_new).then_some((id, node.sync_seq))
         })
     }
 }
@@ -352,7 +371,7 @@ impl NodeState {
     }
 
     pub fn silence(&self, now: Instant) -> Duration {
-        now - self.heard
+        now - self.heard_at
     }
 
     /// `None` unless it is known to be up.

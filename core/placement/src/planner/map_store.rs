@@ -1,4 +1,4 @@
-//! The map as rows of its own Raft group.
+//! The replicated shard map, stored as rows of its own Raft group.
 //!
 //! Edits go into a draft at once, so that later ones build on them, and into the committed map when
 //! their entry commits. The latest deltas are rows too, so that a new planner need not send whole
@@ -15,26 +15,29 @@ use serde::{Deserialize, Serialize};
 use tallyport_model::{
     Blob, ClusterId, GroupId, NodeId,
     codec::{self, Malformed},
+    consistency::Consistency,
     placement::{Assignment, Delta, Member, Role, ShardMap},
     rows::{Change, Changes, Query, Row},
     users::Users,
+    verify,
 };
 
-use super::liveness::Mark;
+use super::liveness::SyncSeq;
 
 /// A node that is further behind gets the whole map.
 const KEPT_DELTAS: u64 = 128;
 
-/// What a new leader of the map's group loads: all of it.
+/// The query with which a new leader of the map's group loads all of its rows.
 pub fn map_query() -> Query {
     Query::Prefix(Blob::default())
 }
 
+/// A row's name. It is stored, so the variants must keep their order.
 #[derive(Serialize, Deserialize)]
 enum Name {
     Member(NodeId),
     Group(GroupId),
-    Mark(NodeId),
+    SyncSeq(NodeId),
     /// By version, modulo [`KEPT_DELTAS`].
     Delta(u64),
     Users,
@@ -44,7 +47,7 @@ pub(super) struct MapStore {
     draft: ShardMap,
     /// Edits not yet proposed.
     edits: Delta,
-    marks: BTreeMap<NodeId, Mark>,
+    sync_seqs: BTreeMap<NodeId, SyncSeq>,
     /// The group has no rows yet, so the next entry carries the whole founding map.
     blank: bool,
     /// The deltas in entries that have not committed, by entry.
@@ -61,7 +64,7 @@ impl MapStore {
     pub fn load(
         rows: Vec<Row>,
         cached: &ShardMap,
-    ) -> Result<(MapStore, Vec<(NodeId, Mark)>), Malformed> {
+    ) -> Result<(MapStore, Vec<(NodeId, SyncSeq)>), Malformed> {
         let blank = rows.is_empty();
         let mut map = cached.clone();
         if blank {
@@ -71,15 +74,17 @@ impl MapStore {
             map.groups.clear();
             map.users = Arc::default();
         }
-        let (mut marks, mut history) = (Vec::new(), Vec::<Arc<Delta>>::new());
+        let (mut sync_seqs, mut history) = (Vec::new(), Vec::<Arc<Delta>>::new());
         for Row { name, value } in rows {
             match codec::decode(&name)? {
                 Name::Member(node) => drop(map.members.insert(node, codec::decode(&value)?)),
                 Name::Group(group) => drop(map.groups.insert(group, codec::decode(&value)?)),
                 // A copy of a cluster begins with whatever its disks hold, however much further the
                 // original's had got by the time that this row was copied.
-                Name::Mark(node) => match codec::decode::<(ClusterId, Mark)>(&value)? {
-                    (cluster, sync_seq) if cluster == map.cluster => marks.push((node, sync_seq)),
+                Name::SyncSeq(node) => match codec::decode::<(ClusterId, SyncSeq)>(&value)? {
+                    (cluster, sync_seq) if cluster == map.cluster => {
+                        sync_seqs.push((node, sync_seq))
+                    }
                     _ => {}
                 },
                 Name::Delta(_) => history.push(codec::decode(&value)?),
@@ -95,13 +100,13 @@ impl MapStore {
             committed: Arc::new(map.clone()),
             draft: map,
             edits: Delta::default(),
-            marks: BTreeMap::new(),
+            sync_seqs: BTreeMap::new(),
             blank,
             proposed: VecDeque::new(),
             batches: 0,
             history: history.into(),
         };
-        Ok((map_store, marks))
+        Ok((map_store, sync_seqs))
     }
 
     pub fn draft(&self) -> &ShardMap {
@@ -131,7 +136,7 @@ impl MapStore {
 
     pub fn forget(&mut self, node: NodeId) {
         self.draft.members.remove(&node);
-        self.marks.remove(&node);
+        self.sync_seqs.remove(&node);
         self.edits.members.insert(node, None);
     }
 
@@ -146,14 +151,14 @@ impl MapStore {
         self.edits.users = Some(users);
     }
 
-    /// Marks are no part of the map, so they make no new version.
-    pub fn save_marks(&mut self, marks: impl Iterator<Item = (NodeId, Mark)>) {
-        self.marks.extend(marks);
+    /// Sync sequence numbers are no part of the map, so they make no new version.
+    pub fn save_sync_seqs(&mut self, sync_seqs: impl Iterator<Item = (NodeId, SyncSeq)>) {
+        self.sync_seqs.extend(sync_seqs);
     }
 
     pub fn take_batch(&mut self) -> Option<Bytes> {
         let edited = self.blank || self.edits != Delta::default();
-        if !edited && self.marks.is_empty() {
+        if !edited && self.sync_seqs.is_empty() {
             return None;
         }
         self.batches += 1;
@@ -168,8 +173,8 @@ impl MapStore {
             // A map that a recovery wrote may have users already.
             put(&mut changes, Name::Users, &self.draft.users);
         }
-        for (node, sync_seq) in mem::take(&mut self.marks) {
-            put(&mut changes, Name::Mark(node), &(self.draft.cluster, sync_seq));
+        for (node, sync_seq) in mem::take(&mut self.sync_seqs) {
+            put(&mut changes, Name::SyncSeq(node), &(self.draft.cluster, sync_seq));
         }
         if edited {
             self.draft.version += 1;
@@ -178,6 +183,15 @@ impl MapStore {
             self.proposed.push_back((self.batches, Arc::new(delta)));
         }
         Some(changes.take())
+    }
+
+    /// Checks that the history, the committed map, the proposals and the draft follow one another.
+    pub fn verify(&self) -> Consistency {
+        let first = self.committed.version + 1 - self.history.len() as u64;
+        let deltas = self.history.iter().chain(self.proposed.iter().map(|(_, delta)| delta));
+        let is_consecutive = deltas.map(|delta| delta.version).eq(first..=self.draft.version);
+        verify!(is_consecutive, "the map's deltas do not lead to version {}", self.draft.version);
+        Ok(())
     }
 
     /// Returns the deltas that this commits.
@@ -198,7 +212,7 @@ fn put_delta(changes: &mut Changes, delta: &Delta) {
         if let Some(member) = member {
             put(changes, Name::Member(node), member);
         } else {
-            for name in [Name::Member(node), Name::Mark(node)] {
+            for name in [Name::Member(node), Name::SyncSeq(node)] {
                 changes.push(Change::Delete { row: &codec::encode(&name) });
             }
         }

@@ -1,10 +1,10 @@
-//! Lets a large fleet fall quiet while nothing happens.
+//! Quiescence: fewer reports in a large cluster while nothing happens.
 //!
-//! The planner's work grows with the fleet, and nearly all of it is hearing that all is as it was.
-//! So once things have been calm for a while, each answer grants a *rest*, during which that node
-//! reports only if it has something new to say. A node that dies in its rest is still missed at
-//! once, because its groups' leaders have news. Any news ends every rest, and the fleet is then
-//! watched as closely as a small one.
+//! The planner's work grows with the cluster, and nearly all of it is hearing that nothing has
+//! changed. So after `quiesce_delay` without a change, each answer grants a *quiet period*, during
+//! which that node reports only if it has something new to say. A node that dies in its quiet
+//! period is still missed at once, because its groups' leaders report the change. Any change ends
+//! every quiet period, and the cluster is then watched as closely as a small one.
 
 use std::time::Duration;
 
@@ -12,23 +12,24 @@ use tallyport_model::{Instant, NodeId};
 
 use crate::Tuning;
 
-/// Shorter than a link stays open unused.
+/// This is shorter than a link stays open unused.
 const MAX_QUIET_PERIOD: Duration = Duration::from_secs(50);
-/// A rest of fewer reports than this is not worth having.
+/// A quiet period that skips fewer reports than this is not granted.
 const MIN_REPORTS_SKIPPED: u32 = 4;
 /// With nothing left to look at, rounds of planning are this many times rarer.
 const IDLE_SLOWDOWN: u32 = 20;
 
 pub(super) struct Quiescence {
+    /// When something last changed.
     since: Instant,
-    /// Whether any node may be resting.
+    /// Whether any node may be in a quiet period.
     quiet_periods_granted: bool,
-    /// How many groups have been looked at for better places during this calm.
+    /// How many groups rebalancing has looked at since quiet periods were granted.
     groups_searched: usize,
 }
 
 impl Quiescence {
-    /// An earlier planner may have granted rests.
+    /// An earlier planner may have granted quiet periods.
     pub fn new(now: Instant) -> Quiescence {
         Quiescence { since: now, quiet_periods_granted: true, groups_searched: 0 }
     }
@@ -41,7 +42,7 @@ impl Quiescence {
         now - self.since >= tuning.quiesce_delay
     }
 
-    /// Rests differ from node to node, so that they do not all end together.
+    /// The periods differ from node to node, so that they do not all end together.
     pub fn grant_quiet_period(
         &mut self,
         node: NodeId,
@@ -57,7 +58,7 @@ impl Quiescence {
         longest * fastrand::Rng::with_seed(node.0).u32(50..=100) / 100
     }
 
-    /// Whether the nodes must now be told that their rests are over.
+    /// Whether the nodes must now be told that their quiet periods are over.
     pub fn must_end_quiet_periods(&mut self, tuning: &Tuning, now: Instant) -> bool {
         !self.has_lasted(tuning, now) && std::mem::take(&mut self.quiet_periods_granted)
     }

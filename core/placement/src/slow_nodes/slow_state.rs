@@ -1,4 +1,4 @@
-//! A node's verdict on itself, from the opinions of the neighbours that watch it.
+//! Whether this node is slow, according to the neighbours that watch it.
 
 use std::{collections::BTreeMap, time::Duration};
 

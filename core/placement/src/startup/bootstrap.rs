@@ -1,6 +1,6 @@
-//! `init`: forms one cluster, and never a second from nodes that know of each other.
+//! Bootstrap: `init` forms one cluster, and never a second from nodes that know of each other.
 //!
-//! 1. **Canvass** every address that any node knows of, until all have answered and enough nodes
+//! 1. **Probe** every address that any node knows of, until all have answered and enough nodes
 //!    are found. A member or a rival `init` ends the attempt.
 //! 2. **Claim** them all. Each records the claim durably, provided that it has not changed.
 //! 3. The initiator saves the first map. That is the commit point.
@@ -25,7 +25,7 @@ use crate::{Tuning, layout, outbox::Outbox};
 
 /// Further addresses make `init` refuse, since it could not ask them all.
 const MAX_ADDRESSES: usize = 16_384;
-/// An attempt starts afresh after this many times its patience, to forget nodes that have gone.
+/// An attempt starts afresh after this many times `init_timeout`, to forget nodes that have gone.
 const ATTEMPT_TIMEOUTS: u32 = 6;
 
 pub(crate) const ALREADY_FORMED: &str =
@@ -40,6 +40,7 @@ pub(crate) enum Outcome {
 }
 
 pub(crate) struct Bootstrap {
+    /// The number of nodes, and of shards, that the operator asked for.
     wanted: (u16, Option<u16>),
     /// The request being served. Between requests the attempt goes on, but does not commit.
     ticket: Option<Ticket>,
@@ -58,7 +59,7 @@ struct Attempt {
     ask_at: Instant,
     /// Who answered at each known address.
     addresses: BTreeMap<String, Option<Candidate>>,
-    /// Once the canvass is over, the nodes that have yet to grant their claims.
+    /// Once probing is over, the nodes that have yet to grant their claims.
     unclaimed: Option<BTreeSet<NodeId>>,
 }
 
@@ -244,6 +245,7 @@ impl Bootstrap {
         self.attempt.ask_at.min(self.timeout_ends)
     }
 
+    /// Tells the operator what the attempt is waiting for.
     fn describe_wait(&self) -> String {
         let (found, wanted) = (self.attempt.found(), self.wanted.0);
         let unclaimed = self.attempt.unclaimed.iter().flatten().map(|id| &found[id].profile.peer);

@@ -1,5 +1,8 @@
-//! Discovery. A node greets its `--join` peers until it has a map, and again if it loses the
-//! planner. There is no gossip: those who are greeted remember it, and `init` asks them.
+//! Peer discovery. A node sends `Hello` to its `--join` peers until it has a map, and again if it
+//! loses the planner.
+//!
+//! There is no gossip. A node without a map remembers who has sent it `Hello`, and `init` follows
+//! those addresses to find every node.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -7,9 +10,9 @@ use tallyport_model::{Instant, NodeId, placement::Message};
 
 use crate::{local_map_store::Record, outbox::Outbox};
 
-/// Greetings from further strangers are not remembered.
+/// A `Hello` from any further node is not remembered.
 const MAX_GREETERS: usize = 8192;
-/// A stranger that misses this many greetings in a row is forgotten.
+/// A node that misses this many of its `Hello`s in a row is forgotten.
 const FORGET_AFTER_GREETINGS: u32 = 25;
 
 pub(crate) struct Discovery {

@@ -14,7 +14,7 @@ use tallyport_model::{
 
 use crate::{
     outbox::Outbox,
-    status::{self, Responses},
+    status::{self, summary::Responses},
 };
 
 /// Further requests are refused.

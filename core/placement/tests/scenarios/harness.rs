@@ -223,6 +223,7 @@ impl Harness {
     pub fn with_agent(&mut self, index: usize, call: impl FnOnce(&mut Agent, Instant)) {
         if let Some(agent) = &mut self.nodes[index].agent {
             call(agent, self.now);
+            agent.verify().unwrap();
             self.collect(index);
         }
     }

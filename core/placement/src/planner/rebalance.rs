@@ -1,0 +1,154 @@
+//! Rebalancing: moving healthy replicas so that they spread over failure domains and worker
+//! threads.
+//!
+//! A replica moves only to a strictly better place, so moves cannot go in circles. Only groups and
+//! nodes that have been stable for `rebalance_delay` take part.
+
+use std::{
+    cmp::{Ordering, Reverse},
+    sync::Arc,
+};
+
+use tallyport_model::{GroupId, NodeId, ReplicaId, coverage, placement::Assignment};
+
+use super::{
+    cluster_load::{ClusterLoad, NodeLoad},
+    map_store::MapStore,
+    moves::{nodes_with_space, other_failure_domains, start_move},
+};
+use crate::{
+    Tuning,
+    worker_loads::{Level, WorkerLoads},
+};
+
+/// A round looks at only this many pairs of a group and a node, and the next round goes on from there.
+const BALANCE_BUDGET: usize = 8192;
+/// The space that a moved replica must find, as a percentage of its size. It is more than a repair
+/// needs, so that the move need not soon be undone.
+const SPACE_FOR_BALANCE: u8 = 200;
+
+/// Moves replicas to better places, looking at the groups from `cursor` on. Returns where to go on.
+pub(super) fn balance(
+    cluster_load: &mut ClusterLoad,
+    map_store: &mut MapStore,
+    cursor: GroupId,
+    tuning: &Tuning,
+) -> GroupId {
+    let groups = map_store.draft().groups.range(cursor..).take(balance_stride(cluster_load));
+    let groups: Vec<_> =
+        groups.map(|(&group, assignment)| (group, Arc::clone(assignment))).collect();
+    let available = || {
+        cluster_load
+            .node_loads
+            .iter()
+            .filter(|node_load| node_load.is_available)
+            .map(|node_load| &node_load.replicas)
+    };
+    let fair = FairShare {
+        replicas: available().map(WorkerLoads::total).sum(),
+        workers: available().map(WorkerLoads::workers).sum(),
+    };
+    // Only a few can start at once, so they should be the best.
+    let possible = groups.iter().filter_map(|(group, assignment)| {
+        Some((best_move(cluster_load, *group, assignment, fair)?.score, *group, assignment))
+    });
+    let mut possible: Vec<_> = possible.collect();
+    possible.sort_by_key(|&(score, ..)| Reverse(score));
+    let first_is_lasting = possible.first().is_some_and(|(score, ..)| score.is_lasting);
+    for (_, group, assignment) in possible {
+        let is_busy = |node| cluster_load.node_load(node).copies >= tuning.moves_per_node;
+        // Waiting for the best place costs less than moving twice.
+        if let Some(Move { leader, from, to, score }) =
+            best_move(cluster_load, group, assignment, fair)
+            && (score.is_lasting || !first_is_lasting)
+            && !is_busy(leader)
+            && !is_busy(to)
+        {
+            coverage::reached("placement: a replica moves for balance");
+            start_move(cluster_load, map_store, group, leader, Some(from), to);
+        }
+    }
+    // The map's group is the last, and wraps round to the first.
+    groups.last().map_or(GroupId(0), |(group, _)| GroupId(group.0.wrapping_add(1)))
+}
+
+/// How many groups a round looks at.
+pub(super) fn balance_stride(cluster_load: &ClusterLoad) -> usize {
+    BALANCE_BUDGET.div_ceil(cluster_load.node_loads.len())
+}
+
+struct Move {
+    leader: NodeId,
+    from: ReplicaId,
+    to: NodeId,
+    score: MoveScore,
+}
+
+/// How much a move is worth. The fields compare in order, and more is better.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct MoveScore {
+    overlaps_removed: (usize, usize),
+    /// It takes neither node past its fair share, so no later move has to make up for it.
+    is_lasting: bool,
+    shared_shards_gained: i32,
+    source_level: Level,
+}
+
+/// So many replicas are shared among so many workers.
+#[derive(Clone, Copy)]
+struct FairShare {
+    replicas: usize,
+    workers: usize,
+}
+
+impl FairShare {
+    fn compare(self, node: &WorkerLoads) -> Ordering {
+        (node.total() * self.workers).cmp(&(self.replicas * node.workers()))
+    }
+}
+
+/// The best move of any of this group's replicas, if one would be an improvement.
+fn best_move(
+    cluster_load: &ClusterLoad,
+    group: GroupId,
+    assignment: &Assignment,
+    fair: FairShare,
+) -> Option<Move> {
+    let is_steady = |replica: &ReplicaId| cluster_load.node_load(replica.node()).is_steady;
+    if !cluster_load.is_stable(group, assignment) || !assignment.target.iter().all(is_steady) {
+        return None;
+    }
+    let leader = cluster_load.state(group)?.leader;
+    let improvements = assignment.target.iter().filter_map(|&from| {
+        let others = other_failure_domains(cluster_load, assignment, Some(from));
+        let cost = |node_load: &NodeLoad, added| {
+            let level =
+                if group == GroupId::MAP { (0, 0) } else { node_load.replicas.with(group, added) };
+            (node_load.failure_domain.overlaps(&others), level)
+        };
+        let shared_shards = |node| cluster_load.shared_shards(node, assignment, Some(from));
+        let source = cluster_load.node_load(from.node());
+        let here @ (overlaps_removed, source_level) = cost(source, 0);
+        let has_room = |node_load: &NodeLoad| fair.compare(&node_load.replicas).is_lt();
+        let nodes_with_space = nodes_with_space(cluster_load, group, assignment, Some(from))
+            .filter(|node_load| cluster_load.has_space(node_load, group, SPACE_FOR_BALANCE));
+        let best = nodes_with_space
+            .filter(|node_load| node_load.is_steady && cost(node_load, 1) < here)
+            .min_by_key(|node_load| {
+                let (overlaps, (worker, average)) = cost(node_load, 1);
+                (
+                    overlaps,
+                    worker,
+                    !has_room(node_load),
+                    Reverse(shared_shards(node_load.node)),
+                    average,
+                    node_load.copies,
+                )
+            })?;
+        let shared_shards_gained = shared_shards(best.node) - shared_shards(from.node());
+        let is_lasting = fair.compare(&source.replicas).is_gt() && has_room(best);
+        let score = MoveScore { overlaps_removed, is_lasting, shared_shards_gained, source_level };
+        Some(Move { leader, from, to: best.node, score })
+    });
+    improvements.max_by_key(|it| it.score)
+}

@@ -1,0 +1,236 @@
+//! Re-replication: replacing the replicas that are dead, damaged, on a full disk or on a node that
+//! is leaving, and adding those that a group lacks.
+//!
+//! Repairs come before moves for balance. A group is changed only while it has a leader, and no
+//! node takes part in more than a few copies at once. Replicas leave a full disk a few at a time,
+//! until it is full no longer.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use tallyport_model::{
+    GroupId, HashMap, NodeId, ReplicaId, coverage,
+    disk::Membership,
+    placement::{Assignment, Role},
+};
+
+use super::{
+    cluster_load::{ClusterLoad, NodeLoad},
+    liveness::GroupState,
+    map_store::MapStore,
+    moves::{
+        best_target, candidates, is_role_known, nodes_with_space, remove_from_target, start_move,
+    },
+};
+use crate::{Tuning, layout};
+
+/// Choosing a target means looking at every node, and the planner shares its thread with shards.
+/// So a round looks at only this many pairs of a group and a node, and the rest wait for the next.
+const REPAIR_BUDGET: usize = 65_536;
+/// A new replica is given up when its node has been down for this many times `down_timeout`.
+const NEW_REPLICA_TIMEOUTS: u32 = 5;
+
+/// Replaces replicas that are gone or have to go, and adds those that a group is short of.
+///
+/// Returns the nodes that have finished their copies, and lack only the room to take a replica for
+/// which there is no other place.
+pub(super) fn repair(
+    cluster_load: &mut ClusterLoad,
+    map_store: &mut MapStore,
+    tuning: &Tuning,
+) -> BTreeSet<NodeId> {
+    let active =
+        cluster_load.node_loads.iter().filter(|node_load| node_load.role == Role::Active).count();
+    let mut needs = Vec::new();
+    for (&group, assignment) in &map_store.draft().groups {
+        let Some(state) = cluster_load.state(group) else { continue };
+        let must_be_replaced =
+            |replica: &ReplicaId| must_be_replaced(cluster_load, group, state, *replica, tuning);
+        needs.extend(
+            assignment
+                .target
+                .iter()
+                .copied()
+                .filter(must_be_replaced)
+                .map(|it| (group, state.leader, Some(it))),
+        );
+        if assignment.target.len() < layout::replicas_wanted(group, active) {
+            needs.push((group, state.leader, None));
+        }
+    }
+    // The map's own group first, since every other repair depends on it.
+    needs.sort_by_key(|&(group, ..)| group != GroupId::MAP);
+
+    let mut searches = REPAIR_BUDGET.div_ceil(cluster_load.node_loads.len());
+    let mut short_of_room = BTreeSet::new();
+    for (group, leader, replaced) in needs {
+        let is_busy = |node_load: &NodeLoad| node_load.copies >= tuning.repairs_per_node;
+        if searches == 0 || is_busy(cluster_load.node_load(leader)) {
+            continue;
+        }
+        searches -= 1;
+        let assignment = &map_store.draft().groups[&group];
+        let place = best_target(cluster_load, group, assignment, replaced, tuning);
+        if place.is_none() {
+            let idle =
+                candidates(cluster_load, group, assignment, replaced).filter(|it| it.copies == 0);
+            short_of_room.extend(idle.map(|node_load| node_load.node));
+        }
+        match (place, replaced) {
+            (Some(node_load), _) if !is_busy(node_load) => {
+                coverage::reached("placement: a replica is rebuilt");
+                let to = node_load.node;
+                start_move(cluster_load, map_store, group, leader, replaced, to);
+            }
+            (None, Some(replaced)) if assignment.target.len() > layout::REPLICAS.max(active) => {
+                coverage::reached("placement: the map's group shrinks");
+                cluster_load
+                    .edit(map_store, group, |assignment| remove_from_target(assignment, replaced));
+            }
+            (None, Some(replaced)) => {
+                if let Some(restorable_voter) =
+                    restorable_voter(cluster_load, group, assignment, replaced)
+                {
+                    coverage::reached("placement: a move is called off");
+                    cluster_load.edit(map_store, group, |assignment| {
+                        remove_from_target(assignment, replaced);
+                        assignment.leaving.retain(|&other| other != restorable_voter);
+                        assignment.target.push(restorable_voter);
+                    });
+                } else if is_pure_addition(cluster_load, group, assignment, replaced) {
+                    coverage::reached("placement: an addition is called off");
+                    cluster_load.edit(map_store, group, |assignment| {
+                        remove_from_target(assignment, replaced)
+                    });
+                }
+            }
+            _ => {}
+        }
+    }
+    short_of_room
+}
+
+/// A group of two voters stops if either fails, so a second replica at first stays a learner. It is
+/// promoted along with a third, or else here, once every such copy is complete. Until then a new node
+/// that fails while it is being filled stops nothing, and can be replaced without an operator.
+pub(super) fn promote_second_replicas(cluster_load: &mut ClusterLoad, map_store: &mut MapStore) {
+    let groups = &map_store.draft().groups;
+    let deferred = groups.iter().filter(|(_, it)| it.defers_promotion).map(|(&group, _)| group);
+    let deferred: Vec<_> = deferred.collect();
+    let is_unfinished = |(&group, assignment): (&GroupId, &Arc<Assignment>)| {
+        let Some(state) = cluster_load.state(group) else { return false };
+        let is_filling = assignment.target.iter().any(|it| !state.leading.caught_up.contains(it));
+        let may_grow = || nodes_with_space(cluster_load, group, assignment, None).next().is_some();
+        assignment.defers_promotion && is_filling || assignment.target.len() == 1 && may_grow()
+    };
+    if !deferred.is_empty() && !groups.iter().any(is_unfinished) {
+        coverage::reached("placement: second replicas are promoted");
+        for group in deferred {
+            cluster_load.edit(map_store, group, |assignment| assignment.defers_promotion = false);
+        }
+    }
+}
+
+/// Moves replicas off full disks. A group that takes no writes moves one at once. The others wait
+/// until the disk has stayed full for a while, since some other program may be about to free it.
+pub(super) fn relieve_full_disks(
+    cluster_load: &mut ClusterLoad,
+    map_store: &mut MapStore,
+    tuning: &Tuning,
+) {
+    let mut leaving = HashMap::<NodeId, usize>::default();
+    let mut needs = Vec::new();
+    for (&group, assignment) in &map_store.draft().groups {
+        assignment.leaving.iter().for_each(|it| *leaving.entry(it.node()).or_default() += 1);
+        let is_full =
+            |replica: &&ReplicaId| cluster_load.node_load(replica.node()).full_for.is_some();
+        let full = assignment.target.iter().filter(is_full).count();
+        if let Some(state) = cluster_load.state(group).filter(|_| full > 0)
+            && assignment.leaving.is_empty()
+            && assignment.is_met_by(&state.leading.membership)
+        {
+            needs.push((2 * full >= assignment.target.len(), group, state.leader));
+        }
+    }
+    needs.sort_by_key(|&(is_urgent, ..)| !is_urgent);
+
+    let is_busy = |node_load: &NodeLoad| node_load.copies >= tuning.repairs_per_node;
+    let mut searches = REPAIR_BUDGET.div_ceil(cluster_load.node_loads.len());
+    for (is_urgent, group, leader) in needs {
+        let assignment = &map_store.draft().groups[&group];
+        let left = |replica: &ReplicaId| leaving.get(&replica.node()).copied().unwrap_or(0);
+        let may_leave = |replica: &ReplicaId| {
+            cluster_load.node_load(replica.node()).full_for.is_some_and(|full_for| {
+                is_urgent
+                    || full_for >= tuning.rebalance_delay && left(replica) < tuning.moves_per_node
+            })
+        };
+        let from = assignment.target.iter().copied().filter(may_leave).min_by_key(left);
+        let Some(from) = from.filter(|_| searches > 0 && !is_busy(cluster_load.node_load(leader)))
+        else {
+            continue;
+        };
+        searches -= 1;
+        let best = best_target(cluster_load, group, assignment, Some(from), tuning);
+        if let Some(to) =
+            best.filter(|node_load| !is_busy(node_load)).map(|node_load| node_load.node)
+        {
+            coverage::reached("placement: a replica leaves a full disk");
+            *leaving.entry(from.node()).or_default() += 1;
+            start_move(cluster_load, map_store, group, leader, Some(from), to);
+        }
+    }
+}
+
+/// A leaving voter that could stay after all, because the new replica meant to replace it is failing
+/// and there is nowhere else to go. At worst a late report then drops that new replica early.
+fn restorable_voter(
+    cluster_load: &ClusterLoad,
+    group: GroupId,
+    assignment: &Assignment,
+    replaced: ReplicaId,
+) -> Option<ReplicaId> {
+    let membership = &cluster_load.state(group)?.leading.membership;
+    let never_voted = !membership.voters.contains(&replaced) && membership.outgoing.is_empty();
+    assignment.leaving.iter().copied().find(|&replica| {
+        never_voted
+            && membership.voters.contains(&replica)
+            && cluster_load.node_load(replica.node()).is_available
+            && assignment.replica_on(replica.node()) == Some(replica)
+            && !cluster_load.is_lost(group, replica)
+    })
+}
+
+/// Whether the failing replica has never voted and replaces no voter, as when a cluster of one grows.
+/// With nowhere else to put it, the group is better off without it: a learner that has failed counts
+/// against the majority that its node is waiting for, before it may set its bad files aside.
+fn is_pure_addition(
+    cluster_load: &ClusterLoad,
+    group: GroupId,
+    assignment: &Assignment,
+    replaced: ReplicaId,
+) -> bool {
+    cluster_load.state(group).is_some_and(|state| {
+        let Membership { voters, outgoing, .. } = &state.leading.membership;
+        outgoing.is_empty()
+            && assignment.target.len() > 1
+            && !voters.contains(&replaced)
+            && voters.iter().all(|voter| assignment.target.contains(voter))
+    })
+}
+
+fn must_be_replaced(
+    cluster_load: &ClusterLoad,
+    group: GroupId,
+    state: &GroupState,
+    replica: ReplicaId,
+    tuning: &Tuning,
+) -> bool {
+    let node_load = cluster_load.node_load(replica.node());
+    let is_new_replica = !state.leading.membership.voters.contains(&replica);
+    node_load.role != Role::Active
+        || node_load.silence >= tuning.dead_timeout
+        || (is_new_replica && node_load.silence >= tuning.down_timeout * NEW_REPLICA_TIMEOUTS)
+        || (is_new_replica && node_load.full_for.is_some())
+        || (is_new_replica && node_load.disk_damaged)
+        || (cluster_load.is_lost(group, replica) && is_role_known(cluster_load, state, replica))
+}
