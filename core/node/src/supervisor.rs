@@ -7,6 +7,7 @@ use bytes::Bytes;
 use tallyport_model::{
     Address, Endpoint, Instant, Message, NodeId,
     codec::Malformed,
+    consistency::Consistency,
     disk::{DiskRequest, Recovered},
     health,
     link::{self, RelayPath},
@@ -72,6 +73,10 @@ impl Supervisor {
     pub fn agent(&mut self) -> &mut Agent {
         self.may_have_changed = true;
         &mut self.agent
+    }
+
+    pub fn verify(&self) -> Consistency {
+        self.agent.verify()
     }
 
     /// The planner's next log entry. Taking it leaves the agent with nothing new to say.

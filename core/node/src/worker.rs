@@ -231,6 +231,7 @@ impl Worker {
     /// Checks the consistency of the worker's state, just after a turn. It is too slow for a server.
     pub fn verify(&self) -> Consistency {
         self.ctx.coordinator_host.coordinator().verify()?;
+        self.ctx.supervisor.as_ref().map_or(Ok(()), Supervisor::verify)?;
         self.replica_set.iter().try_for_each(|replica| replica.verify(self.ctx.router.now()))
     }
 
