@@ -26,21 +26,27 @@ use crate::{
     rows::{Query, Row},
 };
 
-/// A place in a group's log.
+/// A position in a group's log.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Position {
-    /// First, so that positions compare as elections compare logs.
+    /// The term comes first, so that positions compare as elections compare logs.
     pub term: u64,
+    /// The entry's number in the log.
     pub index: u64,
 }
 
+/// One entry of a Raft log.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
+    /// The entry's term and index.
     pub position: Position,
+    /// How to read the body.
     pub kind: EntryKind,
+    /// The encoded command.
     pub body: Bytes,
 }
 
+/// What the body of an [`Entry`] holds.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum EntryKind {
     /// The body is a [`Changes`](crate::rows::Changes), perhaps an empty one.
@@ -52,17 +58,22 @@ pub enum EntryKind {
 /// Who belongs to a group.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
+    /// The replicas that vote and count towards a commit.
     pub voters: Vec<ReplicaId>,
     /// During a change of voters, the old ones. Decisions then need a majority of both lists.
     pub outgoing: Vec<ReplicaId>,
+    /// The replicas that receive the log but do not vote.
     pub learners: Vec<ReplicaId>,
 }
 
 /// What a replica keeps beside its entries. The disk stores it whole and never looks inside.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaRecord {
+    /// Whose record this is.
     pub replica: ReplicaId,
+    /// Raft's current term.
     pub term: u64,
+    /// The candidate for which the replica voted in that term.
     pub vote: Option<ReplicaId>,
     /// At least this much is committed.
     pub commit: u64,
@@ -70,6 +81,7 @@ pub struct ReplicaRecord {
     pub terms: Vec<Position>,
     /// The group's first voters, if this replica was one and still has the log from its start.
     pub initial_voters: Vec<ReplicaId>,
+    /// What the replica knows about old disks.
     pub verification: DiskVerification,
 }
 
@@ -78,8 +90,9 @@ pub struct ReplicaRecord {
 pub struct DiskVerification {
     /// The [`Evidence::id`] under which the replica was found to be current, if it has been.
     pub evidence: Option<u64>,
-    /// The number under which it speaks. It rises with each start that has no evidence.
+    /// The number that the replica puts on its messages. It rises with each start that has no evidence.
     pub incarnation: u64,
+    /// The incarnations of the group's other replicas.
     pub known: KnownIncarnations,
     /// A leader has contradicted one of its committed entries, so it is stopped, and kept for good.
     pub is_diverged: bool,
@@ -88,56 +101,122 @@ pub struct DiskVerification {
 /// Which state a replica's rows are in. The disk stores it whole, atomically with those rows.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Applied {
+    /// The replica that wrote the rows. Rows left by an earlier replica must not be used.
     pub replica: ReplicaId,
     /// Zero while the rows are an unfinished copy.
     pub position: Position,
+    /// The group's membership at that position.
     pub membership: Membership,
 }
 
+/// What a worker asks of the disk.
 #[derive(Debug, Clone)]
 pub enum DiskRequest {
     /// The disk files everything by `group`, and only echoes `replica` in its events.
-    Replica { group: GroupId, replica: ReplicaId, work: DiskOp },
+    Replica {
+        /// The Raft group whose data this concerns.
+        group: GroupId,
+        /// The replica that asks. A successor ignores completions that name its predecessor.
+        replica: ReplicaId,
+        /// What to do.
+        work: DiskOp,
+    },
     /// Log: replaces the placement agent's record. Answered by [`DiskEvent::NodeSaved`].
-    SaveNode { save: u64, record: Bytes },
+    SaveNode {
+        /// The caller's number for this save. Later saves have higher numbers.
+        save: u64,
+        /// The whole record, which the disk never looks inside.
+        record: Bytes,
+    },
 }
 
+/// An operation on one replica's data. Each says which half of the disk it uses.
 #[derive(Debug, Clone)]
 pub enum DiskOp {
     /// Log. Answered by [`DiskCompletion::Appended`].
     Append(Append),
     /// Reads entries `first..=last`, all of which were reported as appended. It may stop once it
     /// has `max_bytes` of bodies. Answered by [`DiskCompletion::Fetched`].
-    Fetch { fetch: u64, first: u64, last: u64, max_bytes: usize },
+    Fetch {
+        /// The caller's number for this read, which the completion repeats.
+        fetch: u64,
+        /// The first index wanted.
+        first: u64,
+        /// The last index wanted.
+        last: u64,
+        /// Roughly how much to read.
+        max_bytes: usize,
+    },
 
     /// Engine: applies these [`Changes`](crate::rows::Changes) in order and records `applied`, as
     /// one atomic write. Answered by [`DiskCompletion::Stored`].
-    Checkpoint { bodies: Vec<Bytes>, applied: Applied },
+    Checkpoint {
+        /// The bodies of the committed entries since the last checkpoint.
+        bodies: Vec<Bytes>,
+        /// The state of the rows after the last of them.
+        applied: Applied,
+    },
     /// Reads the engine. Answered by [`DiskCompletion::Loaded`].
-    Load { load: u64, query: Query },
+    Load {
+        /// The caller's number for this query, which the completion repeats.
+        load: u64,
+        /// Which rows to read.
+        query: Query,
+    },
 
-    /// Engine, in order with its writes: freezes a view of the group's rows. Answered by
+    /// Engine, in order with its writes: takes a snapshot of the group's rows. Answered by
     /// [`DiskCompletion::SnapshotOpened`]. A snapshot is named by its group and its number.
-    OpenSnapshot { snapshot: u64 },
-    /// Reads an opened view's rows whose names follow `after`, in order: at least one, if any is
+    OpenSnapshot {
+        /// The caller's number for the engine snapshot.
+        snapshot: u64,
+    },
+    /// Reads an open snapshot's rows whose names follow `after`, in order: at least one, if any is
     /// left, and about `max_bytes`. Answered by [`DiskCompletion::SnapshotRead`], unless closed meanwhile.
-    ReadSnapshot { snapshot: u64, after: Option<Blob>, max_bytes: usize },
-    /// Engine, in order with its writes: queries a view. Answered by [`DiskCompletion::Loaded`], even if the
-    /// view is closed right after.
-    LoadSnapshot { snapshot: u64, load: u64, query: Query },
-    /// Engine, in order with its writes: releases a view. Not answered.
-    CloseSnapshot { snapshot: u64 },
+    ReadSnapshot {
+        /// The caller's number for the engine snapshot.
+        snapshot: u64,
+        /// The last name already read, or `None` to start at the beginning.
+        after: Option<Blob>,
+        /// Roughly how much to read.
+        max_bytes: usize,
+    },
+    /// Engine, in order with its writes: queries a snapshot. Answered by [`DiskCompletion::Loaded`], even if the
+    /// snapshot is closed right after.
+    LoadSnapshot {
+        /// The caller's number for the engine snapshot.
+        snapshot: u64,
+        /// The caller's number for this query, which the completion repeats.
+        load: u64,
+        /// Which rows to read.
+        query: Query,
+    },
+    /// Engine, in order with its writes: releases a snapshot. Not answered.
+    CloseSnapshot {
+        /// The caller's number for the engine snapshot.
+        snapshot: u64,
+    },
 
     /// Engine: deletes all the group's rows and records `applied`, as one atomic write. Not
     /// answered.
-    Wipe { applied: Applied },
+    Wipe {
+        /// The state of the empty group.
+        applied: Applied,
+    },
     /// Engine: puts these rows. Answered by [`DiskCompletion::Ingested`].
-    Ingest { chunk: u64, rows: Vec<Row> },
+    Ingest {
+        /// The caller's number for this chunk, which the completion repeats.
+        chunk: u64,
+        /// The next rows of a Raft snapshot.
+        rows: Vec<Row>,
+    },
     /// Engine: records `applied` and flushes at once. Answered by [`DiskCompletion::Installed`].
-    Install { applied: Applied },
+    Install {
+        /// The state that the ingested rows are in.
+        applied: Applied,
+    },
 
     /// Both halves, each in its own order: forgets the group's entries, record, rows, `Applied`
-    /// and views. Not answered. A crash may undo either half.
+    /// and snapshots. Not answered. A crash may undo either half.
     Drop,
 }
 
@@ -146,6 +225,7 @@ pub enum DiskOp {
 pub struct Append {
     /// Rises by one with each of this replica's writes since it was started.
     pub write: u64,
+    /// The entries to remove first.
     pub discard: Discard,
     /// Replaces the record. A replica's first write has one, and so has any that discards.
     pub record: Option<ReplicaRecord>,
@@ -154,8 +234,10 @@ pub struct Append {
     pub entries: Vec<Entry>,
 }
 
+/// Which entries an [`Append`] removes from the front of the log.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Discard {
+    /// The log keeps all its entries.
     Nothing,
     /// Entries up to and including this index, which the engine has flushed.
     Through(u64),
@@ -163,74 +245,121 @@ pub enum Discard {
     Everything,
 }
 
+/// What the disk tells the workers.
 #[derive(Debug, Clone)]
 pub enum DiskEvent {
     /// For the worker that owns `group`.
-    Replica { group: GroupId, replica: ReplicaId, done: DiskCompletion },
+    Replica {
+        /// The Raft group whose data this concerns.
+        group: GroupId,
+        /// Copied from the request.
+        replica: ReplicaId,
+        /// The result.
+        done: DiskCompletion,
+    },
     /// For worker 0: this save, and every earlier one, is durable. See [`Recovered::sync_seq`].
-    NodeSaved { save: u64, sync_seq: u64 },
+    NodeSaved {
+        /// The caller's number for this save. Later saves have higher numbers.
+        save: u64,
+        /// The disk's count of synced writes, including this one.
+        sync_seq: u64,
+    },
     /// For every worker, whenever it changes; a disk starts out not full. It should say `full`
     /// while it still has a reserve, since votes and truncation need a little room.
-    Space { full: bool },
+    Space {
+        /// Whether new writes should be refused.
+        full: bool,
+    },
     /// For every worker, whenever it changes: the disk is full, but most of its reserve is unused,
     /// so its replicas may go on following their leaders. A disk starts out saying that it is not.
-    Reserve { spare: bool },
+    Reserve {
+        /// Whether followers may go on writing.
+        spare: bool,
+    },
     /// A checksum failed, or an entry's body was malformed. The request is never answered and never
     /// retried. For the owner of `group`, or for every worker if it is `None`, which means that the
     /// disk can take no more writes.
-    Damaged { group: Option<GroupId>, detail: String },
+    Damaged {
+        /// The group whose data is damaged, if the damage is confined to one.
+        group: Option<GroupId>,
+        /// What happened, for the operator.
+        detail: String,
+    },
     /// For every worker: a sync, or any other operation, failed for a reason that is not damage. No
     /// later write is answered. All that was answered is intact, and the disk may be opened again.
-    Failed { detail: String },
+    Failed {
+        /// What happened, for the operator.
+        detail: String,
+    },
 }
 
+/// The result of a [`DiskOp`], or news about a replica's data that was not asked for.
 #[derive(Debug, Clone)]
 pub enum DiskCompletion {
     /// This write, and the replica's earlier ones, are durable. See [`Recovered::sync_seq`].
     Appended {
+        /// The [`Append::write`] that has finished.
         write: u64,
+        /// The disk's count of synced writes, including this one.
         sync_seq: u64,
     },
     /// Consecutive from `first`, and at least one, unless `first` was discarded meanwhile.
     Fetched {
+        /// The caller's number for this read, which the completion repeats.
         fetch: u64,
+        /// The entries that were read.
         entries: Vec<Entry>,
     },
     /// The checkpoint whose `applied` has this index is readable, and so are earlier ones.
     Stored {
+        /// The log index through which the rows are applied.
         index: u64,
     },
+    /// The answer to a `Load` or a `LoadSnapshot`.
     Loaded {
+        /// The caller's number for this query, which the completion repeats.
         load: u64,
+        /// The rows that match, in order.
         rows: Vec<Row>,
     },
-    /// `applied` is what the view holds: `None` if the group has had no engine write.
+    /// The snapshot can be read. `applied` is `None` if the group has had no engine write.
     SnapshotOpened {
+        /// The caller's number for the engine snapshot.
         snapshot: u64,
+        /// The state of the snapshot's rows.
         applied: Option<Applied>,
     },
-    /// `last` says that no row follows these.
+    /// The answer to a `ReadSnapshot`.
     SnapshotRead {
+        /// The caller's number for the engine snapshot.
         snapshot: u64,
+        /// The next rows, in order.
         rows: Vec<Row>,
+        /// Whether the snapshot has been read to its end.
         last: bool,
     },
+    /// A chunk has been written, though it is not yet durable.
     Ingested {
+        /// The caller's number for this chunk, which the completion repeats.
         chunk: u64,
     },
     /// The installed `Applied`, which has this index, and all the rows before it are durable.
     Installed {
+        /// The log index through which the rows are applied.
         index: u64,
     },
     /// Unasked: the checkpoint with this index is durable. The disk flushes when it likes.
     Flushed {
+        /// The log index through which the rows are applied.
         index: u64,
     },
     /// Unasked: the log is over its budget, and would like entries through this index discarded.
     /// The replica does so as far as they are flushed, so the disk should flush too. It holds back
     /// those that a replica being caught up still needs, as far as the `pressure` allows.
     Trim {
+        /// The last index that the disk would like discarded.
         through: u64,
+        /// How urgently the disk needs the room.
         pressure: LogPressure,
     },
 }
@@ -259,6 +388,7 @@ pub struct DiskUsage {
 }
 
 impl DiskUsage {
+    /// The bytes that a group's rows take, or zero if that is unknown.
     pub fn size_of(&self, group: GroupId) -> u64 {
         self.sizes.get(&group).copied().unwrap_or(0)
     }
@@ -274,7 +404,9 @@ pub struct Recovered {
     /// A count of the node's synced log writes, itself stored with each of them. It is never below
     /// a `sync_seq` that this disk has reported, unless the disk has been rolled back.
     pub sync_seq: u64,
+    /// Whether the disk is as the last process left it.
     pub evidence: Evidence,
+    /// Whether the files can be used.
     pub condition: DiskCondition,
     /// The clusters from whose nodes the directory keeps files in quarantine.
     pub quarantined: Vec<ClusterId>,
@@ -284,6 +416,7 @@ pub struct Recovered {
 /// stay where they are until the cluster says that it holds every shard without them.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum DiskCondition {
+    /// No fault has been found.
     #[default]
     Sound,
     /// Some of the files are damaged or old. The replicas that this does not affect go on running,
@@ -291,7 +424,12 @@ pub enum DiskCondition {
     Damaged,
     /// Nothing in the files can be used. The node runs on a temporary, empty disk, only to
     /// ask the cluster. The fields say whose files they are, as far as that is known.
-    Unusable { node: Option<NodeId>, cluster: Option<ClusterId> },
+    Unusable {
+        /// The node to which the files belonged.
+        node: Option<NodeId>,
+        /// That node's cluster.
+        cluster: Option<ClusterId>,
+    },
 }
 
 impl DiskCondition {
@@ -350,15 +488,19 @@ pub struct Evidence {
     pub is_rolled_back: bool,
 }
 
-/// What the machine keeps: the mark of the disk's last write, noted before that is acknowledged.
+/// What the machine keeps: the number of the disk's last synced write, noted before that write is
+/// acknowledged.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct LastSyncSeq {
+    /// The evidence under which the disk was running.
     pub evidence: Evidence,
+    /// The disk's count of synced writes, including this one.
     pub sync_seq: u64,
 }
 
 impl Evidence {
-    /// The evidence for a disk that opens at `sync_seq`. Unless `last` vouches for it, that has `new_id`.
+    /// The evidence for a disk that opens at `sync_seq`. It has `new_id`, unless `last` shows
+    /// that the disk is unchanged.
     pub fn weigh(last: Option<LastSyncSeq>, sync_seq: u64, new_id: u64) -> Evidence {
         match last {
             // A process may end between a write and noting it. A disk that is further on than that
@@ -372,11 +514,15 @@ impl Evidence {
     }
 }
 
+/// What the disk holds for one group when its node starts.
 #[derive(Debug, Clone)]
 pub struct RecoveredReplica {
+    /// The Raft group whose data this concerns.
     pub group: GroupId,
+    /// The record from the log.
     pub record: ReplicaRecord,
     /// The index of the log's last entry, if it has any. The entries themselves are fetched later.
     pub last_index: Option<u64>,
+    /// The state of the rows in the engine, unless it has none.
     pub applied: Option<Applied>,
 }

@@ -7,6 +7,8 @@
 //! Messages and rows are encoded by position, so the order of fields and variants is part of the
 //! format on the wire and on disk. Their names are not, except in the types that are shown as JSON.
 
+#![warn(missing_docs)]
+
 pub mod codec;
 mod diagnostics;
 pub mod disk;

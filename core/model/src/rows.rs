@@ -17,24 +17,33 @@ use crate::{
 /// No leader proposes a larger log entry, and a link between nodes must be able to carry one.
 pub const MAX_ENTRY_BYTES: usize = 56 << 20;
 
+/// One change to a group's rows.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
 pub enum Change<'a> {
+    /// Sets a row, whether or not it exists.
     Put {
+        /// The row's name.
         row: &'a [u8],
+        /// The row's new value.
         value: &'a [u8],
     },
     /// A `Put` of a row that did not exist, so that if it is deleted before the next checkpoint
     /// the engine need hear of neither.
     Create {
+        /// The row's name.
         row: &'a [u8],
+        /// The row's new value.
         value: &'a [u8],
     },
+    /// Deletes a row, if it exists.
     Delete {
+        /// The row's name.
         row: &'a [u8],
     },
-    /// Deletes every row whose name starts with `prefix`, which is not empty. It slows the engine's reads a little, so it
-    /// is only for rows too many to name.
+    /// Deletes every row whose name starts with `prefix`, which is not empty. It slows the engine's
+    /// reads a little, so it is only for rows too many to name.
     DeleteAll {
+        /// The start of the names.
         prefix: &'a [u8],
     },
 }
@@ -60,6 +69,7 @@ impl Change<'_> {
 pub struct Changes(Vec<u8>);
 
 impl Changes {
+    /// Appends a change, encoded as [`Change`] is decoded.
     pub fn push(&mut self, change: Change) {
         let (variant, row, value) = match change {
             Change::Put { row, value } => (0, row, Some(value)),
@@ -74,6 +84,7 @@ impl Changes {
         }
     }
 
+    /// The encoded size so far, in bytes.
     pub fn size(&self) -> usize {
         self.0.len()
     }
@@ -101,6 +112,7 @@ pub enum Query {
     Row(Blob),
     /// Every row whose name starts like this, in order.
     Prefix(Blob),
+    /// One page of the rows that have a prefix.
     Range(Box<Range>),
 }
 
@@ -131,6 +143,7 @@ impl Query {
 /// The first few rows from `from` on whose names start with `prefix`, in order.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Range {
+    /// The first name that may be returned.
     pub from: Blob,
     /// Not empty, and the start of `from`.
     pub prefix: Blob,
@@ -143,6 +156,7 @@ pub struct Range {
 }
 
 impl Range {
+    /// An answer ends with the row that brings it to this size.
     pub const MAX_BYTES: usize = 1 << 20;
 
     /// Whether more rows may follow this answer.
@@ -151,13 +165,17 @@ impl Range {
     }
 }
 
+/// One entry in a group's ordered map.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Row {
+    /// The name, by whose bytes the rows are ordered.
     pub name: Blob,
+    /// The contents, which only the group's leader understands.
     pub value: Blob,
 }
 
 impl Row {
+    /// The bytes in the name and the value.
     pub fn size(&self) -> usize {
         self.name.len() + self.value.len()
     }

@@ -9,23 +9,31 @@ use crate::Blob;
 /// Whom a connection is before it says otherwise, if that user needs no password.
 pub const DEFAULT_USER: &str = "default";
 
+/// The table of users.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Users {
     /// How many times the table has been written. It is only ever replaced by its next edition.
     pub edition: u64,
+    /// Every user.
     pub by_name: BTreeMap<String, Arc<User>>,
 }
 
-/// A new user is switched off, and may do nothing.
+/// One user's credentials and rights. A new user is switched off, and may do nothing.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct User {
+    /// Whether the user may log in.
     pub enabled: bool,
+    /// Whether any password is accepted.
     pub needs_no_password: bool,
     /// Salted hashes. Having several lets a password be changed without an outage.
     pub passwords: Vec<String>,
+    /// Whether the user may read the keys that `keys` allows.
     pub may_read: bool,
+    /// Whether the user may write the keys that `keys` allows.
     pub may_write: bool,
+    /// Whether the user may manage the cluster and its users.
     pub is_admin: bool,
+    /// The keys to which the user has access.
     pub keys: Vec<KeyPattern>,
 }
 
@@ -34,7 +42,9 @@ pub struct User {
 pub struct KeyPattern {
     /// `*` stands for anything and `?` for any one byte.
     pub glob: Blob,
+    /// Whether the keys may be read.
     pub read: bool,
+    /// Whether the keys may be written.
     pub write: bool,
 }
 

@@ -21,11 +21,17 @@ const TEXT_WORDS: usize = 8;
 /// What is being done with a request.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Action {
+    /// A coordinator is polling the request's task.
     Coordinate,
+    /// A participant is evaluating its steps and logging an intent.
     Prepare,
+    /// The anchor is evaluating its steps and logging the transaction record.
     Decide,
+    /// Storing or looking up the outcome of an ID.
     FinalizeOutcome,
+    /// Deleting a key whose time to live has ended.
     Expire,
+    /// Evaluating the steps of a snapshot read.
     Read,
     /// Applying the writes of an intent that has committed.
     Resolve,
@@ -50,8 +56,11 @@ const COMMAND: u64 = REPLICA + 1;
 /// What names a request. Only its coordinator, its anchor and its receipt's shard know its ID, but
 /// all of its shards know its attempt.
 pub struct RequestName<'a> {
+    /// The current attempt, if one has begun.
     pub attempt: Option<Attempt>,
+    /// The client's ID for the transaction, where that is known.
     pub id: Option<&'a [u8]>,
+    /// How many of the request's steps are here.
     pub steps: usize,
     /// How many different keys the steps name, where that has been worked out.
     pub keys: Option<usize>,
@@ -73,6 +82,7 @@ pub fn enter_command(name: &'static str, arguments: usize) -> Scope {
     enter(COMMAND, [arguments as u64, 0, 0, 0], name.as_bytes())
 }
 
+/// Enters some work on behalf of a request.
 #[inline]
 pub fn enter_request(action: Action, name: RequestName) -> Scope {
     let Attempt { start_ts, incarnation } = name.attempt.unwrap_or_default();

@@ -17,84 +17,194 @@ const KEY_BYTES: usize = 128;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Event {
     /// This node's replica has won an election.
-    Elected { group: GroupId, term: u64 },
+    Elected {
+        /// The shard, or the shard map's group.
+        group: GroupId,
+        /// The Raft term of the leadership.
+        term: u64,
+    },
     /// This node's replica no longer leads.
-    SteppedDown { group: GroupId, term: u64 },
+    SteppedDown {
+        /// The shard, or the shard map's group.
+        group: GroupId,
+        /// The Raft term of the leadership.
+        term: u64,
+    },
     /// `tallyport recover` has made this node's replica, whose log ended at `last_index`, the only
     /// voter of its group.
-    Rebuilt { group: GroupId, last_index: u64 },
+    Rebuilt {
+        /// The shard, or the shard map's group.
+        group: GroupId,
+        /// Any entries after this one are lost.
+        last_index: u64,
+    },
     /// This node's replica has asked another to take over as leader.
-    LeaderTransfer { group: GroupId, to: NodeId, reason: TransferReason },
+    LeaderTransfer {
+        /// The shard, or the shard map's group.
+        group: GroupId,
+        /// The transferee's node.
+        to: NodeId,
+        /// Why the change is made.
+        reason: TransferReason,
+    },
 
     /// This node's replica has no evidence that its disk is current, and waits for a missing one.
-    ReplicaWaiting { group: GroupId },
+    ReplicaWaiting {
+        /// The shard, or the shard map's group.
+        group: GroupId,
+    },
     /// A leader has contradicted the log that this node's replica has `committed`, so it has stopped.
-    ReplicaDiverged { group: GroupId, committed: u64 },
+    ReplicaDiverged {
+        /// The shard, or the shard map's group.
+        group: GroupId,
+        /// The last index that this replica knows to be committed.
+        committed: u64,
+    },
 
     /// The planner wants another node to lead the group.
-    PreferredLeaderChanged { group: GroupId, from: NodeId, to: NodeId, reason: MoveReason },
+    PreferredLeaderChanged {
+        /// The shard, or the shard map's group.
+        group: GroupId,
+        /// The node that was preferred until now.
+        from: NodeId,
+        /// The node that is preferred from now on.
+        to: NodeId,
+        /// Why the change is made.
+        reason: MoveReason,
+    },
     /// The planner has given the group a new replica, in place of the one on `from` if any.
-    ReplicaMoveBegan { group: GroupId, from: Option<NodeId>, to: NodeId, reason: MoveReason },
+    ReplicaMoveBegan {
+        /// The shard, or the shard map's group.
+        group: GroupId,
+        /// The node that loses its replica, unless the group was short of one.
+        from: Option<NodeId>,
+        /// The node that gains a replica.
+        to: NodeId,
+        /// Why the change is made.
+        reason: MoveReason,
+    },
     /// The group has the voters that the planner wanted, and its old replicas may be dropped.
-    ReplicaMoveEnded { group: GroupId },
+    ReplicaMoveEnded {
+        /// The shard, or the shard map's group.
+        group: GroupId,
+    },
 
-    /// A coordinator has begun to answer `OVERLOADED`. So many requests were queued, and the oldest
-    /// had waited for `delay`.
-    SheddingBegan { queued: usize, delay: Duration },
+    /// A coordinator has begun to answer `OVERLOADED`.
+    SheddingBegan {
+        /// How many requests were queued.
+        queued: usize,
+        /// How long the oldest of them had waited.
+        delay: Duration,
+    },
     /// A coordinator admits every request again.
-    SheddingEnded { refused: u64, lasted: Duration },
+    SheddingEnded {
+        /// How many requests were refused meanwhile.
+        refused: u64,
+        /// How long the trouble went on.
+        lasted: Duration,
+    },
     /// A key has become contended. Build this with [`Event::hot_key`].
-    HotKey { key: Blob, waiting: usize },
+    HotKey {
+        /// The first bytes of the key.
+        key: Blob,
+        /// How many requests are queued for the key.
+        waiting: usize,
+    },
 
     /// This node cannot reach `peer` directly, and has begun to send to it through `relay`.
-    LinkBroken { peer: NodeId, relay: NodeId },
+    LinkBroken {
+        /// The node at the other end of the link.
+        peer: NodeId,
+        /// The first node on the new path.
+        relay: NodeId,
+    },
     /// This node sends directly to `peer` again.
-    LinkMended { peer: NodeId },
+    LinkMended {
+        /// The node at the other end of the link.
+        peer: NodeId,
+    },
 
     /// This node finds a neighbour much slower than its other neighbours.
-    NodeSuspected { node: NodeId, slowness: Slowness },
+    NodeSuspected {
+        /// The neighbour.
+        node: NodeId,
+        /// The measurement that shows it.
+        slowness: Slowness,
+    },
     /// Enough of this node's neighbours suspect it, so it gives up its leaderships.
-    NodeSlow { slowness: Slowness },
+    NodeSlow {
+        /// The measurement that shows it.
+        slowness: Slowness,
+    },
     /// This node is no longer slow, and may lead again.
-    NodeRecovered { lasted: Duration },
+    NodeRecovered {
+        /// How long the trouble went on.
+        lasted: Duration,
+    },
 
     /// So many events of this kind were left out because they came too quickly.
-    Suppressed { kind: Kind, count: u64 },
+    Suppressed {
+        /// The kind whose allowance ran out.
+        kind: Kind,
+        /// How many were left out since the last such event.
+        count: u64,
+    },
 }
 
 /// Events are filtered and limited by kind, so that a flood of one kind cannot hide another.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Kind {
+    /// A leadership begins or ends, or a group is rebuilt.
     Election,
+    /// A leadership is moved on purpose.
     Transfer,
+    /// A replica is moved or added.
     Move,
+    /// Load shedding begins or ends.
     Shedding,
+    /// A key becomes contended.
     HotKey,
+    /// A link between two nodes breaks or mends.
     Link,
+    /// A replica doubts its disk, or has diverged from its group.
     OldDisk,
+    /// A node is found slow, or recovers.
     SlowNode,
 }
 
 /// Why a leader gives up its leadership.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TransferReason {
+    /// The shard map prefers another replica as leader.
     Preferred,
+    /// The leader's replica is being removed from its group.
     ReplicaLeaving,
+    /// The leader's node is draining.
     ShuttingDown,
+    /// The leader's disk has no room for writes.
     DiskFull,
+    /// The leader's log writes do not finish.
     DiskStalled,
+    /// The leader's neighbours find its node slow.
     NodeSlow,
 }
 
 /// Why the planner takes a replica, or its preference as leader, away from a node.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MoveReason {
+    /// Other nodes have less than their fair share.
     Balance,
+    /// The group has too few replicas.
     UnderReplicated,
+    /// The old replica's data is damaged or gone.
     ReplicaLost,
+    /// The failure detector has given up on the old node.
     NodeDown,
+    /// The old node is being decommissioned, or has been replaced.
     NodeLeaving,
+    /// The old node's neighbours find it slow.
     NodeSlow,
+    /// The old node's disk has no room.
     DiskFull,
 }
 
@@ -104,6 +214,7 @@ impl Event {
         Event::HotKey { key: Blob::new(&key[..key.len().min(KEY_BYTES)]), waiting }
     }
 
+    /// The kind by which this event is filtered and limited.
     pub fn kind(&self) -> Kind {
         match self {
             Event::Elected { .. } | Event::SteppedDown { .. } | Event::Rebuilt { .. } => {

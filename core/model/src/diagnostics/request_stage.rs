@@ -28,6 +28,7 @@ pub enum RequestStage {
 }
 
 impl RequestStage {
+    /// Every stage, in the order in which `SLOWLOG` lists them.
     pub const ALL: [RequestStage; 9] = [
         RequestStage::Pipeline,
         RequestStage::Admission,
@@ -40,6 +41,7 @@ impl RequestStage {
         RequestStage::Backoff,
     ];
 
+    /// The name by which `SLOWLOG` calls this stage.
     pub fn name(self) -> &'static str {
         match self {
             RequestStage::Pipeline => "pipeline",
@@ -64,10 +66,12 @@ pub struct StageTimes {
 }
 
 impl StageTimes {
+    /// The total time spent in `stage`.
     pub fn get(&self, stage: RequestStage) -> Duration {
         Duration::from_micros(self.micros[stage as usize].into())
     }
 
+    /// Adds to a stage's total, which saturates at about 71 minutes.
     pub fn add(&mut self, stage: RequestStage, time: Duration) {
         let micros = u32::try_from(time.as_micros()).unwrap_or(u32::MAX);
         self.micros[stage as usize] = self.micros[stage as usize].saturating_add(micros);
@@ -83,20 +87,24 @@ pub struct StageTimer {
 }
 
 impl StageTimer {
+    /// Begins to time a request, which is now in `stage`.
     pub fn start(stage: RequestStage, now: Instant) -> StageTimer {
         StageTimer { times: StageTimes::default(), stage, since: now }
     }
 
+    /// Charges the time so far to the current stage, and moves to `stage`.
     pub fn enter(&mut self, stage: RequestStage, now: Instant) {
         if stage != self.stage {
             *self = StageTimer { times: self.times_until(now), stage, since: now };
         }
     }
 
+    /// Records how many attempts have followed the first.
     pub fn set_retries(&mut self, retries: u16) {
         self.times.retries = retries;
     }
 
+    /// The totals, including the current stage up to `now`.
     pub fn times_until(&self, now: Instant) -> StageTimes {
         let mut times = self.times;
         times.add(self.stage, now - self.since);

@@ -1,8 +1,8 @@
-//! What a shard is asked besides transactions and reads: to pin a snapshot and serve it, to hand
-//! over its contents or take a backup's, and to retire old outcomes.
+//! Control requests, which are all that a shard is asked besides transactions and reads: to pin a
+//! snapshot and serve it, to export its contents or restore a backup's, and to expire old outcomes.
 //!
-//! Any order may be lost, late or repeated. A shard that cannot obey just now says nothing, and is
-//! asked again.
+//! Any request may be lost, late or repeated. A shard that cannot carry one out just now says
+//! nothing, and is asked again.
 
 use serde::{Deserialize, Serialize};
 
@@ -21,10 +21,13 @@ pub struct PinId(pub RequestId);
 /// A cluster-wide snapshot that stays readable until it is released.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pin {
+    /// The name under which every shard holds the pin.
     pub id: PinId,
+    /// The snapshot's timestamp.
     pub at: Timestamp,
 }
 
+/// A request to a shard's leader. A pin is made in two rounds, `OpenPin` and then `FixPin`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ControlRequest {
     /// Keep every version from now on, and report your [clock](ControlResponse::Clock).
@@ -33,28 +36,33 @@ pub enum ControlRequest {
     FixPin(Pin),
     /// A pin that is not renewed lapses.
     RenewPin(PinId),
+    /// Drop the pin.
     ReleasePin(PinId),
+    /// Evaluate these steps on the pinned snapshot.
     Read(Pin, Vec<Step>),
     /// Answered as any other key scan, unless the pin is lost.
     KeyScan(Pin, Scope),
     /// The [`Page`] that starts at this bookmark. The first has an empty one.
     Export(Pin, Blob),
-    /// A stage in restoring the backup with this ID.
+    /// One phase of restoring the backup with this ID.
     Restore(u64, RestorePhase),
     /// Report the retention, having changed it if a new one is given.
     Retain(Option<Retention>),
-    /// As `Read`, but if the reply would be large, report that it is [bulky](ControlResponse::Large).
+    /// As `Read`, but if the reply would be large, report that it is [large](ControlResponse::Large).
     ReadIfSmall(Pin, Vec<Step>),
     /// As `Fix`, for a snapshot that leaves out some of the cluster's `shards`. It does not wait for
     /// the intents whose transaction records are on those.
     FixPartialPin {
+        /// The pin to fix.
         pin: Pin,
+        /// How many shards the cluster has.
         shards: u16,
+        /// The shards that are left out.
         without: Vec<GroupId>,
     },
 }
 
-/// In the order that they happen.
+/// The phases of a restore on one shard, in the order in which they happen.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RestorePhase {
     /// Say whether a claim would succeed.
@@ -63,14 +71,18 @@ pub enum RestorePhase {
     Claim,
     /// Undo a claim, unless something has been written.
     Cancel,
+    /// Write these entries.
     Fill(Vec<Entry>),
     /// Every shard has been filled, this one with so many keys. Serve again.
     Finish {
+        /// How many keys this shard was given.
         keys: u64,
+        /// The backup's cutoff. IDs made before it stay expired.
         retention_cutoff: UnixMillis,
     },
 }
 
+/// How long the outcomes of transactions are kept under their IDs.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retention {
     /// How long an outcome is kept, or 0 for ever.
@@ -79,11 +91,16 @@ pub struct Retention {
     pub wall: UnixMillis,
 }
 
+/// A shard's answer to a [`ControlRequest`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ControlResponse {
+    /// The request has been carried out.
     Done,
+    /// The pin is open, and must be fixed at this timestamp or later.
     Clock(Timestamp),
+    /// One output for each answered step of a pinned read.
     Outputs(Vec<Output>),
+    /// The answer to an `Export`.
     Page(Page),
     /// This leader does not hold the pin.
     Lost,
@@ -93,17 +110,22 @@ pub enum ControlResponse {
     Occupied,
     /// It has finished restoring this backup before.
     Restored,
+    /// The answer to a `Retain`.
     Retains {
+        /// See [`Retention::seconds`].
         seconds: u32,
     },
     /// The reply to a read needs this much room.
     Large {
+        /// The size of the reply.
         bytes: u32,
     },
 }
 
+/// A part of one shard's contents at a pinned snapshot.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page {
+    /// The entries, in the order in which they are stored.
     pub entries: Vec<Entry>,
     /// The bookmark of the next page, unless this is the last.
     pub next: Option<Blob>,
@@ -117,30 +139,45 @@ pub struct Page {
 pub struct Entry {
     /// A key, or for a receipt its ID.
     pub name: Blob,
+    /// What is stored under the name.
     pub content: Content,
 }
 
+/// What an [`Entry`] holds.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Content {
+    /// A key that holds a string.
     String {
+        /// The whole string.
         value: Blob,
+        /// When the key expires, if it ever does.
         expires: Option<UnixMillis>,
     },
-    /// A `Collection` in a backup from before they were weighed.
+    /// A `Collection` in a backup from before collections recorded their `bytes`.
     UnweighedCollection {
+        /// How many fields or members follow.
         size: u64,
+        /// Whether it is a set, rather than a hash.
         is_set: bool,
+        /// When the key expires, if it ever does.
         expires: Option<UnixMillis>,
     },
+    /// One field or member of the `Collection` that comes before it.
     Field {
+        /// The field's name, or the member.
         field: Blob,
+        /// The field's value. A member's is empty.
         value: Blob,
     },
+    /// A transaction's outcome.
     Receipt(Receipt),
     /// A hash or a set. Its fields follow one by one, so it may be of any size.
     Collection {
+        /// How many fields or members follow.
         size: u64,
+        /// Whether it is a set, rather than a hash.
         is_set: bool,
+        /// When the key expires, if it ever does.
         expires: Option<UnixMillis>,
         /// In the names and values of all its fields.
         bytes: u64,
@@ -148,14 +185,17 @@ pub enum Content {
 }
 
 impl Entry {
+    /// The slot that decides to which shard the entry is restored.
     pub fn slot(&self) -> Slot {
         Slot::of(&self.name)
     }
 
+    /// Whether the entry is a transaction's outcome.
     pub fn is_receipt(&self) -> bool {
         matches!(self.content, Content::Receipt(_))
     }
 
+    /// Whether the entry counts as a key, which fields and receipts do not.
     pub fn is_key(&self) -> bool {
         !matches!(self.content, Content::Field { .. } | Content::Receipt(_))
     }

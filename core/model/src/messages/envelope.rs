@@ -10,9 +10,12 @@ use crate::{
     replication,
 };
 
+/// The sender or the receiver of a message.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Address {
+    /// The node.
     pub node: NodeId,
+    /// The part of that node.
     pub endpoint: Endpoint,
 }
 
@@ -28,7 +31,7 @@ pub enum Endpoint {
 }
 
 impl Endpoint {
-    /// Which of a node's `workers` owns this place.
+    /// Which of a node's `workers` owns this endpoint.
     pub fn worker(self, workers: u16) -> u16 {
         match self {
             Endpoint::Agent | Endpoint::Group(GroupId::MAP) => 0,
@@ -37,16 +40,20 @@ impl Endpoint {
     }
 }
 
+/// A message with its addresses. It may be lost, delayed, reordered or delivered twice.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Envelope {
+    /// The sender, to which any reply goes.
     pub from: Address,
+    /// The final receiver, even if the envelope is being relayed.
     pub to: Address,
     /// The sender's clock, which keeps the receiver's in step.
     pub clock: Timestamp,
     /// The pressure of the worker that sent it. It is set only on a message for a coordinator.
     pub pressure: Pressure,
+    /// The contents.
     pub message: Message,
-    /// Only while the direct link between the two nodes is broken.
+    /// The path to take, which is set only while the direct link between the two nodes is broken.
     pub relay: Option<Box<RelayPath>>,
 }
 
@@ -63,13 +70,21 @@ impl Envelope {
     }
 }
 
+/// A message of any protocol.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Message {
+    /// A request to a shard's leader, from a coordinator or another shard.
     Shard(ToShard),
+    /// A shard's reply to a coordinator.
     Coordinator(ToCoordinator),
+    /// Raft, between two replicas of one group.
     Replication(replication::Message),
+    /// Cluster membership and the shard map, between placement agents.
     Placement(Box<placement::Message>),
+    /// The warm-up before a planned change of leader.
     LeaderTransfer(leader_transfer::Message),
+    /// A test of the path between two nodes.
     Link(link::Message),
+    /// The slow-node detector's measurements.
     Health(Box<health::Message>),
 }

@@ -8,11 +8,15 @@ use serde::{Deserialize, Serialize};
 /// From one node's slow-node detector to another's. Any of them may be lost, late or repeated.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Message {
+    /// Asks for a `Pong`.
     Ping(Ping),
+    /// Lets the sender of a `Ping` measure the round trip.
     Pong(Pong),
+    /// Tells a neighbour what the sender has concluded.
     SuspicionReport(SuspicionReport),
 }
 
+/// The start of one measurement of a round trip.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Ping {
     /// The sender's monotonic clock, in nanoseconds. The answer repeats it.
@@ -23,11 +27,14 @@ pub struct Ping {
     pub pad_answer: bool,
 }
 
+/// The answer to a [`Ping`].
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Pong {
     /// Copied from the ping.
     pub sent: u64,
+    /// What the answering node has measured of itself, which may explain a late answer.
     pub metrics: NodeMetrics,
+    /// Meaningless bytes, if the ping asked for them.
     pub padding: Bytes,
 }
 
@@ -39,8 +46,9 @@ pub struct SuspicionReport {
     pub suspicion: Option<Slowness>,
     /// Set while the sender has accepted that it is slow itself.
     pub own_slowness: Option<Slowness>,
+    /// What the sender has measured of itself.
     pub own_metrics: NodeMetrics,
-    /// The sender has had an opinion from the receiver since it sent its last but one.
+    /// The sender has had a report from the receiver since it sent its last but one.
     pub hears_you: bool,
     /// The sender asks the receiver to watch it in return.
     pub watch_me: bool,
@@ -70,6 +78,7 @@ pub struct NodeMetrics {
 /// A count of the packets that TCP has sent to another node.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct PacketCount {
+    /// How many packets were sent in all.
     pub sent: u32,
     /// How many of those repeated an earlier one.
     pub retransmitted: u32,
@@ -87,6 +96,7 @@ impl AddAssign for PacketCount {
 pub struct Micros(u32);
 
 impl Micros {
+    /// The same duration, as a [`Duration`].
     pub fn get(self) -> Duration {
         Duration::from_micros(self.0.into())
     }
@@ -101,11 +111,15 @@ impl From<Duration> for Micros {
 /// Why a node is thought slow: what was measured of it, and the same measure of its neighbours.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Slowness {
+    /// What was measured.
     pub cause: Cause,
+    /// The slow node's figure.
     pub measured: Micros,
+    /// The figure of the nodes with which it was compared.
     pub others: Micros,
 }
 
+/// The way in which a node is slow.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Cause {
     /// Its process is stopped, or denied a processor, again and again.
@@ -116,12 +130,14 @@ pub enum Cause {
     Jitter,
     /// Large messages are late.
     Bandwidth,
+    /// Its synced writes take long.
     Disk,
     /// Its packets have to be sent again. The measure is a share, given as that share of a second.
     Loss,
 }
 
 impl Cause {
+    /// Whether the fault is in the node's network, rather than in its machine.
     pub fn is_network(self) -> bool {
         matches!(self, Cause::Delay | Cause::Jitter | Cause::Bandwidth | Cause::Loss)
     }

@@ -8,13 +8,16 @@ use crate::NodeId;
 /// proves that the path works in both directions.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
+    /// Asks for a `Pong` by the same path.
     Ping {
         /// The sender's monotonic clock, which the pong repeats.
         sent: u64,
         /// The sender has just begun to use this path, and the receiver should reply by it too.
         adopted: bool,
     },
+    /// The answer to a `Ping`.
     Pong {
+        /// Copied from the ping.
         sent: u64,
     },
 }
@@ -32,6 +35,7 @@ impl RelayPath {
     /// No path has more relays than this.
     pub const MAX_RELAYS: usize = 3;
 
+    /// A path on which no relay has yet forwarded the envelope.
     pub fn through(relays: Vec<NodeId>) -> Box<RelayPath> {
         Box::new(RelayPath { relays, forwarded: 0 })
     }

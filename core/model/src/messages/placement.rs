@@ -1,4 +1,5 @@
-//! The words of placement: the shard map, what nodes tell each other, and what operators ask.
+//! Cluster membership and placement: the shard map, the messages between nodes' placement agents,
+//! and what operators may ask of a node.
 
 mod admin;
 mod map;
@@ -26,128 +27,172 @@ use crate::{
 pub enum Message {
     /// From a node that has no map, or cannot find the planner with the one it has.
     Hello {
+        /// The node's name and addresses.
         profile: Profile,
+        /// The cluster and the version of the sender's map, if it has one.
         holds: Option<(ClusterId, u64)>,
     },
-    /// To the address of a silent member: whoever is there now may know of nobody to greet.
-    /// It also ends a rest.
+    /// To the address of a silent member: whoever is there now may know of nobody to contact.
+    /// It also ends a quiet period.
     Invite,
-    /// A member passes a stranger's greeting on to the planner.
+    /// A member passes a new node's `Hello` on to the planner.
     ForwardJoin {
+        /// The sender's cluster.
         cluster: ClusterId,
+        /// The node that wants to join.
         profile: Profile,
     },
 
     /// `init` asks who is at this address.
     BootstrapProbe {
+        /// The ID that the cluster will have if this `init` succeeds.
         attempt: ClusterId,
+        /// The peer address to which the probe was sent.
         address: String,
     },
     /// The answer, with every peer address that the node knows of.
     BootstrapProbeResponse {
+        /// The ID that the cluster will have if this `init` succeeds.
         attempt: ClusterId,
+        /// Copied from the probe.
         address: String,
+        /// The node that answers.
         node: Candidate,
+        /// The addresses that `init` should probe too.
         peers: Vec<String>,
     },
-    /// `init` claims a node, provided that its claim is still the one that the canvass found.
+    /// `init` claims a node, provided that its claim is still the one that the probe found.
     Claim {
+        /// The promise that is asked for.
         claim: Claim,
+        /// The earlier claim that the probe found, if any.
         replacing: Option<ClusterId>,
     },
-    /// Granted only once durable.
+    /// The answer to a `Claim`. A claim is granted only once it is durable.
     Claimed {
+        /// The ID that the cluster will have if this `init` succeeds.
         attempt: ClusterId,
+        /// Whether the node has promised.
         granted: bool,
     },
-    /// The first map, which each founder passes on to a few more.
+    /// The first map, which each first member passes on to a few more.
     Founded(Arc<ShardMap>),
 
     /// To the planner, regularly.
     NodeReport(NodeReport),
-    /// The planner's answer: what has changed since the reported version, usually nothing. The
-    /// node need not repeat that report for as long as the `rest`.
+    /// The planner's answer: what has changed since the reported version, usually nothing.
     Changes {
+        /// The sender's cluster.
         cluster: ClusterId,
+        /// The changes, in order of version.
         deltas: Vec<Arc<Delta>>,
+        /// For how long the node need not repeat an unchanged report.
         quiet_period: Duration,
     },
     /// For a node too far behind for deltas.
     Map(Arc<ShardMap>),
     /// The planner remembers this disk further on than this process found it.
     OldDisk {
+        /// The [`NodeReport::incarnation`] of the process that must stop.
         incarnation: u64,
     },
     /// Asks the planner to empty a node.
     Decommission {
+        /// The sender's cluster.
         cluster: ClusterId,
+        /// The node to empty.
         node: NodeId,
     },
     /// Asks the planner to take this table, if it is the next edition.
     ProposeUsers {
+        /// The sender's cluster.
         cluster: ClusterId,
+        /// The whole new table.
         users: Arc<Users>,
     },
 
     /// `status` asks every node for a report.
     StatusRequest {
+        /// The asker's number for this poll, which the response repeats.
         call: u64,
     },
+    /// The answer to a `StatusRequest`.
     StatusResponse {
+        /// The asker's number for this poll, which the response repeats.
         call: u64,
+        /// The node's state after the request arrived.
         report: NodeReport,
-        /// How the node is doing, in its shell's own words.
+        /// The node's metrics for the console, which only the server can decode.
         console_metrics: Bytes,
     },
 
-    /// Asks how well the groups are held without some damaged or old files. They are those of the
-    /// node at the peer `address`; its name and its cluster are given if they are known.
+    /// Asks how well the groups are held without some damaged or old files.
     RedundancyQuery {
+        /// The peer address of the node with the bad files.
         address: String,
+        /// That node's name, if it is known.
         node: Option<NodeId>,
+        /// That node's cluster, if it is known.
         cluster: Option<ClusterId>,
     },
     /// The answer, from a status request that began after the question arrived.
     RedundancyResponse {
+        /// The sender's cluster.
         cluster: ClusterId,
+        /// The state of the worst-off group.
         redundancy: Redundancy,
     },
 
-    /// From a temporary name: the files of `node` have been started at this new peer address.
+    /// From a node with a temporary name: its files have been started at a new peer address.
     Moved {
+        /// The sender's cluster.
         cluster: ClusterId,
+        /// The name that is stored in the files.
         node: NodeId,
+        /// The new peer address.
         address: String,
-        /// Of the newest map that it has.
+        /// The version of the newest map that it has.
         version: u64,
     },
     /// The answer of a running member of that cluster.
     Unmoved {
+        /// The sender's cluster.
         cluster: ClusterId,
     },
     /// The answer of a member whose whole cluster has moved, and now has another ID.
     Renamed {
+        /// The cluster's ID before it moved.
         former: ClusterId,
+        /// The sender's cluster.
         cluster: ClusterId,
+        /// The new peer addresses of the members.
         addresses: Vec<(NodeId, String)>,
     },
     /// To the node that `asker` says it is, in case that node is still running.
     NameQuery {
+        /// The temporary name of the node that has moved.
         asker: NodeId,
     },
     /// Its answer, which is passed on to `asker`.
     NameInUse {
+        /// The temporary name of the node that has moved.
         asker: NodeId,
     },
 
     /// From a recovery to a replica, and not to its node's agent.
     Inspect {
+        /// The [`RecoverRequest::run`] that asks.
         run: u64,
+        /// The question.
         inspection: Inspection,
     },
+    /// The answer to an `Inspect`.
     Inspected {
+        /// The [`RecoverRequest::run`] that asks.
         run: u64,
+        /// The replica's group.
         group: GroupId,
+        /// What the replica found.
         result: InspectionResult,
     },
     /// An operator has accepted this plan. It goes to the planner, or to the node that is to found
@@ -157,7 +202,9 @@ pub enum Message {
     Started,
     /// The answer to any message from a node that a recovery has declared lost.
     DeclaredLost {
+        /// The sender's cluster.
         cluster: ClusterId,
+        /// The node that must stop.
         node: NodeId,
     },
     /// From the planner: a group is short of a replica, no node has room for it, and this node would
@@ -168,7 +215,9 @@ pub enum Message {
 /// How well the worst-off group is held by running nodes whose disks are sound.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Redundancy {
+    /// Some group lacks a majority.
     Minority,
+    /// Every group has a majority, but some lack a replica.
     Majority,
     /// It has all its replicas.
     Full,
@@ -177,52 +226,63 @@ pub enum Redundancy {
 /// A node, as `init` finds it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Candidate {
+    /// The node's name and addresses.
     pub profile: Profile,
+    /// Whether the node is free to join.
     pub bootstrap_state: BootstrapState,
 }
 
+/// How far a node has come towards belonging to a cluster.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BootstrapState {
     /// In no cluster, though an `init` may have claimed it.
     Unformed {
+        /// The `init` to which the node has given its [`Claim`].
         claimed_by: Option<ClusterId>,
     },
     /// Running an `init` of its own.
     Founding,
+    /// It belongs to a cluster.
     Member,
 }
 
-/// A promise to found no cluster but this one, for as long as its founder is still trying.
+/// A promise to found no cluster but this one, for as long as its initiator is still trying.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
+    /// The ID that the cluster will have.
     pub cluster: ClusterId,
     /// The peer address of the node that runs the `init`.
     pub initiator: String,
 }
 
-/// All that a node has to say. Its size depends on the node's own replicas alone.
+/// A node's heartbeat to the planner. Its size depends on the node's own replicas alone.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeReport {
+    /// The sender's cluster.
     pub cluster: ClusterId,
+    /// The node's name and addresses.
     pub profile: Profile,
-    /// Of the map that the node holds.
+    /// The version of the map that the node holds.
     pub version: u64,
     /// Random for each start of the process.
     pub incarnation: u64,
     /// Rises with each report of this incarnation.
     pub sequence: u64,
-    /// The disk's sync sequence number as this process found it, and as it is now.
+    /// The disk's count of synced writes when this process started.
     pub boot_sync_seq: u64,
+    /// The disk's count of synced writes now.
     pub sync_seq: u64,
     /// A planner has answered this process. Until then its disk may yet be found old.
     pub accepted: bool,
     /// About to exit, so it should lead nothing.
     pub draining: bool,
+    /// Its disk has no room for writes.
     pub disk_full: bool,
     /// `None` if the disk has not said, in which case anything is taken to fit.
     pub disk_usage: Option<Arc<DiskUsage>>,
     /// Its disk is partly damaged or old, and will be replaced as soon as the groups can do without it.
     pub disk_damaged: bool,
+    /// The replicas that the node is running.
     pub replicas: Vec<ReplicaReport>,
     /// Replicas that the map gives this node, but which it has stopped because they are damaged.
     pub lost: Vec<(GroupId, ReplicaId)>,
@@ -235,16 +295,20 @@ pub struct NodeReport {
 /// One running replica.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaReport {
+    /// The replica's group.
     pub group: GroupId,
+    /// The replica's ID.
     pub replica: ReplicaId,
     /// Only while it leads and serves.
     pub leading: Option<LeaderStatus>,
+    /// Whether the replica takes part in its group.
     pub participation: Participation,
 }
 
 /// Whether a replica is holding back in a way that may need an operator.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Participation {
+    /// It votes and follows as Raft requires.
     #[default]
     Normal,
     /// It is still asking whether its disk is current, or making up for what it may have forgotten.
@@ -258,14 +322,17 @@ pub enum Participation {
 /// A group, as its leader sees it.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeaderStatus {
+    /// The leader's term, by which the newer of two reports is known.
     pub term: u64,
-    /// Must be committed: replicas are dropped on its word.
+    /// The committed membership. The planner drops replicas that it does not list.
     pub membership: Membership,
     /// Heard from lately and not far behind. The leader is one.
     pub caught_up: Vec<ReplicaId>,
     /// Requests served in this leadership; the planner takes the rate as the group's load.
     pub requests: u64,
+    /// How many intents the shard holds.
     pub open_intents: u64,
+    /// The age of the oldest of them.
     pub oldest_intent: Duration,
     /// Set while the group is asked to commit and does not.
     pub stall: Option<StallCause>,
@@ -275,16 +342,24 @@ pub struct LeaderStatus {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum StallCause {
+    /// Too many of the group's disks are full.
     DiskFull,
+    /// The leader's disk does not finish writing its log.
     LogWrite,
+    /// The leader's storage engine does not take writes.
     EngineWrite,
+    /// The leader's storage engine does not answer reads.
     EngineRead,
+    /// Too few followers accept the leader's entries.
     Replication,
+    /// The leader's worker thread has stopped reporting.
     Worker,
+    /// Writes wait or are refused, for none of the reasons above.
     Unknown,
 }
 
 impl StallCause {
+    /// The cause, for a person.
     pub fn describe(self) -> &'static str {
         match self {
             StallCause::DiskFull => "too many disks are full",

@@ -1,4 +1,8 @@
-//! The messages that commit a transaction and read a snapshot.
+//! The messages of two-phase commit and of snapshot reads.
+//!
+//! Unlike the textbook's, our coordinator logs nothing. The decision is a transaction record on one
+//! of the transaction's own shards, the *anchor*, which does not prepare. A participant that waits
+//! too long pushes the anchor, so a dead coordinator blocks nobody.
 //!
 //! ```text
 //! coordinator --Prepare--> participants    check guards, log intents
@@ -23,75 +27,109 @@ use crate::{
 /// A message for a shard's leader. One that has `time_left` is refused if it has waited that long.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToShard {
-    /// Claim these steps' keys, and the receipt if `id` lives here.
-    /// `participant` is the slot by which the anchor will know this shard.
+    /// To a participant: lock these steps' keys, evaluate the steps and log an intent. Answered by
+    /// [`ToCoordinator::Prepared`].
     Prepare {
+        /// The attempt, its priority and its anchor.
         txn_meta: TxnMeta,
+        /// The slot by which the anchor will know this shard.
         participant: Slot,
+        /// The transaction's steps on this shard.
         steps: Vec<Step>,
+        /// The client's ID, if its receipt belongs on this shard.
         id: Option<Blob>,
+        /// How long the coordinator will still wait.
         time_left: TimeLeft,
     },
+    /// To the anchor: the second phase of the commit. Answered by [`ToCoordinator::Decided`].
     Decide(Box<Decide>),
     /// From a coordinator that knows that the attempt will never commit.
     Release {
+        /// The attempt that the message is about.
         attempt: Attempt,
     },
     /// From the anchor to the shard that owns `participant`: the attempt committed.
     Resolve {
+        /// The attempt that the message is about.
         attempt: Attempt,
+        /// Where to send the `Resolved`.
         anchor: Slot,
+        /// The slot that the `Prepare` gave as its `participant`.
         participant: Slot,
+        /// The commit timestamp and the receipt.
         commit: Commit,
     },
     /// To the anchor: the shard that owns `participant` has durably resolved.
     Resolved {
+        /// The attempt that the message is about.
         attempt: Attempt,
+        /// The slot that the `Prepare` gave as its `participant`.
         participant: Slot,
     },
-    /// To the anchor: abort the attempt unless it has decided, and say what stands.
+    /// To the anchor: abort the attempt unless it has decided, and answer with its `Status`.
     Push {
+        /// The attempt that the message is about.
         attempt: Attempt,
+        /// A slot of the shard that asks, to which the `Status` goes.
         asker: Slot,
     },
-    /// To the anchor: say what stands, and if nothing does, commit only above `at`.
+    /// To the anchor: answer with the attempt's `Status`. If it is undecided, it may from now on
+    /// commit only above the reader's timestamp.
     CheckStatus(CheckStatus),
     /// The answer to a `Push` or a `CheckStatus`.
     Status {
+        /// The attempt that the message is about.
         attempt: Attempt,
+        /// What the anchor knows.
         status: Status,
     },
     /// Store `receipt` under `id` unless one is there, and say which is. With none, only look.
     FinalizeOutcome {
+        /// Matches the reply to the request.
         request_id: RequestId,
+        /// The client's ID for the transaction.
         id: Blob,
+        /// The outcome to store if the ID has none.
         receipt: Option<Receipt>,
+        /// How long the coordinator will still wait.
         time_left: TimeLeft,
     },
     /// Run steps on the snapshot at `at`.
     Read {
+        /// Matches the reply to the request.
         request_id: RequestId,
+        /// The snapshot's timestamp.
         at: Timestamp,
+        /// What the leader must establish before it answers.
         pass: ReadPass,
         /// Whether there is room for a large reply.
         large: bool,
+        /// A follower's acknowledgement, which may spare the leader a ReadIndex round.
         leader_ack: Option<LeaderAck>,
+        /// The read's steps on this shard.
         steps: Vec<Step>,
+        /// How long the coordinator will still wait.
         time_left: TimeLeft,
     },
     /// Do you lead? Asked of every replica of a shard that has gone quiet.
     LeaderPing,
     /// List or count keys. A shard that cannot just now says nothing.
     KeyScan {
+        /// Matches the reply to the request.
         request_id: RequestId,
+        /// Which keys to list, or that they are to be counted.
         scope: Scope,
     },
+    /// A request about a pin, a backup or retention. Answered by [`ToCoordinator::Control`].
     Control {
+        /// Matches the reply to the request.
         request_id: RequestId,
+        /// What to do.
         control: Box<ControlRequest>,
     },
     /// To the anchor: refuse the attempt's `Decide` if it is still waiting for a lock.
     CancelWait {
+        /// The attempt that the message is about.
         attempt: Attempt,
     },
 }
@@ -107,12 +145,18 @@ impl ToShard {
     }
 }
 
+/// A reader's question about an intent that it has met. Unlike a `Push`, it aborts nothing.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckStatus {
+    /// The attempt that the message is about.
     pub attempt: Attempt,
+    /// A slot of the shard that asks, to which the `Status` goes.
     pub asker: Slot,
+    /// The reader's timestamp.
     pub at: Timestamp,
+    /// The asker's number for this question, which [`Status::Undecided`] repeats.
     pub serial: u64,
+    /// A follower's acknowledgement, which may spare the leader a ReadIndex round.
     pub leader_ack: Option<LeaderAck>,
 }
 
@@ -125,83 +169,112 @@ pub enum ReadPass {
     First,
     /// That is known, and all that is wanted is the values at one timestamp.
     Second,
-    /// Not a snapshot, but a look for a guard that is false now. It waits for no intent, and each
+    /// Not a snapshot, but a search for a guard that is false now. It waits for no intent, and each
     /// step on a key that an intent may change gives nil.
     GuardCheck,
 }
 
-/// A follower's word, given as a read passes through its node, that it knows of no later term.
-/// If the two make a majority, the leader needs no round to know that it led when the read began.
+/// A follower's statement that it knows of no later term, attached as a read passes through its node.
+/// If the two replicas are a majority, the leader needs no ReadIndex round for that read.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeaderAck {
+    /// The follower.
     pub replica: ReplicaId,
+    /// The follower's incarnation. The leader refuses one that has been superseded.
     pub incarnation: u64,
+    /// The term in which it follows the leader.
     pub term: u64,
 }
 
 /// Commit the attempt: every participant has prepared.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Decide {
+    /// The attempt, its priority and its anchor.
     pub txn_meta: TxnMeta,
     /// The anchor's own steps.
     pub steps: Vec<Step>,
     /// The transaction's outputs, with a gap for each answered step of the anchor's.
     pub outputs: Vec<Option<Output>>,
+    /// The client's ID and the request's fingerprint, if it gave an ID.
     pub idempotency_key: Option<IdempotencyKey>,
-    /// The participant that has claimed the receipt. With a label and none, the anchor holds it.
+    /// The participant that has locked the receipt. If the transaction has an ID and this is
+    /// `None`, the anchor holds the receipt.
     pub receipt_at: Option<Slot>,
+    /// One slot for each shard that has prepared, to which the anchor sends a `Resolve`.
     pub participants: Vec<Slot>,
     /// The highest clock among the participants.
     pub above: Timestamp,
+    /// How long the coordinator will still wait.
     pub time_left: TimeLeft,
 }
 
 /// What a participant needs to finish a committed attempt.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Commit {
+    /// The commit timestamp.
     pub at: Timestamp,
-    /// Only for the participant that claimed it.
+    /// Only for the participant that locked the receipt.
     pub receipt: Option<Box<Receipt>>,
 }
 
+/// What an anchor knows of an attempt.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Status {
+    /// The attempt committed.
     Committed(Commit),
+    /// The attempt will never commit.
     Aborted,
-    /// It will commit above the timestamp of the lookup with this serial number, if at all.
+    /// It will commit above the timestamp of the `CheckStatus` with this serial number, if at all.
     Undecided {
+        /// Copied from the [`CheckStatus`].
         serial: u64,
     },
-    /// Born below the anchor's GC threshold, with no record: it aborted, or everyone has resolved it.
+    /// The attempt began below the anchor's GC threshold, and has no record. Either it aborted, or
+    /// every participant has resolved it.
     TooOld,
 }
 
 /// A shard's reply. Its envelope says which shard.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToCoordinator {
+    /// The answer to a `Prepare`. A success means that a majority has logged the intent.
     Prepared {
+        /// The attempt that the message is about.
         attempt: Attempt,
+        /// The participant's clock and outputs.
         result: Result<WriteResult, Refusal>,
         /// The size of the strings that the steps edit in place. The steps themselves may be tiny.
         edited_bytes: u32,
     },
+    /// The answer to a `Decide`. A success means that the transaction has committed.
     Decided {
+        /// The attempt that the message is about.
         attempt: Attempt,
+        /// The commit timestamp and the transaction's outputs.
         result: Result<WriteResult, Refusal>,
     },
+    /// The answer to a `FinalizeOutcome`.
     OutcomeFinalized {
+        /// Matches the reply to the request.
         request_id: RequestId,
+        /// The receipt that the ID has. It is `None` only if none was offered.
         result: Result<Option<Receipt>, Refusal>,
     },
+    /// The answer to a `Read`.
     Read {
+        /// Matches the reply to the request.
         request_id: RequestId,
+        /// The values at the snapshot.
         result: Result<ReadResult, Refusal>,
     },
     /// This key is wanted exclusively about `heat` times a second, so anchor on it. With no heat,
     /// it is only shared by very many.
     Hot {
+        /// The contended key.
         key: Blob,
+        /// Exclusive requests for the key in a second.
         heat: u32,
+        /// The shard's place in the order of locking.
         rank: LockRank,
     },
     /// The shard has no room for writes, so send none for a while. This needs no log entry, unlike
@@ -211,30 +284,41 @@ pub enum ToCoordinator {
     LeaderPong,
     /// The message reached a replica that does not lead, and was dropped.
     NotLeading {
+        /// The node that the replica believes to lead, if it knows of one.
         leader: Option<NodeId>,
     },
+    /// The answer to a `KeyScan`.
     KeysScanned {
+        /// Matches the reply to the request.
         request_id: RequestId,
+        /// The keys that were found.
         key_scan: KeyScan,
     },
+    /// The answer to a `Control`.
     Control {
+        /// Matches the reply to the request.
         request_id: RequestId,
+        /// What the shard did.
         response: Box<ControlResponse>,
     },
     /// The request has arrived, and is waiting for another transaction. If several requests are
     /// waiting for the same key, it says which.
     Waiting {
+        /// Matches the reply to the request.
         request_id: RequestId,
+        /// The key, if several requests are waiting for it.
         contended: Option<Contention>,
     },
     /// An older transaction is waiting for a lock that this attempt holds. The attempt may finish,
     /// but it must not wait for a lock itself, since that could be a deadlock.
     Wound {
+        /// The attempt that the message is about.
         attempt: Attempt,
     },
     /// The counter that this attempt waits for will be delegated to its anchor next. So this is the
     /// time to confirm that anchor's majority, rather than while the counter is held.
     NextInLine {
+        /// The attempt that the message is about.
         attempt: Attempt,
     },
 }
@@ -247,12 +331,15 @@ pub struct LockRank(pub u8);
 /// A key for which several requests are waiting.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contention {
+    /// The key's name.
     pub key: Blob,
+    /// How many requests are waiting.
     pub waiting: u32,
     /// How long the oldest of them has waited.
     pub pressure: Pressure,
 }
 
+/// The result of a successful `Prepare` or `Decide`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteResult {
     /// A participant's clock, or the anchor's commit timestamp.
@@ -262,8 +349,10 @@ pub struct WriteResult {
     pub outputs: Vec<Output>,
 }
 
+/// One shard's part of a snapshot read.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadResult {
+    /// The timestamp that was read, which after a [`ReadPass::Alone`] may be later than was asked.
     pub at: Timestamp,
     /// The newest commit on the keys that were read.
     pub newest: Timestamp,
@@ -271,6 +360,7 @@ pub struct ReadResult {
     pub outputs: Option<Vec<Output>>,
 }
 
+/// Why a shard did not do what it was asked.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Refusal {
     /// A step failed.
@@ -283,12 +373,16 @@ pub enum Refusal {
     Busy,
     /// The keys are held by an attempt whose anchor does not answer.
     Blocked,
-    /// Born below the shard's GC threshold. From an anchor this says nothing about the outcome.
+    /// The attempt began below the shard's GC threshold. From an anchor, this says nothing about
+    /// the outcome.
     TooOld,
     /// Too few of the shard's replicas have room for a write.
     DiskFull,
     /// The reply to a read would be this large. Ask again when there is room for it.
-    Large { bytes: u32 },
+    Large {
+        /// The size of the reply.
+        bytes: u32,
+    },
     /// The ID is older than outcomes are kept.
     Expired,
 }

@@ -25,18 +25,23 @@ pub enum Inspection {
     Audit(Arc<AuditRequest>),
 }
 
+/// A replica's answer to an [`Inspection`].
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum InspectionResult {
+    /// What the replica holds.
     Survivor(Survivor),
+    /// What its log says about the rebuilt shards' transactions.
     Audit(Audit),
 }
 
 /// What a replica of a group without a leader holds.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Survivor {
+    /// The replica that answers.
     pub replica: ReplicaId,
     /// The end of its log.
     pub last: Position,
+    /// The group's membership, as far as this replica knows.
     pub membership: Membership,
     /// False for a new replica without a log, and for one that doubts its own disk.
     pub can_vote: bool,
@@ -58,16 +63,21 @@ pub struct TxnSummary {
     pub attempts: BTreeMap<Attempt, AttemptState>,
 }
 
+/// How far an attempt has come on one shard.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AttemptState {
     /// The shard holds an intent, whose transaction record is on `anchor`.
-    Prepared { anchor: GroupId },
+    Prepared {
+        /// The shard that decides the attempt.
+        anchor: GroupId,
+    },
     /// The shard is the anchor, and has a record of the commit.
     Committed,
     /// The shard has resolved its intent, or has recorded an abort.
     Ended,
 }
 
+/// Asks a shard which of its transactions involve the shards that would be rebuilt.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct AuditRequest {
     /// The shards that would be rebuilt, each with the summary of its survivor if it has one.
@@ -77,6 +87,7 @@ pub struct AuditRequest {
 /// What one shard's log says about the transactions that it shares with the rebuilt shards.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Audit {
+    /// One for each affected transaction.
     pub findings: Vec<Finding>,
     /// How many further findings there was no room for.
     pub omitted: u64,
@@ -89,6 +100,7 @@ pub struct Audit {
 /// What one shard knows of one transaction that a recovery affects.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Finding {
+    /// The attempt that was found in the log.
     pub attempt: Attempt,
     /// When the transaction's first attempt started, if this shard knows.
     pub first_start: Option<Timestamp>,
@@ -102,6 +114,7 @@ pub struct Finding {
     pub id: Option<String>,
     /// The transaction's writes on this shard, in words.
     pub writes: Vec<String>,
+    /// What has become of this shard's writes.
     pub state: PartState,
 }
 
@@ -109,6 +122,7 @@ pub struct Finding {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum PartState {
+    /// They have taken effect.
     Applied,
     /// They are still an intent. In a report, this means that the recovery applies them.
     Pending,
@@ -132,13 +146,17 @@ pub enum TxnOutcome {
 /// The change that a recovery makes to the shard map.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecoveryPlan {
+    /// The cluster that the plan is for.
     pub cluster: ClusterId,
     /// Of the map that the plan was made from.
     pub version: u64,
+    /// The nodes to declare lost.
     pub lost: Vec<NodeId>,
+    /// The groups that the plan changes.
     pub groups: BTreeMap<GroupId, GroupPlan>,
 }
 
+/// What a recovery does to one group.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupPlan {
     /// The group's generation when the plan was made, and afterwards.
@@ -166,7 +184,9 @@ pub struct RecoveryReport {
     pub lost: Vec<LostNode>,
     /// The shard map's own group has lost its majority.
     pub rebuilds_map: bool,
+    /// How many shards the cluster has.
     pub total_shards: u16,
+    /// The shards that have lost their majorities.
     pub shards: Vec<ShardLoss>,
     /// Oldest first.
     pub transactions: Vec<AffectedTxn>,
@@ -174,8 +194,10 @@ pub struct RecoveryReport {
     pub omitted: u64,
 }
 
+/// A node that is gone for good.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostNode {
+    /// Its client address.
     pub addr: String,
     /// As in [`NodeStatus`](crate::placement::NodeStatus).
     pub id: String,
@@ -184,6 +206,7 @@ pub struct LostNode {
 /// A shard that has lost its majority.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardLoss {
+    /// The shard's number.
     pub shard: u16,
     /// The node that it would be rebuilt from. With none, it would start empty.
     pub survivor: Option<String>,
@@ -197,21 +220,28 @@ pub struct ShardLoss {
     pub unaudited: Vec<u16>,
 }
 
+/// A transaction that a recovery finishes, or may leave incomplete.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AffectedTxn {
+    /// What the recovery does to the transaction.
     pub fate: TxnOutcome,
+    /// The client's ID, if a surviving shard has it.
     pub id: Option<String>,
     /// In milliseconds since 1970 by the cluster's clock.
     pub started_ms: u64,
     /// The rebuilt shards that it involves.
     pub rebuilt: Vec<u16>,
+    /// Its writes on each shard that still knows of them.
     pub parts: Vec<TxnPart>,
 }
 
 /// A transaction's writes on one shard.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TxnPart {
+    /// The shard's number.
     pub shard: u16,
+    /// What has become of this shard's writes.
     pub state: PartState,
+    /// The writes, in words.
     pub writes: Vec<String>,
 }

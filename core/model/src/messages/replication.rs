@@ -14,17 +14,22 @@ use crate::{
 /// many terms, so the term is above all earlier ones even if no survivor knows them.
 pub const TERMS_PER_GENERATION: u64 = 1 << 44;
 
+/// A message from one replica of a group to another.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Message {
+    /// The sender.
     pub from: ReplicaId,
     /// Any other replica ignores the message, even a later one on the same node.
     pub to: ReplicaId,
+    /// The sender's Raft term.
     pub term: u64,
+    /// The sender's state, by which a leader chooses a transferee.
     pub health: Health,
-    /// The sender's. A receiver that knows of a higher one refuses the message.
+    /// The sender's incarnation. A receiver that knows of a higher one refuses the message.
     pub incarnation: u64,
     /// All the incarnations that the sender knows, in the few messages that need them.
     pub known: Option<Box<KnownIncarnations>>,
+    /// The message itself.
     pub body: Body,
 }
 
@@ -53,11 +58,16 @@ pub enum Health {
     Empty,
 }
 
+/// Raft's messages, followed by those for ReadIndex, snapshots and recovery after a restart.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Body {
+    /// Raft's AppendEntries.
     Append {
+        /// The entry just before these, which the receiver must have.
         previous: Position,
+        /// Consecutive entries, perhaps none.
         entries: Vec<Entry>,
+        /// The leader's commit index.
         commit: u64,
         /// Some member may still need the entries after this index, so the receiver should keep them
         /// in case it becomes the leader.
@@ -65,47 +75,66 @@ pub enum Body {
     },
     /// The sender's log durably matches the leader's through `index`.
     AppendAccepted {
+        /// The last entry that matches.
         index: u64,
     },
     /// The sender lacks the entry at `index`, and can match no later than `hint`.
     AppendRejected {
+        /// The index of the append's `previous`.
         index: u64,
+        /// Where the leader should try next.
         hint: Position,
     },
-    /// `commit` is something that the receiver has accepted.
+    /// The leader is alive. `commit` is an entry that the receiver has accepted.
     Heartbeat {
+        /// The last entry that the receiver may commit.
         commit: Position,
         /// As in [`Body::Append`].
         needed_after: u64,
     },
+    /// The answer to a `Heartbeat`.
     HeartbeatResponse,
 
-    /// A `pre_vote` is a pre-vote: it changes nobody's term.
+    /// A candidate asks for a vote.
     RequestVote {
+        /// Whether this is a pre-vote, which changes nobody's term.
         pre_vote: bool,
+        /// The candidate had a `TimeoutNow`, so it may be given a vote although the leader is
+        /// alive.
         invited: bool,
+        /// The end of the candidate's log.
         last: Position,
+        /// The last entry that the candidate knows to be committed.
         commit: Position,
     },
+    /// The answer to a `RequestVote`.
     VoteResponse {
+        /// Copied from the request.
         pre_vote: bool,
+        /// Whether the vote is given.
         granted: bool,
+        /// The last entry that the voter knows to be committed.
         commit: Position,
     },
     /// The leader invites the receiver to campaign at once.
     TimeoutNow,
 
-    /// "Have you heard of a later term?" Only those who have not will answer.
+    /// The leader checks that it still leads. Only a replica that knows of no later term answers.
     ReadIndexRequest {
+        /// The leader's number for the round.
         round: u64,
     },
+    /// The sender knows of no later term.
     ReadIndexResponse {
+        /// The leader's number for the round.
         round: u64,
     },
 
     /// The leader has a snapshot for a replica that cannot follow its log from `log_start`.
     SnapshotOffer {
+        /// The state of the snapshot's rows.
         applied: Box<Applied>,
+        /// Where the leader's log begins.
         log_start: Position,
         /// The snapshot's size, given only while the group commits without the receiver. A full
         /// disk takes a snapshot that is smaller than the rows that it would replace.
@@ -113,37 +142,52 @@ pub enum Body {
     },
     /// The snapshot on offer is older than the log that the sender has committed, through `commit`.
     SnapshotOutdated {
+        /// The last entry that the sender has committed.
         commit: Position,
     },
     /// Asks for the rows that follow `after` in the snapshot taken at `index`.
     SnapshotFetch {
+        /// The log index at which the snapshot was taken.
         index: u64,
+        /// The last row that the receiver has, or `None` at the start.
         after: Option<Blob>,
     },
+    /// The answer to a `SnapshotFetch`.
     SnapshotChunk {
+        /// The log index at which the snapshot was taken.
         index: u64,
+        /// The last row that the receiver has, or `None` at the start.
         after: Option<Blob>,
+        /// The next rows, in order.
         rows: Vec<Row>,
+        /// Whether these are the snapshot's last rows.
         last: bool,
     },
 
     /// A replica that has restarted asks what the others know, and perhaps for a new incarnation.
     RecoveryRequest {
+        /// Matches the response to the request.
         nonce: u64,
+        /// The incarnation that the sender wants to be given, if it needs a new one.
         claim: Option<u64>,
     },
+    /// The answer to a `RecoveryRequest`.
     RecoveryResponse {
+        /// Matches the response to the request.
         nonce: u64,
+        /// What the sender knows.
         state: RecoveryState,
     },
     /// The answer to a message from an earlier incarnation than the sender knows.
     Superseded,
     /// Asks the receiver to record the incarnations that come with this message.
     Announce {
+        /// Matches the response to the request.
         nonce: u64,
     },
-    /// It has done so.
+    /// The answer to an `Announce`, once the incarnations are recorded.
     Announced {
+        /// Matches the response to the request.
         nonce: u64,
     },
 }
@@ -151,14 +195,15 @@ pub enum Body {
 /// What a replica knows that bears on whether another's disk is old.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct RecoveryState {
+    /// The end of the responder's log.
     pub last: Position,
     /// It could win an election with that log.
     pub electable: bool,
     /// It has durably given the claimed incarnation to this request, and refuses all earlier ones.
     pub granted: bool,
-    /// From a leader: the last entry that the inquirer accepted. Its term is zero if forgotten.
+    /// From a leader: the last entry that the asker accepted. Its term is zero if forgotten.
     pub accepted: Option<Position>,
-    /// Who votes now. The inquirer's disk may list replicas that are long gone, and lack new ones.
-    /// `None` while the witness has committed entries to apply, which may change the voters.
+    /// Who votes now. The asker's disk may list replicas that are long gone, and lack new ones.
+    /// `None` while the responder has committed entries to apply, which may change the voters.
     pub membership: Option<Box<Membership>>,
 }

@@ -1,4 +1,4 @@
-//! Marks on rare paths, so that a simulation can show that it reached them.
+//! Coverage marks on rare paths, so that a simulation can show that it reached them.
 
 use std::{cell::RefCell, collections::BTreeMap};
 

@@ -6,6 +6,7 @@
 
 use std::cell::Cell;
 
+/// A kind of work that the simulator charges time for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum CpuCost {
     /// A step is evaluated against a key.
@@ -19,6 +20,7 @@ pub enum CpuCost {
 }
 
 impl CpuCost {
+    /// Every kind.
     pub const ALL: [CpuCost; 4] =
         [CpuCost::Step, CpuCost::ShardAttempt, CpuCost::CoordinatorPoll, CpuCost::EntryVisited];
 
@@ -28,6 +30,7 @@ impl CpuCost {
         self.count_many(1);
     }
 
+    /// Notes that this work was done so many times.
     #[inline]
     pub fn count_many(self, times: usize) {
         DONE.with(|done| done[self as usize].update(|count| count.wrapping_add(times as u64)));

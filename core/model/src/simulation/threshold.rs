@@ -10,6 +10,7 @@ thread_local! {
     static SHRUNKEN: Cell<u64> = const { Cell::new(0) };
 }
 
+/// A size that has a normal value, and a small one for simulations.
 #[derive(Debug, Clone, Copy)]
 pub struct Threshold {
     normal: usize,
@@ -17,10 +18,12 @@ pub struct Threshold {
 }
 
 impl Threshold {
+    /// A threshold with these two values.
     pub const fn new(normal: usize, small: usize) -> Threshold {
         Threshold { normal, small }
     }
 
+    /// The value in use on this thread.
     #[inline]
     pub fn get(self) -> usize {
         // Its values choose its bit, so that thresholds need no register. Two may share a bit.

@@ -1,4 +1,4 @@
-//! How one try at a transaction is named, and how it ranks against others.
+//! The names of attempts and of requests, and the priority by which wound-wait ranks attempts.
 
 use serde::{Deserialize, Serialize};
 
@@ -9,6 +9,7 @@ use crate::{Slot, Timestamp};
     Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct Attempt {
+    /// When the attempt began, by its coordinator's clock.
     pub start_ts: Timestamp,
     /// Random for each start of a coordinator.
     #[serde(with = "postcard::fixint::le")]
@@ -46,6 +47,7 @@ impl From<Attempt> for RequestId {
 /// An attempt, with what others need in order to compete with it or settle it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TxnMeta {
+    /// The attempt's name.
     pub attempt: Attempt,
     /// The start timestamp of the transaction's first attempt.
     pub first_start_ts: Timestamp,

@@ -1,4 +1,4 @@
-//! Finding keys without knowing their names.
+//! Listing and counting keys, for `SCAN` and the commands like it.
 //!
 //! A key scan only proposes: the keys that it names may not exist, and an ordinary read of them says
 //! which do. It misses no key that exists from its start to its end.
@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Blob, GroupId, Slot};
 
-/// A place in the order of all keys: a slot, and then 16 bits of a hash of the key. It depends on
+/// A position in the order of all keys: a slot, and then 16 bits of a hash of the key. It depends on
 /// nothing but the key, so it means the same to any node at any time.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Cursor(pub u32);
@@ -22,6 +22,7 @@ impl Cursor {
         Cursor(u32::from(slot.0) << 16 | u32::from(xxhash_rust::xxh3::xxh3_64(key) as u16))
     }
 
+    /// The shard that owns this position, in a cluster of `shards`.
     pub fn shard(self, shards: u16) -> GroupId {
         Slot((self.0 >> 16) as u16).shard(shards)
     }
@@ -34,16 +35,24 @@ impl Cursor {
     }
 }
 
+/// What a key scan asks for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Scope {
     /// The next `count` or so keys, or all that are left. Keys that share a cursor come together.
-    Names { from: Cursor, count: u32 },
+    Names {
+        /// Where to start.
+        from: Cursor,
+        /// Roughly how many keys to name.
+        count: u32,
+    },
     /// Counts the keys, but names those that a transaction under way may create or delete.
     Count,
 }
 
+/// The result of a key scan.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyScan {
+    /// The keys that may exist.
     pub names: Vec<Blob>,
     /// For a count, how many keys exist besides those named.
     pub others: u64,

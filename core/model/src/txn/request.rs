@@ -14,43 +14,57 @@ use crate::{
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);
 
+/// A request to a coordinator. Each gets exactly one [`Answer`].
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Request {
-    /// Steps all run on one snapshot. Writes are only rehearsed: later steps see them, and then
+    /// Steps all run on one snapshot. Writes are only evaluated: later steps see them, and then
     /// they are forgotten.
     Read(Vec<Step>),
     /// Steps that take effect together or not at all.
     Write {
+        /// The steps, in the order in which they run.
         steps: Vec<Step>,
+        /// With this, the outcome is stored under an ID, and a resend cannot run twice.
         idempotency_key: Option<IdempotencyKey>,
     },
     /// Makes a failure found outside the shards final, unless the ID has an outcome already.
     Abort {
+        /// The transaction's ID and fingerprint.
         idempotency_key: IdempotencyKey,
+        /// The failure to store.
         fault: StepError,
     },
     /// The ID's outcome. An ID that has none is fenced, so that it never gets another.
     Outcome {
+        /// The client's ID for the transaction.
         id: Blob,
     },
     /// The ID's outcome, if it has one. It changes nothing.
     Peek {
+        /// The client's ID for the transaction.
         id: Blob,
     },
+    /// Lists or counts keys.
     KeyScan(Scope),
     /// Pins a snapshot, which the coordinator keeps alive until it is told to `Unpin` it.
     Pin,
     /// As `Pin`, but without these shards, for a backup while they are down. A transaction that
     /// involves one of them may be seen in part.
     PinPartial {
+        /// The shards to leave out.
         without: Vec<GroupId>,
     },
+    /// Releases a pin.
     Unpin(Pin),
+    /// As `Read`, on a pinned snapshot.
     ReadPinned(Pin, Vec<Step>),
+    /// As `KeyScan`, on a pinned snapshot.
     KeyScanPinned(Pin, Scope),
-    /// An operator's order, for one shard or else for all.
+    /// An operator's control request, for one shard or else for all.
     Control {
+        /// The only shard to ask, or `None` for every shard.
         shard: Option<GroupId>,
+        /// What to ask.
         control: ControlRequest,
     },
     /// A read that fails if it is large, because it can then be made in another way. Several merged
@@ -60,19 +74,24 @@ pub enum Request {
     Outages,
     /// A request whose time has been running since `begun`, because its command arrived then.
     Continuation {
+        /// When the request's deadline began to run.
         begun: Instant,
         /// Whether it is one of many in an ordered pipeline. Its connection is read only as fast as
         /// they are served, so their waiting is no sign of overload.
         is_pipelined: bool,
+        /// The request itself.
         request: Box<Request>,
     },
 }
 
+/// A coordinator's answer to a [`Request`].
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Answer {
     /// One output for each answered step of a read.
     Snapshot {
+        /// The snapshot's timestamp.
         at: Timestamp,
+        /// The outputs, in the order of the steps.
         outputs: Vec<Output>,
     },
     /// Durable, and the same for ever.
@@ -91,13 +110,15 @@ pub enum Answer {
     Unknown,
     /// No effect: the steps were worked out from keys that have changed since.
     Outdated,
+    /// The keys that a scan found.
     KeyScan(KeyScan),
     /// The ID is older than outcomes are kept. Whatever happened under it, nothing more will.
     Expired,
+    /// Every shard that was asked holds this pin.
     Pinned(Pin),
     /// A shard no longer holds the pin.
     SnapshotLost,
-    /// One from each shard that was given the order, by number. An `Unpin` waits for none.
+    /// One response from each shard that was asked, by number. An `Unpin` waits for none.
     Control(Vec<ControlResponse>),
     /// Only to a [`Request::Outages`].
     Outages(Outages),

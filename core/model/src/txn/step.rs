@@ -10,9 +10,12 @@ use crate::{Blob, Timestamp, codec};
 /// The most that a transaction without an ID may return, from all of its shards together.
 pub const MAX_WRITE_REPLY_BYTES: usize = 8 << 20;
 
+/// One operation on one key.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Step {
+    /// The key, which decides the shard.
     pub key: Blob,
+    /// What to do with the key.
     pub op: Op,
     /// The clause or command to blame if this step fails, counted from 1.
     pub position: u32,
@@ -48,21 +51,26 @@ impl Step {
 pub enum Op {
     /// Fails with [`Reason::Guard`] unless the test holds.
     Guard {
+        /// The field, or `None` for the key itself.
         field: Option<Blob>,
+        /// The condition.
         test: Test,
     },
     /// Fails with [`Reason::Watch`] if the key was written after the snapshot at `since`.
     Watch {
+        /// The timestamp of the snapshot that the client read.
         since: Timestamp,
     },
     /// The value, or nil.
     Get {
+        /// The field, or `None` for the key itself.
         field: Option<Blob>,
     },
     /// The key's string, or nil if it holds anything else.
     GetIfString,
     /// 1 or 0.
     Exists {
+        /// The field, or `None` for the key itself.
         field: Option<Blob>,
     },
     /// How many fields the hash has.
@@ -71,31 +79,42 @@ pub enum Op {
     Fields,
     /// 1 if the key or field is new, else 0. Setting a key replaces any value and its expiry.
     Set {
+        /// The field, or `None` for the key itself.
         field: Option<Blob>,
+        /// The new value.
         value: Blob,
     },
     /// 1 if there was something to delete, else 0. A hash ends with its last field.
     Delete {
+        /// The field, or `None` for the key itself.
         field: Option<Blob>,
     },
     /// The sum. A missing value counts as 0.
     Add {
+        /// The field, or `None` for the key itself.
         field: Option<Blob>,
+        /// What to add, which may be negative.
         amount: i64,
     },
     /// As `Watch`, on behalf of steps that were worked out from that snapshot. It fails with
     /// [`Reason::Outdated`].
     Unchanged {
+        /// The timestamp of the snapshot that the client read.
         since: Timestamp,
     },
+    /// A read that `TXN` has no clause for.
     ReadOp(ReadOp),
+    /// A write that `TXN` has no clause for.
     WriteOp {
+        /// The field, or `None` for the key itself.
         field: Option<Blob>,
+        /// The change to make.
         edit: Box<WriteOp>,
     },
 }
 
 impl Op {
+    /// The field that the operation acts on, if it acts on one.
     pub fn field(&self) -> Option<&Blob> {
         match self {
             Op::Guard { field, .. }
@@ -131,31 +150,43 @@ impl Op {
         self.writes() && !self.may_add_data()
     }
 
+    /// Whether the operation may change its key.
     pub fn writes(&self) -> bool {
         matches!(self, Op::Set { .. } | Op::Delete { .. } | Op::Add { .. } | Op::WriteOp { .. })
     }
 }
 
+/// The condition of a guard.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Test {
+    /// The key or field exists.
     Exists,
+    /// The key or field does not exist.
     Absent,
     /// Compares bytes; a missing value equals nothing.
     Equal(Blob),
+    /// The opposite of `Equal`.
     NotEqual(Blob),
     /// Compares integers; a missing value counts as 0.
     Less(i64),
+    /// As `Less`, for `<=`.
     AtMost(i64),
+    /// As `Less`, for `>`.
     Greater(i64),
+    /// As `Less`, for `>=`.
     AtLeast(i64),
 }
 
 /// What a step found.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Output {
+    /// There is no value.
     Nil,
+    /// A count, a sum, or 1 or 0 for yes or no.
     Integer(i64),
+    /// A string or a field's value.
     String(Blob),
+    /// A hash's fields with their values, or a set's members with empty values.
     Fields(Pairs),
     /// Only in a read, whose steps fail one by one. A transaction fails as a whole.
     Failed(Reason),
@@ -167,7 +198,9 @@ pub enum Output {
 /// counter is delegated. The anchor adds the amounts of the ones that it commits before this one.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DelegatedValue {
+    /// The delegation in which the attempt holds the counter.
     pub delegation: DelegationId,
+    /// The value without the amounts of the delegation's other attempts.
     pub value: i64,
     /// Whether the step returns a string, as a read does, and not an integer.
     pub is_string: bool,
@@ -204,15 +237,18 @@ pub struct Pairs {
 }
 
 impl Pairs {
+    /// How many pairs there are.
     pub fn len(&self) -> usize {
         // The count may come from a peer, and a pair takes at least two bytes.
         self.count.min(self.packed.len() / 2)
     }
 
+    /// Whether there are no pairs.
     pub fn is_empty(&self) -> bool {
         self.count == 0
     }
 
+    /// Each field's name and value, in the order in which they were packed.
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
         let mut rest = &*self.packed;
         std::iter::from_fn(move || take_pair(&mut rest))
@@ -223,6 +259,7 @@ impl Pairs {
         self.packed.len()
     }
 
+    /// A field's value, found by a linear search.
     pub fn get(&self, name: &[u8]) -> Option<&[u8]> {
         self.prefetch();
         // Names tend to share a length and a prefix, so the last byte spares most calls to `memcmp`.
@@ -280,19 +317,26 @@ impl<'a> FromIterator<(&'a [u8], &'a [u8])> for Pairs {
     }
 }
 
-/// Why a transaction will never happen. A conflict is never a reason.
+/// Why a transaction aborted for good. A conflict is never a reason.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reason {
+    /// A guard's test did not hold.
     Guard,
+    /// A sum is out of range.
     Overflow,
+    /// The step needs an integer, and the value is not one.
     NotInteger,
+    /// The key holds another kind of value than the step works on.
     WrongType,
+    /// The request, what it would write, or its reply is over a limit.
     TooLarge,
+    /// A watched key has been written.
     Watch,
     /// A command in a `MULTI` block failed.
     Error,
     /// `OUTCOME` settled the ID before any transaction did.
     Fenced,
+    /// The step needs a number, and the value is not one.
     NotFloat,
     /// An edit would make a string longer than [`MAX_VALUE_BYTES`].
     TooLong,
@@ -300,9 +344,11 @@ pub enum Reason {
     Outdated,
 }
 
-/// A reason, and the [`Step::position`] at fault or 0.
+/// A failure, and the step that caused it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StepError {
+    /// Why the step failed.
     pub reason: Reason,
+    /// The [`Step::position`] of the step, or 0 if no one step is at fault.
     pub position: u32,
 }

@@ -20,6 +20,7 @@ enum Repr {
 }
 
 impl Blob {
+    /// Copies `source`, without allocating if it is short.
     pub fn new(source: &[u8]) -> Blob {
         if source.len() > INLINE {
             return Blob(Repr::Shared(source.into()));

@@ -13,6 +13,7 @@ pub struct ClusterId(pub u64);
 pub struct NodeId(pub u64);
 
 impl NodeId {
+    /// An ID from random bits. It is never zero.
     pub fn from_random(bits: u64) -> NodeId {
         NodeId((bits >> 16).max(1))
     }
@@ -29,23 +30,27 @@ impl fmt::Debug for NodeId {
 pub struct GroupId(pub u16);
 
 impl GroupId {
+    /// The group that replicates the shard map.
     pub const MAP: GroupId = GroupId(u16::MAX);
 }
 
-/// One stay of one node in a group. A node that leaves and returns has forgotten its votes, so it
+/// One node's membership of one group. A node that leaves and returns has forgotten its votes, so it
 /// returns under a new ID.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ReplicaId(pub u64);
 
 impl ReplicaId {
+    /// The ID of the replica that `node` is given in this generation of a group.
     pub fn new(node: NodeId, generation: u16) -> ReplicaId {
         ReplicaId(node.0 << 16 | u64::from(generation))
     }
 
+    /// The node that holds the replica.
     pub fn node(self) -> NodeId {
         NodeId(self.0 >> 16)
     }
 
+    /// Tells the replica from earlier ones of its group on the same node.
     pub fn generation(self) -> u16 {
         self.0 as u16
     }

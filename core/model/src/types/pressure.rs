@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 pub struct Pressure(pub u16);
 
 impl Pressure {
+    /// The pressure of a queue that has this `delay`, and aims for `target`.
     pub fn of(delay: Duration, target: Duration) -> Pressure {
         Pressure::of_count(delay.as_micros() as usize, target.as_micros() as usize)
     }

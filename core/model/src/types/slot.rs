@@ -9,8 +9,10 @@ use crate::GroupId;
 pub struct Slot(pub u16);
 
 impl Slot {
+    /// How many slots there are.
     pub const COUNT: u16 = 16_384;
 
+    /// The slot of a key, which is that of its `{hash tag}` if it has one.
     pub fn of(key: &[u8]) -> Slot {
         Slot(crc16::State::<crc16::XMODEM>::calculate(hash_tag(key).unwrap_or(key)) % Slot::COUNT)
     }

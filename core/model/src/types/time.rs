@@ -49,7 +49,8 @@ impl TimeLeft {
     }
 }
 
-/// A place in the order of commits and snapshots. It resembles wall time, and never decides safety.
+/// A hybrid logical timestamp, which orders commits and snapshots. It resembles wall time in
+/// nanoseconds, but no promise depends on how closely.
 #[derive(
     Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -77,7 +78,9 @@ impl ops::Add<Duration> for Timestamp {
     }
 }
 
-/// The monotonic clock plus an offset that only rises, so nodes that talk keep in step.
+/// A hybrid logical clock. It is the monotonic clock plus an offset that only rises, so nodes that
+/// talk keep in step. Unlike the textbook's, it has no separate counter, and reads the wall clock
+/// only when it starts.
 ///
 /// A timestamp from elsewhere raises the reading at once, but raises the offset only when the time
 /// is next told. The last time told may be older than the timestamp. Counting from it would put this
@@ -104,6 +107,7 @@ impl Clock {
         self.wall = (wall, now);
     }
 
+    /// The wall time now, counted on from when it was last set.
     pub fn wall(&self) -> UnixMillis {
         let (wall, told) = self.wall;
         ((wall + (self.now - told)).0 / 1_000_000) as UnixMillis
@@ -129,6 +133,7 @@ impl Clock {
         self.reading.max(self.base.0 + (now - self.base.1))
     }
 
+    /// The monotonic time that was last given to [`Clock::advance`].
     #[inline]
     pub fn now(&self) -> Instant {
         self.now

@@ -8,18 +8,23 @@ use serde::{Deserialize, Serialize};
 use super::{Role, StallCause};
 use crate::{quorum_recovery::RecoveryReport, users::Users};
 
+/// A request from the `tallyport` command or the console.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminRequest {
     /// Forms a cluster of every node that can be found, once there are at least `nodes`.
     Init {
+        /// How many nodes to wait for.
         nodes: u16,
+        /// How many shards to make. With `None`, the number follows from the cluster's size.
         shards: Option<u16>,
     },
+    /// Polls every node, and summarises the cluster's health.
     Status,
     /// The status, with the details that the console draws.
     Overview,
     /// Empties the node with this client address. Asking again does no harm and shows progress.
     Decommission {
+        /// The node's client address.
         node: String,
     },
     /// Offers the next edition of the users. Only a later map can say whether it was taken.
@@ -30,6 +35,7 @@ pub enum AdminRequest {
     TrustDisk,
 }
 
+/// The arguments of `tallyport recover`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecoverRequest {
     /// Random for each run of the command, so that what is accepted is what was reported.
@@ -40,11 +46,14 @@ pub struct RecoverRequest {
     pub accept_data_loss: bool,
 }
 
+/// The answer to an [`AdminRequest`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminAnswer {
     /// The cluster exists. Its shards serve once they have elected leaders, as `Status` shows.
     Formed(Formed),
+    /// The answer to [`AdminRequest::Status`].
     Status(Box<Status>),
+    /// The answer to [`AdminRequest::Overview`].
     Overview(Box<Overview>),
     /// The node holds nothing and has left.
     Decommissioned,
@@ -58,14 +67,19 @@ pub enum AdminAnswer {
     Recovered,
     /// So many replicas were waiting, and now take part.
     DiskTrusted {
+        /// How many replicas were waiting.
         replicas: usize,
     },
 }
 
+/// The cluster that `init` has made.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Formed {
+    /// How many nodes it has.
     pub nodes: usize,
+    /// How many shards it has, which never changes.
     pub shards: u16,
+    /// How many replicas each shard has.
     pub replicas: usize,
     /// How many nodes like these could each have a shard to lead on every worker thread.
     pub room_for_nodes: usize,
@@ -99,30 +113,45 @@ pub struct Status {
     pub nodes_needed: usize,
     /// `None` before `init`.
     pub cluster: Option<String>,
+    /// The members, whether or not they answered.
     pub nodes: Vec<NodeStatus>,
+    /// The state of the shards, in total.
     pub shards: ShardStatus,
     /// The shards that have a leader and yet commit nothing, in order.
     pub stalled: Vec<StalledShard>,
+    /// The transactions that are prepared and not yet resolved.
     pub intents: IntentStatus,
+    /// The state of the shard map's own group.
     pub map: MapStatus,
     /// Pairs of nodes, by client address, that are both up but reach each other only through a relay.
     #[serde(default)]
     pub broken_links: Vec<[String; 2]>,
 }
 
+/// One member of the cluster.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
+    /// Its client address.
     pub addr: String,
+    /// Whether it answered.
     pub up: bool,
-    /// Of shards: the map's own group is not counted.
+    /// How many shards' replicas it holds. The map's own group is not counted.
     pub replicas: usize,
+    /// How many shards it leads.
     pub leaders: usize,
+    /// Its [`NodeId`](crate::NodeId), as text.
     pub id: String,
+    /// Its zone, which is empty if it was given none.
     pub zone: String,
+    /// How many workers it has.
     pub threads: u16,
+    /// Whether it is staying in the cluster.
     pub role: Role,
+    /// It is handing over its leaderships, in order to exit.
     pub draining: bool,
+    /// Its disk has no room for writes.
     pub disk_full: bool,
+    /// Some of its files are damaged or old, and wait to be replaced.
     pub disk_damaged: bool,
     /// How many of its replicas are stopped because they are damaged. Their data is kept.
     pub damaged_replicas: usize,
@@ -136,36 +165,47 @@ pub struct NodeStatus {
     pub slow_reason: Option<String>,
 }
 
+/// How many shards are in each condition.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardStatus {
+    /// How many shards the cluster has.
     pub total: usize,
     /// Without a leader that has a majority.
     pub unavailable: usize,
     /// With a replica that is missing or behind. The unavailable ones are counted here too.
     pub under_replicated: usize,
+    /// With a replica that is being moved to another node.
     pub moving: usize,
     /// How many are listed in [`Status::stalled`].
     pub stalled: usize,
 }
 
+/// A shard that has a leader and yet commits nothing.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StalledShard {
+    /// The shard's number.
     pub shard: u16,
     /// The client address of its leader.
     pub leader: String,
+    /// The likeliest reason.
     pub cause: StallCause,
     /// The cause, for a person.
     pub why: String,
 }
 
+/// A count of unresolved intents. An old one means that a transaction is stuck.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IntentStatus {
+    /// How many there are.
     pub open: u64,
+    /// The age of the oldest, in milliseconds.
     pub oldest_ms: u64,
 }
 
+/// The shard map, and the Raft group that replicates it.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MapStatus {
+    /// See [`ShardMap::version`](super::ShardMap::version).
     pub version: u64,
     /// The client address of the node that plans. While there is none, nothing moves.
     pub leader: Option<String>,
@@ -176,21 +216,26 @@ pub struct MapStatus {
 /// A [`Status`], and what it was made from.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Overview {
+    /// The summary.
     pub status: Status,
-    /// For each of `status.nodes`, what it said of itself. Empty if it said nothing.
+    /// For each of `status.nodes`, its encoded metrics, which are empty if it did not answer.
     pub console_metrics: Vec<Bytes>,
-    /// In order of shard.
+    /// Every shard, in order.
     pub shards: Vec<ShardDetail>,
 }
 
-/// One shard. Nodes are named by their places in [`Status::nodes`].
+/// One shard. Nodes are named by their indexes in [`Status::nodes`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardDetail {
+    /// The shard's health.
     pub condition: Condition,
+    /// The node that leads the shard, if any does.
     pub leader: Option<usize>,
+    /// The nodes that hold the shard.
     pub replicas: Vec<usize>,
-    /// Served since its leader was elected.
+    /// The requests served since its leader was elected.
     pub requests: u64,
+    /// The transactions that are prepared and not yet resolved.
     pub intents: IntentStatus,
 }
 
@@ -198,11 +243,14 @@ pub struct ShardDetail {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Condition {
+    /// It has a leader and all its replicas, caught up.
     Sound,
+    /// A replica is being moved to another node.
     Moving,
     /// A replica is missing or behind.
     Short,
     /// It has a leader, but commits nothing.
     Stalled,
+    /// It has no leader with a majority.
     Unavailable,
 }

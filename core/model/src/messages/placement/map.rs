@@ -11,6 +11,7 @@ use crate::{
 /// What a node says about itself.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Profile {
+    /// The name that is stored on its disk.
     pub id: NodeId,
     /// Where clients reach it, which is also its name.
     pub client: String,
@@ -18,6 +19,7 @@ pub struct Profile {
     pub peer: String,
     /// Empty if none was given.
     pub zone: String,
+    /// How many worker threads it has.
     pub workers: u16,
 }
 
@@ -28,15 +30,20 @@ impl Profile {
     }
 }
 
+/// A node that is in the shard map.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
+    /// What the node last said about itself.
     pub profile: Profile,
+    /// Whether the node is staying.
     pub role: Role,
 }
 
+/// Whether a member is staying in the cluster. Only an active one is given replicas.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
+    /// An ordinary member, whether it is up or down.
     Active,
     /// Another node has taken its address. It is forgotten once it holds nothing.
     Replaced,
@@ -112,27 +119,36 @@ impl Assignment {
     }
 }
 
+/// Which nodes the cluster has, and which replicas each should hold.
+///
 /// Entries are shared between versions, so a copy with one change is cheap.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardMap {
+    /// The cluster that the map describes.
     pub cluster: ClusterId,
     /// [`ShardMap::FIRST_VERSION`], and one more with each [`Delta`]. It leaps when a recovery
     /// founds a new group for the map.
     pub version: u64,
+    /// How many shards there are, which is fixed at `init`.
     pub shards: u16,
+    /// Every node, including those that are remembered only to be turned away.
     pub members: BTreeMap<NodeId, Arc<Member>>,
     /// Every shard, and [`GroupId::MAP`].
     pub groups: BTreeMap<GroupId, Arc<Assignment>>,
+    /// Who may log in.
     pub users: Arc<Users>,
 }
 
 /// What turns the map before `version` into the map at `version`.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delta {
+    /// The version that results.
     pub version: u64,
     /// `None` forgets the node.
     pub members: BTreeMap<NodeId, Option<Arc<Member>>>,
+    /// The new assignments of the groups that change.
     pub groups: BTreeMap<GroupId, Arc<Assignment>>,
+    /// The new table of users, if it changes.
     pub users: Option<Arc<Users>>,
 }
 
@@ -153,6 +169,7 @@ impl ShardMap {
         self.version % Self::VERSIONS_PER_GROUP == Self::FIRST_VERSION
     }
 
+    /// A member's addresses, if the node is one.
     pub fn profile(&self, node: NodeId) -> Option<&Profile> {
         self.members.get(&node).map(|member| &member.profile)
     }
@@ -185,6 +202,7 @@ impl ShardMap {
             && self.groups.values().all(is_placed)
     }
 
+    /// Advances the map by one version. It panics if `delta` is not the next.
     pub fn apply(&mut self, delta: &Delta) {
         assert_eq!(delta.version, self.version + 1, "deltas apply in order");
         self.version = delta.version;

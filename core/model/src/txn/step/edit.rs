@@ -1,7 +1,7 @@
 //! The steps that Redis's commands need beyond those of `TXN`: sets, expiry and edits in place.
 //!
-//! None of them reads a clock or a die. Times are absolute and seeds are given, so an intent's
-//! replay does just what its trial did.
+//! None of them reads a clock or draws a random number. Times are absolute and seeds are given, so
+//! resolving an intent does exactly what its first evaluation did.
 
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +12,7 @@ pub const MAX_VALUE_BYTES: usize = 1 << 20;
 
 /// The largest hash or set that can be copied, since the copy is written by one request.
 pub const MAX_COPY_BYTES: usize = 8 << 20;
+/// The most fields or members that can be copied.
 pub const MAX_COPY_FIELDS: usize = 120_000;
 /// A hash or set with no more fields than this is returned in their byte order, and a larger one in
 /// the order of their [`place`], in which it is stored.
@@ -23,8 +24,11 @@ pub type UnixMillis = i64;
 /// What a key holds. As an output it is its number.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kind {
+    /// The key does not exist.
     Missing,
+    /// A string, which may spell a number.
     String,
+    /// A map from fields to values.
     Hash,
     /// Kept as a hash whose values are all empty.
     Set,
@@ -33,6 +37,7 @@ pub enum Kind {
 /// A question about a whole key.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReadOp {
+    /// The key's [`Kind`].
     Kind,
     /// When it expires: -1 if never, and -2 if it is missing.
     Expiry,
@@ -49,28 +54,39 @@ pub enum ReadOp {
     Members,
     /// `count` different fields or members. With a negative count they may repeat.
     Sample {
+        /// Whether the key must be a hash or a set.
         kind: Kind,
+        /// How many to return.
         count: i64,
+        /// Makes the choice random, and yet the same each time that the step is evaluated.
         seed: u64,
     },
     /// About `count` fields or members: those whose [`place`] is at least `from`, and below the
     /// answer to a `SliceEnd` that comes just before this step.
     Slice {
+        /// Whether the key must be a hash or a set.
         kind: Kind,
+        /// The [`place`] at which the slice starts.
         from: u32,
+        /// Roughly how many the slice holds.
         count: u32,
     },
     /// Where the slice after that one starts, or 0 if there is none.
     SliceEnd {
+        /// Whether the key must be a hash or a set.
         kind: Kind,
+        /// The [`place`] at which the slice starts.
         from: u32,
+        /// Roughly how many the slice holds.
         count: u32,
     },
     /// How long the string is. A missing one counts as empty.
     Length,
     /// Part of the string, as [`substring`] cuts it.
     Substring {
+        /// The offset of the first byte.
         first: i64,
+        /// The offset of the last byte.
         last: i64,
     },
 }
@@ -79,27 +95,61 @@ pub enum ReadOp {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WriteOp {
     /// Sets the key or field, unless whether it exists differs from `if_exists`. 1 if it did.
-    Store { value: Blob, if_exists: Option<bool>, lifetime: Lifetime },
+    Store {
+        /// The new value.
+        value: Blob,
+        /// Whether the key or field must exist or must not, if that matters.
+        if_exists: Option<bool>,
+        /// When the key expires afterwards.
+        lifetime: Lifetime,
+    },
     /// Writes at `offset` or else at the end, padding with zeros. The new length.
-    Splice { offset: Option<u32>, text: Blob },
+    Splice {
+        /// Where the first byte goes.
+        offset: Option<u32>,
+        /// The bytes to write.
+        text: Blob,
+    },
     /// The bit that was there.
-    SetBit { offset: u32, bit: bool },
+    SetBit {
+        /// Which bit, counted from the start of the string.
+        offset: u32,
+        /// The bit's new value.
+        bit: bool,
+    },
     /// The sum, as text. The amount is the bits of an `f64`.
-    AddFloat { amount: u64 },
+    AddFloat {
+        /// The result of [`f64::to_bits`], which unlike a float can be compared for equality.
+        amount: u64,
+    },
     /// 1 if the member is new.
     Insert(Blob),
     /// 1 if it was a member. A set ends with its last one.
     Remove(Blob),
     /// Removes up to `count` members, and gives them as fields.
-    Pop { count: u64, seed: u64 },
+    Pop {
+        /// The most members to remove.
+        count: u64,
+        /// Makes the choice random, and yet the same each time that the step is evaluated.
+        seed: u64,
+    },
     /// 1 if the key exists and the conditions hold.
-    Expire { lifetime: Lifetime, only: Conditions },
+    Expire {
+        /// The new expiry.
+        lifetime: Lifetime,
+        /// The conditions.
+        only: Conditions,
+    },
 }
 
+/// What a write does to its key's expiry.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Lifetime {
+    /// The key keeps any expiry that it has.
     Unchanged,
+    /// The key never expires.
     Forever,
+    /// The key expires at this time.
     Until(UnixMillis),
     /// A time that had passed when the command came, so the key goes at once.
     Over(UnixMillis),
