@@ -5,6 +5,7 @@
 //! wants its replies in any order says so with [`ASYNC`](crate::commands::async_requests).
 
 mod arrivals;
+mod overload;
 mod pipeline;
 mod resume;
 
@@ -27,13 +28,14 @@ use crate::{
     },
     error::{Error, Limit, Result},
     limits::{
-        BUFFER_BYTES, LARGE_COMMAND_BYTES, MAX_QUEUE_WAIT, MAX_STALLED_INPUT_BYTES,
-        MAX_UNAUTHENTICATED_BYTES,
+        BUFFER_BYTES, LARGE_COMMAND_BYTES, MAX_STALLED_INPUT_BYTES, MAX_UNAUTHENTICATED_BYTES,
     },
     plan::Plan,
+    reply::outcome::OVERLOADED,
     resp::{Arguments, Frame, Parser, is},
     session::{
         arrivals::Arrivals,
+        overload::Overload,
         pipeline::{Pipeline, Source, has_succeeded},
     },
 };
@@ -52,7 +54,7 @@ const COMPILED_AHEAD: [&str; 7] = ["txn", "outcome", "peek", "multi", "txid", "e
 /// session.receive(b"GET wallet\r\n", Instant(0));
 /// let Some((id, Call::Request(_))) = session.poll(Instant(0)) else { panic!() };
 ///
-/// let outputs = vec![Output::Text("70".into())];
+/// let outputs = vec![Output::String("70".into())];
 /// session.respond(id, Response::Answer(Answer::Snapshot { at: Timestamp(1), outputs }));
 /// assert_eq!(session.poll(Instant(0)), None);
 /// assert_eq!(session.output(), b"$2\r\n70\r\n");
@@ -68,6 +70,7 @@ pub struct Session {
     /// Whether the node has told the time since a queued command last had a chance to start.
     is_time_fresh: bool,
     arrivals: Arrivals,
+    overload: Overload,
     /// Whether something has happened since a poll last found nothing to do.
     needs_poll: bool,
     /// Whether the oldest command has been served since the last poll.
@@ -90,6 +93,7 @@ impl Session {
             is_current_alone: false,
             is_time_fresh: false,
             arrivals: Arrivals::default(),
+            overload: Overload::default(),
             has_served: false,
             needs_poll: false,
             is_client_stalled: false,
@@ -122,6 +126,7 @@ impl Session {
             self.arrivals.forget_reads();
         }
         self.arrivals.note_read(bytes.len(), now);
+        self.overload.note_read(bytes, !self.pipeline.is_empty(), now);
         self.parser.receive(bytes);
         self.needs_poll = true;
     }
@@ -170,15 +175,17 @@ impl Session {
 
     fn has_waited_too_long(&self, caller: Caller, now: Instant) -> bool {
         matches!(caller, Caller::Batch | Caller::Queued(_))
-            && self.arrivals.begun(self.client.read_at) + MAX_QUEUE_WAIT <= now
+            && self.arrivals.begun(self.client.read_at) + self.overload.longest_wait() <= now
     }
 
     fn note_progress(&mut self, now: Instant) {
+        self.overload.advance(self.pipeline.served, self.parser.backlog() >= BUFFER_BYTES, now);
         if std::mem::take(&mut self.has_served) {
             self.arrivals.note_served(self.parser.backlog() > 2 * BUFFER_BYTES, now);
         }
         if self.is_client_stalled {
             self.arrivals.restart(now);
+            self.overload.excuse();
             self.is_client_stalled = self.is_output_full();
         }
     }
@@ -254,7 +261,14 @@ impl Session {
                 }
                 self.run_bytes += words.size().bytes;
                 bytes += words.size().bytes;
-                if let Err(error) = command.and_then(|command| run(client, command, words)) {
+                if self.overload.refuses(self.pipeline.len())
+                    && !client.block.open
+                    && command.as_ref().is_ok_and(|it| is_one_request(it))
+                {
+                    // This is only a cheaper way to the refusal in `enqueue_current`.
+                    self.overload.note_offered(true);
+                    client.replies.fixed_error(OVERLOADED);
+                } else if let Err(error) = command.and_then(|command| run(client, command, words)) {
                     refuse(client, &words[0], error);
                 }
             }
@@ -286,9 +300,20 @@ impl Session {
     /// Puts the current command's reply, which begins at `unsent` in the output, or its request
     /// behind those in the pipeline. A call that is not queued waits until the pipeline is empty.
     fn enqueue_current(&mut self, unsent: usize) {
-        let is_behind_others = !self.pipeline.is_empty();
+        let (client, is_behind_others) = (&mut self.client, !self.pipeline.is_empty());
+        if matches!(client.awaited, Some(Awaited::Single(_) | Awaited::Exec(_))) {
+            let is_refused = self.overload.refuses(self.pipeline.len());
+            self.overload.note_offered(is_refused);
+            if is_refused {
+                client.call = None;
+                let awaited = client.awaited.take().expect("it was matched above");
+                if let Err(error) = client.resume(awaited, Response::Answer(Answer::Overloaded)) {
+                    client.replies.error(error);
+                }
+            }
+        }
         if is_behind_others && self.output().len() > unsent {
-            self.pipeline.enqueue_reply(self.client.replies.take_back(unsent));
+            self.pipeline.enqueue_reply(&self.client.replies.take_back(unsent));
         }
         if !self.is_current_alone {
             self.pipeline.enqueue(&mut self.client, self.current);
@@ -299,6 +324,9 @@ impl Session {
     pub fn respond(&mut self, id: CallId, response: Response) {
         use Answer::{Overloaded, Unavailable, Unknown};
         let has_failed = matches!(response, Response::Answer(Overloaded | Unavailable | Unknown));
+        if let Response::Answer(Unavailable | Unknown) = response {
+            self.overload.excuse();
+        }
         let (unsent, client) = (self.client.replies.unsent().len(), &mut self.client);
         if let Response::Moment(moment) = response {
             (self.pipeline.moment, self.is_time_fresh) = (Some(moment), true);
@@ -526,6 +554,10 @@ fn may_compile_ahead(command: &Command, words: Arguments) -> bool {
     is_harmless && words.size().bytes < LARGE_COMMAND_BYTES.get()
 }
 
+fn is_one_request(command: &Command) -> bool {
+    matches!(command.run, Run::Read(_) | Run::Write(_)) || command.name == "txn"
+}
+
 /// Writes the command's reply, or leaves its call with the client, or adds it to the open block.
 fn run(client: &mut Client, command: &Command, words: Arguments) -> Result {
     if client.access.user_name().is_none() && !BEFORE_LOGIN.contains(&command.name) {
@@ -656,6 +688,54 @@ mod tests {
             assert_eq!(session.output(), "*0\r\n".repeat(16).as_bytes());
             session.written(session.output().len());
         }
+    }
+
+    /// Offers `offered(ms)` reads in each millisecond for three seconds, as a socket would pass them on,
+    /// to a node that serves 10 in each. Returns how many were refused and how many were unanswered.
+    fn offer(offered: impl Fn(u64) -> usize) -> (usize, usize) {
+        let (mut session, mut started) = (Session::new(1), std::collections::VecDeque::new());
+        let (mut socket, mut replies, mut sent) = (b"CLIENT UNORDERED ON\r\n".to_vec(), vec![], 1);
+        for ms in 0..3000 {
+            let now = NOW + std::time::Duration::from_millis(ms);
+            socket.extend("GET k\r\n".repeat(offered(ms)).bytes());
+            sent += offered(ms);
+            if session.wants_input() {
+                let read: Vec<u8> = socket.drain(..socket.len().min(BUFFER_BYTES)).collect();
+                session.receive(&read, now);
+            }
+            for id in started.drain(..started.len().min(10)) {
+                let outputs = vec![tallyport_model::step::Output::String("v".into())];
+                let answer = Answer::Snapshot { at: Default::default(), outputs };
+                session.respond(id, Response::Answer(answer));
+            }
+            started.extend(std::iter::from_fn(|| Some(session.poll(now)?.0)));
+            replies.extend_from_slice(session.output());
+            session.written(session.output().len());
+        }
+        let count =
+            |first| replies.split(|&it| it == b'\n').filter(|it| it.starts_with(first)).count();
+        (count(b"-"), sent - count(b"-") - count(b"+") - count(b"$") - count(b":"))
+    }
+
+    #[test]
+    fn a_shared_connection_past_capacity_keeps_its_goodput_and_a_short_backlog() {
+        let (refused, unanswered) = offer(|_| 20);
+        assert!((28_000..31_000).contains(&refused), "{refused} were refused");
+        assert!(unanswered < 3000, "{unanswered} are unanswered");
+    }
+
+    #[test]
+    fn a_bulk_load_and_a_burst_on_a_shared_connection_are_not_refused() {
+        assert_eq!(offer(|ms| if ms == 0 { 100_000 } else { 0 }).0, 0);
+        assert_eq!(offer(|ms| if ms == 500 { 5000 } else { 5 }).0, 0);
+    }
+
+    #[test]
+    fn refusals_end_with_the_overload() {
+        let surge = |ms| if ms < 1000 { 20 } else { 0 };
+        let (alone, _) = offer(surge);
+        let (refused, unanswered) = offer(|ms| surge(ms).max(8));
+        assert!(refused < alone + 1000 && unanswered < 100, "{alone}, {refused}, {unanswered}");
     }
 
     #[test]

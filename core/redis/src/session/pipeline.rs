@@ -40,6 +40,8 @@ pub struct Pipeline {
     /// The commands whose replies have not been written, in the order sent. The first is unanswered.
     entries: VecDeque<Entry>,
     first: Sequence,
+    /// How many commands have left the pipeline that did not fail.
+    pub served: u64,
     key_order: KeyOrder,
     /// The commands that are not plain and may start, earliest first, and how many others are in
     /// flight.
@@ -78,8 +80,11 @@ struct Entry {
     /// What compiles it, if it depends on the time and may yet have to start.
     read_modify_write: Option<Box<ReadModifyWrite>>,
     reply: Vec<u8>,
+    /// The replies to the commands after it that needed no request, or were refused one.
+    later_replies: Vec<u8>,
     is_plain: bool,
     must_go_alone: bool,
+    has_failed: bool,
     /// How many unanswered commands it waits for because of a key, and which wait for it.
     blockers: u32,
     dependents: Vec<Sequence>,
@@ -157,9 +162,10 @@ impl Pipeline {
     }
 
     /// Queues the reply to a command that needed no request. The pipeline must not be empty.
-    pub fn enqueue_reply(&mut self, reply: Vec<u8>) {
+    pub fn enqueue_reply(&mut self, reply: &[u8]) {
+        let last = self.entries.back_mut().expect("a reply is queued behind some command");
+        last.later_replies.extend_from_slice(reply);
         self.reply_bytes += reply.len();
-        self.push(Entry { reply, ..Entry::default() });
     }
 
     /// The request of the next command that is not plain, if one may start. The oldest always may.
@@ -260,6 +266,7 @@ impl Pipeline {
         let before = client.replies.unsent().len();
         let result = client.resume(awaited, response).map_err(|it| client.replies.error(it));
         let bytes = client.replies.unsent().len() - before;
+        self.entry(sequence).has_failed = result.is_err();
         for dependent in std::mem::take(&mut self.entry(sequence).dependents) {
             let entry = self.entry(dependent);
             entry.blockers -= 1;
@@ -280,9 +287,11 @@ impl Pipeline {
     fn write_replies(&mut self, client: &mut Client) {
         while let Some(entry) = self.entries.pop_front_if(|entry| entry.awaited.is_none()) {
             client.replies.append(&entry.reply);
+            client.replies.append(&entry.later_replies);
             self.request_bytes -= entry.bytes;
-            self.reply_bytes -= entry.reply.len();
+            self.reply_bytes -= entry.reply.len() + entry.later_replies.len();
             self.first += 1;
+            self.served += u64::from(!entry.has_failed);
         }
         if self.entries.is_empty() {
             self.entries.shrink_to(IDLE_CAPACITY);

@@ -1,0 +1,113 @@
+//! Refusing the excess of a shared connection, whose callers do not slow down when it does.
+//!
+//! Replies go in order, so a backlog delays every later command, and once it is longer than the
+//! callers will wait, all that the node serves is wasted. Such a connection is therefore read as fast
+//! as it sends, and what does not fit into a short pipeline is answered `OVERLOADED`.
+//!
+//! A bulk load has a backlog too, but must be slowed down instead. The two differ in how they arrive.
+//! Independent callers make many small writes of whole commands, whatever is still unanswered.
+
+use std::time::Duration;
+
+use tallyport_model::{Instant, coverage};
+
+use crate::limits::{BUFFER_BYTES, MAX_QUEUE_WAIT};
+
+const INTERVAL: Duration = Duration::from_millis(50);
+/// An overload begins when the backlog has grown in this many intervals in a row, and ends when
+/// there has been no excess to refuse in as many.
+const INTERVALS_TO_CHANGE: u32 = 6;
+/// In an overload, the pipeline holds what is served in this many intervals, or else the least.
+const INTERVALS_QUEUED: usize = 2;
+const LEAST_QUEUED: usize = 32;
+/// A connection is shared once about this many small writes have overlapped earlier commands.
+const OVERLAPS_OF_SHARED: u32 = 16;
+
+#[derive(Default)]
+pub struct Overload {
+    overlaps: u32,
+    /// Whether the last read may have left input in the socket.
+    is_behind: bool,
+    is_overloaded: bool,
+    /// How many intervals in a row have contradicted `is_overloaded`.
+    streak: u32,
+    interval_began: Instant,
+    /// How many requests have been offered in this interval, and had been served as it began.
+    offered: usize,
+    served_before: u64,
+    has_refused: bool,
+    /// The average that is served in an interval, and the highest that this has been in the overload.
+    rate: usize,
+    best_rate: usize,
+}
+
+impl Overload {
+    /// `is_waiting` says whether any command was unanswered when these bytes were read.
+    pub fn note_read(&mut self, bytes: &[u8], is_waiting: bool, now: Instant) {
+        if !is_waiting && now - self.interval_began > 2 * INTERVAL {
+            self.overlaps = 0;
+        }
+        self.is_behind = bytes.len() >= BUFFER_BYTES;
+        match (self.is_behind, bytes.ends_with(b"\r\n")) {
+            (true, _) => {}
+            (false, true) => self.overlaps += u32::from(is_waiting),
+            (false, false) => self.overlaps -= self.overlaps.div_ceil(8),
+        }
+        self.overlaps = self.overlaps.min(8 * OVERLAPS_OF_SHARED);
+    }
+
+    /// The backlog comes from a lost shard, or from a client that is not taking its replies.
+    pub fn excuse(&mut self) {
+        (self.is_overloaded, self.streak) = (false, 0);
+    }
+
+    pub fn note_offered(&mut self, is_refused: bool) {
+        self.offered += 1;
+        self.has_refused |= is_refused;
+    }
+
+    /// Lets time pass. `served` is how many requests have ever been served, in order.
+    pub fn advance(&mut self, served: u64, has_unread_input: bool, now: Instant) {
+        let elapsed = now - self.interval_began;
+        if elapsed < INTERVAL {
+            return;
+        }
+        let in_one_interval = |count| (count as f32 * INTERVAL.div_duration_f32(elapsed)) as usize;
+        let offered = in_one_interval(std::mem::take(&mut self.offered) as u64);
+        let served = in_one_interval(served - std::mem::replace(&mut self.served_before, served));
+        (self.interval_began, self.rate) = (now, (3 * self.rate + served) / 4);
+        let has_refused = std::mem::take(&mut self.has_refused);
+        let is_backed_up = self.is_behind || has_unread_input;
+        self.streak = if self.is_overloaded {
+            self.best_rate = self.best_rate.max(self.rate);
+            // A pipeline that is too short for its round trips would go on refusing at any load.
+            let is_excessive = has_refused && offered > self.best_rate * 3 / 4;
+            if is_backed_up || is_excessive { 0 } else { self.streak + 1 }
+        } else if self.overlaps < OVERLAPS_OF_SHARED {
+            0
+        } else if served == 0 {
+            // A stall says nothing about the load.
+            self.streak
+        } else if is_backed_up || offered > served + served / 8 + LEAST_QUEUED / 4 {
+            self.streak + 1
+        } else {
+            0
+        };
+        if self.streak == INTERVALS_TO_CHANGE {
+            coverage::reached("a shared connection begins or ceases to be overloaded");
+            (self.is_overloaded, self.streak, self.best_rate) = (!self.is_overloaded, 0, self.rate);
+        }
+    }
+
+    /// A queued command that has waited this long without starting is refused.
+    pub fn longest_wait(&self) -> Duration {
+        if self.is_overloaded { INTERVALS_TO_CHANGE * INTERVAL } else { MAX_QUEUE_WAIT }
+    }
+
+    /// Whether to refuse a request, when the pipeline holds this many. While the node is behind with
+    /// its reading, the callers of what it reads may have gone, so catching up comes first.
+    pub fn refuses(&self, queued: usize) -> bool {
+        let room = if self.is_behind { self.rate / 2 } else { INTERVALS_QUEUED * self.rate };
+        self.is_overloaded && queued >= LEAST_QUEUED.max(room)
+    }
+}
