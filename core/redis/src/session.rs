@@ -208,7 +208,8 @@ impl Session {
         if !std::mem::take(&mut self.is_time_fresh) && self.pipeline.needs_time(now) {
             return Some((Caller::Clock, Call::Moment));
         }
-        if let Some((sequence, request)) = self.pipeline.start_single(&mut self.client) {
+        let width = self.overload.width(now);
+        if let Some((sequence, request)) = self.pipeline.start_single(&mut self.client, width) {
             return Some((Caller::Queued(sequence), Call::Request(request)));
         }
         Some((Caller::Batch, Call::Request(self.pipeline.start_batch(&mut self.client)?)))

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tallyport_model::{Instant, coverage};
 
-use crate::limits::{BUFFER_BYTES, MAX_QUEUE_WAIT};
+use crate::limits::{BUFFER_BYTES, MAX_QUEUE_WAIT, PIPELINE_WIDTH};
 
 const INTERVAL: Duration = Duration::from_millis(50);
 /// An overload begins when the backlog has grown in this many intervals in a row, and ends when
@@ -20,6 +20,9 @@ const INTERVALS_TO_CHANGE: u32 = 6;
 /// In an overload, the pipeline holds what is served in this many intervals, or else the least.
 const INTERVALS_QUEUED: usize = 2;
 const LEAST_QUEUED: usize = 32;
+/// A bulk load has in flight what is served in this many intervals, or else the least.
+const INTERVALS_IN_FLIGHT: usize = 5;
+const LEAST_IN_FLIGHT: usize = 128;
 /// A connection is shared once about this many small writes have overlapped earlier commands.
 const OVERLAPS_OF_SHARED: u32 = 16;
 
@@ -39,6 +42,8 @@ pub struct Overload {
     /// The average that is served in an interval, and the highest that this has been in the overload.
     rate: usize,
     best_rate: usize,
+    /// When a request was last served, or the pipeline was empty.
+    last_progress: Instant,
 }
 
 impl Overload {
@@ -46,6 +51,9 @@ impl Overload {
     pub fn note_read(&mut self, bytes: &[u8], is_waiting: bool, now: Instant) {
         if !is_waiting && now - self.interval_began > 2 * INTERVAL {
             self.overlaps = 0;
+        }
+        if !is_waiting {
+            self.last_progress = now;
         }
         self.is_behind = bytes.len() >= BUFFER_BYTES;
         match (self.is_behind, bytes.ends_with(b"\r\n")) {
@@ -76,6 +84,9 @@ impl Overload {
         let offered = in_one_interval(std::mem::take(&mut self.offered) as u64);
         let served = in_one_interval(served - std::mem::replace(&mut self.served_before, served));
         (self.interval_began, self.rate) = (now, (3 * self.rate + served) / 4);
+        if served > 0 {
+            self.last_progress = now;
+        }
         let has_refused = std::mem::take(&mut self.has_refused);
         let is_backed_up = self.is_behind || has_unread_input;
         self.streak = if self.is_overloaded {
@@ -97,6 +108,16 @@ impl Overload {
             coverage::reached("a shared connection begins or ceases to be overloaded");
             (self.is_overloaded, self.streak, self.best_rate) = (!self.is_overloaded, 0, self.rate);
         }
+    }
+
+    /// How many requests may be in flight. More of a bulk load would only use up their time in the
+    /// node's queues. But those that a lost shard holds up must not keep the others from starting.
+    pub fn width(&self, now: Instant) -> usize {
+        let is_stalled = now - self.last_progress >= INTERVALS_TO_CHANGE * INTERVAL;
+        if is_stalled || self.overlaps >= OVERLAPS_OF_SHARED {
+            return PIPELINE_WIDTH.get();
+        }
+        (INTERVALS_IN_FLIGHT * self.rate).max(LEAST_IN_FLIGHT).min(PIPELINE_WIDTH.get())
     }
 
     /// A queued command that has waited this long without starting is refused.
