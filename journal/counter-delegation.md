@@ -12,7 +12,7 @@ so `drop --bundle --numbered` committed about 8,000 purchases a second, against 
 | Commit the add as a shared one, and work out the value afterwards, once all earlier adds are settled. | The reply would depend on other transactions' anchors. A shard that the transaction never touched could then keep it from settling, which breaks the fifth promise. |
 | Grant the counter to all the waiting attempts that have **the same anchor**, and let that anchor order them. | **Chosen.** A member depends only on its own anchor, and nothing more is logged. |
 
-The first two were argued and not built. [`delegation.rs`](../core/shard/src/locks/delegation.rs) describes the third. The participant tells each member what it would read if it came first, and the anchor adds the amounts of the members that it has already committed.
+The first two were argued and not built. [`delegation.rs`](../core/shard/src/txn/delegation.rs) describes the third. The participant tells each member what it would read if it came first, and the anchor adds the amounts of the members that it has already committed.
 
 An anchor's new leader does not know those sums. It refuses the members of any delegation that its predecessors could have served, and they try again. Logging the sums would avoid that retry, but would cost every purchase a row to save a few purchases in each election.
 

@@ -1,4 +1,4 @@
-//! The numbers by which a leader knows its batches, its ReadIndex rounds and its loads.
+//! The numbers by which a leader knows its batches, its ReadIndex rounds, its loads and its keys.
 
 /// The changes that a leader proposes together, as one log entry. Batches are numbered in order.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,3 +54,7 @@ pub enum LoadFor {
 /// The index of a load among those that one cache has in flight.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CacheLoad(pub u32);
+
+/// A key's entry in the cache. It is good for as long as the key is pinned.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct KeyId(pub u32);

@@ -26,11 +26,12 @@ use crate::{
     ids::{BatchId, LoadId, RoundId},
     keyspace::scan::Scans,
     limits::{large_edits::LargeEdit, turn_budget::TurnBudget},
-    locks::{LockTable, ShardRank, delegation::DelegatedSums},
+    locks::{LockTable, ShardRank},
     mvcc::cache::{self, BlockedRequest, Cache},
     outbox::Outbox,
     row_keys::{self, RecordRow},
     txn::{
+        delegation::DelegatedSums,
         job::{Job, Requester},
         read::{ReadRequest, Reader},
         records::TxnRecords,

@@ -14,7 +14,7 @@
 //! | `eval` | what steps need in memory, and what they do |
 //! | `keyspace` | listing and counting keys, and expiring them |
 //! | `backup` | pinned snapshots, export and restore |
-//! | `limits` | why no log entry is too large, and no turn too long |
+//! | `cost`, `limits` | why no log entry is too large, and no turn too long |
 //! | `standby` | the target of a leader transfer, which follows the log |
 //! | `loss_scan` | finding the transactions that a loss-of-quorum recovery affects |
 //! | `context`, `ids` | what the leader lends to its parts, and the numbers that they share |
@@ -25,6 +25,7 @@
 mod api;
 mod backup;
 mod context;
+mod cost;
 mod eval;
 mod ids;
 mod keyspace;

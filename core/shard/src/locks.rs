@@ -19,7 +19,6 @@
 //! a key with ten.
 
 mod contention_rate;
-pub mod delegation;
 pub mod escrow;
 mod lock;
 mod mode;
@@ -40,7 +39,7 @@ pub use self::{
     lock::{Delegation, Lock},
     mode::Mode,
 };
-use crate::{Tuning, mvcc::cache::KeyId};
+use crate::{Tuning, ids::KeyId};
 
 /// The priority of the deletion of an expired key. It is older than any attempt.
 pub const EXPIRY_PRIORITY: Attempt = Attempt { start_ts: Timestamp(0), incarnation: 0 };

@@ -30,10 +30,8 @@ use tallyport_model::{
     control::{ControlRequest, RestorePhase},
     key_scan::Cursor,
     protocol::{Attempt, ToShard},
-    step::UnixMillis,
+    step::{self, UnixMillis},
 };
-
-use crate::{mvcc::fields::FieldKey, txn::retention::made_at};
 
 pub type RowName = SmallVec<[u8; 96]>;
 
@@ -239,6 +237,47 @@ fn bad_name(name: &[u8]) -> Malformed {
     Malformed::new("the row's name has no known form").in_row(name)
 }
 
+/// A field's name, ordered as its row is: by a hash of the name first. That lets a number stand for
+/// a position in a scan, and a random number for a random member.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct FieldKey {
+    pub place: u64,
+    pub name: Blob,
+}
+
+impl FieldKey {
+    /// Every field's place is below this.
+    pub const END: u64 = 1 << 32;
+
+    #[inline]
+    pub fn of(name: Blob) -> FieldKey {
+        FieldKey { place: step::place(&name).into(), name }
+    }
+
+    /// What comes before every field at this place.
+    pub fn at(place: u64) -> FieldKey {
+        FieldKey { place, name: Blob::default() }
+    }
+
+    /// What comes just after the field of this name.
+    pub fn after(name: &[u8]) -> FieldKey {
+        FieldKey { place: step::place(name).into(), name: Blob::new(&[name, &[0]].concat()) }
+    }
+}
+
+/// When the UUIDv7 that ends this ID was made, if one does, in its usual hyphenated form.
+pub fn made_at(id: &[u8]) -> Option<UnixMillis> {
+    const FORM: &[u8; 36] = b"tttttttt-tttt-7xxx-vxxx-xxxxxxxxxxxx";
+    id.last_chunk::<36>()?.iter().zip(FORM).try_fold(0, |time, (&byte, &form)| {
+        match (form, char::from(byte).to_digit(16)) {
+            (b't', Some(digit)) => Some(time << 4 | UnixMillis::from(digit)),
+            (b'x', Some(_)) | (b'v', Some(8..=11)) => Some(time),
+            (b'-' | b'7', _) if byte == form => Some(time),
+            _ => None,
+        }
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -254,5 +293,19 @@ mod tests {
         let rows = ids.map(|id| head(Space::Receipts, Slot::of(id), id));
         assert!(rows.is_sorted());
         assert_eq!(rows.each_ref().map(|row| parse_head(row).unwrap().1), ids);
+    }
+
+    #[test]
+    fn only_a_uuid_of_version_7_has_a_time() {
+        assert_eq!(made_at(b"{ann}017F22E2-79b0-7cc3-98c4-dc0c0c07398f"), Some(0x017f_22e2_79b0));
+        for other in [
+            "017f22e2-79b0-4cc3-98c4-dc0c0c07398f",
+            "017f22e2-79b0-7cc3-c8c4-dc0c0c07398f",
+            "017f22e2-79b0-7cc3-98c4-dc0c0c07398f!",
+            "017f22e2_79b0-7cc3-98c4-dc0c0c07398f",
+            "order-17",
+        ] {
+            assert_eq!(made_at(other.as_bytes()), None, "{other}");
+        }
     }
 }

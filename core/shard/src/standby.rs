@@ -77,7 +77,8 @@ impl Standby {
                 change => deleted.extend(self.cache.follow(change, self.followed, now)?),
             }
         }
-        self.cache.follow_marks(self.txn_records.marks(), &deleted);
+        let Marks { key_count, highest_commit, .. } = self.txn_records.marks();
+        self.cache.follow_marks(key_count, highest_commit, &deleted);
         self.cache.forget(now, self.tuning.undo_log);
         self.cache.trim(cache::LOAD_STEPS);
         self.read_pages(PAGES_PER_ENTRY, now)

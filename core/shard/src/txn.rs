@@ -4,6 +4,7 @@
 //! transaction, the *anchor*, decides by logging a *transaction record*, so no coordinator keeps
 //! anything durable. Whoever is kept waiting by an intent asks its anchor for the outcome.
 
+pub mod delegation;
 pub mod job;
 pub mod read;
 pub mod records;

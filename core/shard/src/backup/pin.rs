@@ -23,8 +23,7 @@ use crate::{
     Effect,
     context::{Caller, Context},
     ids::BatchId,
-    mvcc::cache::Cache,
-    mvcc::header::Value,
+    mvcc::{cache::Cache, header::Value},
     row_keys::{self, Space},
 };
 

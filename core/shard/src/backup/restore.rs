@@ -17,15 +17,14 @@ use tallyport_model::{
 use crate::{
     Effect,
     context::{Caller, Context},
+    cost::MAX_CHANGE_BYTES,
     ids::{BatchId, LoadFor, LoadId},
-    limits::entry_size::MAX_CHANGE_BYTES,
-    mvcc::cache::Cache,
     mvcc::{
-        fields::FieldKey,
+        cache::Cache,
         header::{KeyMeta, MAX_HEAD_BYTES, Value},
     },
     outbox::Outbox,
-    row_keys::{self, Space},
+    row_keys::{self, FieldKey, Space},
     txn::{records::TxnRecords, retention::ReceiptGc},
 };
 

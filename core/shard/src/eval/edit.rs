@@ -8,11 +8,14 @@ use tallyport_model::{
     },
 };
 
-use crate::mvcc::{
-    fields::{self, Entry, FieldKey},
-    header::Value,
-    key::Key,
-    overlay::{Edited, Overlay},
+use crate::{
+    mvcc::{
+        fields::{self, Entry},
+        header::Value,
+        key::Key,
+        overlay::{Edited, Overlay},
+    },
+    row_keys::FieldKey,
 };
 
 /// A slice ends once it holds this much, however many fields were asked for.

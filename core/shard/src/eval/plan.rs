@@ -24,14 +24,14 @@ pub use self::{
     order::{RequestIndex, RequestOutputs},
 };
 use crate::{
-    eval::sample::{Draws, Pool},
-    ids::BatchId,
-    limits::{entry_size::MAX_CHANGE_BYTES, turn_budget::Cost},
+    cost::{Cost, MAX_CHANGE_BYTES, MAX_OUTPUT_BYTES},
+    eval::sample::Draws,
+    ids::{BatchId, KeyId},
     locks::{LockId, LockRequest, LockTable, Mode, escrow::Escrow},
     mvcc::{
-        cache::{Cache, KeyId, Stamp},
+        cache::{Cache, Stamp},
         key::Key,
-        overlay::{MAX_OUTPUT_BYTES, Overlay},
+        overlay::{Overlay, Pool},
     },
     outbox::Outbox,
     row_keys::Space,

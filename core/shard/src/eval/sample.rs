@@ -13,11 +13,14 @@ use tallyport_model::{
     step::{Op, Pairs, ReadOp, Reason, WriteOp},
 };
 
-use crate::mvcc::{
-    fields::FieldKey,
-    header::Value,
-    key::Key,
-    overlay::{MAX_OUTPUT_BYTES, Overlay},
+use crate::{
+    cost::MAX_OUTPUT_BYTES,
+    mvcc::{
+        header::Value,
+        key::Key,
+        overlay::{Overlay, Pool},
+    },
+    row_keys::FieldKey,
 };
 
 /// A pool has this many fields to spare, or fewer if they would take more than these bytes. With
@@ -73,18 +76,6 @@ impl Draws {
         let average = value.bytes().checked_div(value.fields())?.max(1);
         let size = self.count.saturating_add((SPARE_BYTES / average).clamp(1, SPARE_FIELDS) as u64);
         (size < value.fields() as u64).then_some(size as usize)
-    }
-}
-
-/// The names that draws choose among. Some may have been removed since it was made.
-pub struct Pool(Vec<Blob>);
-
-impl Pool {
-    /// The `size` fields from `start` on, going round from the last place to the first.
-    pub fn of(key: &Key, start: u64, size: usize) -> Pool {
-        let wrapped = key.fields.entries_from(0).take_while(|(place, ..)| *place < start);
-        let entries = key.fields.entries_from(start).chain(wrapped).take(size);
-        Pool(entries.map(|(_, name, _)| name.into()).collect())
     }
 }
 

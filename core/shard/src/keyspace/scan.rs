@@ -19,8 +19,8 @@ use crate::{
     Effect,
     backup::pin::Pins,
     context::{Caller, Context},
-    ids::{BatchId, LoadFor, LoadId},
-    mvcc::{cache::KeyId, header::Value, key::Part},
+    ids::{BatchId, KeyId, LoadFor, LoadId},
+    mvcc::{header::Value, key::Part},
     outbox::Outbox,
     row_keys::{self, Space},
 };

@@ -19,11 +19,10 @@ use tallyport_model::{
 
 use crate::{
     Leader,
+    cost::MAX_CHANGE_BYTES,
     eval::plan::{Evaluation, Plan},
 };
 
-/// The most that one request may log in one shard, apart from its record and its receipt.
-pub const MAX_CHANGE_BYTES: usize = 32 << 20;
 /// The most that [`Tuning::max_batch_bytes`](crate::Tuning::max_batch_bytes) can allow.
 const MAX_FULL_BYTES: usize = 4 << 20;
 /// A record and a receipt, each with an integer for every one of 250,000 steps.

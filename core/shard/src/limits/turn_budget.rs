@@ -8,33 +8,11 @@
 //!
 //! The deferred requests have a budget of their own in each turn, so that new ones cannot starve them.
 
-use std::{cell::Cell, collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, time::Duration};
 
-use tallyport_model::{Clock, Instant, Threshold, coverage};
+use tallyport_model::{Clock, Instant, coverage};
 
-use crate::{Leader, mvcc::cache::BlockedRequest};
-
-/// In units of [`Cost`]. It takes some tens of milliseconds, which ordinary traffic never comes near.
-const BUDGET: Threshold = Threshold::new(100_000, 24);
-/// Copying this much into fresh memory takes about as long as a step.
-const BYTES_PER_UNIT: usize = 256;
-
-/// The work done since the budget was last renewed. A step, a field that a step goes through and a
-/// change that a snapshot undoes each count as one.
-#[derive(Default)]
-pub struct Cost(Cell<usize>);
-
-impl Cost {
-    #[inline]
-    pub fn charge(&self, units: usize, bytes: usize) {
-        self.0.update(|cost| cost.saturating_add(units).saturating_add(bytes / BYTES_PER_UNIT));
-    }
-
-    #[inline]
-    fn is_over_budget(&self) -> bool {
-        self.0.get() >= BUDGET.get()
-    }
-}
+use crate::{Leader, cost::Cost, mvcc::cache::BlockedRequest};
 
 /// A turn is known by its instant, since the time does not change during one.
 #[derive(Default)]

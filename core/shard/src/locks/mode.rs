@@ -14,7 +14,7 @@ pub enum Mode {
     /// A counter is added to, and perhaps must stay within bounds too.
     Add,
     /// A counter is added to and its value returned, by attempts that all have the same anchor.
-    /// See [`delegation`](crate::locks::delegation).
+    /// See [`delegation`](crate::txn::delegation).
     Delegated,
     Exclusive,
 }

@@ -26,18 +26,18 @@ use self::{
 };
 use crate::{
     Effect, Tuning,
-    ids::{BatchId, CacheLoad, LoadFor, LoadId},
-    limits::turn_budget::Cost,
+    cost::Cost,
+    ids::{BatchId, CacheLoad, KeyId, LoadFor, LoadId},
     mvcc::{
         expiry_index::ExpiryIndex,
-        fields::{FieldKey, LARGE_BYTES},
+        fields::LARGE_BYTES,
         header::{self, KeyMeta, Value},
         key::{Key, Part},
         overlay::Overlay,
         undo_log::UndoLog,
     },
     outbox::Outbox,
-    row_keys::{self, KeyRow, Space},
+    row_keys::{self, FieldKey, KeyRow, Space},
 };
 
 /// The most keys that a sweep, and that a load, looks at for something to evict. When all of them
@@ -48,10 +48,6 @@ pub const LOAD_STEPS: usize = 32;
 const LEAST_FOR_HISTORY: usize = 4 << 20;
 /// Each field's row repeats the key's name. A hash whose rows would repeat more than this is large.
 const MAX_REPEATED_NAME_BYTES: usize = 8 << 20;
-
-/// Good for as long as the key is pinned.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct KeyId(pub u32);
 
 /// Something that waits for a load.
 #[derive(Debug, Clone, Copy)]

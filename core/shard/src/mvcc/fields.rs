@@ -13,7 +13,7 @@ use tallyport_model::{
     step::{self, MAX_SORTED_FIELDS, Pairs},
 };
 
-use crate::{ids::BatchId, mvcc::overlay::MAX_OUTPUT_BYTES};
+use crate::{cost::MAX_OUTPUT_BYTES, ids::BatchId, row_keys::FieldKey};
 
 /// Beyond either of these, searching and rewriting a buffer costs more than a tree does.
 pub const MAX_PACKED_FIELDS: Threshold = Threshold::new(128, 2);
@@ -24,34 +24,6 @@ pub const FIELD_OVERHEAD: usize = 144;
 pub const LARGE_BYTES: Threshold = Threshold::new(256 << 10, 100);
 /// A tree with no more fields than this, and no more bytes than that, is not worth thinning.
 const WORTH_SHEDDING: Threshold = Threshold::new(1024, 3);
-
-/// A field's name, ordered as its row is: by a hash of the name first. That lets a number stand for
-/// a position in a scan, and a random number for a random member.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct FieldKey {
-    pub place: u64,
-    pub name: Blob,
-}
-
-impl FieldKey {
-    /// Every field's place is below this.
-    pub const END: u64 = 1 << 32;
-
-    #[inline]
-    pub fn of(name: Blob) -> FieldKey {
-        FieldKey { place: step::place(&name).into(), name }
-    }
-
-    /// What comes before every field at this place.
-    pub fn at(place: u64) -> FieldKey {
-        FieldKey { place, name: Blob::default() }
-    }
-
-    /// What comes just after the field of this name.
-    pub fn after(name: &[u8]) -> FieldKey {
-        FieldKey { place: step::place(name).into(), name: Blob::new(&[name, &[0]].concat()) }
-    }
-}
 
 /// A field that exists: its place, its name and its value.
 pub type Entry<'a> = (u64, &'a [u8], &'a [u8]);

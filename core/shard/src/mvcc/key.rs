@@ -1,19 +1,19 @@
 //! One key in memory: its newest value, and how a commit changes it.
 
-use tallyport_model::{Blob, Slot, Timestamp, coverage, integer, rows::Change};
+mod versions;
+
+use tallyport_model::{Blob, Slot, Timestamp, integer, rows::Change};
 
 use crate::{
     ids::BatchId,
-    limits::turn_budget::Cost,
     locks::ContentionRate,
     mvcc::{
-        fields::{FieldKey, Fields},
-        header::{Growth, KeyMeta, Value},
-        overlay::Overlay,
-        undo_log::{Chain, Undo, UndoLog, UndoRecord},
+        fields::Fields,
+        header::{KeyMeta, Value},
+        undo_log::{Chain, UndoLog},
     },
     outbox::Outbox,
-    row_keys::{self, RowName, Space},
+    row_keys::{self, FieldKey, RowName, Space},
 };
 
 /// A part of a key that may have to be loaded.
@@ -141,83 +141,6 @@ impl Key {
         }
     }
 
-    /// The key as it was at `at`, unless that is too long ago.
-    pub fn rewind(&self, at: Timestamp, undo_log: &UndoLog, cost: &Cost) -> Option<Overlay> {
-        let mut overlay = (at >= self.known_from).then(|| Overlay::of(self))?;
-        let newer = if self.version > at { self.past } else { Chain::default() };
-        for past in undo_log.walk(newer).take_while(|past| past.highest > at) {
-            cost.charge(1, past.bytes());
-            if past.at > at {
-                overlay.undo(self, &past.undo);
-            }
-        }
-        Some(overlay)
-    }
-
-    /// Makes `overlay` the newest version and logs its rows. `shared` tells the counters that were
-    /// only added to.
-    pub fn commit(
-        &mut self,
-        overlay: Overlay,
-        at: Timestamp,
-        shared: impl Fn(Option<&Blob>) -> bool,
-        undo_log: &mut UndoLog,
-        outbox: &mut Outbox,
-    ) {
-        let row = self.row();
-        self.written_in = outbox.open_batch();
-        self.version = self.version.max(at);
-
-        if overlay.deletes_all_fields {
-            coverage::reached("a vast hash is deleted whole");
-            outbox.log(Change::DeleteAll { prefix: &row_keys::contents(&row) });
-            self.delete_all_fields();
-        }
-        if matches!(self.value, Value::LongString { .. }) && overlay.value != self.value {
-            // The old string was never loaded, so older snapshots start again.
-            self.known_from = self.version;
-        }
-        if overlay.meta != self.meta {
-            self.remember(at, Undo::KeyMeta { was: self.meta }, undo_log);
-            self.change_meta(overlay.meta, &row, outbox);
-        }
-        // A key is never a string and a hash at once, in either direction of the undo log.
-        let text = overlay.value.text();
-        if let (Some(was), None) = (self.value.text(), text) {
-            self.remember(at, Undo::String { was: Some(was.clone()) }, undo_log);
-        }
-        for (field, value) in overlay.fields {
-            let (name, row) = (&field.name, &row_keys::field(&row, &field));
-            let was = self.fields.get(name).map(Blob::new);
-            match (&was, &value) {
-                (None, None) => continue,
-                (_, None) => outbox.log(Change::Delete { row }),
-                (None, Some(value)) => outbox.log(Change::Create { row, value }),
-                (_, Some(value)) => outbox.log(Change::Put { row, value }),
-            }
-            let growth = Growth::of(name, was.as_deref(), value.as_deref());
-            let undo = match difference(was.as_ref(), value.as_ref(), shared(Some(name))) {
-                Some(amount) => Undo::Added { field: Some(name.clone()), amount },
-                None => Undo::Field { name: name.clone(), was, growth },
-            };
-            self.remember(at, undo, undo_log);
-            self.fields.set(field, value, self.written_in);
-        }
-        if text.is_some() {
-            let undo = match difference(self.value.text(), text, shared(None)) {
-                Some(amount) => Undo::Added { field: None, amount },
-                None => Undo::String { was: self.value.text().cloned() },
-            };
-            self.remember(at, undo, undo_log);
-        }
-
-        let was = std::mem::replace(&mut self.value, overlay.value);
-        self.log_value(&was, &row, outbox);
-        if !matches!(self.value, Value::Hash { .. }) {
-            self.fields.mark_complete();
-        }
-    }
-
     /// Logs the head, and then the row of a long string if that has changed.
     #[inline]
     fn log_value(&self, was: &Value, head: &[u8], outbox: &mut Outbox) {
@@ -240,29 +163,10 @@ impl Key {
         (self.fields, self.known_from) = (Fields::none(), self.version);
     }
 
-    fn change_meta(&mut self, meta: KeyMeta, head: &[u8], outbox: &mut Outbox) {
-        let was = std::mem::replace(&mut self.meta, meta);
-        if let Some(old) = was.expires {
-            outbox.log(Change::Delete { row: &row_keys::expiry(old.get(), head) });
-        }
-        if let Some(new) = meta.expires {
-            outbox.log(Change::Create { row: &row_keys::expiry(new.get(), head), value: &[] });
-        }
-    }
-
     /// The oldest `count` entries of the undo log are this key's, and are to go.
     pub fn forget(&mut self, count: usize, undo_log: &mut UndoLog) {
         for _ in 0..count {
             self.known_from = self.known_from.max(undo_log.forget(&mut self.past));
         }
     }
-
-    fn remember(&mut self, at: Timestamp, undo: Undo, undo_log: &mut UndoLog) {
-        undo_log.remember(&mut self.past, UndoRecord { at, highest: self.version, undo });
-    }
-}
-
-/// What a shared add added. Counters are exact modulo 2^64, since every true value fits.
-fn difference(was: Option<&Blob>, now: Option<&Blob>, shared: bool) -> Option<i64> {
-    shared.then(|| Some(integer(now?)?.wrapping_sub(integer(was?)?)))?
 }

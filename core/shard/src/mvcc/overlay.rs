@@ -13,22 +13,32 @@ use tallyport_model::{
 };
 
 use crate::{
-    eval::sample::Pool,
     mvcc::{
-        fields::{self, Entry, FieldKey, MAX_PACKED_FIELDS},
+        fields::{self, Entry, MAX_PACKED_FIELDS},
         header::{Growth, KeyMeta, MAX_HEAD_BYTES, Value},
         key::Key,
         undo_log::Undo,
     },
-    row_keys,
+    row_keys::{self, FieldKey},
 };
 
-/// The most that one shard returns for one request, so that the reply fits in a message.
-pub const MAX_OUTPUT_BYTES: usize = 32 << 20;
 const UNLOADED_STRING: &str = "a string is loaded before it is read";
 
 /// A string that steps are editing in place.
 pub struct Edited(pub Vec<u8>);
+
+/// The names that [random draws](crate::eval::sample) choose among. Some may have been removed
+/// since it was made.
+pub struct Pool(pub Vec<Blob>);
+
+impl Pool {
+    /// The `size` fields from `start` on, going round from the last place to the first.
+    pub fn of(key: &Key, start: u64, size: usize) -> Pool {
+        let wrapped = key.fields.entries_from(0).take_while(|(place, ..)| *place < start);
+        let entries = key.fields.entries_from(start).chain(wrapped).take(size);
+        Pool(entries.map(|(_, name, _)| name.into()).collect())
+    }
+}
 
 pub struct Overlay {
     pub value: Value,

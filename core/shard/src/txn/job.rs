@@ -19,9 +19,12 @@ use tallyport_model::{
 use crate::{
     Effect, Leader,
     eval::plan::{Evaluation, Limits, Plan},
-    locks::{EXPIRY_PRIORITY, Lock, LockRequest, LockWaiter, Mode, Owner, delegation},
+    locks::{EXPIRY_PRIORITY, Lock, LockRequest, LockWaiter, Mode, Owner},
     mvcc::cache::{BlockedRequest, Cache, Stamp},
-    txn::records::{OwedReceipt, Record},
+    txn::{
+        delegation,
+        records::{OwedReceipt, Record},
+    },
 };
 
 /// A coordinator that already anchors on a hot key is reminded of it once in this many requests.

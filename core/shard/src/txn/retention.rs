@@ -96,7 +96,7 @@ impl ReceiptGc {
     }
 
     fn has_retired(&self, id: &[u8]) -> bool {
-        made_at(id).is_some_and(|made| made < self.logged.retention_cutoff)
+        row_keys::made_at(id).is_some_and(|made| made < self.logged.retention_cutoff)
     }
 
     /// Whether the plan's ID is behind the retention cutoff. If an attempt prepared under it just in time,
@@ -187,37 +187,5 @@ impl ReceiptGc {
             self.next_page = Some(now + self.period() / 4);
         }
         Ok(())
-    }
-}
-
-/// When the UUIDv7 that ends this ID was made, if one does, in its usual hyphenated form.
-pub(crate) fn made_at(id: &[u8]) -> Option<UnixMillis> {
-    const FORM: &[u8; 36] = b"tttttttt-tttt-7xxx-vxxx-xxxxxxxxxxxx";
-    id.last_chunk::<36>()?.iter().zip(FORM).try_fold(0, |time, (&byte, &form)| {
-        match (form, char::from(byte).to_digit(16)) {
-            (b't', Some(digit)) => Some(time << 4 | UnixMillis::from(digit)),
-            (b'x', Some(_)) | (b'v', Some(8..=11)) => Some(time),
-            (b'-' | b'7', _) if byte == form => Some(time),
-            _ => None,
-        }
-    })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::made_at;
-
-    #[test]
-    fn only_a_uuid_of_version_7_has_a_time() {
-        assert_eq!(made_at(b"{ann}017F22E2-79b0-7cc3-98c4-dc0c0c07398f"), Some(0x017f_22e2_79b0));
-        for other in [
-            "017f22e2-79b0-4cc3-98c4-dc0c0c07398f",
-            "017f22e2-79b0-7cc3-c8c4-dc0c0c07398f",
-            "017f22e2-79b0-7cc3-98c4-dc0c0c07398f!",
-            "017f22e2_79b0-7cc3-98c4-dc0c0c07398f",
-            "order-17",
-        ] {
-            assert_eq!(made_at(other.as_bytes()), None, "{other}");
-        }
     }
 }

@@ -15,18 +15,20 @@ use super::{
     need::{self, COPIES_OF_AN_EDIT, Need},
 };
 use crate::{
+    cost::MAX_OUTPUT_BYTES,
     eval::{
         edit::{self, MAX_SLICE_BYTES},
         sample::{Draws, MAX_DRAWN},
     },
+    ids::KeyId,
     mvcc::{
-        cache::{BlockedRequest, Cache, KeyId},
-        fields::{FieldKey, MAX_PACKED_BYTES, MAX_PACKED_FIELDS},
+        cache::{BlockedRequest, Cache},
+        fields::{MAX_PACKED_BYTES, MAX_PACKED_FIELDS},
         header::Value,
         key::{Key, Part},
-        overlay::MAX_OUTPUT_BYTES,
     },
     outbox::Outbox,
+    row_keys::FieldKey,
 };
 
 /// A load batch ends with this many loads, or when they might return this many bytes.

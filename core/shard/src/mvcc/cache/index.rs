@@ -9,7 +9,7 @@ use std::hash::BuildHasher;
 use hashbrown::HashTable;
 use tallyport_model::HashMap;
 
-use super::KeyId;
+use crate::ids::KeyId;
 
 /// Part of the hash of a key's name. It is stored so that the table can grow without reading names.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -8,7 +8,8 @@ use std::collections::VecDeque;
 
 use tallyport_model::coverage;
 
-use super::{BlockedRequest, Cache, KeyId};
+use super::{BlockedRequest, Cache};
+use crate::ids::KeyId;
 
 /// Requests that load no more than this are bounded well enough by their number, and never wait.
 const SMALL_BYTES: usize = 16 << 10;

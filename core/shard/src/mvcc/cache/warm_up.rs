@@ -2,23 +2,21 @@
 //! them and keeps them up with the log.
 
 use tallyport_model::{
-    Blob, Instant, Threshold,
+    Blob, Instant, Threshold, Timestamp,
     codec::Malformed,
     leader_transfer::{Cached, WarmupKeys},
     rows::Change,
 };
 
-use super::{BlockedRequest, Cache, KeyId};
+use super::{BlockedRequest, Cache};
 use crate::{
-    ids::BatchId,
+    ids::{BatchId, KeyId},
     mvcc::{
-        fields::FieldKey,
         header::{self, KeyMeta, Value},
         key::{Key, Part},
     },
     outbox::Outbox,
-    row_keys::{self, KeyRow, Space},
-    txn::records::Marks,
+    row_keys::{self, FieldKey, KeyRow, Space},
 };
 
 /// How many of the cache's places one list of warm-up keys covers.
@@ -102,11 +100,11 @@ impl Cache {
     }
 
     /// Ends a batch. Its marks are all that tells when its keys were deleted.
-    pub fn follow_marks(&mut self, marks: Marks, deleted: &[KeyId]) {
-        self.key_count = marks.key_count;
+    pub fn follow_marks(&mut self, key_count: u64, highest_commit: Timestamp, deleted: &[KeyId]) {
+        self.key_count = key_count;
         for &id in deleted {
             if self[id].value == Value::Missing {
-                self[id].set_head(marks.highest_commit, Value::Missing, KeyMeta::default());
+                self[id].set_head(highest_commit, Value::Missing, KeyMeta::default());
             }
         }
     }

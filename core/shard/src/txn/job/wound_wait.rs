@@ -15,8 +15,8 @@ use tallyport_model::{
 use super::{Job, Task};
 use crate::{
     Effect, Leader,
+    ids::KeyId,
     locks::{HolderStatus, Lock, LockHolder, LockId, LockRequest, LockResult, Mode},
-    mvcc::cache::KeyId,
 };
 
 /// With this many requests waiting for a key, coordinators are told which key it is.
