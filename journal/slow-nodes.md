@@ -24,7 +24,7 @@ Only the last row of each table was built. The others were turned down on the ar
 
 | judge | |
 |---|---|
-| the planner, against the fleet's median | It may be on the sick node. Resting nodes would have to report again. A median across zones means little. |
+| the planner, against the fleet's median | It may be on the sick node. Quiescent nodes would have to report again. A median across zones means little. |
 | **each neighbour compares its neighbours, and the node counts their opinions** | An observer's own sickness delays all its answers alike, so it mostly accuses nobody, and one accuser is never enough. |
 
 The node's own verdict is what `status` and the planner read, so there is one hold-down and not one for each observer. Since a choked leader may be unable to

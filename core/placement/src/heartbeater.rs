@@ -84,7 +84,8 @@ impl Heartbeater {
     }
 
     pub fn observe(&mut self, worker: u16, replicas: Vec<ReplicaReport>, now: Instant) {
-        // The planner acts on who leads, who votes and which learners are filled, so it should hear of those soon.
+        // The planner acts on who leads, who votes and which learners are filled, so it should hear
+        // of those soon.
         let led = |replicas: &[ReplicaReport]| -> Vec<_> {
             let leaders = replicas.iter().filter_map(|it| Some((it.group, it.leading.as_ref()?)));
             let summary =

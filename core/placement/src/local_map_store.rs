@@ -147,7 +147,8 @@ impl LocalMapStore {
         self.tick(now, out);
     }
 
-    /// Publishes the newest map, unless it changes this node's part, the users or the nodes that are gone.
+    /// Publishes the newest map, unless it changes this node's part, the users or the nodes that
+    /// are gone.
     fn publish_if_harmless(&mut self, out: &mut Outbox) -> bool {
         let (Some(old), Some(new)) = (&self.published, self.record.view(self.node)) else {
             return false;

@@ -111,8 +111,9 @@ struct Peer {
 }
 
 impl Peer {
-    /// A link can be so choked that no answer arrives in a whole period. If suspicion reports still pass in
-    /// both directions then the peer is alive, and its round trip is at least as long as the wait so far.
+    /// A link can be so choked that no answer arrives in a whole period. If suspicion reports still
+    /// pass in both directions then the peer is alive, and its round trip is at least as long as
+    /// the wait so far.
     fn count_missing_answer(&mut self, now: Instant) {
         let Some(since) = self.unanswered_since else { return };
         let was_alive_meanwhile = self.heard >= since + PERIOD && now - self.heard <= PERIOD;

@@ -38,7 +38,8 @@ enum Purpose {
     Open,
     /// The second round, which tells every shard the pin's timestamp.
     Fix(Pin),
-    /// Large replies are first only measured, and then asked for once there is room for their `large_bytes`.
+    /// Large replies are first only measured, and then asked for once there is room for their
+    /// `large_bytes`.
     Read { pin: Pin, shard_batches: ShardBatches, large_bytes: Option<usize> },
     /// An operator's request, whose responses are passed back unread.
     Relay(ControlRequest),

@@ -78,7 +78,8 @@ impl Sample {
     }
 }
 
-/// Why `sample` is much later than the `others`, if it is. `own` is the load of the node that took them.
+/// Why `sample` is much later than the `others`, if it is. `own` is the load of the node that took
+/// them.
 pub fn lateness(
     sample: Sample,
     others: &[Sample],
