@@ -17,7 +17,7 @@ One mechanism ([`admission.rs`](../core/coordinator/src/admission.rs)) replaces 
 - **A queue is fair between popular keys,** and every other turn goes to requests that name none. That is what protects other traffic on a hot key's shard.
 - **A queue that has hardly shrunk in 300 ms is overloaded.** It then refuses the excess on arrival, and anything that has waited 65 ms. Until then it waits a burst out, for up to 2 seconds.
 - **A resend joins its first copy** if both reach the same coordinator.
-- **A turn gives new requests half as much time as its other work took** ([`intake.rs`](../core/node/src/intake.rs)).
+- **A turn gives new requests half as much time as its other work took** ([`intake.rs`](../core/node/src/admission/intake.rs)).
 
 Two other ways to size a window were argued and not built. A fixed size cannot suit both a key that takes 300 transactions a second and a shard that takes 50,000.
 Additive increase with multiplicative decrease needs many round trips to find its level after each change, and every coordinator has a window for every shard, so most windows see too few requests for that.

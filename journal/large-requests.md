@@ -27,7 +27,7 @@ Each figure is one run, and the same run can differ by a factor of two. Some run
 ## What changed
 
 1. **A write of more than 128 rows takes a permit by weight** ([`cost.rs`](../core/coordinator/src/tasks/write/cost.rs)). The first 1,000 steps used to be free, so a shard's window of 42 requests could hold 50,000 keys.
-2. **A worker limits the steps that it takes** ([`step_limiter.rs`](../core/node/src/step_limiter.rs)). A trade needs about seven turns, so it waits for as long as long turns keep coming.
+2. **A worker limits the steps that it takes** ([`step_limiter.rs`](../core/node/src/admission/step_limiter.rs)). A trade needs about seven turns, so it waits for as long as long turns keep coming.
    Only the worker sees what all the coordinators send. A shard that is busy now also refuses a write before it plans the steps, and not after.
 3. **A write may name 65,536 keys.** A key costs a lock and a cache entry in one turn. Alone, an `MSET` of 60,000 delayed the bystander by 0.16 s and one of 124,000 by 0.81 s. At 249,000 the Prepares were slower
    than the coordinator's patience, so it did all the work again and again until its deadline.

@@ -36,7 +36,7 @@ To test the check, the counts were also added, for the experiment only, to the l
 
 The first two rows were measured before the second correction below.
 
-The server bounds the time that a turn gives to new requests, and at first the simulator still handed a worker all of them at once. Both now use the same [`IntakeBudget`](../core/node/src/intake.rs).
+The server bounds the time that a turn gives to new requests, and at first the simulator still handed a worker all of them at once. Both now use the same [`IntakeBudget`](../core/node/src/admission/intake.rs).
 
 ## The present check
 

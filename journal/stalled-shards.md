@@ -20,7 +20,7 @@ Only the last was built. The others were rejected by argument, so there are no f
 
 ## The watchdog
 
-Four times a second, in a turn that happens anyway, a worker samples each of its leaders ([`watchdog.rs`](../core/node/src/watchdog.rs)). Two steps are watched in the same way: evaluating writes,
+Four times a second, in a turn that happens anyway, a worker samples each of its leaders ([`watchdog.rs`](../core/node/src/health/watchdog.rs)). Two steps are watched in the same way: evaluating writes,
 and committing entries. A step is stalled if it has had work for two seconds and finished none. A failed guard counts as finished, and a refusal as work.
 So an idle shard is healthy because it has no work, and an overloaded one because it finishes some. A cause is guessed only afterwards, and a wrong guess cannot change the verdict.
 

@@ -6,8 +6,7 @@ use bytes::Bytes;
 use tallyport_coordinator as coordinator;
 use tallyport_model::{
     Blob, ClusterId, Envelope, GroupId, NodeId, ReplicaId, Timestamp,
-    disk::Stop,
-    disk::{DiskEvent, DiskRequest, DiskUsage},
+    disk::{DiskEvent, DiskRequest, DiskUsage, Stop},
     event::Event,
     placement::{AdminAnswer, AdminRequest, LeaderStatus, Participation, ShardMap},
     request::{Answer, Request, Ticket},
@@ -20,38 +19,51 @@ use tallyport_shard as shard;
 
 use crate::{LinkTuning, WorkerMessage};
 
+/// All that a worker is told when it starts.
 #[derive(Debug, Clone)]
 pub struct Config {
+    /// The name that is stored on the node's disk.
     pub node: NodeId,
+    /// The node's addresses, and the peers that it first contacts.
     pub identity: Identity,
     /// Which of the node's `workers` this is.
     pub index: u16,
+    /// How many workers the node has.
     pub workers: u16,
     /// Random for each worker and each start of the process.
     pub seed: u64,
+    /// The wall time, at which the hybrid logical clock starts.
     pub wall: Timestamp,
     /// Bytes of cache, which this worker divides among the shards that it leads.
     pub memory: usize,
     /// Whether to emit [`Effect::Delivered`].
     pub echo_local: bool,
+    /// Timers and limits.
     pub tuning: Tuning,
 }
 
+/// The timers and limits of all of a worker's parts. The simulator varies them from seed to seed.
 #[derive(Debug, Clone)]
 pub struct Tuning {
+    /// For each shard's leader.
     pub shard: shard::Tuning,
+    /// For the worker's coordinator.
     pub coordinator: coordinator::Tuning,
+    /// For each Raft group.
     pub replication: replication::Tuning,
+    /// For the placement agent and the slow-node detector.
     pub placement: placement::Tuning,
+    /// For routing around broken links.
     pub links: LinkTuning,
-    /// How long a worker lets its inputs wait, before coordinators send it next to nothing.
+    /// The delay of a worker's inputs at which coordinators send it next to nothing.
     pub delay_target: Duration,
-    /// How many messages may wait for a new leader to load its ledger. The rest are dropped.
-    pub max_held: usize,
+    /// How many messages may wait for a new leader to load its transaction records. The rest are
+    /// dropped.
+    pub max_pending_messages: usize,
     /// How stale the agent's idea of this worker's counters may be.
-    pub report_every: Duration,
+    pub report_interval: Duration,
     /// How long a draining node waits for others to take over what it leads.
-    pub drain_limit: Duration,
+    pub drain_timeout: Duration,
 }
 
 impl Default for Tuning {
@@ -63,16 +75,17 @@ impl Default for Tuning {
             placement: Default::default(),
             links: Default::default(),
             delay_target: Duration::from_millis(4),
-            max_held: 1024,
-            report_every: Duration::from_millis(250),
-            drain_limit: Duration::from_secs(2),
+            max_pending_messages: 1024,
+            report_interval: Duration::from_millis(250),
+            drain_timeout: Duration::from_secs(2),
         }
     }
 }
 
+/// Something that has arrived for a worker.
 #[derive(Debug)]
 pub enum Input {
-    /// Gets exactly one [`Effect::Answer`].
+    /// A client's request. Gets exactly one [`Effect::Answer`].
     Request(Ticket, Request),
     /// Where a key lives. Gets exactly one [`Effect::Located`].
     Locate(Ticket, Blob),
@@ -85,14 +98,15 @@ pub enum Input {
     /// For every worker. The peer's machine has begun to refuse connections, so its process has
     /// probably ended. This is only a hint, which hastens the replacement of its leaders.
     PeerExited(NodeId),
+    /// Each kind of [`DiskEvent`] says which workers it is for.
     Disk(DiskEvent),
     /// For every worker, whenever it has changed noticeably.
     DiskUsage(Arc<DiskUsage>),
-    /// What a sibling emitted as [`Effect::WorkerMessage`].
+    /// What another worker of this node emitted as [`Effect::WorkerMessage`].
     WorkerMessage(WorkerMessage),
-    /// For worker 0 only: what the node says of itself in any [`AdminAnswer::Overview`].
+    /// For worker 0 only: the encoded metrics that the node gives in any [`AdminAnswer::Overview`].
     ConsoleMetrics(Bytes),
-    /// For worker 0 only: hand over every leadership, and then emit [`Stop::Drained`]. Requests
+    /// For worker 0 only: transfer every leadership, and then emit [`Stop::Drained`]. Requests
     /// are served throughout, so that no client is refused on a connection that is still open.
     Drain,
 }
@@ -100,13 +114,16 @@ pub enum Input {
 /// Answers a query if that takes no I/O. With `None` the query goes to the disk instead.
 pub type QuickLoad<'a> = dyn FnMut(GroupId, &Query) -> Option<Vec<Row>> + 'a;
 
+/// Something that the driver must do for a worker.
 #[derive(Debug)]
 pub enum Effect {
+    /// The answer to an [`Input::Request`].
     Answer(Ticket, Answer),
     /// Comes just before the answer to a request that reached the worker's slow threshold.
     Slow(Ticket, StageTimes),
+    /// The answer to an [`Input::Admin`].
     Admin(Ticket, AdminAnswer),
-    /// `None` until the node belongs to a cluster.
+    /// The answer to an [`Input::Locate`], which is `None` until the node belongs to a cluster.
     Located(Ticket, Option<Location>),
     /// For its [next hop](Envelope::next_hop), which is another node or another worker of this one.
     /// It may be lost, late or repeated.
@@ -115,7 +132,7 @@ pub enum Effect {
     SendToAddress(String, Envelope),
     /// A turn's requests should reach the disk together, in order.
     Disk(DiskRequest),
-    /// For this other worker of the node, which must get every note, in order.
+    /// For this other worker of the node, which must get every such message, in order.
     WorkerMessage(u16, WorkerMessage),
     /// From worker 0, before any message that needs it: the cluster's ID and its members' addresses.
     Map(Arc<ShardMap>),
@@ -134,57 +151,75 @@ pub enum Effect {
 /// Where a key lives, with each node as its client address.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Location {
+    /// The shard that owns the key.
     pub shard: GroupId,
+    /// The shard's leader, if one is known.
     pub leader: Option<String>,
+    /// The nodes that hold the shard, the preferred leader first.
     pub replicas: Vec<String>,
 }
 
 /// One worker's state, for metrics and for checks.
 #[derive(Debug, Clone)]
 pub struct Report {
+    /// Totals since the worker started.
     pub counters: Counters,
     /// The bytes of log entries that its replicas hold in memory.
     pub log_memory: usize,
+    /// The node's disk has no room for writes.
     pub disk_full: bool,
     /// Its neighbours find this node slow, so it is kept from leading.
     pub slow: bool,
     /// It was told to drain.
     pub draining: bool,
+    /// How many requests its coordinator has yet to answer.
     pub requests_in_flight: usize,
     /// The hottest first, each with its exclusive requests a second across the cluster.
     pub hot_keys: Vec<(Blob, u32)>,
-    /// In order of group.
+    /// The running replicas, in order of group.
     pub replicas: Vec<ReplicaState>,
 }
 
+/// One replica's state, for metrics and for checks.
 #[derive(Debug, Clone)]
 pub struct ReplicaState {
+    /// The replica's group.
     pub group: GroupId,
+    /// The replica's ID.
     pub replica: ReplicaId,
+    /// Whether it knows which replica leads.
     pub knows_leader: bool,
+    /// Whether it takes part in its group.
     pub participation: Participation,
-    /// Only while it leads and serves.
+    /// The group's status, while this replica leads and serves.
     pub leading: Option<LeaderStatus>,
-    /// Likewise, and never for the map's group.
+    /// The shard leader's state. Only a replica that leads and serves a shard has one.
     pub shard: Option<shard::Report>,
 }
 
 /// Totals since the worker started.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Counters {
+    /// Turns taken.
     pub turns: u64,
+    /// The coordinator's counts.
     pub answers: coordinator::Counters,
-    /// Envelopes that left this worker, that stayed in it, and that made no sense.
+    /// Envelopes that left this worker.
     pub sent: u64,
+    /// Envelopes from one of its parts to another.
     pub delivered: u64,
+    /// Envelopes that made no sense where they arrived.
     pub dropped: u64,
     /// Envelopes that were forwarded between two other nodes, whose own link is broken.
     pub relayed: u64,
-    /// Log entries proposed, and the bytes in them.
+    /// Log entries proposed.
     pub entries: u64,
+    /// The bytes in those entries.
     pub entry_bytes: u64,
-    /// Loads answered within the turn, and loads left to the disk.
+    /// Loads answered within the turn.
     pub quick_loads: u64,
+    /// Loads left to the disk's threads.
     pub slow_loads: u64,
+    /// Leaderships begun.
     pub elections_won: u64,
 }

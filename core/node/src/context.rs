@@ -1,20 +1,22 @@
-//! The rest of the worker, as a replica sees it.
+//! The parts of a worker that its replicas share, which are lent to each replica in turn.
 
 use tallyport_model::{Instant, disk::DiskCondition};
 use tallyport_placement::Agent;
 
 use crate::{
-    Tuning, coordinator_host::CoordinatorHost, load_meter::LoadMeter, router::Router,
-    step_limiter::StepLimiter, supervisor::Supervisor,
+    Tuning, admission::step_limiter::StepLimiter, coordinator_host::CoordinatorHost,
+    health::metrics_sampler::MetricsSampler, router::Router, supervisor::Supervisor,
 };
 
+/// All of a worker's state that does not belong to one replica.
 pub(crate) struct WorkerContext {
     pub router: Router,
     pub coordinator_host: CoordinatorHost,
-    pub load_meter: LoadMeter,
+    pub metrics_sampler: MetricsSampler,
     pub step_limiter: StepLimiter,
     pub tuning: Tuning,
     pub disk_condition: DiskCondition,
+    /// The source of the seeds of new groups and leaders.
     pub seeds: fastrand::Rng,
     /// A leadership began or ended during this turn.
     pub leader_states_changed: bool,
@@ -25,10 +27,12 @@ pub(crate) struct WorkerContext {
 }
 
 impl WorkerContext {
+    /// The placement agent. Only worker 0 may ask for it.
     pub fn agent(&mut self) -> &mut Agent {
         self.supervisor().0.agent()
     }
 
+    /// The supervisor, with the router that it needs. Only worker 0 may ask for it.
     pub fn supervisor(&mut self) -> (&mut Supervisor, &mut Router) {
         (
             self.supervisor.as_mut().expect("only worker 0 is given the supervisor's work"),

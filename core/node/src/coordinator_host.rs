@@ -1,5 +1,7 @@
-//! The front coordinator host: this worker's coordinator, and the map that it routes by. Every request that
-//! comes in here gets exactly one answer.
+//! Hosts this worker's transaction coordinator: gives it the shard map, and routes its effects.
+//!
+//! The coordinator tracks who leads each shard, so `LOCATE` and the messages from one shard to
+//! another use its routes too. Every request that comes in here gets exactly one answer.
 
 use std::{sync::Arc, time::Duration};
 
@@ -8,23 +10,24 @@ use tallyport_model::{
     Address, Endpoint, GroupId, Instant, Message, NodeId, Pressure, Slot,
     placement::ShardMap,
     protocol::{ToCoordinator, ToShard},
-    request::{Request, Ticket},
+    request::Ticket,
 };
 
 use crate::{Config, Effect, Location, router::Router};
 
 /// How long `LOCATE` waits for a shard that has not been heard from lately to answer a leader ping.
-const SEEK_TIMEOUT: Duration = Duration::from_millis(100);
+const LOCATE_TIMEOUT: Duration = Duration::from_millis(100);
 
 pub(crate) struct CoordinatorHost {
-    coordinator: Coordinator,
+    pub coordinator: Coordinator,
     endpoint: Endpoint,
     map: Option<Arc<ShardMap>>,
     is_draining: bool,
     /// The `LOCATE`s that wait, at most one for each connection, and until when.
-    seekers: Vec<(Ticket, GroupId, Instant)>,
+    pending_locates: Vec<(Ticket, GroupId, Instant)>,
 }
 
+/// The shard map, as much of it as the coordinator may know.
 struct Routes(Arc<ShardMap>);
 
 impl Directory for Routes {
@@ -44,11 +47,11 @@ impl CoordinatorHost {
             endpoint: Endpoint::Coordinator(config.index),
             map: None,
             is_draining: false,
-            seekers: Vec::new(),
+            pending_locates: Vec::new(),
         }
     }
 
-    pub fn route_by(&mut self, map: &Arc<ShardMap>) {
+    pub fn set_map(&mut self, map: &Arc<ShardMap>) {
         self.coordinator.set_routes(Arc::new(Routes(map.clone())));
         self.map = Some(map.clone());
     }
@@ -71,10 +74,6 @@ impl CoordinatorHost {
         self.is_draining
     }
 
-    pub fn submit(&mut self, ticket: Ticket, request: Request, router: &mut Router) {
-        self.coordinator.submit(ticket, request, &mut router.clock);
-    }
-
     pub fn receive(
         &mut self,
         from: Address,
@@ -86,13 +85,9 @@ impl CoordinatorHost {
         self.coordinator.receive(from, message, pressure.max(router.pressure), &mut router.clock);
     }
 
-    pub fn note_exit(&mut self, node: NodeId, router: &Router) {
-        self.coordinator.note_exit(node, router.now());
-    }
-
     /// Sends one shard's message to another, whose leader only the coordinator keeps track of.
     /// With no leader known it is dropped, and the shard will send it again.
-    pub fn tell(
+    pub fn send_between_shards(
         &mut self,
         from: GroupId,
         to: Slot,
@@ -115,9 +110,9 @@ impl CoordinatorHost {
         self.coordinator.deadline()
     }
 
-    /// Posts whatever the coordinator has to say.
-    pub fn relay(&mut self, router: &mut Router) {
-        self.answer_seekers(router);
+    /// Passes the coordinator's effects to the router.
+    pub fn route_effects(&mut self, router: &mut Router) {
+        self.answer_pending_locates(router);
         for effect in self.coordinator.effects() {
             match effect {
                 coordinator::Effect::Send { to, message } => {
@@ -134,18 +129,6 @@ impl CoordinatorHost {
         }
     }
 
-    pub fn set_slow_threshold(&mut self, threshold: Option<Duration>) {
-        self.coordinator.set_slow_threshold(threshold);
-    }
-
-    pub fn coordinator_mut(&mut self) -> &mut Coordinator {
-        &mut self.coordinator
-    }
-
-    pub fn coordinator(&self) -> &Coordinator {
-        &self.coordinator
-    }
-
     /// `follows` tells whom this worker's own replica of a shard follows, if it has one.
     pub fn locate(
         &mut self,
@@ -157,14 +140,14 @@ impl CoordinatorHost {
         let Some(map) = &self.map else { return router.emit(Effect::Located(ticket, None)) };
         let shard = Slot::of(key).shard(map.shards);
         match follows(shard) {
-            None => self.seekers.push((ticket, shard, router.now() + SEEK_TIMEOUT)),
+            None => self.pending_locates.push((ticket, shard, router.now() + LOCATE_TIMEOUT)),
             leader => router.emit(Effect::Located(ticket, Some(location(map, shard, leader)))),
         }
     }
 
-    fn answer_seekers(&mut self, router: &mut Router) {
+    fn answer_pending_locates(&mut self, router: &mut Router) {
         let Some(map) = &self.map else { return };
-        self.seekers.retain(|&(ticket, shard, until)| {
+        self.pending_locates.retain(|&(ticket, shard, until)| {
             let leader = self.coordinator.leader(shard, router.now());
             let waits = leader.is_none() && router.now() < until;
             if !waits {

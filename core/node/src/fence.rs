@@ -1,4 +1,4 @@
-//! Turning away the nodes that `tallyport recover` has declared lost.
+//! Fences the nodes that `tallyport recover` has declared lost.
 //!
 //! Their replicas may be a majority of a group that has since been rebuilt without them, so nothing
 //! that they send may reach a replica, a coordinator or the planner.

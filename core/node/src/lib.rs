@@ -4,7 +4,7 @@
 //! ```text
 //! loop {
 //!     wait for input, or until worker.deadline()
-//!     worker.measure_load(now, cpu_time)
+//!     worker.sample_metrics(now, cpu_time)
 //!     for each input: worker.handle(now, input)
 //!     worker.turn(now, quick_load)
 //!     carry out worker.effects()
@@ -14,31 +14,37 @@
 //!
 //! Whatever can be decided without a socket or a file is decided here, so that it is simulated.
 //! Start with [`Worker::turn`].
+//!
+//! This crate only connects the four protocol crates, which know nothing of each other:
+//!
+//! ```text
+//! Worker ── ReplicaSet ── Replica ── Group (replication)
+//!    │                       └────── LeaderState ── Leader or Standby (shard)
+//!    └───── WorkerContext ── CoordinatorHost ── Coordinator (coordinator)
+//!                 ├───────── Supervisor, on worker 0 ── Agent (placement)
+//!                 └───────── Router, through which every effect leaves
+//! ```
 
+#![warn(missing_docs)]
+
+mod admission;
 mod api;
 mod context;
 mod coordinator_host;
 mod event_limiter;
 mod fence;
-mod intake;
-mod leader_state;
-mod links;
-mod load_meter;
-mod log_budget;
-mod pressure;
+mod health;
 mod replica;
 mod replica_set;
 mod router;
-mod step_limiter;
+mod status_reporter;
 mod supervisor;
-mod watchdog;
 mod worker;
 mod worker_message;
-mod worker_status;
 
+pub use admission::intake::IntakeBudget;
 pub use api::{Config, Counters, Effect, Input, Location, QuickLoad, ReplicaState, Report, Tuning};
-pub use intake::IntakeBudget;
-pub use links::LinkTuning;
+pub use health::links::LinkTuning;
 pub use tallyport_coordinator::Latency;
 pub use tallyport_model::disk::Stop;
 pub use tallyport_shard::Counters as ShardCounters;

@@ -1,5 +1,9 @@
-//! One replica: a Raft group, and the [`LeaderState`] that it runs while it leads.
+//! One replica: a Raft group, joined to the [`LeaderState`] that it runs while it leads.
+//!
+//! In textbook Raft every replica runs the state machine. Here only the leader does. It evaluates
+//! requests and proposes the rows that they change, and its followers just store those rows.
 
+mod leader_state;
 mod leader_transfer;
 mod quorum_recovery;
 
@@ -10,58 +14,61 @@ use tallyport_model::{
     activity::{self, Scope},
     consistency::Consistency,
     coverage,
-    disk::{DiskCompletion, DiskCondition, DiskUsage},
+    disk::{DiskCompletion, DiskCondition},
     placement::{Assignment, LeaderStatus, Participation, StallCause},
-    protocol::{LeaderAck, ToCoordinator, ToShard},
-    replication,
+    protocol::{ToCoordinator, ToShard},
+    replication, verify,
 };
 use tallyport_replication::{Effect as RaftEffect, Group, Report as RaftReport};
 use tallyport_shard as shard;
 
 use self::{
+    leader_state::LeaderState,
     leader_transfer::{OutgoingTransfer, WarmUp},
     quorum_recovery::Inspector,
 };
 use crate::{
     Effect, QuickLoad, ReplicaState, Stop,
     context::WorkerContext,
-    leader_state::LeaderState,
+    health::watchdog::{CommitPhase, Sample, Watchdog},
     router::Router,
-    watchdog::{Sample, Step, Watchdog},
 };
 
+/// One of a worker's replicas.
 pub(crate) struct Replica {
     group: GroupId,
-    raft: Group,
+    pub raft: Group,
     leader_state: LeaderState,
+    /// Where the shard map wants the group to be.
     assignment: Arc<Assignment>,
     /// What arrived between winning an election and being ready to serve.
-    held: Vec<(Address, ToShard)>,
+    pending: Vec<(Address, ToShard)>,
+    /// Set while this leader prepares another replica to take over.
     outgoing_transfer: Option<OutgoingTransfer>,
+    /// Set while this follower prepares to take over.
     warm_up: Option<WarmUp>,
     watchdog: Watchdog,
+    /// The watchdog's last verdict.
     stall: Option<StallCause>,
     inspector: Option<Box<Inspector>>,
 }
 
 impl Replica {
     pub fn new(group: GroupId, raft: Group, assignment: Arc<Assignment>) -> Replica {
-        let leader_state = LeaderState::new(group, raft.replica());
-        let (held, outgoing_transfer, warm_up, watchdog, stall) = Default::default();
         let mut replica = Replica {
             group,
+            leader_state: LeaderState::new(group, raft.replica()),
             raft,
-            leader_state,
             assignment,
-            held,
-            outgoing_transfer,
-            warm_up,
-            watchdog,
-            stall,
+            pending: Vec::new(),
+            outgoing_transfer: None,
+            warm_up: None,
+            watchdog: Watchdog::default(),
+            stall: None,
             inspector: None,
         };
         replica.rebuild_if_chosen();
-        replica.aim();
+        replica.apply_assignment();
         replica
     }
 
@@ -83,11 +90,12 @@ impl Replica {
         self.raft.leader() == Some(self.id())
     }
 
-    /// Whether what arrives is worth holding until the leader state opens.
+    /// Whether what arrives is worth keeping until the new leader can serve.
     fn expects_to_lead(&self) -> bool {
         self.has_won() || self.warm_up.is_some() && self.raft.is_about_to_lead()
     }
 
+    /// Whether it leads a shard or is about to, and so needs a share of the memory.
     pub fn has_cache(&self) -> bool {
         self.leads_shard() || self.warm_up.is_some()
     }
@@ -96,20 +104,20 @@ impl Replica {
         self.leader_state.leader().is_some()
     }
 
-    /// Returns whether anything changed.
+    /// Takes the group's assignment from a new map. Returns whether it has changed.
     pub fn reassign(&mut self, assignment: &Arc<Assignment>) -> bool {
         let changed = self.assignment != *assignment;
         if changed {
             self.assignment = assignment.clone();
             self.rebuild_if_chosen();
-            self.aim();
+            self.apply_assignment();
         }
         changed
     }
 
     /// Gives the group its target, unless the group has already moved past our copy of the map: a
     /// leader must not bring back replicas that have been dropped.
-    fn aim(&mut self) {
+    fn apply_assignment(&mut self) {
         let target = &self.assignment.target;
         self.raft.defer_promotion(self.assignment.defers_promotion);
         if self.assignment.is_behind(&self.raft.report().membership) {
@@ -120,44 +128,12 @@ impl Replica {
         }
     }
 
-    pub fn set_disk_full(&mut self, full: bool) {
-        self.raft.set_disk_full(full);
-    }
-
-    pub fn set_spare_reserve(&mut self, spare: bool) {
-        self.raft.set_spare_reserve(spare);
-    }
-
-    pub fn set_disk_usage(&mut self, usage: &DiskUsage) {
-        self.raft.set_stored_bytes(usage.size_of(self.group));
-    }
-
-    pub fn set_slow_nodes(&mut self, nodes: &[NodeId]) {
-        self.raft.set_slow_nodes(nodes);
-    }
-
-    pub fn note_exit(&mut self, node: NodeId, turn: usize) {
-        self.raft.note_exit(node, turn);
-    }
-
     pub fn set_memory(&mut self, bytes: usize) {
         self.leader_state.set_memory(bytes);
     }
 
     pub fn set_log_memory(&mut self, bytes: usize, tuning: &crate::Tuning) {
         self.raft.set_memory(bytes, &tuning.replication);
-    }
-
-    pub fn constrain_log(&mut self, share: Option<usize>) {
-        self.raft.constrain(share);
-    }
-
-    pub fn log_memory(&self) -> usize {
-        self.raft.memory()
-    }
-
-    pub fn resign(&mut self) {
-        self.raft.resign();
     }
 
     /// Whether it leads, and another voter could do so instead.
@@ -169,23 +145,16 @@ impl Replica {
         self.has_won() && successor(self.raft.report())
     }
 
-    pub fn trust_disk(&mut self) {
-        self.raft.trust_disk();
-    }
-
     pub fn is_diverged(&self) -> bool {
         self.raft.participation() == Participation::Diverged
     }
 
-    pub fn leader_ack(&self) -> Option<LeaderAck> {
-        self.raft.leader_ack()
-    }
-
-    pub fn replicate(&mut self, from: NodeId, message: replication::Message) {
+    pub fn receive_raft_message(&mut self, from: NodeId, message: replication::Message) {
         let _activity = self.enter();
         self.raft.receive(from, message);
     }
 
+    /// Gives a completion to the part that asked for it: an inspection, the leader, or else Raft.
     pub fn disk_done(&mut self, replica: ReplicaId, done: DiskCompletion, ctx: &mut WorkerContext) {
         let _activity = self.enter();
         match done {
@@ -202,9 +171,12 @@ impl Replica {
         }
     }
 
+    /// Gives a request to the leader. If this replica does not lead, the request is redirected, or
+    /// is kept if the replica is about to lead.
     pub fn serve(&mut self, from: Address, mut message: ToShard, ctx: &mut WorkerContext) {
         let _activity = self.enter();
-        // Replicas that cannot write at all cannot keep a leader either, so they speak for themselves.
+        // Replicas that cannot write at all cannot keep a leader either, so they warn the sender
+        // themselves.
         if self.raft.is_full()
             && matches!(message, ToShard::LeaderPing | ToShard::Prepare { .. } | ToShard::Decide(_))
             && (self.has_won() || self.leader().is_none())
@@ -223,9 +195,9 @@ impl Replica {
                 leader.refuse_as_busy(from, message, &mut ctx.router.clock);
             }
         } else if !self.expects_to_lead() {
-            turn_away(self.group, self.leader(), from, message, &mut ctx.router);
-        } else if self.held.len() < ctx.tuning.max_held {
-            self.held.push((from, message));
+            redirect(self.group, self.leader(), from, message, &mut ctx.router);
+        } else if self.pending.len() < ctx.tuning.max_pending_messages {
+            self.pending.push((from, message));
         } else {
             coverage::reached("too many messages waited for a new leader");
         }
@@ -235,36 +207,40 @@ impl Replica {
     pub fn wake(&mut self, ctx: &mut WorkerContext) {
         let _activity = self.enter();
         let now = ctx.router.now();
-        // An election comes first, so that a new leader is aimed before it moves any replica.
-        self.relay_raft(ctx);
+        // An election comes first, so that a new leader has its target before it moves any replica.
+        self.route_raft_effects(ctx);
         self.raft.turn(now);
-        self.relay_raft(ctx);
+        self.route_raft_effects(ctx);
+
+        // Take any leader transfer or recovery one step on.
         self.prepare_transferee(ctx);
         self.warm_up(ctx);
         self.replay_recovered_commits(ctx);
+
+        // Run the leader's timers, and then serve what has waited for the election.
         if let Some(leader) = self.leader_state.leader_mut() {
             leader.refuse_writes(self.raft.is_full());
             if leader.deadline().is_some_and(|due| due <= now) {
                 leader.tick(&mut ctx.router.clock);
             }
         }
-        if !self.held.is_empty() && (self.leader_state.is_open() || !self.expects_to_lead()) {
+        if !self.pending.is_empty() && (self.leader_state.is_serving() || !self.expects_to_lead()) {
             coverage::reached("messages waited for a new leader");
-            for (from, message) in std::mem::take(&mut self.held) {
+            for (from, message) in std::mem::take(&mut self.pending) {
                 self.serve(from, message, ctx);
             }
         }
     }
 
-    pub fn relay(&mut self, ctx: &mut WorkerContext, quick_load: &mut QuickLoad) {
+    pub fn route_effects(&mut self, ctx: &mut WorkerContext, quick_load: &mut QuickLoad) {
         let _activity = self.enter();
-        self.leader_state.relay(ctx, quick_load);
+        self.leader_state.route_effects(ctx, quick_load);
     }
 
-    /// The end of a turn: makes one log entry and one confirmation round of all that it did.
+    /// The end of a turn: makes one log entry and one ReadIndex round of all that it did.
     pub fn flush(&mut self, ctx: &mut WorkerContext, quick_load: &mut QuickLoad) {
         let _activity = self.enter();
-        if !self.leader_state.is_open() {
+        if !self.leader_state.is_serving() {
             return;
         }
         let now = ctx.router.now();
@@ -287,11 +263,12 @@ impl Replica {
         {
             self.raft.confirm(now);
         }
-        self.relay_raft(ctx);
-        self.relay(ctx, quick_load);
+        self.route_raft_effects(ctx);
+        self.route_effects(ctx, quick_load);
     }
 
-    fn relay_raft(&mut self, ctx: &mut WorkerContext) {
+    /// Passes Raft's messages and disk work to the router, and its news to the leader state.
+    fn route_raft_effects(&mut self, ctx: &mut WorkerContext) {
         let endpoint = Endpoint::Group(self.group);
         let (mut elected, mut deposed) = (false, false);
         for effect in self.raft.effects() {
@@ -301,7 +278,7 @@ impl Replica {
                     ctx.router.send(endpoint, to, Message::Replication(message));
                 }
                 RaftEffect::Disk(request) => {
-                    ctx.load_meter.note_disk_request(&request, ctx.router.now());
+                    ctx.metrics_sampler.note_disk_request(&request, ctx.router.now());
                     ctx.router.emit(Effect::Disk(request));
                 }
                 RaftEffect::Event(event) => ctx.router.record(event),
@@ -311,7 +288,7 @@ impl Replica {
                 }
                 RaftEffect::ElectedAfterWarmUp(entries) => {
                     elected = true;
-                    self.leader_state.succeeded(entries, ctx);
+                    self.leader_state.promote_standby(entries, ctx);
                 }
                 RaftEffect::Deposed => {
                     deposed = true;
@@ -337,12 +314,12 @@ impl Replica {
             }
         }
         if deposed {
-            self.begin_transfer(ctx);
+            self.redirect_callers(ctx);
         }
         if elected {
             self.warm_up = None;
             (self.watchdog, self.stall) = Default::default();
-            self.aim();
+            self.apply_assignment();
         }
     }
 
@@ -358,7 +335,7 @@ impl Replica {
 
     /// Brings up to date whether this leader is stalled.
     pub fn check_progress(&mut self, timeout: Duration, now: Instant) {
-        if !self.leader_state.is_open() {
+        if !self.leader_state.is_serving() {
             return;
         }
         let RaftReport { committed, last_index, .. } = self.raft.report();
@@ -375,33 +352,41 @@ impl Replica {
         // Coordinators send a full shard no writes, so its leader would see no demand.
         self.stall = match self.leads_shard() && self.raft.is_full() {
             true => Some(StallCause::DiskFull),
-            false => self.watchdog.stalled_step(timeout).map(|step| self.diagnose(step, timeout)),
+            false => {
+                self.watchdog.stalled_phase(timeout).map(|phase| self.diagnose(phase, timeout))
+            }
         };
     }
 
-    fn diagnose(&self, stalled: Step, timeout: Duration) -> StallCause {
+    /// The likeliest reason why a phase of the commit has stalled.
+    fn diagnose(&self, stalled: CommitPhase, timeout: Duration) -> StallCause {
         let (log_wait, engine_wait) = self.raft.disk_waits();
         match stalled {
             _ if self.raft.is_full() => StallCause::DiskFull,
-            Step::Replicate if log_wait >= timeout / 2 => StallCause::LogWrite,
-            Step::Replicate if engine_wait >= timeout / 2 && !self.raft.is_keeping_up() => {
+            CommitPhase::Replicate if log_wait >= timeout / 2 => StallCause::LogWrite,
+            CommitPhase::Replicate if engine_wait >= timeout / 2 && !self.raft.is_keeping_up() => {
                 StallCause::EngineWrite
             }
-            Step::Replicate => StallCause::Replication,
-            Step::Evaluate if self.leader_state.is_loading() => StallCause::EngineRead,
-            Step::Evaluate => StallCause::Unknown,
+            CommitPhase::Replicate => StallCause::Replication,
+            CommitPhase::Evaluate if self.leader_state.is_loading() => StallCause::EngineRead,
+            CommitPhase::Evaluate => StallCause::Unknown,
         }
     }
 
     pub fn verify(&self, now: Instant) -> Consistency {
         self.raft.verify().map_err(|fault| format!("the replica of {:?}: {fault}", self.group))?;
+        self.leader_state.verify()?;
+        verify!(
+            self.warm_up.is_none() || !self.leader_state.is_serving(),
+            "a leader is warming up"
+        );
         let Some(leader) = self.leader_state.leader() else { return Ok(()) };
         leader.verify(now).map_err(|fault| format!("the leader of {:?}: {fault}", self.group))
     }
 
     pub fn state(&self, now: Instant) -> ReplicaState {
         let shard = self.leader_state.leader().map(|leader| leader.report(now));
-        let leading = self.leader_state.is_open().then(|| {
+        let leading = self.leader_state.is_serving().then(|| {
             let RaftReport { term, membership, caught_up, .. } = self.raft.report();
             let stall = self.stall;
             let mut leading =
@@ -426,8 +411,9 @@ impl Replica {
     }
 }
 
-/// Answers a message that reached a node which does not lead `shard`.
-pub(crate) fn turn_away(
+/// Answers a message that reached a node which does not lead `shard`, naming the leader if it is
+/// known.
+pub(crate) fn redirect(
     shard: GroupId,
     leader: Option<NodeId>,
     from: Address,

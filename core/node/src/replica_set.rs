@@ -1,5 +1,9 @@
-//! A worker's replicas: exactly those that the latest [`PlacementView`] gives it, and which of them a turn
-//! must visit. A turn costs nothing for a replica that got no input and has no timer due.
+//! A worker's replicas, and the scheduler that decides which of them a turn visits.
+//!
+//! The worker runs exactly the replicas that the latest [`PlacementView`] gives it. A replica is
+//! *touched* when it gets input or its timer falls due, and a turn costs nothing for the others.
+
+mod log_budget;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -8,28 +12,33 @@ use std::{
 };
 
 use tallyport_model::{
-    Endpoint, GroupId, Instant, NodeId, ReplicaId, coverage,
+    Endpoint, GroupId, Instant, NodeId, ReplicaId,
+    consistency::Consistency,
+    coverage,
     disk::{DiskOp, DiskRequest, DiskUsage, Evidence, Recovered, RecoveredReplica},
-    replication,
+    replication, verify,
 };
 use tallyport_placement::{PlacementView, ReplicaAssignment};
 use tallyport_replication::{Group, Identity};
 
+use self::log_budget::LogBudget;
 use crate::{
-    Effect, QuickLoad, context::WorkerContext, log_budget::LogBudget, replica::Replica,
-    router::Router, worker_message::WorkerReport,
+    Effect, QuickLoad, context::WorkerContext, replica::Replica, router::Router,
+    worker_message::WorkerReport,
 };
 
 pub(crate) struct ReplicaSet {
     running: BTreeMap<GroupId, Box<ReplicaSlot>>,
-    /// Found on the disk at the start. They wait for the first view to say whether they are wanted.
+    /// The replicas found on the disk at the start. They wait for the first view to say whether
+    /// they are wanted.
     recovered: BTreeMap<GroupId, RecoveredReplica>,
-    /// Stopped until the process restarts. Their data stays until a view no longer lists them.
+    /// The replicas that are stopped until the process restarts. Their data stays until a view no
+    /// longer lists them.
     damaged: BTreeMap<GroupId, ReplicaId>,
-    /// Those that this turn visits, each once.
+    /// The replicas that this turn visits, each once.
     touched: Vec<GroupId>,
-    /// Each seat's `alarm`.
-    alarms: BTreeSet<(Instant, GroupId)>,
+    /// Each slot's `timer`, in the order in which they fall due.
+    timers: BTreeSet<(Instant, GroupId)>,
     evidence: Evidence,
     /// The node has run before this start, so its disk may have forgotten founding a group.
     has_run_before: bool,
@@ -40,12 +49,13 @@ pub(crate) struct ReplicaSet {
     pub log_budget: LogBudget,
 }
 
+/// A running replica, with the scheduler's state for it.
 struct ReplicaSlot {
     replica: Replica,
     touched: bool,
     /// No later than the replica's deadline. It is not moved when that recedes, which under load
     /// it does on every turn.
-    alarm: Option<Instant>,
+    timer: Option<Instant>,
     /// Its part of the worker's [`LogBudget`].
     log_bytes: usize,
 }
@@ -59,7 +69,7 @@ impl ReplicaSet {
             recovered: ours.map(|found| (found.group, found.clone())).collect(),
             damaged: BTreeMap::new(),
             touched: Vec::new(),
-            alarms: BTreeSet::new(),
+            timers: BTreeSet::new(),
             evidence: recovered.evidence,
             has_run_before: recovered.node.is_some(),
             disk_full: false,
@@ -84,24 +94,31 @@ impl ReplicaSet {
     }
 
     /// Gives a replica a message of Raft's, whose entries are charged before the next is taken.
-    pub fn replicate(&mut self, group: GroupId, from: NodeId, message: replication::Message) {
+    pub fn receive_raft_message(
+        &mut self,
+        group: GroupId,
+        from: NodeId,
+        message: replication::Message,
+    ) {
         let Some(slot) = self.running.get_mut(&group) else { return };
         slot.touch(group, &mut self.touched);
-        slot.within_budget(&mut self.log_budget, |replica| replica.replicate(from, message));
+        slot.within_budget(&mut self.log_budget, |replica| {
+            replica.receive_raft_message(from, message)
+        });
     }
 
     pub fn touch_all(&mut self) -> impl Iterator<Item = &mut Replica> {
         self.running.iter_mut().map(|(&group, slot)| slot.touch(group, &mut self.touched))
     }
 
-    /// The start of a turn, for every replica that got input or whose alarm is due.
+    /// The start of a turn, for every replica that got input or whose timer is due.
     pub fn wake(&mut self, ctx: &mut WorkerContext) {
-        while let Some(&(alarm, group)) = self.alarms.first()
-            && alarm <= ctx.router.now()
+        while let Some(&(timer, group)) = self.timers.first()
+            && timer <= ctx.router.now()
         {
-            self.alarms.pop_first();
-            let slot = self.running.get_mut(&group).expect("alarms end with their replica");
-            slot.alarm = None;
+            self.timers.pop_first();
+            let slot = self.running.get_mut(&group).expect("timers end with their replica");
+            slot.timer = None;
             slot.touch(group, &mut self.touched);
         }
         for group in &self.touched {
@@ -110,8 +127,9 @@ impl ReplicaSet {
         }
     }
 
-    pub fn relay(&mut self, ctx: &mut WorkerContext, quick_load: &mut QuickLoad) {
-        self.each_touched(|replica| replica.relay(ctx, quick_load));
+    /// Passes on the effects of every touched leader, and serves its loads.
+    pub fn route_effects(&mut self, ctx: &mut WorkerContext, quick_load: &mut QuickLoad) {
+        self.each_touched(|replica| replica.route_effects(ctx, quick_load));
     }
 
     fn each_touched(&mut self, mut visit: impl FnMut(&mut Replica)) {
@@ -127,44 +145,42 @@ impl ReplicaSet {
             slot.touched = false;
             slot.within_budget(&mut self.log_budget, |replica| replica.flush(ctx, quick_load));
             let deadline = slot.replica.deadline();
-            if slot.alarm.is_none_or(|alarm| deadline < alarm) {
-                if let Some(later) = slot.alarm.replace(deadline) {
-                    self.alarms.remove(&(later, group));
+            if slot.timer.is_none_or(|timer| deadline < timer) {
+                if let Some(later) = slot.timer.replace(deadline) {
+                    self.timers.remove(&(later, group));
                 }
-                self.alarms.insert((deadline, group));
+                self.timers.insert((deadline, group));
             }
         }
     }
 
     pub fn deadline(&self, now: Instant) -> Option<Instant> {
-        if self.touched.is_empty() { self.alarms.first().map(|alarm| alarm.0) } else { Some(now) }
+        if self.touched.is_empty() { self.timers.first().map(|timer| timer.0) } else { Some(now) }
     }
 
     /// Drops the replicas that `view` does not list, and starts those that it does. A shard's replica
     /// that has diverged stays, whatever the view says, and no other takes its place.
     pub fn adopt(&mut self, view: &PlacementView, ctx: &mut WorkerContext) {
-        let ours = view.replica_assignments.iter().filter(|replica_assignment| {
-            ctx.router.owns(Endpoint::Group(replica_assignment.group))
-        });
+        let ours = view
+            .replica_assignments
+            .iter()
+            .filter(|wanted| ctx.router.owns(Endpoint::Group(wanted.group)));
+        // Work out which replicas are wanted.
         let mut diverged = self.diverged();
         // The map holds no client's data, and a recovery cannot finish without founding it anew.
-        let founds_map = |replica_assignment: &&ReplicaAssignment| {
-            replica_assignment.group == GroupId::MAP
-                && !replica_assignment.initial_voters.is_empty()
+        let is_new_map_replica = |wanted: &&ReplicaAssignment| {
+            wanted.group == GroupId::MAP && !wanted.initial_voters.is_empty()
         };
-        if let Some(founder) = view.replica_assignments.iter().find(founds_map) {
-            diverged.retain(|old| old.group != GroupId::MAP || old.replica == founder.replica);
+        if let Some(new_map_replica) = view.replica_assignments.iter().find(is_new_map_replica) {
+            diverged
+                .retain(|old| old.group != GroupId::MAP || old.replica == new_map_replica.replica);
         }
-        let replica_assignments: BTreeMap<GroupId, &ReplicaAssignment> = ours
-            .chain(&diverged)
-            .map(|replica_assignment| (replica_assignment.group, replica_assignment))
-            .collect();
+        let assignments: BTreeMap<GroupId, &ReplicaAssignment> =
+            ours.chain(&diverged).map(|wanted| (wanted.group, wanted)).collect();
 
+        // Delete the others, with their data.
         for (group, replica) in self.on_disk() {
-            if replica_assignments
-                .get(&group)
-                .is_none_or(|replica_assignment| replica_assignment.replica != replica)
-            {
+            if assignments.get(&group).is_none_or(|wanted| wanted.replica != replica) {
                 self.stop(group, ctx);
                 self.recovered.remove(&group);
                 self.damaged.remove(&group);
@@ -172,18 +188,19 @@ impl ReplicaSet {
                 ctx.router.emit(Effect::Disk(drop));
             }
         }
-        for (group, replica_assignment) in replica_assignments {
+
+        // Update the wanted ones that are running, and start the rest unless they are damaged.
+        for (group, wanted) in assignments {
             let assignment = &view.map.groups[&group];
             if let Some(slot) = self.running.get_mut(&group) {
                 if slot.replica.reassign(assignment) {
                     slot.touch(group, &mut self.touched);
                 }
             } else if !self.damaged.contains_key(&group) {
-                let replica =
-                    Replica::new(group, self.start(replica_assignment, ctx), assignment.clone());
+                let replica = Replica::new(group, self.start(wanted, ctx), assignment.clone());
                 self.running.insert(
                     group,
-                    Box::new(ReplicaSlot { replica, touched: false, alarm: None, log_bytes: 0 }),
+                    Box::new(ReplicaSlot { replica, touched: false, timer: None, log_bytes: 0 }),
                 );
                 self.touch(group);
             }
@@ -207,48 +224,48 @@ impl ReplicaSet {
         running.chain(recovered).chain(damaged).collect()
     }
 
-    fn start(&mut self, replica_assignment: &ReplicaAssignment, ctx: &mut WorkerContext) -> Group {
+    /// Restarts a replica from the disk, or makes a new one: an initial voter, or else a blank
+    /// replica that waits for its leader.
+    fn start(&mut self, wanted: &ReplicaAssignment, ctx: &mut WorkerContext) -> Group {
         let (tuning, now) = (ctx.tuning.replication.clone(), ctx.router.now());
         let seed = ctx.seeds.u64(..);
         let identity = Identity {
-            group: replica_assignment.group,
-            replica: replica_assignment.replica,
+            group: wanted.group,
+            replica: wanted.replica,
             seed,
             evidence: self.evidence,
         };
-        let mut raft = match self.recovered.remove(&replica_assignment.group) {
+        let mut raft = match self.recovered.remove(&wanted.group) {
             Some(found) => Group::recover(found, self.evidence, seed, tuning, now),
-            None if replica_assignment.initial_voters.is_empty() => {
-                Group::join(identity, tuning, now)
+            None if wanted.initial_voters.is_empty() => Group::join(identity, tuning, now),
+            None if self.has_run_before && wanted.replica.generation() == 0 => {
+                Group::found_late(identity, &wanted.initial_voters, tuning, now)
             }
-            None if self.has_run_before && replica_assignment.replica.generation() == 0 => {
-                Group::found_late(identity, &replica_assignment.initial_voters, tuning, now)
-            }
-            None => Group::found(identity, &replica_assignment.initial_voters, tuning, now),
+            None => Group::found(identity, &wanted.initial_voters, tuning, now),
         };
         raft.set_start_time(ctx.router.clock.wall());
         raft.set_disk_full(self.disk_full);
         raft.set_spare_reserve(self.has_spare_reserve);
-        raft.set_stored_bytes(self.disk_usage.size_of(replica_assignment.group));
+        raft.set_stored_bytes(self.disk_usage.size_of(wanted.group));
         raft.set_slow_nodes(&self.slow_nodes);
         raft
     }
 
     fn stop(&mut self, group: GroupId, ctx: &mut WorkerContext) -> Option<ReplicaId> {
-        let ReplicaSlot { replica, alarm, mut log_bytes, .. } = *self.running.remove(&group)?;
+        let ReplicaSlot { replica, timer, mut log_bytes, .. } = *self.running.remove(&group)?;
         self.log_budget.recharge(&mut log_bytes, 0);
         self.touched.retain(|&touched| touched != group);
-        if let Some(alarm) = alarm {
-            self.alarms.remove(&(alarm, group));
+        if let Some(timer) = timer {
+            self.timers.remove(&(timer, group));
         }
-        ctx.load_meter.abandon_timed_write();
+        ctx.metrics_sampler.abandon_timed_write();
         let id = replica.id();
         replica.stop(ctx);
         Some(id)
     }
 
     /// Stops a replica whose data is damaged, and asks for another in its place.
-    pub fn lose(&mut self, group: GroupId, ctx: &mut WorkerContext) {
+    pub fn stop_damaged(&mut self, group: GroupId, ctx: &mut WorkerContext) {
         if let Some(replica) = self.stop(group, ctx) {
             coverage::reached("a damaged replica was stopped");
             self.damaged.insert(group, replica);
@@ -267,16 +284,18 @@ impl ReplicaSet {
 
     pub fn set_disk_full(&mut self, full: bool) {
         self.disk_full = full;
-        self.touch_all().for_each(|replica| replica.set_disk_full(full));
+        self.touch_all().for_each(|replica| replica.raft.set_disk_full(full));
     }
 
     pub fn set_spare_reserve(&mut self, spare: bool) {
         self.has_spare_reserve = spare;
-        self.touch_all().for_each(|replica| replica.set_spare_reserve(spare));
+        self.touch_all().for_each(|replica| replica.raft.set_spare_reserve(spare));
     }
 
     pub fn set_disk_usage(&mut self, usage: Arc<DiskUsage>) {
-        self.touch_all().for_each(|replica| replica.set_disk_usage(&usage));
+        for (&group, slot) in &mut self.running {
+            slot.touch(group, &mut self.touched).raft.set_stored_bytes(usage.size_of(group));
+        }
         self.disk_usage = usage;
     }
 
@@ -285,7 +304,7 @@ impl ReplicaSet {
     }
 
     pub fn set_slow_nodes(&mut self, nodes: Vec<NodeId>) {
-        self.touch_all().for_each(|replica| replica.set_slow_nodes(&nodes));
+        self.touch_all().for_each(|replica| replica.raft.set_slow_nodes(&nodes));
         self.slow_nodes = nodes;
     }
 
@@ -294,8 +313,27 @@ impl ReplicaSet {
     pub fn note_exit(&mut self, node: NodeId) {
         let led = self.running.iter_mut().filter(|(_, slot)| slot.replica.leader() == Some(node));
         for (turn, (&group, slot)) in led.enumerate() {
-            slot.touch(group, &mut self.touched).note_exit(node, turn);
+            slot.touch(group, &mut self.touched).raft.note_exit(node, turn);
         }
+    }
+
+    /// Checks every replica, and the indexes that say when each is visited.
+    pub fn verify(&self, now: Instant) -> Consistency {
+        let slots = || self.running.values();
+        for (&group, slot) in &self.running {
+            slot.replica.verify(now)?;
+            verify!(slot.touched == self.touched.contains(&group), "{group:?} is wrongly touched");
+            let has_timer = slot.timer.is_some_and(|due| self.timers.contains(&(due, group)));
+            verify!(slot.touched || has_timer, "no turn will visit {group:?}");
+            let is_stopped =
+                self.damaged.contains_key(&group) || self.recovered.contains_key(&group);
+            verify!(!is_stopped, "{group:?} is both running and stopped");
+        }
+        let timers = slots().filter(|slot| slot.timer.is_some()).count();
+        verify!(timers == self.timers.len(), "a timer has outlived its replica");
+        let log_bytes = slots().map(|slot| slot.log_bytes).sum::<usize>();
+        verify!(log_bytes == self.log_budget.used(), "the log budget is miscounted");
+        Ok(())
     }
 
     /// Divides `bytes` of cache evenly among the shards that this worker leads, or is about to.
@@ -310,10 +348,11 @@ impl ReplicaSet {
 }
 
 impl ReplicaSlot {
+    /// Runs `work` on the replica, and charges the budget for the change in its log's memory.
     fn within_budget(&mut self, budget: &mut LogBudget, work: impl FnOnce(&mut Replica)) {
         budget.constrain(&mut self.replica);
         work(&mut self.replica);
-        budget.recharge(&mut self.log_bytes, self.replica.log_memory());
+        budget.recharge(&mut self.log_bytes, self.replica.raft.memory());
     }
 
     fn touch(&mut self, group: GroupId, touched: &mut Vec<GroupId>) -> &mut Replica {

@@ -1,5 +1,7 @@
-//! The way out of every part of a worker. Each envelope is stamped with the worker's clock here,
-//! and one for the same worker never reaches the driver.
+//! The way out of every part of a worker, for messages and all other effects.
+//!
+//! Each envelope is stamped with the worker's clock here. An envelope for the same worker is queued
+//! locally, and never reaches the driver.
 
 use std::{collections::VecDeque, vec::Drain};
 
@@ -11,7 +13,7 @@ use tallyport_model::{
 use crate::{
     Config, Counters, Effect, Input, WorkerMessage,
     event_limiter::EventLimiter,
-    links::PeerRoutes,
+    health::links::RelayTable,
     worker_message::{SupervisorCommand, WorkerMessageKind, WorkerReport},
 };
 
@@ -19,8 +21,8 @@ pub(crate) struct Router {
     pub node: NodeId,
     pub clock: Clock,
     pub counters: Counters,
-    pub routes: PeerRoutes,
-    /// This worker's, in this turn.
+    pub relay_table: RelayTable,
+    /// This worker's pressure in this turn, which is reported to coordinators.
     pub pressure: Pressure,
     index: u16,
     workers: u16,
@@ -37,7 +39,7 @@ impl Router {
             node: config.node,
             clock: Clock::new(now, config.wall),
             counters: Counters::default(),
-            routes: PeerRoutes::new(config.tuning.links.silence_timeout),
+            relay_table: RelayTable::new(config.tuning.links.silence_timeout),
             pressure: Pressure(0),
             index: config.index,
             workers: config.workers,
@@ -52,9 +54,9 @@ impl Router {
         self.clock.now()
     }
 
-    /// Whether `place`, on this node, belongs to this worker.
-    pub fn owns(&self, place: Endpoint) -> bool {
-        place.worker(self.workers) == self.index
+    /// Whether `endpoint`, on this node, belongs to this worker.
+    pub fn owns(&self, endpoint: Endpoint) -> bool {
+        endpoint.worker(self.workers) == self.index
     }
 
     pub fn envelope(&self, from: Endpoint, to: Address, message: Message) -> Envelope {
@@ -68,7 +70,7 @@ impl Router {
             envelope.pressure = self.pressure;
         }
         if to.node != self.node {
-            self.routes.route(&mut envelope, self.clock.now());
+            self.relay_table.route(&mut envelope, self.clock.now());
         }
         if to.node != self.node || !self.owns(to.endpoint) {
             self.counters.sent += 1;
@@ -98,13 +100,13 @@ impl Router {
 
     /// Tells the link monitor of every peer that has left this worker's messages unanswered.
     pub fn report_silent_peers(&mut self) {
-        for peer in self.routes.take_silent(self.clock.now()) {
+        for peer in self.relay_table.take_silent(self.clock.now()) {
             self.tell_supervisor(WorkerReport::Silent(peer));
         }
     }
 
     pub fn tell_supervisor(&mut self, report: WorkerReport) {
-        self.worker_message(
+        self.send_to_worker(
             Endpoint::Agent.worker(self.workers),
             WorkerMessageKind::WorkerReport { worker: self.index, report },
         );
@@ -112,15 +114,15 @@ impl Router {
 
     pub fn tell_workers(&mut self, command: SupervisorCommand) {
         for worker in 0..self.workers {
-            self.worker_message(worker, WorkerMessageKind::SupervisorCommand(command.clone()));
+            self.send_to_worker(worker, WorkerMessageKind::SupervisorCommand(command.clone()));
         }
     }
 
-    fn worker_message(&mut self, worker: u16, memo: WorkerMessageKind) {
+    fn send_to_worker(&mut self, worker: u16, kind: WorkerMessageKind) {
         if worker == self.index {
-            self.local.push_back(Input::WorkerMessage(WorkerMessage(memo)));
+            self.local.push_back(Input::WorkerMessage(WorkerMessage(kind)));
         } else {
-            self.emit(Effect::WorkerMessage(worker, WorkerMessage(memo)));
+            self.emit(Effect::WorkerMessage(worker, WorkerMessage(kind)));
         }
     }
 

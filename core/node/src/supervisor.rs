@@ -1,5 +1,8 @@
-//! What worker 0 does for the whole node. It runs the placement agent and the slow-node detector, gives every worker each new
-//! view, and gathers their worker statuses to decide when the node has drained.
+//! What worker 0 does for the whole node.
+//!
+//! The supervisor hosts the placement agent, the link monitor and the slow-node detector. It gives
+//! every worker each new [view](placement::PlacementView) of the shard map, and gathers the workers'
+//! statuses, from which the node's heartbeat is made and by which a drain is known to be over.
 
 use std::{sync::Arc, time::Duration};
 
@@ -19,8 +22,8 @@ use tallyport_placement::{
 
 use crate::{
     Config, Effect, Stop,
-    links::{LinkEffect, LinkMonitor},
-    load_meter::NodeLoad,
+    health::links::{LinkEffect, LinkMonitor},
+    health::metrics_sampler::WorkerSamples,
     router::Router,
     worker_message::{SupervisorCommand, WorkerReport, WorkerStatus},
 };
@@ -28,17 +31,18 @@ use crate::{
 pub(crate) struct Supervisor {
     agent: Agent,
     links: LinkMonitor,
-    /// The agent has been called since its effects were last relayed.
+    /// The agent has been called since its effects were last routed.
     may_have_changed: bool,
     detector: SlowNodeDetector,
-    load: NodeLoad,
+    samples: WorkerSamples,
     /// What the workers were last told.
     slow_nodes: Vec<NodeId>,
-    /// For each worker, what its last worker status said.
+    /// For each worker, whether its last status said that it has drained.
     drained: Vec<bool>,
     drain: Drain,
 }
 
+/// How far the node has come in giving up its leaderships before it exits.
 #[derive(Clone, Copy)]
 enum Drain {
     NotAsked,
@@ -63,13 +67,14 @@ impl Supervisor {
             links,
             may_have_changed: true,
             detector: SlowNodeDetector::new(config.node, !seed, &config.tuning.placement, now),
-            load: NodeLoad::new(config.workers),
+            samples: WorkerSamples::new(config.workers),
             slow_nodes: Vec::new(),
             drained,
             drain: Drain::NotAsked,
         })
     }
 
+    /// The agent, whose effects will be routed in this turn.
     pub fn agent(&mut self) -> &mut Agent {
         self.may_have_changed = true;
         &mut self.agent
@@ -84,36 +89,38 @@ impl Supervisor {
         self.agent.take_batch()
     }
 
-    pub fn hear(&mut self, worker: u16, report: WorkerReport, router: &mut Router) {
+    pub fn receive_report(&mut self, worker: u16, report: WorkerReport, router: &mut Router) {
         match report {
             WorkerReport::Silent(peer) => self.links.note_silence(peer, router.now()),
             WorkerReport::Lost(group, replica) => self.agent().lose(group, replica),
-            WorkerReport::NodeMetrics(load) => self.load.update(worker, load, router.now()),
+            WorkerReport::NodeMetrics(samples) => {
+                self.samples.update(worker, samples, router.now())
+            }
             WorkerReport::WorkerStatus(WorkerStatus { replicas, sync_seq, drained }) => {
                 self.agent().synced(sync_seq);
                 self.agent().observe(worker, replicas, router.now());
 
                 self.drained[usize::from(worker)] = drained;
-                if all(&self.drained) {
+                if !self.drained.contains(&false) {
                     self.end_drain(router);
                 }
             }
         }
     }
 
-    /// `way_back` is the reverse of the path by which the message came.
+    /// `return_path` is the reverse of the path by which the message came.
     pub fn receive_link_message(
         &mut self,
         from: NodeId,
-        way_back: Vec<NodeId>,
+        return_path: Vec<NodeId>,
         message: link::Message,
         router: &mut Router,
     ) {
-        self.links.receive(from, way_back, message, router.now());
-        self.post_link_effects(router);
+        self.links.receive(from, return_path, message, router.now());
+        self.route_link_effects(router);
     }
 
-    fn post_link_effects(&mut self, router: &mut Router) {
+    fn route_link_effects(&mut self, router: &mut Router) {
         for effect in self.links.effects() {
             match effect {
                 LinkEffect::Send { to, relays, message } => {
@@ -124,8 +131,8 @@ impl Supervisor {
                 }
                 LinkEffect::Event(event) => router.record(event),
                 LinkEffect::Reroute { peer, relays } => {
-                    // This worker may have a reply to send before it reads its own note.
-                    router.routes.set_relays(peer, relays.clone());
+                    // This worker may have a reply to send before it reads its own command.
+                    router.relay_table.set_relays(peer, relays.clone());
                     router.tell_workers(SupervisorCommand::Reroute(peer, relays));
                 }
             }
@@ -134,9 +141,10 @@ impl Supervisor {
     }
 
     pub fn receive_health(&mut self, from: NodeId, message: health::Message, now: Instant) {
-        self.detector.receive(from, message, self.load.total(now), now);
+        self.detector.receive(from, message, self.samples.total(now), now);
     }
 
+    /// Begins a graceful shutdown, which ends when no worker leads or after `limit`.
     pub fn drain(&mut self, limit: Duration, router: &mut Router) {
         if let Drain::NotAsked = self.drain {
             self.drain = Drain::Until(router.now() + limit);
@@ -158,10 +166,10 @@ impl Supervisor {
         }
         if self.links.deadline().is_some_and(|due| due <= now) {
             self.links.tick(now);
-            self.post_link_effects(router);
+            self.route_link_effects(router);
         }
         if self.detector.deadline().is_some_and(|due| due <= now) {
-            self.detector.tick(self.load.total(now), now);
+            self.detector.tick(self.samples.total(now), now);
         }
         if matches!(self.drain, Drain::Until(limit) if limit <= now) {
             self.end_drain(router);
@@ -178,10 +186,10 @@ impl Supervisor {
         }
     }
 
-    /// Posts whatever the agent has to say. Returns whether it has done anything since last time,
-    /// in which case its planner may have something to log.
-    pub fn relay(&mut self, router: &mut Router) -> bool {
-        self.relay_detector(router);
+    /// Passes on the effects of the agent and the detector. Returns whether the agent has done
+    /// anything since last time, in which case its planner may have something to log.
+    pub fn route_effects(&mut self, router: &mut Router) -> bool {
+        self.route_detector_effects(router);
         if !std::mem::take(&mut self.may_have_changed) {
             return false;
         }
@@ -226,7 +234,7 @@ impl Supervisor {
         true
     }
 
-    fn relay_detector(&mut self, router: &mut Router) {
+    fn route_detector_effects(&mut self, router: &mut Router) {
         for effect in self.detector.effects() {
             match effect {
                 slow_nodes::Effect::Send { to, message } => {
@@ -249,8 +257,4 @@ impl Supervisor {
 
 fn agent_of(node: NodeId) -> Address {
     Address { node, endpoint: Endpoint::Agent }
-}
-
-fn all(workers: &[bool]) -> bool {
-    !workers.contains(&false)
 }

@@ -1,4 +1,7 @@
-//! The worker itself: which part each input goes to, and the order of a turn.
+//! The worker's event loop: which part each input goes to, and the order of a turn.
+//!
+//! A turn is the unit of batching. All the inputs that have arrived are taken first, and each Raft
+//! group then proposes one entry for everything that its leader did.
 
 use std::{time::Duration, vec::Drain};
 
@@ -14,17 +17,17 @@ use tallyport_model::{
 
 use crate::{
     Config, Counters, Effect, Input, QuickLoad, Report, Stop, WorkerMessage,
+    admission::pressure::PressureMeter,
     context::WorkerContext,
     coordinator_host::CoordinatorHost,
     fence::Fence,
-    load_meter::LoadMeter,
-    pressure::PressureMeter,
+    health::metrics_sampler::MetricsSampler,
     replica::{self, Replica},
     replica_set::ReplicaSet,
     router::Router,
+    status_reporter::StatusReporter,
     supervisor::Supervisor,
     worker_message::{SupervisorCommand, WorkerMessageKind, WorkerReport},
-    worker_status::StatusReporter,
 };
 
 /// How many times in a row a worker's parts may answer each other. What is left waits for the
@@ -34,24 +37,29 @@ const MAX_PASSES: usize = 8;
 /// Besides its cache, a worker may use this fraction as much again for log entries on their way,
 /// and the same for large requests. But it can always do one large thing at a time.
 const IN_FLIGHT_DIVISOR: usize = 6;
-const LEAST_FOR_A_LOG: usize = 2 << 20;
-const LEAST_FOR_REQUESTS: usize = 16 << 20;
+const MIN_LOG_BYTES: usize = 2 << 20;
+const MIN_REQUEST_BYTES: usize = 16 << 20;
 /// A leader takes no more writes while its next log entry is this fraction of the worker's cache.
 const BATCH_DIVISOR: usize = 48;
-const LEAST_FOR_A_BATCH: usize = 512 << 10;
+const MIN_BATCH_BYTES: usize = 512 << 10;
 
+/// One thread's share of a node. It is a pure state machine, which the [crate's loop](crate)
+/// drives.
 pub struct Worker {
     replica_set: ReplicaSet,
     ctx: WorkerContext,
     status_reporter: StatusReporter,
     fence: Fence,
     pressure_meter: PressureMeter,
+    /// See [`Config::memory`].
     memory: usize,
+    /// How much the leaders' caches may hold at present.
     cache_allowance: usize,
 }
 
 impl Worker {
-    /// `recovered` is the whole node's. Fails if the node's record cannot be read.
+    /// Starts a worker from what the whole node's disk holds. It fails if the node's record cannot
+    /// be read.
     pub fn new(
         mut config: Config,
         recovered: &Recovered,
@@ -59,9 +67,9 @@ impl Worker {
     ) -> Result<Worker, Malformed> {
         assert!(config.index < config.workers);
         let requests = &mut config.tuning.coordinator.max_request_bytes;
-        *requests = (config.memory / IN_FLIGHT_DIVISOR).max(LEAST_FOR_REQUESTS).min(*requests);
+        *requests = (config.memory / IN_FLIGHT_DIVISOR).max(MIN_REQUEST_BYTES).min(*requests);
         let batch = &mut config.tuning.shard.max_batch_bytes;
-        *batch = (config.memory / BATCH_DIVISOR).max(LEAST_FOR_A_BATCH).min(*batch);
+        *batch = (config.memory / BATCH_DIVISOR).max(MIN_BATCH_BYTES).min(*batch);
         let mut seeds = fastrand::Rng::with_seed(config.seed);
         let router = Router::new(&config, now);
         let coordinator_host = CoordinatorHost::new(&config, seeds.u64(..));
@@ -78,7 +86,7 @@ impl Worker {
             ctx: WorkerContext {
                 router,
                 coordinator_host,
-                load_meter: LoadMeter::default(),
+                metrics_sampler: MetricsSampler::default(),
                 step_limiter: Default::default(),
                 tuning,
                 disk_condition: recovered.condition,
@@ -96,7 +104,7 @@ impl Worker {
     pub fn handle(&mut self, now: Instant, input: Input) {
         self.ctx.router.clock.advance(now);
         self.pressure_meter.note_input();
-        self.take(input);
+        self.dispatch(input);
     }
 
     /// Tells the wall time, by which keys expire. It may jump either way.
@@ -106,41 +114,47 @@ impl Worker {
 
     /// Lets the worker see how late it is running. Call it on waking, before the inputs. A few times
     /// a second it asks for `cpu_time`, the processor time that this thread has used so far.
-    pub fn measure_load(&mut self, now: Instant, cpu_time: impl FnOnce() -> Duration) {
-        let WorkerContext { load_meter, router, .. } = &mut self.ctx;
+    pub fn sample_metrics(&mut self, now: Instant, cpu_time: impl FnOnce() -> Duration) {
+        let WorkerContext { metrics_sampler, router, .. } = &mut self.ctx;
         router.pressure = self.pressure_meter.pressure(now);
         if self.replica_set.is_disk_full() {
-            load_meter.abandon_timed_write();
+            metrics_sampler.abandon_timed_write();
         }
-        if let Some(load) =
-            load_meter.sample(now, self.replica_set.iter().next().is_some(), cpu_time)
+        if let Some(metrics) =
+            metrics_sampler.sample(now, self.replica_set.iter().next().is_some(), cpu_time)
         {
-            router.tell_supervisor(WorkerReport::NodeMetrics(load));
+            router.tell_supervisor(WorkerReport::NodeMetrics(metrics));
         }
     }
 
     /// Does everything that the inputs and the time call for, with at most one log entry and one
-    /// confirmation round for each group.
+    /// ReadIndex round for each group.
     pub fn turn(&mut self, now: Instant, quick_load: &mut QuickLoad) {
         let ctx = &mut self.ctx;
         ctx.router.clock.advance(now);
         ctx.router.counters.turns += 1;
-        ctx.router.report_suppressed_events();
 
+        // Run the timers that are due, and let each replica act on what has arrived.
+        ctx.router.report_suppressed_events();
         ctx.router.report_silent_peers();
         ctx.coordinator_host.tick(&mut ctx.router);
         if let Some(supervisor) = &mut ctx.supervisor {
             supervisor.tick(&mut ctx.router);
         }
         self.replica_set.wake(ctx);
-        self.converse(quick_load);
-        self.take_stock();
+
+        // Finish all that needs no other worker, so that it goes into this turn's log entries.
+        self.exchange_local_messages(quick_load);
+        self.report_status();
+
+        // Propose those entries, and begin the ReadIndex rounds.
         self.replica_set.flush(&mut self.ctx, quick_load);
-        // A group with one replica confirms at once, and a shard may have made the coordinator host leader ping.
+        // A group with one replica confirms at once, and a shard's message to another may have
+        // made the coordinator look for a leader.
         if self.ctx.router.has_local() {
-            self.converse(quick_load);
+            self.exchange_local_messages(quick_load);
         } else {
-            self.ctx.coordinator_host.relay(&mut self.ctx.router);
+            self.ctx.coordinator_host.route_effects(&mut self.ctx.router);
         }
     }
 
@@ -163,7 +177,7 @@ impl Worker {
         let now = router.now();
         let deadlines = [
             router.has_local().then_some(now),
-            router.routes.deadline(),
+            router.relay_table.deadline(),
             coordinator_host.deadline(),
             supervisor.as_ref().map(|supervisor| supervisor.deadline(now)),
             self.replica_set.deadline(now),
@@ -172,47 +186,48 @@ impl Worker {
         Some(deadlines.into_iter().flatten().min()?.max(now))
     }
 
-    /// Spares a leader a round: if this is a read or a lookup on its way to another node, and this worker holds
-    /// a replica of the shard, that replica vouches for the leader. Calling it is optional.
+    /// Spares a leader a ReadIndex round. If this is a read or a `CheckStatus` on its way to
+    /// another node, and this worker follows that shard's leader, the follower's acknowledgement is
+    /// attached. Calling it is optional.
     pub fn attach_leader_ack(&self, envelope: &mut Envelope) {
         if let (Endpoint::Group(shard), Message::Shard(message)) =
             (envelope.to.endpoint, &mut envelope.message)
             && let Some(leader_ack) = message.leader_ack()
         {
-            *leader_ack = self.replica_set.get(shard).and_then(Replica::leader_ack);
+            *leader_ack = self.replica_set.get(shard).and_then(|replica| replica.raft.leader_ack());
         }
     }
 
     /// Asks for an [`Effect::Slow`] about each request that takes at least this long.
-    pub fn set_slow_threshold(&mut self, threshold: Option<std::time::Duration>) {
-        self.ctx.coordinator_host.set_slow_threshold(threshold);
+    pub fn set_slow_threshold(&mut self, threshold: Option<Duration>) {
+        self.ctx.coordinator_host.coordinator.set_slow_threshold(threshold);
     }
 
     /// Whether it is worth asking [`Worker::refuses`] about new requests.
     pub fn is_shedding(&self, now: Instant) -> bool {
-        self.ctx.coordinator_host.coordinator().is_shedding(now)
+        self.ctx.coordinator_host.coordinator.is_shedding(now)
     }
 
     /// Whether the driver should answer `OVERLOADED` to a request for these keys, and spare itself
     /// the cost of making it. Calling it is optional.
     pub fn refuses(&mut self, keys: &[&[u8]], is_read: bool, has_time: bool, now: Instant) -> bool {
-        self.ctx.coordinator_host.coordinator_mut().refuses(keys, is_read, has_time, now)
+        self.ctx.coordinator_host.coordinator.refuses(keys, is_read, has_time, now)
     }
 
     /// The driver has just written part of a [bulk](Envelope::is_bulk) message. Its neighbours will
     /// not take this node for slow because that fills its link.
     pub fn note_bulk_transfer(&mut self) {
-        self.ctx.load_meter.note_bulk_transfer(self.ctx.router.now());
+        self.ctx.metrics_sampler.note_bulk_transfer(self.ctx.router.now());
     }
 
     /// Tells what TCP has sent to `peer` since the last call. Calling it is optional, but without it a
     /// node that loses packets is noticed only if many of its pings are late.
     pub fn note_packets(&mut self, peer: NodeId, count: PacketCount) {
-        self.ctx.load_meter.note_packets(peer, count);
+        self.ctx.metrics_sampler.note_packets(peer, count);
     }
 
     /// Changes what the leaders' caches may hold between them, which at first is `Config::memory`.
-    pub fn allow_cache(&mut self, bytes: usize) {
+    pub fn set_cache_allowance(&mut self, bytes: usize) {
         self.cache_allowance = bytes;
         self.replica_set.share_memory(bytes);
     }
@@ -230,47 +245,54 @@ impl Worker {
 
     /// Checks the consistency of the worker's state, just after a turn. It is too slow for a server.
     pub fn verify(&self) -> Consistency {
-        self.ctx.coordinator_host.coordinator().verify()?;
+        self.ctx.coordinator_host.coordinator.verify()?;
         self.ctx.supervisor.as_ref().map_or(Ok(()), Supervisor::verify)?;
-        self.replica_set.iter().try_for_each(|replica| replica.verify(self.ctx.router.now()))
+        self.replica_set.verify(self.ctx.router.now())
     }
 
+    /// The worker's state, for metrics and for checks.
     pub fn report(&self) -> Report {
         let WorkerContext { router, coordinator_host, .. } = &self.ctx;
         Report {
             counters: Counters {
-                answers: coordinator_host.coordinator().counters(),
+                answers: coordinator_host.coordinator.counters(),
                 ..router.counters
             },
             log_memory: self.replica_set.log_budget.used(),
             disk_full: self.replica_set.is_disk_full(),
             slow: self.replica_set.is_slow(router.node),
             draining: coordinator_host.is_draining(),
-            requests_in_flight: coordinator_host.coordinator().in_flight(),
-            hot_keys: coordinator_host.coordinator().hot_keys(router.now()),
+            requests_in_flight: coordinator_host.coordinator.in_flight(),
+            hot_keys: coordinator_host.coordinator.hot_keys(router.now()),
             replicas: self.replica_set.iter().map(|replica| replica.state(router.now())).collect(),
         }
     }
 
-    /// Lets the worker's parts talk until they have nothing more to say to each other.
-    fn converse(&mut self, quick_load: &mut QuickLoad) {
+    /// Delivers the messages from one of the worker's parts to another, until there are none left
+    /// or `MAX_PASSES` have been made.
+    fn exchange_local_messages(&mut self, quick_load: &mut QuickLoad) {
         for pass in 0.. {
             let ctx = &mut self.ctx;
-            self.replica_set.relay(ctx, quick_load);
-            ctx.coordinator_host.relay(&mut ctx.router);
-            if ctx.supervisor.as_mut().is_some_and(|supervisor| supervisor.relay(&mut ctx.router)) {
+            self.replica_set.route_effects(ctx, quick_load);
+            ctx.coordinator_host.route_effects(&mut ctx.router);
+            if ctx
+                .supervisor
+                .as_mut()
+                .is_some_and(|supervisor| supervisor.route_effects(&mut ctx.router))
+            {
                 self.replica_set.touch(GroupId::MAP);
             }
             if !ctx.router.has_local() || pass == MAX_PASSES {
                 return;
             }
             while let Some(input) = self.ctx.router.next_local() {
-                self.take(input);
+                self.dispatch(input);
             }
         }
     }
 
-    fn take_stock(&mut self) {
+    /// Divides the cache anew if the leaderships have changed, and informs the supervisor.
+    fn report_status(&mut self) {
         let WorkerContext { router, coordinator_host, leader_states_changed, .. } = &mut self.ctx;
         if std::mem::take(leader_states_changed) {
             self.replica_set.share_memory(self.cache_allowance);
@@ -283,12 +305,13 @@ impl Worker {
         );
     }
 
-    fn take(&mut self, input: Input) {
+    /// Gives an input to the part that it is for.
+    fn dispatch(&mut self, input: Input) {
         let ctx = &mut self.ctx;
         let now = ctx.router.now();
         match input {
             Input::Request(ticket, request) => {
-                ctx.coordinator_host.submit(ticket, request, &mut ctx.router);
+                ctx.coordinator_host.coordinator.submit(ticket, request, &mut ctx.router.clock);
             }
             Input::Locate(ticket, key) => {
                 let follows = |shard| self.replica_set.get(shard).and_then(Replica::leader);
@@ -299,9 +322,9 @@ impl Worker {
             Input::Unreachable(peer) => ctx.router.tell_supervisor(WorkerReport::Silent(peer)),
             Input::PeerExited(peer) => {
                 self.replica_set.note_exit(peer);
-                ctx.coordinator_host.note_exit(peer, &ctx.router);
+                ctx.coordinator_host.coordinator.note_exit(peer, now);
             }
-            Input::Disk(event) => self.disk_event(event),
+            Input::Disk(event) => self.handle_disk_event(event),
             Input::DiskUsage(usage) => {
                 self.replica_set.set_disk_usage(usage.clone());
                 if let Some(supervisor) = &mut ctx.supervisor {
@@ -309,56 +332,59 @@ impl Worker {
                 }
             }
             Input::WorkerMessage(WorkerMessage(WorkerMessageKind::SupervisorCommand(command))) => {
-                self.handle_control(command)
+                self.handle_command(command)
             }
             Input::WorkerMessage(WorkerMessage(WorkerMessageKind::WorkerReport {
                 worker,
                 report,
             })) => {
                 let (supervisor, router) = ctx.supervisor();
-                supervisor.hear(worker, report, router);
+                supervisor.receive_report(worker, report, router);
             }
             Input::ConsoleMetrics(console_metrics) => {
                 ctx.agent().set_console_metrics(console_metrics)
             }
             Input::Drain => {
-                let limit = ctx.tuning.drain_limit;
+                let limit = ctx.tuning.drain_timeout;
                 let (supervisor, router) = ctx.supervisor();
                 supervisor.drain(limit, router);
             }
         }
     }
 
-    /// Anything may arrive from the network, so only the pairings named here get through.
+    /// Gives a message to its receiver. Anything may arrive from the network, so only the
+    /// combinations of sender, receiver and protocol that are named here get through.
     fn deliver(&mut self, envelope: Envelope) {
         let ctx = &mut self.ctx;
+        // Drop what a lost node sends, and forward what is only passing through.
         if self.fence.rejects(envelope.from.node, &envelope.message, &mut ctx.router) {
             return;
         }
         if envelope.relay.is_none() {
-            ctx.router.routes.heard_from(envelope.from.node, &envelope.message);
+            ctx.router.relay_table.heard_from(envelope.from.node, &envelope.message);
         } else if envelope.to.node != ctx.router.node {
             return ctx.router.forward(envelope);
         }
         let Envelope { from, to, clock, pressure, message, relay } = envelope;
         ctx.router.clock.observe(clock);
-        // A stranger greets the agent without knowing whose it is.
+        // A node that wants to join contacts the agent without knowing whose it is.
         let for_this_node = to.node == ctx.router.node || to.endpoint == Endpoint::Agent;
         if !for_this_node || !ctx.router.owns(to.endpoint) {
             ctx.router.counters.dropped += 1;
             return;
         }
         match (from.endpoint, to.endpoint, message) {
+            // The commit protocol and reads.
             (
                 Endpoint::Coordinator(_) | Endpoint::Group(_),
                 Endpoint::Group(shard),
                 Message::Shard(message),
             ) if shard != GroupId::MAP => {
                 self.status_reporter.note_change();
-                ctx.load_meter.note_request();
+                ctx.metrics_sampler.note_request();
                 match self.replica_set.touch(shard) {
                     Some(replica) => replica.serve(from, message, ctx),
-                    None => replica::turn_away(shard, None, from, message, &mut ctx.router),
+                    None => replica::redirect(shard, None, from, message, &mut ctx.router),
                 }
             }
             // A shard's messages are routed by the coordinator beside it, which must hear of misses.
@@ -370,18 +396,20 @@ impl Worker {
             ) if ctx.coordinator_host.is_shard(shard) => {
                 ctx.coordinator_host.receive(from, message, pressure, &mut ctx.router);
             }
+            // Between the replicas of one group.
             (Endpoint::Group(sender), Endpoint::Group(group), Message::Replication(message))
                 if sender == group =>
             {
-                self.replica_set.replicate(group, from.node, message);
+                self.replica_set.receive_raft_message(group, from.node, message);
             }
             (Endpoint::Group(sender), Endpoint::Group(shard), Message::LeaderTransfer(message))
                 if sender == shard && shard != GroupId::MAP =>
             {
                 if let Some(replica) = self.replica_set.touch(shard) {
-                    replica.hear(from.node, message, ctx);
+                    replica.receive_transfer_message(from.node, message, ctx);
                 }
             }
+            // From a loss-of-quorum recovery to a replica.
             (Endpoint::Agent, Endpoint::Group(group), Message::Placement(message))
                 if matches!(*message, placement::Message::Inspect { .. }) =>
             {
@@ -391,6 +419,7 @@ impl Worker {
                     replica.inspect(from.node, run, inspection, ctx);
                 }
             }
+            // For the supervisor's parts.
             (sender, Endpoint::Agent, Message::Placement(message))
                 if sender == Endpoint::Agent
                     || matches!(*message, placement::Message::Inspected { .. }) =>
@@ -399,9 +428,9 @@ impl Worker {
                 ctx.agent().receive(from.node, *message, now);
             }
             (Endpoint::Agent, Endpoint::Agent, Message::Link(message)) => {
-                let way_back = relay.map(|path| path.reversed()).unwrap_or_default();
+                let return_path = relay.map(|path| path.reversed()).unwrap_or_default();
                 let (supervisor, router) = ctx.supervisor();
-                supervisor.receive_link_message(from.node, way_back, message, router);
+                supervisor.receive_link_message(from.node, return_path, message, router);
             }
             (Endpoint::Agent, Endpoint::Agent, Message::Health(message)) => {
                 let (supervisor, router) = ctx.supervisor();
@@ -411,12 +440,12 @@ impl Worker {
         }
     }
 
-    fn disk_event(&mut self, event: DiskEvent) {
+    fn handle_disk_event(&mut self, event: DiskEvent) {
         let ctx = &mut self.ctx;
         match event {
             DiskEvent::Replica { group, replica: id, done } => {
                 if let DiskCompletion::Appended { sync_seq, write } = done {
-                    ctx.load_meter.note_appended(group, write, ctx.router.now());
+                    ctx.metrics_sampler.note_appended(group, write, ctx.router.now());
                     self.status_reporter.synced(sync_seq);
                 }
                 if let Some(replica) = self.replica_set.touch(group) {
@@ -435,7 +464,9 @@ impl Worker {
                     supervisor.agent().set_disk_full(full);
                 }
             }
-            DiskEvent::Damaged { group: Some(group), .. } => self.replica_set.lose(group, ctx),
+            DiskEvent::Damaged { group: Some(group), .. } => {
+                self.replica_set.stop_damaged(group, ctx)
+            }
             DiskEvent::Damaged { group: None, detail } => {
                 ctx.router.emit(Effect::Stop(Stop::Damaged(detail)));
             }
@@ -443,35 +474,35 @@ impl Worker {
         }
     }
 
-    fn handle_control(&mut self, command: SupervisorCommand) {
+    fn handle_command(&mut self, command: SupervisorCommand) {
         match command {
             SupervisorCommand::Adopt(view) => {
                 self.fence.adopt(&view.map);
-                self.ctx.coordinator_host.route_by(&view.map);
+                self.ctx.coordinator_host.set_map(&view.map);
                 self.replica_set.adopt(&view, &mut self.ctx);
-                let budget = (self.memory / IN_FLIGHT_DIVISOR).max(LEAST_FOR_A_LOG);
+                let budget = (self.memory / IN_FLIGHT_DIVISOR).max(MIN_LOG_BYTES);
                 let replicas = self.replica_set.iter().count().max(1);
                 self.replica_set.log_budget.set_limit(budget, replicas);
                 let each = budget / replicas;
                 for replica in self.replica_set.touch_all() {
-                    replica.set_log_memory(each.max(LEAST_FOR_A_LOG), &self.ctx.tuning);
+                    replica.set_log_memory(each.max(MIN_LOG_BYTES), &self.ctx.tuning);
                 }
                 self.status_reporter.send_this_turn();
             }
             SupervisorCommand::Reroute(peer, relays) => {
-                self.ctx.router.routes.set_relays(peer, relays)
+                self.ctx.router.relay_table.set_relays(peer, relays)
             }
             SupervisorCommand::TrustDisk => {
-                self.replica_set.touch_all().for_each(Replica::trust_disk)
+                self.replica_set.touch_all().for_each(|replica| replica.raft.trust_disk())
             }
             SupervisorCommand::SlowNodes(nodes) => {
                 self.replica_set.set_slow_nodes(nodes);
                 let is_slow = self.replica_set.is_slow(self.ctx.router.node);
-                self.ctx.coordinator_host.coordinator_mut().set_slow(is_slow);
+                self.ctx.coordinator_host.coordinator.set_slow(is_slow);
             }
             SupervisorCommand::Drain => {
                 self.ctx.coordinator_host.begin_drain();
-                self.replica_set.touch_all().for_each(Replica::resign);
+                self.replica_set.touch_all().for_each(|replica| replica.raft.resign());
             }
         }
     }

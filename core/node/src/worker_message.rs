@@ -1,4 +1,6 @@
-//! What the workers of one node tell each other. They share no memory that changes.
+//! The messages between the workers of one node, which share no mutable memory.
+//!
+//! Unlike an envelope, such a message is never lost, repeated or reordered.
 
 use std::sync::Arc;
 
@@ -18,7 +20,9 @@ pub(crate) enum WorkerMessageKind {
 /// From the supervisor to every worker, its own included.
 #[derive(Debug, Clone)]
 pub(crate) enum SupervisorCommand {
+    /// Run the replicas of this view, and route by its map.
     Adopt(Arc<PlacementView>),
+    /// Transfer every leadership, since the node is about to exit.
     Drain,
     /// An operator says that the disk is current.
     TrustDisk,
@@ -31,11 +35,13 @@ pub(crate) enum SupervisorCommand {
 /// From a worker to the supervisor.
 #[derive(Debug, Clone)]
 pub(crate) enum WorkerReport {
+    /// The state of the worker's replicas.
     WorkerStatus(WorkerStatus),
     /// This replica is damaged and has been stopped.
     Lost(GroupId, ReplicaId),
     /// This peer has left the worker's messages unanswered, or could not be dialled.
     Silent(NodeId),
+    /// What the worker has measured of itself, for the slow-node detector.
     NodeMetrics(NodeMetrics),
 }
 
@@ -45,6 +51,6 @@ pub(crate) struct WorkerStatus {
     pub replicas: Vec<ReplicaReport>,
     /// The highest sync sequence number that the disk has reported.
     pub sync_seq: u64,
-    /// The worker was told to drain, and has nothing left to hand over.
+    /// The worker was told to drain, and has nothing left to transfer.
     pub drained: bool,
 }

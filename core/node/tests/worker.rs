@@ -44,7 +44,7 @@ fn from_peer(from: Endpoint, to: Endpoint, clock: Timestamp, message: Message) -
 }
 
 /// Passes on the notes among `effects`, and returns what the sibling then does.
-fn pass_notes(effects: Vec<Effect>, sibling: &mut Worker) -> Vec<Effect> {
+fn pass_worker_messages(effects: Vec<Effect>, sibling: &mut Worker) -> Vec<Effect> {
     let notes = effects.into_iter().filter_map(|effect| match effect {
         Effect::WorkerMessage(_, worker_message) => Some(Input::WorkerMessage(worker_message)),
         _ => None,
@@ -88,7 +88,7 @@ fn a_missing_replica_says_so_with_a_clock_that_has_caught_up() {
 }
 
 #[test]
-fn messages_that_make_no_sense_for_their_place_are_dropped() {
+fn messages_that_make_no_sense_for_their_endpoint_are_dropped() {
     let groups = [GroupId(0), GroupId(1), GroupId::MAP].map(Endpoint::Group);
     let places =
         [&groups[..], &[Endpoint::Agent, Endpoint::Coordinator(0), Endpoint::Coordinator(9)]];
@@ -114,13 +114,13 @@ fn a_node_has_drained_once_all_of_its_workers_have() {
     let (mut first, mut second) = (worker(0), worker(1));
     let orders = turn(&mut first, START, [Input::Drain]);
     assert!(!has_drained(&orders));
-    let report = pass_notes(orders, &mut second);
-    assert!(has_drained(&pass_notes(report, &mut first)));
+    let report = pass_worker_messages(orders, &mut second);
+    assert!(has_drained(&pass_worker_messages(report, &mut first)));
 }
 
 #[test]
 fn draining_ends_at_its_limit_whatever_is_left() {
-    let (mut first, limit) = (worker(0), Tuning::default().drain_limit);
+    let (mut first, limit) = (worker(0), Tuning::default().drain_timeout);
     turn(&mut first, START, [Input::Drain]);
     assert!(!has_drained(&turn(&mut first, START + (limit - Duration::from_millis(1)), [])));
     assert!(has_drained(&turn(&mut first, START + limit, [])));

@@ -91,7 +91,7 @@ pub struct Leader {
 
 impl Leader {
     /// The rows that [`Leader::new`] needs.
-    pub fn ledger_query() -> Query {
+    pub fn txn_records_query() -> Query {
         Query::Prefix(Blob::new(row_keys::TXN_RECORDS))
     }
 
@@ -365,8 +365,8 @@ impl Leader {
     }
 
     /// Some of the keys in memory, for an [`Standby`] to load.
-    pub fn brief(&self, from: u32) -> WarmupKeys {
-        self.cache.brief(from)
+    pub fn warmup_keys(&self, from: u32) -> WarmupKeys {
+        self.cache.warmup_keys(from)
     }
 
     /// How much memory cached keys and their recent versions may take.

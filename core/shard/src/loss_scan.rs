@@ -72,7 +72,7 @@ struct Written<'a> {
 }
 
 impl LogScan {
-    /// `txn_records` answers [`Leader::ledger_query`](crate::Leader::ledger_query).
+    /// `txn_records` answers [`Leader::txn_records_query`](crate::Leader::txn_records_query).
     pub fn new(shard: GroupId, shards: u16, txn_records: Vec<Row>) -> LogScan {
         LogScan {
             shard,

@@ -41,7 +41,7 @@ pub struct Standby {
 }
 
 impl Standby {
-    /// Starts from the answer to [`Leader::ledger_query`](crate::Leader::ledger_query). The engine
+    /// Starts from the answer to [`Leader::txn_records_query`](crate::Leader::txn_records_query). The engine
     /// must hold every entry that came before those rows, and no later one may go unfollowed.
     pub fn new(rows: Vec<Row>, tuning: Tuning) -> Result<Standby, Malformed> {
         let cache = Cache::tuned(&tuning);

@@ -448,7 +448,7 @@ impl Cluster {
             let now = process.clock.read(self.now);
             self.worst_wall_error = self.worst_wall_error.max(process.wall_error);
             thread.worker.set_wall(now, wall_time(self.now) + process.wall_error);
-            thread.worker.measure_load(now, || thread.cpu_time);
+            thread.worker.sample_metrics(now, || thread.cpu_time);
             let mut cost = TurnCost::begin(self.setup.slowdown);
             let woke = Time(self.now.0.saturating_sub(self.setup.wake_up.as_nanos() as u64));
             let woke = process.clock.read(woke.max(thread.stuck_until).min(self.now));

@@ -173,7 +173,7 @@ fn shrunken_tuning(rng: &mut SeededRng) -> Tuning {
             coordinator.admission_interval => [millis(20)];
             shard.lock_delay_target => [millis(5)];
             replication.backlog_bytes => [5000];
-            all.max_held => [0, 2];
+            all.max_pending_messages => [0, 2];
             all.delay_target => [millis(2)];
         }
     }

@@ -1,13 +1,16 @@
-//! A planned leader transfer, which clients should hardly notice.
+//! The warm-up before a planned leader transfer, which clients should hardly notice.
+//!
+//! Raft's own transfer only brings the transferee's log up to date. Ours also fills its cache first,
+//! as TiKV's does, because a follower here has no keys in memory.
 //!
 //! ```text
 //! leader                     transferee
-//!   │──Prepare──────────────►│ reads the ledger, and follows the log from there
+//!   │──Prepare──────────────►│ reads the transaction records, and follows the log from there
 //!   │◄─Ask───────────────────│
-//!   │──List of warm-up keys─────────────►│ loads those keys, a few at a time, and asks for more
+//!   │──WarmupKeys───────────►│ loads those keys, a few at a time, and asks for more
 //!   │◄─Ready─────────────────│
-//!   │    the leader's last entry lowers the read-timestamp bound, so that the transferee's clock need not leap
-//!   │    Raft passes the lead; the transferee opens as soon as its first entry commits
+//!   │    the leader's last entry lowers `max_read_ts`, so that the transferee's clock need not leap
+//!   │    Raft passes the lead; the transferee serves as soon as its first entry commits
 //!   └──NotLeading──► everyone who has lately called, and who then finds the transferee
 //! ```
 //!
@@ -17,20 +20,21 @@
 use std::{collections::VecDeque, time::Duration};
 
 use tallyport_model::{
-    Address, Endpoint, HashSet, Instant, Message, NodeId, coverage,
-    leader_transfer::{self, Cached},
+    Address, Endpoint, HashSet, Instant, Message, NodeId, ReplicaId, coverage,
+    leader_transfer::{Cached, Message as TransferMessage},
     protocol::ToCoordinator,
 };
 
 use super::Replica;
 use crate::context::WorkerContext;
 
-/// How often the leader tells its transferee to prepare, and how long the transferee goes on without hearing so.
-const REMIND_EVERY: Duration = Duration::from_millis(50);
-const LAPSE: Duration = Duration::from_millis(500);
+/// How often the leader tells its transferee to prepare.
+const REMINDER_INTERVAL: Duration = Duration::from_millis(50);
+/// How long the transferee goes on without being told again.
+const WARMUP_TIMEOUT: Duration = Duration::from_millis(500);
 /// A worker's transferees together load this many keys this often, which leaves it time for requests.
-const WARMUP_BATCH: usize = 32;
-const WARMUP_BATCH_EVERY: Duration = Duration::from_millis(4);
+const WARMUP_BATCH_KEYS: usize = 32;
+const WARMUP_BATCH_INTERVAL: Duration = Duration::from_millis(4);
 /// Any further callers learn of the leader transfer when they next call.
 const MAX_CALLERS: usize = 4096;
 
@@ -40,41 +44,43 @@ pub(super) struct OutgoingTransfer {
     /// The node that has said that it is ready to lead.
     ready: Option<NodeId>,
     next_reminder: Instant,
+    /// Who has sent requests during the transfer, and must be told of the new leader.
     callers: HashSet<Address>,
 }
 
 /// The transferee's side.
 pub(super) struct WarmUp {
     leader: NodeId,
-    lapses: Instant,
+    expires: Instant,
     /// What is left of the last list of warm-up keys, and where the next starts.
     to_load: VecDeque<Cached>,
     next: Option<u32>,
     /// Whether it has asked for more, or said that it is ready, since the last reminder.
-    has_spoken: bool,
+    has_replied: bool,
     next_warmup_batch: Option<Instant>,
 }
 
 impl Replica {
-    pub fn hear(
+    /// Takes a message from the other side of a transfer. One that is stale is ignored.
+    pub fn receive_transfer_message(
         &mut self,
         from: NodeId,
-        message: leader_transfer::Message,
+        message: TransferMessage,
         ctx: &mut WorkerContext,
     ) {
-        self.relay_raft(ctx);
+        self.route_raft_effects(ctx);
         match message {
-            leader_transfer::Message::Prepare if self.leader() == Some(from) && !self.has_won() => {
+            TransferMessage::Prepare if self.leader() == Some(from) && !self.has_won() => {
                 self.prepare_to_lead(from, ctx);
             }
-            leader_transfer::Message::Prepare => {}
-            leader_transfer::Message::Ask { from: endpoint } => {
+            TransferMessage::Prepare => {}
+            TransferMessage::Ask { from: position } => {
                 if let Some(leader) = self.leader_state.leader() {
-                    let warmup_keys = Box::new(leader.brief(endpoint));
-                    self.say(from, leader_transfer::Message::WarmupKeys(warmup_keys), ctx);
+                    let warmup_keys = Box::new(leader.warmup_keys(position));
+                    self.send_transfer_message(from, TransferMessage::WarmupKeys(warmup_keys), ctx);
                 }
             }
-            leader_transfer::Message::WarmupKeys(warmup_keys) => {
+            TransferMessage::WarmupKeys(warmup_keys) => {
                 if let Some(warm_up) = &mut self.warm_up
                     && warm_up.next == Some(warmup_keys.from)
                 {
@@ -83,36 +89,36 @@ impl Replica {
                         standby.expect(warmup_keys.total);
                     }
                     (warm_up.to_load, warm_up.next) = (warmup_keys.keys.into(), warmup_keys.next);
-                    warm_up.has_spoken = false;
+                    warm_up.has_replied = false;
                 }
             }
-            leader_transfer::Message::Ready
-                if self.raft.transferee().is_some_and(|it| it.node() == from) =>
+            TransferMessage::Ready
+                if self.raft.transferee().is_some_and(|transferee| transferee.node() == from) =>
             {
                 coverage::reached("a transferee is ready to lead");
-                self.outgoing_transfer
-                    .iter_mut()
-                    .for_each(|outgoing_transfer| outgoing_transfer.ready = Some(from));
+                if let Some(transfer) = &mut self.outgoing_transfer {
+                    transfer.ready = Some(from);
+                }
             }
-            leader_transfer::Message::Ready => {}
+            TransferMessage::Ready => {}
         }
     }
 
+    /// Begins a warm-up, or prolongs the one under way.
     fn prepare_to_lead(&mut self, leader: NodeId, ctx: &mut WorkerContext) {
-        let lapses = ctx.router.now() + LAPSE;
+        let expires = ctx.router.now() + WARMUP_TIMEOUT;
         if let Some(warm_up) = &mut self.warm_up {
-            (warm_up.leader, warm_up.lapses, warm_up.has_spoken) = (leader, lapses, false);
+            (warm_up.leader, warm_up.expires, warm_up.has_replied) = (leader, expires, false);
         } else if self.raft.warm_up() {
-            self.relay_raft(ctx);
+            self.route_raft_effects(ctx);
             self.leader_state.warm_up(ctx);
-            let (to_load, has_spoken, next_warmup_batch) = Default::default();
             self.warm_up = Some(WarmUp {
                 leader,
-                lapses,
-                to_load,
+                expires,
+                to_load: VecDeque::new(),
                 next: Some(0),
-                has_spoken,
-                next_warmup_batch,
+                has_replied: false,
+                next_warmup_batch: None,
             });
         }
     }
@@ -120,7 +126,7 @@ impl Replica {
     /// The leader's part of a turn.
     pub(super) fn prepare_transferee(&mut self, ctx: &mut WorkerContext) {
         let now = ctx.router.now();
-        let Some(transferee) = self.raft.transferee().map(|it| it.node()) else {
+        let Some(transferee) = self.raft.transferee().map(ReplicaId::node) else {
             self.outgoing_transfer.take_if(|_| !self.raft.is_transferring_leadership());
             return;
         };
@@ -133,11 +139,11 @@ impl Replica {
             next_reminder: now,
             callers: HashSet::default(),
         };
-        let outgoing_transfer = self.outgoing_transfer.get_or_insert_with(fresh);
-        outgoing_transfer.transferee = transferee;
-        if outgoing_transfer.next_reminder <= now {
-            outgoing_transfer.next_reminder = now + REMIND_EVERY;
-            self.say(transferee, leader_transfer::Message::Prepare, ctx);
+        let transfer = self.outgoing_transfer.get_or_insert_with(fresh);
+        transfer.transferee = transferee;
+        if transfer.next_reminder <= now {
+            transfer.next_reminder = now + REMINDER_INTERVAL;
+            self.send_transfer_message(transferee, TransferMessage::Prepare, ctx);
         }
     }
 
@@ -151,15 +157,15 @@ impl Replica {
     }
 
     pub(super) fn note_caller(&mut self, caller: Address) {
-        if let Some(outgoing_transfer) =
+        if let Some(transfer) =
             self.outgoing_transfer.as_mut().filter(|it| it.callers.len() < MAX_CALLERS)
         {
-            outgoing_transfer.callers.insert(caller);
+            transfer.callers.insert(caller);
         }
     }
 
     /// What a deposed leader was doing is lost, and its callers should not have to wait to learn so.
-    pub(super) fn begin_transfer(&mut self, ctx: &mut WorkerContext) {
+    pub(super) fn redirect_callers(&mut self, ctx: &mut WorkerContext) {
         let Some(OutgoingTransfer { transferee, callers, .. }) = self.outgoing_transfer.take()
         else {
             return;
@@ -175,7 +181,7 @@ impl Replica {
     pub(super) fn warm_up(&mut self, ctx: &mut WorkerContext) {
         let Some(warm_up) = &mut self.warm_up else { return };
         let now = ctx.router.now();
-        if warm_up.lapses <= now || !self.raft.is_warming_up() {
+        if warm_up.expires <= now || !self.raft.is_warming_up() {
             coverage::reached("a warm-up comes to nothing");
             self.warm_up = None;
             self.raft.end_warm_up();
@@ -184,30 +190,36 @@ impl Replica {
         if self.leader_state.standby_mut().is_none() {
             return;
         }
+
+        // Keep up with the log, and wait for the last batch of keys.
         self.leader_state.follow(self.raft.follow(), self.raft.last_stored(), ctx);
         if self.leader_state.is_loading() {
             return;
         }
+
+        // Ask for more keys, or say that the warm-up is over. A full cache ends it early.
         if !self.leader_state.standby_mut().is_some_and(|standby| standby.has_room()) {
             (warm_up.to_load, warm_up.next) = Default::default();
         }
         if warm_up.to_load.is_empty() {
             warm_up.next_warmup_batch = None;
-            if !std::mem::replace(&mut warm_up.has_spoken, true) {
-                let ask = |from| leader_transfer::Message::Ask { from };
-                let message = warm_up.next.map_or(leader_transfer::Message::Ready, ask);
+            if !std::mem::replace(&mut warm_up.has_replied, true) {
+                let ask = |from| TransferMessage::Ask { from };
+                let message = warm_up.next.map_or(TransferMessage::Ready, ask);
                 let leader = warm_up.leader;
-                self.say(leader, message, ctx);
+                self.send_transfer_message(leader, message, ctx);
             }
             return;
         }
-        let book = || {
+
+        // Load the next batch when it is this replica's turn.
+        let reserve_turn = || {
             let due = ctx.next_warmup_batch.max(now);
-            ctx.next_warmup_batch = due + WARMUP_BATCH_EVERY;
+            ctx.next_warmup_batch = due + WARMUP_BATCH_INTERVAL;
             due
         };
-        if *warm_up.next_warmup_batch.get_or_insert_with(book) <= now {
-            let count = WARMUP_BATCH.min(warm_up.to_load.len());
+        if *warm_up.next_warmup_batch.get_or_insert_with(reserve_turn) <= now {
+            let count = WARMUP_BATCH_KEYS.min(warm_up.to_load.len());
             self.leader_state.warm(warm_up.to_load.drain(..count), ctx);
             // With nothing to load, no answer from the disk will bring the next turn.
             warm_up.next_warmup_batch = None;
@@ -219,7 +231,12 @@ impl Replica {
         self.warm_up.as_ref()?.next_warmup_batch
     }
 
-    fn say(&self, node: NodeId, message: leader_transfer::Message, ctx: &mut WorkerContext) {
+    fn send_transfer_message(
+        &self,
+        node: NodeId,
+        message: TransferMessage,
+        ctx: &mut WorkerContext,
+    ) {
         let endpoint = Endpoint::Group(self.group);
         ctx.router.send(endpoint, Address { node, endpoint }, Message::LeaderTransfer(message));
     }

@@ -1,4 +1,5 @@
-//! A replica's part in `tallyport recover`: answering inspections, and carrying out a rebuild.
+//! A replica's part in loss-of-quorum recovery, which `tallyport recover` runs: answering inspections,
+//! and carrying out a rebuild.
 //!
 //! An inspection reads only the disk, one page of the log at a time, so it works on a replica that
 //! has no leader and holds up no other work.
@@ -87,10 +88,10 @@ impl Replica {
             last: Position::default(),
             is_whole_log: false,
         }));
-        let query = Leader::ledger_query();
-        self.ask_disk(DiskOp::OpenSnapshot { snapshot: tag }, ctx);
-        self.ask_disk(DiskOp::LoadSnapshot { snapshot: tag, load: tag, query }, ctx);
-        self.ask_disk(DiskOp::CloseSnapshot { snapshot: tag }, ctx);
+        let query = Leader::txn_records_query();
+        self.submit_to_disk(DiskOp::OpenSnapshot { snapshot: tag }, ctx);
+        self.submit_to_disk(DiskOp::LoadSnapshot { snapshot: tag, load: tag, query }, ctx);
+        self.submit_to_disk(DiskOp::CloseSnapshot { snapshot: tag }, ctx);
     }
 
     pub(super) fn is_for_inspector(&self, done: &DiskCompletion) -> bool {
@@ -107,6 +108,7 @@ impl Replica {
     pub(super) fn continue_inspection(&mut self, done: DiskCompletion, ctx: &mut WorkerContext) {
         let Some(mut inspector) = self.inspector.take() else { return };
         let Some(log) = self.raft.log_state().filter(|log| log.has_rows) else { return };
+        // Take in what the disk has read.
         match done {
             DiskCompletion::SnapshotOpened { applied, .. } => {
                 // A new group's log starts after index 1, and its engine has never been written.
@@ -123,6 +125,8 @@ impl Replica {
             self.inspector = Some(inspector);
             return;
         };
+
+        // Fetch the next page of the log, or answer if there is none.
         if inspector.next == 0 {
             inspector.choose_entries(self.group, stored, log);
         }
@@ -138,13 +142,13 @@ impl Replica {
             return self.finish_inspection(*inspector, log, ctx);
         }
         let (fetch, last) = (inspector.tag, last.min(first + PAGE_ENTRIES));
-        self.ask_disk(DiskOp::Fetch { fetch, first, last, max_bytes: PAGE_BYTES }, ctx);
+        self.submit_to_disk(DiskOp::Fetch { fetch, first, last, max_bytes: PAGE_BYTES }, ctx);
         self.inspector = Some(inspector);
     }
 
     fn finish_inspection(&self, inspector: Inspector, log: LogState, ctx: &mut WorkerContext) {
         let Inspector { asker, run, inspection, scan, last, is_whole_log, .. } = inspector;
-        let scan = scan.expect("the ledger has been loaded");
+        let scan = scan.expect("the transaction records have been loaded");
         let result = match inspection {
             Inspection::Summarize => scan.summarize().map(|summary| {
                 InspectionResult::Survivor(self.survivor(LogState { last, ..log }, Some(summary)))
@@ -170,7 +174,7 @@ impl Replica {
         ctx.router.send(Endpoint::Group(self.group), to, Message::Placement(Box::new(message)));
     }
 
-    fn ask_disk(&self, work: DiskOp, ctx: &mut WorkerContext) {
+    fn submit_to_disk(&self, work: DiskOp, ctx: &mut WorkerContext) {
         let request = DiskRequest::Replica { group: self.group, replica: self.id(), work };
         ctx.router.emit(Effect::Disk(request));
     }
@@ -190,7 +194,7 @@ impl Inspector {
     }
 
     fn read(&mut self, entries: &[Entry], committed: u64) -> Result<(), Malformed> {
-        let scan = self.scan.as_mut().expect("entries are fetched after the ledger");
+        let scan = self.scan.as_mut().expect("entries are fetched after the transaction records");
         for Entry { position, kind, body } in entries {
             self.next = position.index + 1;
             if *kind != EntryKind::Rows {

@@ -40,7 +40,7 @@ pub struct Shard {
 
 impl Shard {
     pub fn elect(rows: BTreeMap<Blob, Blob>, tuning: &Tuning, mut clock: Clock) -> Shard {
-        let (txn_records, seed) = (Leader::ledger_query().answer(&rows), clock.now().0);
+        let (txn_records, seed) = (Leader::txn_records_query().answer(&rows), clock.now().0);
         let leader =
             Leader::new(txn_records, tuning.clone(), seed, &mut clock).expect("rows decode");
         Shard::new(leader, clock, rows)
@@ -142,7 +142,7 @@ impl Shard {
         let left = report.open_intents + report.records + report.waiting + report.cached_bytes;
         assert_eq!(left, 0, "left over: {report:?}");
         assert_eq!(report.pins + self.views.len(), 0, "a pin is left");
-        let mut txn_records = Leader::ledger_query().answer(&self.rows);
+        let mut txn_records = Leader::txn_records_query().answer(&self.rows);
         // Marks have names of two bytes, and intents and pages longer ones.
         txn_records.retain(|row| row.name.len() > 2);
         assert!(txn_records.is_empty(), "more than the marks is left in {txn_records:?}");

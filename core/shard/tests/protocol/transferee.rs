@@ -19,7 +19,7 @@ pub struct Transferee {
 impl Transferee {
     pub fn of(shard: &Shard) -> Transferee {
         let (rows, followed) = (shard.committed_rows(), shard.committed);
-        let txn_records = Leader::ledger_query().answer(&rows);
+        let txn_records = Leader::txn_records_query().answer(&rows);
         let standby = Standby::new(txn_records, Tuning::default());
         let (standby, unstored, loads) = (standby.expect("rows decode"), vec![], vec![]);
         Transferee { standby, rows, followed, unstored, loads }
@@ -41,7 +41,7 @@ impl Transferee {
 
     /// Reads all that the leader has in memory from the engine, as that is now.
     pub fn begin_loads(&mut self, shard: &Shard) {
-        for effect in self.standby.warm(shard.leader.brief(0).keys.into_iter()) {
+        for effect in self.standby.warm(shard.leader.warmup_keys(0).keys.into_iter()) {
             let Effect::Load { load, query } = effect else { panic!("{effect:?} is no load") };
             self.loads.push((load, query.answer(&self.rows)));
         }

@@ -126,7 +126,7 @@ impl Driver {
             let now = self.dispatcher.node.now();
             self.worker.set_wall(now, system::wall_time());
             let polled = self.pacer.polling_time();
-            self.worker.measure_load(now, || system::thread_cpu_time().saturating_sub(polled));
+            self.worker.sample_metrics(now, || system::thread_cpu_time().saturating_sub(polled));
             self.pacer.count(events.iter().count());
             for event in events.iter().filter(|event| event.token() != MAIL) {
                 if event.token().0 < peers::FIRST_TOKEN {
@@ -252,7 +252,7 @@ impl Driver {
                 Mail::PolicyChanged => {
                     self.clients.enforce(self.dispatcher.node.authenticator.policy())
                 }
-                Mail::CacheAllowance(bytes) => self.worker.allow_cache(bytes),
+                Mail::CacheAllowance(bytes) => self.worker.set_cache_allowance(bytes),
                 Mail::Peer(peer) => self.dispatcher.peers.accept(*peer, now),
                 Mail::Resolved(resolved) => self.dispatcher.peers.resolved(*resolved, now),
                 Mail::DialFailed(peer) => {

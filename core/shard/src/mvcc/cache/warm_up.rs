@@ -24,7 +24,7 @@ const WARMUP_KEYS_PLACES: Threshold = Threshold::new(512, 6);
 
 impl Cache {
     /// Keys take the first free place, so those that are wanted most tend to come first.
-    pub fn brief(&self, from: u32) -> WarmupKeys {
+    pub fn warmup_keys(&self, from: u32) -> WarmupKeys {
         let end = self.keys.capacity().min(from as usize + WARMUP_KEYS_PLACES.get());
         let keys = (from..end as u32).map(KeyId).filter_map(|id| {
             let key = self.get(id)?;

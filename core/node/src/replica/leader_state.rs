@@ -1,8 +1,9 @@
-//! What a replica runs while it leads: a shard's [`Leader`], or for the map's group the planner.
+//! The state machine that a replica runs while it leads: a shard's [`Leader`], or for the map's group
+//! the planner.
 //!
-//! A leader state lasts for one leadership. It is built from the ledger rows in the engine and thrown
-//! away whole, together with the loads that it was waiting for, so that nothing from one
-//! leadership can reach the next. Before a planned one, it holds an [`Standby`].
+//! The state lasts for one leadership. It is built from rows in the engine and is thrown away whole,
+//! together with the loads that it was waiting for, so that nothing from one leadership can reach the
+//! next. Before a planned leadership, the replica runs a [`Standby`] instead.
 
 use std::collections::BTreeMap;
 
@@ -10,10 +11,12 @@ use bytes::Bytes;
 use tallyport_model::{
     Endpoint, GroupId, HashMap, Instant, Message, ReplicaId,
     codec::Malformed,
+    consistency::Consistency,
     coverage,
     disk::{DiskOp, DiskRequest},
     leader_transfer::Cached,
     rows::{Query, Row},
+    verify,
 };
 use tallyport_placement as placement;
 use tallyport_replication::Followed;
@@ -30,9 +33,9 @@ const ROW_COST: usize = 2 << 10;
 pub(crate) struct LeaderState {
     group: GroupId,
     replica: ReplicaId,
-    holder: Holder,
+    machine: Machine,
     /// Loads that are with the disk, by our number for them, which no later leadership reuses.
-    loads: HashMap<u64, Purpose>,
+    loads: HashMap<u64, LoadPurpose>,
     last_load: u64,
     /// The leader's open views: our number for each, taken from the same count, by its own.
     views: BTreeMap<u64, u64>,
@@ -40,17 +43,21 @@ pub(crate) struct LeaderState {
     wanted: Vec<(shard::LoadId, Query)>,
 }
 
-enum Holder {
-    /// Not leading, or still loading the ledger.
-    Nobody,
+/// What the replica is running.
+enum Machine {
+    /// The replica does not lead, or is still loading the rows that a leader starts from.
+    None,
     Standby(Box<Standby>),
     Shard(Box<Leader>),
     /// The planner itself lives in the agent.
     Planner,
 }
 
-enum Purpose {
-    Ledger,
+/// What to do with the rows of a load when they arrive.
+enum LoadPurpose {
+    /// The rows from which a new leader starts.
+    Election,
+    /// The same rows, for a standby.
     WarmUp,
     /// The leader's or the standby's own number for the load.
     Leader(shard::LoadId),
@@ -61,7 +68,7 @@ impl LeaderState {
         LeaderState {
             group,
             replica,
-            holder: Holder::Nobody,
+            machine: Machine::None,
             loads: HashMap::default(),
             last_load: 0,
             views: BTreeMap::new(),
@@ -69,36 +76,37 @@ impl LeaderState {
         }
     }
 
-    pub fn is_open(&self) -> bool {
-        matches!(self.holder, Holder::Shard(_) | Holder::Planner)
+    /// Whether the replica leads, and has loaded what it needs in order to serve.
+    pub fn is_serving(&self) -> bool {
+        matches!(self.machine, Machine::Shard(_) | Machine::Planner)
     }
 
     pub fn leader(&self) -> Option<&Leader> {
-        match &self.holder {
-            Holder::Shard(leader) => Some(leader),
+        match &self.machine {
+            Machine::Shard(leader) => Some(leader),
             _ => None,
         }
     }
 
     pub fn leader_mut(&mut self) -> Option<&mut Leader> {
-        match &mut self.holder {
-            Holder::Shard(leader) => Some(leader),
+        match &mut self.machine {
+            Machine::Shard(leader) => Some(leader),
             _ => None,
         }
     }
 
     pub fn standby_mut(&mut self) -> Option<&mut Standby> {
-        match &mut self.holder {
-            Holder::Standby(standby) => Some(standby),
+        match &mut self.machine {
+            Machine::Standby(standby) => Some(standby),
             _ => None,
         }
     }
 
     pub fn set_memory(&mut self, bytes: usize) {
-        match &mut self.holder {
-            Holder::Shard(leader) => leader.set_memory(bytes),
-            Holder::Standby(standby) => standby.set_memory(bytes),
-            Holder::Nobody | Holder::Planner => {}
+        match &mut self.machine {
+            Machine::Shard(leader) => leader.set_memory(bytes),
+            Machine::Standby(standby) => standby.set_memory(bytes),
+            Machine::None | Machine::Planner => {}
         }
     }
 
@@ -106,40 +114,43 @@ impl LeaderState {
         !self.loads.is_empty()
     }
 
-    /// Reads the ledger for a standby: from a view, since later entries must not be in it.
+    /// Reads the transaction records for a standby. It uses an engine snapshot, since later entries
+    /// must not be among them.
     pub fn warm_up(&mut self, ctx: &mut WorkerContext) {
         self.last_load += 1;
-        self.loads.insert(self.last_load, Purpose::WarmUp);
-        let (snapshot, load, query) = (self.last_load, self.last_load, Leader::ledger_query());
-        self.give_disk(DiskOp::OpenSnapshot { snapshot }, ctx);
-        self.give_disk(DiskOp::LoadSnapshot { snapshot, load, query }, ctx);
-        self.give_disk(DiskOp::CloseSnapshot { snapshot }, ctx);
+        self.loads.insert(self.last_load, LoadPurpose::WarmUp);
+        let (snapshot, load, query) = (self.last_load, self.last_load, Leader::txn_records_query());
+        self.submit_to_disk(DiskOp::OpenSnapshot { snapshot }, ctx);
+        self.submit_to_disk(DiskOp::LoadSnapshot { snapshot, load, query }, ctx);
+        self.submit_to_disk(DiskOp::CloseSnapshot { snapshot }, ctx);
     }
 
+    /// Gives the standby the entries that have committed, and the last index that the engine holds.
     pub fn follow(&mut self, entries: Vec<Followed>, stored: u64, ctx: &mut WorkerContext) {
         let Some(standby) = self.standby_mut() else { return };
         let now = ctx.router.now();
         let followed =
             entries.iter().try_for_each(|(index, entry)| standby.follow(*index, entry, now));
         standby.stored(stored);
-        self.stop_unless_understood(followed, ctx);
+        self.stop_if_malformed(followed, ctx);
     }
 
+    /// Has the standby load these keys into its cache.
     pub fn warm(&mut self, keys: impl Iterator<Item = Cached>, ctx: &mut WorkerContext) {
         for effect in self.standby_mut().map(|it| it.warm(keys)).unwrap_or_default() {
             let shard::Effect::Load { load, query } = effect else {
                 unreachable!("a standby only loads")
             };
-            self.ask_disk(Purpose::Leader(load), query, ctx);
+            self.load_from_disk(LoadPurpose::Leader(load), query, ctx);
         }
     }
 
     /// Makes the standby the leader, once it has followed these last entries.
-    pub fn succeeded(&mut self, entries: Vec<Followed>, ctx: &mut WorkerContext) {
-        coverage::reached("a standby takes leader state");
+    pub fn promote_standby(&mut self, entries: Vec<Followed>, ctx: &mut WorkerContext) {
+        coverage::reached("a standby becomes the leader");
         ctx.router.counters.elections_won += 1;
         ctx.leader_states_changed = true;
-        let Holder::Standby(mut transferee) = std::mem::replace(&mut self.holder, Holder::Nobody)
+        let Machine::Standby(mut transferee) = std::mem::replace(&mut self.machine, Machine::None)
         else {
             unreachable!("only a standby follows the log")
         };
@@ -148,33 +159,35 @@ impl LeaderState {
             .iter()
             .try_for_each(|(index, entry)| transferee.follow(*index, entry, clock.now()))
             .and_then(|()| Leader::succeed(*transferee, seed, clock))
-            .map(|leader| self.holder = Holder::Shard(Box::new(leader)));
-        self.stop_unless_understood(opened, ctx);
+            .map(|leader| self.machine = Machine::Shard(Box::new(leader)));
+        self.stop_if_malformed(opened, ctx);
     }
 
+    /// Begins a leadership that had no standby, by loading the rows that it starts from.
     pub fn elected(&mut self, ctx: &mut WorkerContext) {
-        // A standby's ledger may still be on its way.
+        // Discard any warm-up, whose rows may still be on their way.
         self.deposed(ctx);
         ctx.router.counters.elections_won += 1;
-        let ledger = match self.group {
+        let rows = match self.group {
             GroupId::MAP => placement::map_query(),
-            _ => Leader::ledger_query(),
+            _ => Leader::txn_records_query(),
         };
-        self.ask_disk(Purpose::Ledger, ledger, ctx);
+        self.load_from_disk(LoadPurpose::Election, rows, ctx);
     }
 
+    /// Ends a leadership or a warm-up, and forgets all that belonged to it.
     pub fn deposed(&mut self, ctx: &mut WorkerContext) {
         // What the leader has already released is true, and someone is waiting for it.
-        self.post_messages(ctx);
-        match std::mem::replace(&mut self.holder, Holder::Nobody) {
-            Holder::Planner => ctx.agent().deposed(),
-            Holder::Shard(leader) => ctx.router.emit(Effect::Dispose(leader)),
-            Holder::Standby(standby) => ctx.router.emit(Effect::Dispose(standby)),
-            Holder::Nobody => {}
+        self.route_leader_effects(ctx);
+        match std::mem::replace(&mut self.machine, Machine::None) {
+            Machine::Planner => ctx.agent().deposed(),
+            Machine::Shard(leader) => ctx.router.emit(Effect::Dispose(leader)),
+            Machine::Standby(standby) => ctx.router.emit(Effect::Dispose(standby)),
+            Machine::None => {}
         }
         self.loads.clear();
         for snapshot in std::mem::take(&mut self.views).into_values() {
-            self.give_disk(DiskOp::CloseSnapshot { snapshot }, ctx);
+            self.submit_to_disk(DiskOp::CloseSnapshot { snapshot }, ctx);
         }
         self.wanted.clear();
         ctx.leader_states_changed = true;
@@ -182,18 +195,18 @@ impl LeaderState {
 
     pub fn committed(&mut self, count: u64, ctx: &mut WorkerContext) {
         let now = ctx.router.now();
-        match &mut self.holder {
-            Holder::Shard(leader) => leader.committed(count),
-            Holder::Planner => ctx.agent().committed(count, now),
-            Holder::Nobody | Holder::Standby(_) => {}
+        match &mut self.machine {
+            Machine::Shard(leader) => leader.committed(count),
+            Machine::Planner => ctx.agent().committed(count, now),
+            Machine::None | Machine::Standby(_) => {}
         }
     }
 
     pub fn take_batch(&mut self, ctx: &mut WorkerContext) -> Option<Bytes> {
-        match &mut self.holder {
-            Holder::Shard(leader) => leader.take_batch(ctx.router.now()),
-            Holder::Planner => ctx.supervisor().0.take_batch(),
-            Holder::Nobody | Holder::Standby(_) => None,
+        match &mut self.machine {
+            Machine::Shard(leader) => leader.take_batch(ctx.router.now()),
+            Machine::Planner => ctx.supervisor().0.take_batch(),
+            Machine::None | Machine::Standby(_) => None,
         }
     }
 
@@ -201,11 +214,11 @@ impl LeaderState {
         self.leader()?.deadline()
     }
 
-    /// Posts what the leader has to say, and serves its loads, until it has nothing more.
-    pub fn relay(&mut self, ctx: &mut WorkerContext, quick_load: &mut QuickLoad) {
+    /// Passes on the leader's effects, and serves its loads, until it has no more.
+    pub fn route_effects(&mut self, ctx: &mut WorkerContext, quick_load: &mut QuickLoad) {
         let mut allowance = QUICK_LOAD_BYTES;
         loop {
-            self.post_messages(ctx);
+            self.route_leader_effects(ctx);
             if self.wanted.is_empty() {
                 return;
             }
@@ -217,18 +230,18 @@ impl LeaderState {
                     let cost = rows.iter().map(|row| ROW_COST + row.size()).sum::<usize>();
                     allowance = allowance.saturating_sub(cost.max(ROW_COST));
                     ctx.router.counters.quick_loads += 1;
-                    self.accept(Purpose::Leader(load), rows, ctx);
+                    self.finish_load(LoadPurpose::Leader(load), rows, ctx);
                 } else {
                     ctx.router.counters.slow_loads += 1;
-                    self.ask_disk(Purpose::Leader(load), query, ctx);
+                    self.load_from_disk(LoadPurpose::Leader(load), query, ctx);
                 }
             }
             self.wanted = wanted;
         }
     }
 
-    fn post_messages(&mut self, ctx: &mut WorkerContext) {
-        let Holder::Shard(leader) = &mut self.holder else { return };
+    fn route_leader_effects(&mut self, ctx: &mut WorkerContext) {
+        let Machine::Shard(leader) = &mut self.machine else { return };
         let mut for_views = Vec::new();
         for effect in leader.effects() {
             match effect {
@@ -236,7 +249,13 @@ impl LeaderState {
                     ctx.router.send(Endpoint::Group(self.group), to, Message::Coordinator(message));
                 }
                 shard::Effect::Tell { to, message, routine } => {
-                    ctx.coordinator_host.tell(self.group, to, message, routine, &mut ctx.router);
+                    ctx.coordinator_host.send_between_shards(
+                        self.group,
+                        to,
+                        message,
+                        routine,
+                        &mut ctx.router,
+                    );
                 }
                 shard::Effect::Load { load, query } => self.wanted.push((load, query)),
                 shard::Effect::Event(event) => ctx.router.record(event),
@@ -247,7 +266,7 @@ impl LeaderState {
                 }
                 shard::Effect::LoadView { view, load, query } => {
                     self.last_load += 1;
-                    self.loads.insert(self.last_load, Purpose::Leader(load));
+                    self.loads.insert(self.last_load, LoadPurpose::Leader(load));
                     let (snapshot, load) = (self.views[&view], self.last_load);
                     for_views.push(DiskOp::LoadSnapshot { snapshot, load, query });
                 }
@@ -257,16 +276,16 @@ impl LeaderState {
                 }
             }
         }
-        for_views.into_iter().for_each(|work| self.give_disk(work, ctx));
+        for_views.into_iter().for_each(|work| self.submit_to_disk(work, ctx));
     }
 
-    fn ask_disk(&mut self, purpose: Purpose, query: Query, ctx: &mut WorkerContext) {
+    fn load_from_disk(&mut self, purpose: LoadPurpose, query: Query, ctx: &mut WorkerContext) {
         self.last_load += 1;
         self.loads.insert(self.last_load, purpose);
-        self.give_disk(DiskOp::Load { load: self.last_load, query }, ctx);
+        self.submit_to_disk(DiskOp::Load { load: self.last_load, query }, ctx);
     }
 
-    fn give_disk(&self, work: DiskOp, ctx: &mut WorkerContext) {
+    fn submit_to_disk(&self, work: DiskOp, ctx: &mut WorkerContext) {
         let request = DiskRequest::Replica { group: self.group, replica: self.replica, work };
         ctx.router.emit(Effect::Disk(request));
     }
@@ -279,43 +298,52 @@ impl LeaderState {
 
     pub fn loaded(&mut self, load: u64, rows: Vec<Row>, ctx: &mut WorkerContext) {
         match self.loads.remove(&load) {
-            Some(purpose) => self.accept(purpose, rows, ctx),
+            Some(purpose) => self.finish_load(purpose, rows, ctx),
             None => coverage::reached("a load outlived its leadership"),
         }
     }
 
-    fn accept(&mut self, purpose: Purpose, rows: Vec<Row>, ctx: &mut WorkerContext) {
+    fn finish_load(&mut self, purpose: LoadPurpose, rows: Vec<Row>, ctx: &mut WorkerContext) {
         let accepted = match purpose {
-            Purpose::Ledger => self.open(rows, ctx),
-            Purpose::WarmUp => {
+            LoadPurpose::Election => self.start_serving(rows, ctx),
+            LoadPurpose::WarmUp => {
                 ctx.leader_states_changed = true;
                 Standby::new(rows, ctx.tuning.shard.clone())
-                    .map(|standby| self.holder = Holder::Standby(Box::new(standby)))
+                    .map(|standby| self.machine = Machine::Standby(Box::new(standby)))
             }
-            Purpose::Leader(load) => match &mut self.holder {
-                Holder::Shard(leader) => leader.loaded(load, rows, &mut ctx.router.clock),
-                Holder::Standby(standby) => standby.loaded(load, rows),
-                Holder::Nobody | Holder::Planner => unreachable!("loads end with their leader"),
+            LoadPurpose::Leader(load) => match &mut self.machine {
+                Machine::Shard(leader) => leader.loaded(load, rows, &mut ctx.router.clock),
+                Machine::Standby(standby) => standby.loaded(load, rows),
+                Machine::None | Machine::Planner => unreachable!("loads end with their leader"),
             },
         };
-        self.stop_unless_understood(accepted, ctx);
+        self.stop_if_malformed(accepted, ctx);
     }
 
-    fn stop_unless_understood(&self, rows: Result<(), Malformed>, ctx: &mut WorkerContext) {
+    /// Checks that nothing is left over from a turn, or from an earlier leadership.
+    pub fn verify(&self) -> Consistency {
+        let (group, has_leader) = (self.group, self.leader().is_some());
+        verify!(self.wanted.is_empty(), "a load of {group:?} was never begun");
+        verify!(has_leader || self.views.is_empty(), "a view of {group:?} outlived its leader");
+        Ok(())
+    }
+
+    /// Stops the node if rows that passed their checksums make no sense.
+    fn stop_if_malformed(&self, rows: Result<(), Malformed>, ctx: &mut WorkerContext) {
         if let Err(error) = rows {
             let what = format!("the rows of {:?} ({error})", self.group);
             ctx.router.emit(Effect::Stop(Stop::Foreign(what)));
         }
     }
 
-    fn open(&mut self, ledger: Vec<Row>, ctx: &mut WorkerContext) -> Result<(), Malformed> {
-        self.holder = if self.group == GroupId::MAP {
+    fn start_serving(&mut self, rows: Vec<Row>, ctx: &mut WorkerContext) -> Result<(), Malformed> {
+        self.machine = if self.group == GroupId::MAP {
             let now = ctx.router.now();
-            ctx.agent().elected(ledger, now)?;
-            Holder::Planner
+            ctx.agent().elected(rows, now)?;
+            Machine::Planner
         } else {
             let (tuning, seed) = (ctx.tuning.shard.clone(), ctx.seeds.u64(..));
-            Holder::Shard(Box::new(Leader::new(ledger, tuning, seed, &mut ctx.router.clock)?))
+            Machine::Shard(Box::new(Leader::new(rows, tuning, seed, &mut ctx.router.clock)?))
         };
         ctx.leader_states_changed = true;
         Ok(())

@@ -11,28 +11,29 @@ use tallyport_model::{
 };
 
 /// The timer whose lateness is measured. It falls due together with Raft's tick.
-const SAMPLE_EVERY: Duration = Duration::from_millis(50);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 /// How often the measurements go to worker 0, unless there is nothing to say.
-const REPORT_EVERY: Duration = Duration::from_millis(200);
+const REPORT_INTERVAL: Duration = Duration::from_millis(200);
 /// How long worker 0 goes by a report. It spans two, so that one stall is seen in the next answers.
 const REPORT_TTL: Duration = Duration::from_millis(450);
 /// Any timer is a little late.
-const LEAST_STALL: Duration = Duration::from_millis(3);
+const MIN_STALL: Duration = Duration::from_millis(3);
 /// A stall is the thread's own work if it ran for at least this share of the time.
 const WORKING_PERCENT: u32 = 33;
 const SATURATED_PERCENT: u32 = 80;
 /// How long a bulk transfer may go on filling the network's queues after its last write.
 const BULK_TTL: Duration = Duration::from_secs(2);
 /// The share of packets that were retransmitted is taken over at least this many.
-const LEAST_PACKETS: u32 = 200;
+const MIN_PACKETS: u32 = 200;
 
+/// Takes one worker's measurements.
 #[derive(Default)]
-pub(crate) struct LoadMeter {
+pub(crate) struct MetricsSampler {
     /// The time and the thread's processor time, at the last sample and at the last report.
     sampled: Option<(Instant, Duration)>,
     reported: (Instant, Duration),
     /// What has been measured since the last report.
-    load: NodeMetrics,
+    metrics: NodeMetrics,
     sending_bulk_until: Instant,
     log_bytes: usize,
     /// What has been sent to each peer since the share of retransmissions was last reported.
@@ -43,9 +44,9 @@ pub(crate) struct LoadMeter {
     timed_write: Option<(GroupId, u64, Instant)>,
 }
 
-impl LoadMeter {
+impl MetricsSampler {
     pub fn note_request(&mut self) {
-        self.load.serving = true;
+        self.metrics.serving = true;
     }
 
     pub fn note_bulk_transfer(&mut self, now: Instant) {
@@ -89,7 +90,7 @@ impl LoadMeter {
         }
         let cpu = cpu_time();
         let Some(last) = self.sampled.replace((now, cpu)).filter(|_| has_ticks) else {
-            *self = LoadMeter { reported: (now, cpu), ..LoadMeter::default() };
+            *self = MetricsSampler { reported: (now, cpu), ..MetricsSampler::default() };
             self.sampled = has_ticks.then_some((now, cpu));
             return None;
         };
@@ -97,32 +98,32 @@ impl LoadMeter {
             cpu.saturating_sub(used) * 100 >= (now - at) * percent
         };
         let stall = now - next_sample(last.0);
-        if stall >= LEAST_STALL && ran_for(WORKING_PERCENT, last) {
-            self.load.working = self.load.working.max(stall.into());
-        } else if stall >= LEAST_STALL {
-            self.load.paused = self.load.paused.max(stall.into());
+        if stall >= MIN_STALL && ran_for(WORKING_PERCENT, last) {
+            self.metrics.working = self.metrics.working.max(stall.into());
+        } else if stall >= MIN_STALL {
+            self.metrics.paused = self.metrics.paused.max(stall.into());
         }
-        if now - self.reported.0 < REPORT_EVERY {
+        if now - self.reported.0 < REPORT_INTERVAL {
             return None;
         }
-        self.load.saturated = ran_for(SATURATED_PERCENT, self.reported);
-        Some(self.report(now, cpu)).filter(|load| *load != NodeMetrics::default())
+        self.metrics.saturated = ran_for(SATURATED_PERCENT, self.reported);
+        Some(self.report(now, cpu)).filter(|metrics| *metrics != NodeMetrics::default())
     }
 
     fn report(&mut self, now: Instant, cpu: Duration) -> NodeMetrics {
         let (began, _) = std::mem::replace(&mut self.reported, (now, cpu));
-        self.load.sending_bulk = now < self.sending_bulk_until;
+        self.metrics.sending_bulk = now < self.sending_bulk_until;
         // Writes are timed one after another, so a stall of any length is only one of them. Weighing
         // each by its length gives what a write that arrives at a random moment would meet.
         let (sum, squares) = std::mem::take(&mut self.sync_seconds);
         let mean = (sum > 0.0).then(|| Duration::from_secs_f64(squares / sum));
         // A write that outlasts the whole interval has already taken that long.
         let unfinished = self.timed_write.filter(|it| it.2 <= began).map(|it| now - it.2);
-        self.load.sync = mean.max(unfinished).map(Into::into);
-        self.load.log_rate = (self.log_bytes as f64 / (now - began).as_secs_f64()) as u32;
+        self.metrics.sync = mean.max(unfinished).map(Into::into);
+        self.metrics.log_rate = (self.log_bytes as f64 / (now - began).as_secs_f64()) as u32;
         self.log_bytes = 0;
-        self.load.retransmitted = self.take_retransmitted_share();
-        std::mem::take(&mut self.load)
+        self.metrics.retransmitted = self.take_retransmitted_share();
+        std::mem::take(&mut self.metrics)
     }
 
     /// The peer that needed the most retransmissions is left out, since the fault may be that peer's.
@@ -132,7 +133,7 @@ impl LoadMeter {
         for (_, &count) in self.packets.iter().filter(|(peer, _)| *peer != worst) {
             total += count;
         }
-        (total.sent >= LEAST_PACKETS).then(|| {
+        (total.sent >= MIN_PACKETS).then(|| {
             self.packets.clear();
             (f64::from(total.retransmitted) / f64::from(total.sent) * 1e6) as u32
         })
@@ -140,38 +141,38 @@ impl LoadMeter {
 }
 
 fn next_sample(after: Instant) -> Instant {
-    Instant(after.0 - after.0 % SAMPLE_EVERY.as_nanos() as u64) + SAMPLE_EVERY
+    Instant(after.0 - after.0 % SAMPLE_INTERVAL.as_nanos() as u64) + SAMPLE_INTERVAL
 }
 
 /// Each worker's last two reports, which worker 0 keeps, and when they came.
-pub(crate) struct NodeLoad(Vec<[(NodeMetrics, Instant); 2]>);
+pub(crate) struct WorkerSamples(Vec<[(NodeMetrics, Instant); 2]>);
 
-impl NodeLoad {
-    pub fn new(workers: u16) -> NodeLoad {
-        NodeLoad(vec![Default::default(); usize::from(workers)])
+impl WorkerSamples {
+    pub fn new(workers: u16) -> WorkerSamples {
+        WorkerSamples(vec![Default::default(); usize::from(workers)])
     }
 
-    pub fn update(&mut self, worker: u16, load: NodeMetrics, now: Instant) {
+    pub fn update(&mut self, worker: u16, metrics: NodeMetrics, now: Instant) {
         let reports = &mut self.0[usize::from(worker)];
-        *reports = [(load, now), reports[0]];
+        *reports = [(metrics, now), reports[0]];
     }
 
-    /// The load of the whole node.
+    /// The metrics of the whole node.
     pub fn total(&self, now: Instant) -> NodeMetrics {
         let mut total = NodeMetrics::default();
         let is_fresh = |(_, at): &&(NodeMetrics, Instant)| now - *at < REPORT_TTL;
-        for (load, _) in self.0.iter().flatten().filter(is_fresh) {
-            total.paused = total.paused.max(load.paused);
-            total.working = total.working.max(load.working);
-            total.saturated |= load.saturated;
-            total.sending_bulk |= load.sending_bulk;
-            total.serving |= load.serving;
-            total.retransmitted = total.retransmitted.max(load.retransmitted);
+        for (metrics, _) in self.0.iter().flatten().filter(is_fresh) {
+            total.paused = total.paused.max(metrics.paused);
+            total.working = total.working.max(metrics.working);
+            total.saturated |= metrics.saturated;
+            total.sending_bulk |= metrics.sending_bulk;
+            total.serving |= metrics.serving;
+            total.retransmitted = total.retransmitted.max(metrics.retransmitted);
         }
-        for (load, _) in self.0.iter().map(|[latest, _]| latest).filter(is_fresh) {
+        for (metrics, _) in self.0.iter().map(|[latest, _]| latest).filter(is_fresh) {
             // The workers share one log, so the quickest of them has added least to its time.
-            total.sync = total.sync.into_iter().chain(load.sync).min();
-            total.log_rate = total.log_rate.saturating_add(load.log_rate);
+            total.sync = total.sync.into_iter().chain(metrics.sync).min();
+            total.log_rate = total.log_rate.saturating_add(metrics.log_rate);
         }
         total
     }
@@ -183,9 +184,9 @@ mod tests {
 
     /// The report of a worker that takes no sample for 300 ms, and runs for `ran` of that time.
     fn after_a_stall(ran: Duration) -> NodeMetrics {
-        let mut meter = LoadMeter::default();
-        assert_eq!(meter.sample(Instant(0), true, || Duration::ZERO), None);
-        meter.sample(Instant(300_000_000), true, || ran).expect("a stall is worth a report")
+        let mut sampler = MetricsSampler::default();
+        assert_eq!(sampler.sample(Instant(0), true, || Duration::ZERO), None);
+        sampler.sample(Instant(300_000_000), true, || ran).expect("a stall is worth a report")
     }
 
     #[test]
@@ -200,25 +201,25 @@ mod tests {
 
     #[test]
     fn one_long_write_is_not_hidden_by_many_short_ones() {
-        let (mut meter, mut now) = (LoadMeter::default(), Instant(0));
-        meter.sample(now, true, || Duration::ZERO);
+        let (mut sampler, mut now) = (MetricsSampler::default(), Instant(0));
+        sampler.sample(now, true, || Duration::ZERO);
         for (write, millis) in (0..).zip([1; 50].into_iter().chain([200])) {
-            meter.timed_write = Some((GroupId(0), write, now));
+            sampler.timed_write = Some((GroupId(0), write, now));
             now = now + Duration::from_millis(millis);
-            meter.note_appended(GroupId(0), write, now);
+            sampler.note_appended(GroupId(0), write, now);
         }
-        let load = meter.sample(now, true, || Duration::ZERO).expect("there were writes");
-        assert!(load.sync > Some(Duration::from_millis(150).into()), "{load:?}");
+        let metrics = sampler.sample(now, true, || Duration::ZERO).expect("there were writes");
+        assert!(metrics.sync > Some(Duration::from_millis(150).into()), "{metrics:?}");
     }
 
     /// What is reported after each peer was sent so many packets, of which so many were repeats.
     fn retransmitted_share(peers: &[(u32, u32)]) -> Option<u32> {
-        let mut meter = LoadMeter::default();
-        meter.sample(Instant(0), true, || Duration::ZERO);
+        let mut sampler = MetricsSampler::default();
+        sampler.sample(Instant(0), true, || Duration::ZERO);
         for (peer, &(sent, retransmitted)) in (1..).zip(peers) {
-            meter.note_packets(NodeId(peer), PacketCount { sent, retransmitted });
+            sampler.note_packets(NodeId(peer), PacketCount { sent, retransmitted });
         }
-        meter.sample(Instant(200_000_000), true, || Duration::ZERO)?.retransmitted
+        sampler.sample(Instant(200_000_000), true, || Duration::ZERO)?.retransmitted
     }
 
     #[test]
@@ -230,12 +231,12 @@ mod tests {
 
     #[test]
     fn an_idle_worker_reports_nothing() {
-        let mut meter = LoadMeter::default();
+        let mut sampler = MetricsSampler::default();
         for tick in 0..100 {
-            assert_eq!(meter.sample(Instant(tick * 50_000_100), true, || Duration::ZERO), None);
+            assert_eq!(sampler.sample(Instant(tick * 50_000_100), true, || Duration::ZERO), None);
         }
         for second in 6..10 {
-            assert_eq!(meter.sample(Instant(second << 30), false, || Duration::ZERO), None);
+            assert_eq!(sampler.sample(Instant(second << 30), false, || Duration::ZERO), None);
         }
     }
 }

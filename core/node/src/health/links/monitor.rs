@@ -133,26 +133,34 @@ impl LinkMonitor {
         }
     }
 
-    /// `way_back` is the reverse of the path by which the message came.
-    pub fn receive(&mut self, from: NodeId, way_back: Vec<NodeId>, message: Message, now: Instant) {
+    /// `return_path` is the reverse of the path by which the message came.
+    pub fn receive(
+        &mut self,
+        from: NodeId,
+        return_path: Vec<NodeId>,
+        message: Message,
+        now: Instant,
+    ) {
         match message {
             Message::Ping { sent, adopted } => {
-                if !way_back.is_empty() {
+                if !return_path.is_empty() {
                     // The peer's direct pings fail, perhaps because our replies are lost.
                     self.suspect(from, now);
                     let state = self.suspects.get(&from).map(|suspect| &suspect.state);
                     if adopted && matches!(state, Some(State::Searching(_))) {
-                        let suspect = self.adopt(from, way_back.clone(), now);
+                        let suspect = self.adopt(from, return_path.clone(), now);
                         self.suspects.insert(from, suspect);
                     }
                 }
                 let message = Message::Pong { sent };
-                self.effects.push(LinkEffect::Send { to: from, relays: way_back, message });
+                self.effects.push(LinkEffect::Send { to: from, relays: return_path, message });
             }
             // An earlier process sent the ping.
             Message::Pong { sent } if Instant(sent) > now => {}
-            Message::Pong { sent } if way_back.is_empty() => self.direct_pong(from, Instant(sent)),
-            Message::Pong { sent } => self.relayed_pong(from, way_back, Instant(sent), now),
+            Message::Pong { sent } if return_path.is_empty() => {
+                self.direct_pong(from, Instant(sent))
+            }
+            Message::Pong { sent } => self.relayed_pong(from, return_path, Instant(sent), now),
         }
     }
 

@@ -8,10 +8,10 @@
 use std::time::Duration;
 
 /// A turn may spend this long on new requests however little else it has to do.
-const LEAST: Duration = Duration::from_micros(250);
+const MIN_ALLOWANCE: Duration = Duration::from_micros(250);
 /// Otherwise it may spend this fraction of the time that other work has lately taken.
 const OTHER_WORK_DIVISOR: u32 = 2;
-const BEHIND_AFTER: Duration = Duration::from_millis(20);
+const BEHIND_DELAY: Duration = Duration::from_millis(20);
 
 /// The time that this turn may still spend on new requests.
 pub struct IntakeBudget {
@@ -23,22 +23,28 @@ pub struct IntakeBudget {
 
 impl Default for IntakeBudget {
     fn default() -> IntakeBudget {
-        IntakeBudget { allowance: LEAST, spent: Duration::ZERO, exhausted_for: Duration::ZERO }
+        IntakeBudget {
+            allowance: MIN_ALLOWANCE,
+            spent: Duration::ZERO,
+            exhausted_for: Duration::ZERO,
+        }
     }
 }
 
 impl IntakeBudget {
+    /// Charges the time that one new request took.
     pub fn spend(&mut self, time: Duration) {
         self.spent += time;
     }
 
+    /// Whether this turn should take no more new requests.
     pub fn is_spent(&self) -> bool {
         self.spent >= self.allowance
     }
 
     /// Whether requests are piling up unread.
     pub fn is_behind(&self) -> bool {
-        self.exhausted_for >= BEHIND_AFTER
+        self.exhausted_for >= BEHIND_DELAY
     }
 
     /// Sets the next turn's allowance, given how long this one took in all, and how much of that went
@@ -50,7 +56,7 @@ impl IntakeBudget {
         let share = (other_work / OTHER_WORK_DIVISOR).saturating_sub(refusing);
         // Turns vary, and what a long one did not use should not be lost to the short ones after it.
         let smoothed = (self.allowance * 3 + share) / 4;
-        self.allowance = smoothed.max(LEAST);
+        self.allowance = smoothed.max(MIN_ALLOWANCE);
     }
 }
 

@@ -21,7 +21,7 @@ impl LogBudget {
 
     /// Tells a replica, before it does anything, whether there is memory to spare.
     pub fn constrain(&self, replica: &mut Replica) {
-        replica.constrain_log((self.used > self.limit).then_some(self.share));
+        replica.raft.constrain((self.used > self.limit).then_some(self.share));
     }
 
     /// Replaces what a replica was last `charged` with what it holds now.

@@ -4,7 +4,7 @@
 //! then relayed through that node, so Raft, transactions and `status` need know nothing of it. If
 //! both nodes reach a majority of the cluster, the two majorities overlap, so a relay exists.
 //!
-//! Each worker's [`PeerRoutes`] notices a peer that owes it a message and stays silent. It tells the
+//! Each worker's [`RelayTable`] notices a peer that owes it a message and stays silent. It tells the
 //! node's one [`LinkMonitor`], on worker 0, which pings that peer directly and then through other
 //! nodes, as the failure detector SWIM does. A path that answers is given to every worker, until
 //! the direct link has answered steadily again.
@@ -12,15 +12,15 @@
 //! While links work, replies show that they do, and nothing is pinged.
 
 mod monitor;
-mod routes;
+mod relay_table;
 
 use std::time::Duration;
 
 pub(crate) use monitor::{LinkEffect, LinkMonitor};
-pub(crate) use routes::PeerRoutes;
+pub(crate) use relay_table::RelayTable;
 
-/// None of these bears on safety. By default a relay is in use about 300 ms after a link breaks,
-/// which is before any follower would call an election.
+/// The timers of the link monitor, none of which bears on safety. By default a relay is in use about
+/// 300 ms after a link breaks, which is before any follower would call an election.
 #[derive(Debug, Clone)]
 pub struct LinkTuning {
     /// How long a peer may owe a message before it is pinged.

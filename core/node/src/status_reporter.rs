@@ -15,11 +15,11 @@ use crate::{
 };
 
 pub(crate) struct StatusReporter {
-    every: Duration,
+    interval: Duration,
     stall_timeout: Duration,
     next: Instant,
     sent_at: Instant,
-    /// Something may have changed, so the next worker status is worth waking for. Otherwise it waits for
+    /// Something may have changed, so the next status is worth waking for. Otherwise it waits for
     /// a turn that would have happened anyway.
     may_have_changed: bool,
     sync_seq: u64,
@@ -29,7 +29,7 @@ pub(crate) struct StatusReporter {
 impl StatusReporter {
     pub fn new(tuning: &Tuning, sync_seq: u64, now: Instant) -> StatusReporter {
         StatusReporter {
-            every: tuning.report_every,
+            interval: tuning.report_interval,
             stall_timeout: tuning.placement.stall_timeout,
             next: now,
             sent_at: now,
@@ -43,7 +43,7 @@ impl StatusReporter {
         self.may_have_changed = true;
     }
 
-    /// Sends one at the end of this turn.
+    /// Sends a status at the end of this turn.
     pub fn send_this_turn(&mut self) {
         self.next = Instant::default();
         self.note_change();
@@ -69,23 +69,23 @@ impl StatusReporter {
         if now < self.next && drained == self.sent.as_ref().is_some_and(|sent| sent.drained) {
             return;
         }
-        self.next = now + self.every;
+        self.next = now + self.interval;
         replica_set.check_progress(self.stall_timeout, now);
         let report = |replica: &Replica| {
             let ReplicaState { group, replica, leading, participation, .. } = replica.state(now);
             ReplicaReport { group, replica, leading, participation }
         };
-        let worker_status = WorkerStatus {
+        let status = WorkerStatus {
             replicas: replica_set.iter().map(report).collect(),
             sync_seq: self.sync_seq,
             drained,
         };
-        self.may_have_changed = self.sent.as_ref() != Some(&worker_status);
-        let leads = worker_status.replicas.iter().any(|replica| replica.leading.is_some());
+        self.may_have_changed = self.sent.as_ref() != Some(&status);
+        let leads = status.replicas.iter().any(|replica| replica.leading.is_some());
         if self.may_have_changed || leads && now - self.sent_at >= self.stall_timeout / 2 {
             self.sent_at = now;
-            self.sent = Some(worker_status.clone());
-            router.tell_supervisor(WorkerReport::WorkerStatus(worker_status));
+            self.sent = Some(status.clone());
+            router.tell_supervisor(WorkerReport::WorkerStatus(status));
         }
     }
 }

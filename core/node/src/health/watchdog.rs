@@ -1,4 +1,4 @@
-//! Notices that a leader is asked to commit and does not.
+//! A progress watchdog, which notices that a leader is asked to commit and does not.
 //!
 //! The watchdog knows nothing of what can go wrong. A few times a second it compares a leader's
 //! counters with their last values, so it adds no work to a request and writes nothing to an idle
@@ -25,9 +25,9 @@ pub(crate) struct Sample {
     pub has_parked_writes: bool,
 }
 
-/// The two steps of a commit. A refusal is logged too, so an advancing log alone proves nothing.
+/// The two phases of a commit. A refusal is logged too, so an advancing log alone proves nothing.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Step {
+pub(crate) enum CommitPhase {
     Evaluate,
     Replicate,
 }
@@ -40,7 +40,7 @@ pub(crate) struct Watchdog {
     replicate: UnmetDemand,
 }
 
-/// The first and the last time that a step was seen to have work, since it last finished any.
+/// The first and the last time that a phase was seen to have work, since it last finished any.
 #[derive(Default)]
 struct UnmetDemand(Option<(Instant, Instant)>);
 
@@ -59,11 +59,12 @@ impl Watchdog {
         );
     }
 
-    /// The step that has had work for `timeout` and finished none. A stalled log stops evaluation
+    /// The phase that has had work for `timeout` and finished none. A stalled log stops evaluation
     /// too, so the log comes first.
-    pub fn stalled_step(&self, timeout: Duration) -> Option<Step> {
-        let steps = [(Step::Replicate, &self.replicate), (Step::Evaluate, &self.evaluate)];
-        steps.into_iter().find(|(_, demand)| demand.length() >= timeout).map(|(step, _)| step)
+    pub fn stalled_phase(&self, timeout: Duration) -> Option<CommitPhase> {
+        let phases =
+            [(CommitPhase::Replicate, &self.replicate), (CommitPhase::Evaluate, &self.evaluate)];
+        phases.into_iter().find(|(_, demand)| demand.length() >= timeout).map(|(phase, _)| phase)
     }
 }
 
@@ -85,10 +86,10 @@ mod tests {
     use super::*;
 
     /// What the watchdog says after ten seconds, given the sample for each quarter of a second.
-    fn verdict(sample: impl Fn(u64) -> Sample) -> Option<Step> {
+    fn verdict(sample: impl Fn(u64) -> Sample) -> Option<CommitPhase> {
         let mut watchdog = Watchdog::default();
         (0..40).for_each(|nth| watchdog.observe(sample(nth), Instant(nth * 250_000_000)));
-        watchdog.stalled_step(Duration::from_secs(2))
+        watchdog.stalled_phase(Duration::from_secs(2))
     }
 
     #[test]
@@ -107,7 +108,7 @@ mod tests {
     #[test]
     fn one_entry_that_never_commits_is_a_stall() {
         let stuck = |_| Sample { has_uncommitted: true, ..Sample::default() };
-        assert_eq!(verdict(stuck), Some(Step::Replicate));
+        assert_eq!(verdict(stuck), Some(CommitPhase::Replicate));
     }
 
     #[test]
@@ -118,7 +119,7 @@ mod tests {
                 Sample { commit_index: count, shed_writes: count, ..Sample::default() }
             }
         };
-        assert_eq!(verdict(refusing_until(32)), Some(Step::Evaluate));
+        assert_eq!(verdict(refusing_until(32)), Some(CommitPhase::Evaluate));
         assert_eq!(verdict(refusing_until(16)), None);
     }
 }

@@ -10,7 +10,7 @@ use tallyport_model::{
     replication::Body,
 };
 
-pub(crate) struct PeerRoutes {
+pub(crate) struct RelayTable {
     silence_timeout: Duration,
     /// The relays for each peer whose direct link is broken. It is nearly always empty.
     relays: HashMap<NodeId, Vec<NodeId>>,
@@ -19,10 +19,10 @@ pub(crate) struct PeerRoutes {
     next_check: Option<Instant>,
 }
 
-impl PeerRoutes {
-    pub fn new(silence_timeout: Duration) -> PeerRoutes {
+impl RelayTable {
+    pub fn new(silence_timeout: Duration) -> RelayTable {
         let (relays, awaited_since) = Default::default();
-        PeerRoutes { silence_timeout, relays, awaited_since, next_check: None }
+        RelayTable { silence_timeout, relays, awaited_since, next_check: None }
     }
 
     /// Gives an envelope for another node its relays, if it needs any.

@@ -25,7 +25,7 @@ const LONG_TURN: Duration = Duration::from_millis(60);
 /// They may be if one turn took this many of their steps, this recently. Their loads and their
 /// commits take later turns of their own.
 const MANY_STEPS: usize = STEPS_PER_TURN / 2;
-const LATELY: Duration = Duration::from_millis(400);
+const BLAME_TTL: Duration = Duration::from_millis(400);
 /// A pause is this many times as long as the turn. The longest is shorter than the time for which a
 /// coordinator tries a busy shard, so a client that sends one large write after another just waits.
 const PAUSE_FACTOR: u32 = 2;
@@ -72,7 +72,7 @@ impl StepLimiter {
 
     pub fn end_turn(&mut self, began: Instant, ended: Instant) {
         let length = ended - began;
-        let is_recent = |(_, at)| began - at < LATELY;
+        let is_recent = |(_, at)| began - at < BLAME_TTL;
         if length >= LONG_TURN && self.steps >= MANY_STEPS && self.last.is_some_and(is_recent) {
             self.paused_until = self.paused_until.max(ended + MAX_PAUSE.min(length * PAUSE_FACTOR));
         }

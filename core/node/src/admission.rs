@@ -1,0 +1,8 @@
+//! A worker's part in admission control, which keeps new work from crowding out the work under way.
+//!
+//! The queues and windows are the coordinator's. The worker bounds the time that a turn gives to new
+//! requests and to large ones, and measures the delay by which coordinators size their windows.
+
+pub mod intake;
+pub mod pressure;
+pub mod step_limiter;
