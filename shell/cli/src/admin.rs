@@ -1,7 +1,7 @@
-//! How a command asks a node.
+//! The client of a node's administrative API.
 //!
-//! An operator's request is the Redis command `TALLYPORT verb ...`, answered in JSON. A node
-//! answers within seconds, if only to say "not yet", so the waiting is all done by the commands.
+//! An operator's request is the Redis command `TALLYPORT verb ...`, answered in JSON. A node answers
+//! within seconds, if only to say "not yet", so a command that must wait polls.
 
 use std::time::Duration;
 
@@ -10,10 +10,12 @@ use serde::de::DeserializeOwned;
 use tallyport_client::{Client, Error, redis};
 use tallyport_model::placement::{AdminAnswer, Overview, RecoverRequest, Status};
 
+/// How often a command that is waiting asks again.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a command that waits goes on trying a node that does not answer.
 const TIMEOUT: Duration = Duration::from_secs(10);
 
+/// Returns the reason in a "not yet" answer. Any other answer is an error.
 pub fn reason_to_wait(answer: AdminAnswer) -> Result<String> {
     match answer {
         AdminAnswer::Waiting(reason) => Ok(reason),
@@ -22,6 +24,7 @@ pub fn reason_to_wait(answer: AdminAnswer) -> Result<String> {
     }
 }
 
+/// A connection for an operator's requests.
 pub struct Admin(Client);
 
 impl Admin {
@@ -30,6 +33,7 @@ impl Admin {
         Admin(client.with_timeout(Duration::ZERO))
     }
 
+    /// Keeps trying a node that does not answer, for [`TIMEOUT`].
     pub fn with_retries(client: Client) -> Admin {
         Admin(client.with_timeout(TIMEOUT))
     }

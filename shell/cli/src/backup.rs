@@ -76,7 +76,8 @@ impl Cluster {
     }
 }
 
-/// Gives an order to one shard or to all, until each has reported. Any order may be repeated.
+/// Sends a control request to one shard or to all, until each has responded. Every such request is
+/// idempotent.
 fn send_control(
     client: &mut Client,
     shard: Option<usize>,

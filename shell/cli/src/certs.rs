@@ -1,4 +1,4 @@
-//! `tallyport certs`: everything that a secure cluster needs, and how a node reads its share.
+//! `tallyport certs`: everything that a secure cluster needs, and how a node loads its files.
 //!
 //! ```text
 //! ca.crt  ca.key  admin.password  admin.hash
@@ -69,7 +69,7 @@ pub fn run(Args { dir, mut nodes, clients, valid_for }: Args) -> Result<()> {
     Ok(())
 }
 
-/// Makes what a cluster on this machine needs. Returns the nodes' folder, and the way in.
+/// Makes what a cluster on this machine needs. Returns the nodes' folder, and the admin's credentials.
 pub fn for_loopback(dir: &Path) -> Result<(PathBuf, Credentials)> {
     let own = issue_node_certificate(
         dir,

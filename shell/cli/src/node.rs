@@ -1,4 +1,4 @@
-//! `tallyport node`.
+//! `tallyport node`: turns flags into a server's [`Config`], sets up logging, and runs the node.
 
 use std::{io::IsTerminal, path::PathBuf, time::Duration};
 

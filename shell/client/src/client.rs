@@ -1,6 +1,6 @@
-//! One connection at a time, to whichever node answers.
+//! The client: one connection at a time, with failover to whichever node answers.
 //!
-//! A command that may have taken effect is sent again only if that is harmless.
+//! A command that may have taken effect is sent again only if it is idempotent.
 
 use std::time::{Duration, Instant};
 
@@ -15,7 +15,7 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 /// A new connection costs a busy cluster a handshake and a login, so the client stays with a node
 /// that says `OVERLOADED` until it has said so this many times in a row.
 const REFUSALS_PER_HOST: u32 = 4;
-/// How the errors begin that speak of one node at one moment, and not of the request.
+/// The prefixes of temporary errors, which describe one node at one moment and not the request.
 const NOT_FINAL: [&str; 4] = ["UNAVAILABLE", "OVERLOADED", "UNKNOWN", "ERR max number of clients"];
 
 /// A blocking client for one cluster. It connects when it is first used.
@@ -31,15 +31,26 @@ pub struct Client {
     refusals: u32,
 }
 
+/// Why a call has no result. The variant says whether the request may have taken effect.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// No node could be connected to, so nothing was sent.
     #[error("cannot reach {host}: {cause}")]
-    Unreachable { host: String, cause: RedisError },
+    Unreachable {
+        /// The last node that was tried.
+        host: String,
+        /// Why connecting to it failed.
+        cause: RedisError,
+    },
     /// The request may or may not have taken effect. Send its ID again, or ask for its outcome.
     #[error("no final answer from {host}: {cause}")]
-    Unsettled { host: String, cause: RedisError },
-    /// The server's last word: its error line, such as `IDREUSED ...`.
+    Unsettled {
+        /// The last node to which the request was sent.
+        host: String,
+        /// The timeout, broken connection or temporary error with which that try ended.
+        cause: RedisError,
+    },
+    /// The server's final error line, such as `IDREUSED ...`.
     #[error("{0}")]
     Refused(String),
     /// The reply is not of the type that the caller asked for.
@@ -58,8 +69,11 @@ impl Error {
 /// Where a key lives. Nodes are named by their client addresses.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Location {
+    /// The number of the key's shard.
     pub shard: u32,
+    /// The shard's leader, if the node that was asked knows of one.
     pub leader: Option<String>,
+    /// The nodes that hold the shard.
     pub replicas: Vec<String>,
 }
 
@@ -115,6 +129,7 @@ impl Client {
         self.insist(redis::cmd("PEEK").arg(id))
     }
 
+    /// Finds a key's shard, and the nodes that hold it.
     pub fn locate(&mut self, key: &str) -> Result<Location, Error> {
         let (shard, leader, replicas) = self.insist(redis::cmd("LOCATE").arg(key))?;
         Ok(Location { shard, leader, replicas })
@@ -159,7 +174,7 @@ impl Client {
                 }
             };
             if !self.wait_to_resend(&mut backoff, deadline) {
-                // Once a copy has gone out, "nothing was sent" would be a lie.
+                // Once a copy has gone out, "nothing was sent" would be untrue.
                 return Err(unsettled.or(unreachable).expect("the last try failed"));
             }
             was_resent = true;
@@ -221,7 +236,7 @@ impl Client {
     }
 }
 
-/// The error, if it is the server's last word.
+/// The error, if it is final, so that resending would not help.
 fn refusal(cause: &RedisError) -> Option<Error> {
     let line = format!("{} {}", cause.code()?, cause.detail().unwrap_or(""));
     (!NOT_FINAL.iter().any(|start| line.starts_with(start))).then_some(Error::Refused(line))

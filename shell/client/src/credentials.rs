@@ -1,4 +1,4 @@
-//! How a client knows its cluster, and is known by it.
+//! The certificates and the password with which a client and its cluster authenticate each other.
 
 use redis::{ClientTlsConfig, IntoConnectionInfo, RedisResult, TlsCertificates};
 
@@ -42,6 +42,8 @@ mod options {
     /// The password is never an argument, since any process may read those.
     const PASSWORD: &str = "TALLYPORT_PASSWORD";
 
+    // A doc comment would become the description of every command that includes these flags.
+    #[expect(missing_docs)]
     #[derive(clap::Args, Debug)]
     pub struct CredentialOptions {
         /// Whom to log in as, if there is a password
@@ -69,7 +71,7 @@ mod options {
     }
 
     impl CredentialOptions {
-        /// Reads the files.
+        /// Reads the files that the flags name, and the password from its file or the environment.
         pub fn load(&self) -> io::Result<Credentials> {
             let password = match read("--password-file", &self.password_file)? {
                 Some(text) => Some(text.lines().next().unwrap_or_default().to_owned()),

@@ -1,7 +1,7 @@
 //! A small blocking client for Tallyport.
 //!
-//! Any Redis client will do. This one adds the habits that make a trade happen exactly once: it gives
-//! each transaction a good ID, and sends that ID to one node after another until the outcome is final.
+//! Any Redis client will do. This one adds idempotent retries and failover: it gives each
+//! transaction a unique ID, and sends that ID to one node after another until the outcome is final.
 //!
 //! ```no_run
 //! use tallyport_client::{Client, Outcome, Test, Transaction};
@@ -21,6 +21,8 @@
 //! }
 //! # Ok::<(), tallyport_client::Error>(())
 //! ```
+
+#![warn(missing_docs)]
 
 mod client;
 mod credentials;

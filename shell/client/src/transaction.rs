@@ -12,13 +12,21 @@ pub struct Transaction {
 /// What a guard requires of a value. To the integer tests, a missing value is 0.
 #[derive(Clone, Copy, Debug)]
 pub enum Test<'a> {
+    /// The key or field exists.
     Exists,
+    /// The key or field does not exist.
     Absent,
+    /// The value is exactly these bytes.
     Equals(&'a [u8]),
+    /// The opposite of [`Test::Equals`].
     Differs(&'a [u8]),
+    /// The value is an integer less than this.
     Below(i64),
+    /// The value is an integer no greater than this.
     AtMost(i64),
+    /// The value is an integer greater than this.
     Above(i64),
+    /// The value is an integer no less than this.
     AtLeast(i64),
 }
 
@@ -27,8 +35,13 @@ pub enum Test<'a> {
 pub enum Outcome {
     /// All of it happened. There is one value for each read clause.
     Committed(Vec<Value>),
-    /// None of it happened or ever will. `clause` counts from 1, and is 0 if none is at fault.
-    Aborted { reason: String, clause: usize },
+    /// None of it happened or ever will.
+    Aborted {
+        /// The server's word for the cause.
+        reason: String,
+        /// The clause at fault, counting from 1, or 0 if no clause is.
+        clause: usize,
+    },
 }
 
 impl Transaction {
@@ -58,42 +71,52 @@ impl Transaction {
         &self.command
     }
 
+    /// Adds a guard: the transaction aborts unless the value of `key` passes `test`.
     pub fn require(self, key: &str, test: Test) -> Transaction {
         self.with(("IF", key)).with_test(test)
     }
 
+    /// Adds a guard on one field of a hash.
     pub fn require_field(self, key: &str, field: &str, test: Test) -> Transaction {
         self.with(("HIF", key, field)).with_test(test)
     }
 
+    /// Sets a key to a string.
     pub fn set(self, key: &str, value: impl ToSingleRedisArg) -> Transaction {
         self.with(("SET", key, value))
     }
 
+    /// Deletes a key.
     pub fn del(self, key: &str) -> Transaction {
         self.with(("DEL", key))
     }
 
+    /// Adds to an integer. A missing key counts as 0.
     pub fn add(self, key: &str, amount: i64) -> Transaction {
         self.with(("ADD", key, amount))
     }
 
+    /// Reads a key, as the earlier clauses left it. The value comes in [`Outcome::Committed`].
     pub fn get(self, key: &str) -> Transaction {
         self.with(("GET", key))
     }
 
+    /// Sets one field of a hash.
     pub fn hset(self, key: &str, field: &str, value: impl ToSingleRedisArg) -> Transaction {
         self.with(("HSET", key, field, value))
     }
 
+    /// Deletes one field of a hash.
     pub fn hdel(self, key: &str, field: &str) -> Transaction {
         self.with(("HDEL", key, field))
     }
 
+    /// Adds to an integer field of a hash. A missing field counts as 0.
     pub fn hadd(self, key: &str, field: &str, amount: i64) -> Transaction {
         self.with(("HADD", key, field, amount))
     }
 
+    /// Reads one field of a hash. The value comes in [`Outcome::Committed`].
     pub fn hget(self, key: &str, field: &str) -> Transaction {
         self.with(("HGET", key, field))
     }
@@ -118,6 +141,7 @@ impl Transaction {
 }
 
 impl Outcome {
+    /// Whether the transaction took effect.
     pub fn is_committed(&self) -> bool {
         matches!(self, Outcome::Committed(_))
     }

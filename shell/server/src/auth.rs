@@ -1,7 +1,8 @@
-//! A node's users: the policy that its connections are under, and the slow work of keeping it.
+//! Authentication: checking passwords, and changing the cluster's table of users.
 //!
-//! One thread checks passwords and another edits the table, so neither ever delays a trade, and a
-//! flood of logins cannot hold up a revocation.
+//! Sessions enforce the resulting [`Policy`] themselves. Only the slow work is done here. One thread
+//! checks passwords and another edits the table, so neither ever delays a trade, and a flood of
+//! logins cannot hold up a revocation.
 
 mod edit;
 mod passwords;
@@ -29,36 +30,38 @@ use crate::{config::Config, mail::Mail, mailbox::Mailbox, net::http::Reply, syst
 /// Further logins, or edits, are answered `OVERLOADED`.
 const MAX_LOGINS_WAITING: usize = 4096;
 const MAX_EDITS_WAITING: usize = 64;
-/// So are those that have waited this long, which leaves time to answer within 3 seconds.
+/// A job that has waited this long is refused too, which leaves time to answer within 3 seconds.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 /// On a core that a worker wants too, checking passwords gets about a tenth. Edits do not give way:
 /// only an admin can ask for one, and it may be a revocation.
 const LOGIN_NICENESS: i32 = 10;
 
+/// The callback that receives the result of a login or an edit, on any thread.
 pub type OnResponse = Box<dyn FnOnce(Response) + Send>;
 
-/// What a web page demands of its reader.
+/// The kind of user that may see a web page.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Privilege {
     User,
     Admin,
 }
 
+/// The node's current policy, and the two threads that check passwords and edit users.
 pub struct Authenticator {
     store: Arc<PolicyStore>,
-    verified: Arc<PasswordCache>,
+    cache: Arc<PasswordCache>,
     logins: JobQueue<(Password, Vec<String>)>,
     edits: JobQueue<UserEdit>,
 }
 
 impl Authenticator {
-    /// Its threads end when it is dropped.
+    /// Starts both threads. They end when the authenticator is dropped.
     pub fn start(config: &Config, workers: Vec<Arc<Mailbox<Mail>>>) -> io::Result<Authenticator> {
-        let (store, verified) =
-            (Arc::new(PolicyStore::new(config, workers)), Arc::<PasswordCache>::default());
-        let (for_logins, for_edits) = (verified.clone(), store.clone());
+        let store = Arc::new(PolicyStore::new(config, workers));
+        let cache = Arc::<PasswordCache>::default();
+        let (for_logins, for_edits) = (cache.clone(), store.clone());
         let check = move |(password, hashes): (Password, Vec<String>), since: Instant| {
-            // Of a crowd that came with one password, only the first is hashed.
+            // When many logins with one password are queued, only the first is hashed.
             match for_logins.lookup(&password, &hashes) {
                 None if since.elapsed() > QUEUE_TIMEOUT => Response::Refused(OVERLOADED.into()),
                 None => Response::Verified(for_logins.verify_and_cache(&password, hashes)),
@@ -72,7 +75,7 @@ impl Authenticator {
             logins: JobQueue::start("passwords", LOGIN_NICENESS, MAX_LOGINS_WAITING, check)?,
             edits: JobQueue::start("users", 0, MAX_EDITS_WAITING, change)?,
             store,
-            verified,
+            cache,
         })
     }
 
@@ -80,14 +83,14 @@ impl Authenticator {
         self.store.policy()
     }
 
-    /// Takes the cluster's users from a map. If they are news, every worker is told.
+    /// Takes the cluster's users from a shard map. If they have changed, every worker is told.
     pub fn update(&self, users: &Users) {
         self.store.update(users);
     }
 
     /// Answers at once if the password is known, and otherwise from another thread.
     pub fn verify(&self, password: Password, hashes: Vec<String>, answer: OnResponse) {
-        match self.verified.lookup(&password, &hashes) {
+        match self.cache.lookup(&password, &hashes) {
             None => self.logins.push((password, hashes), answer),
             known => answer(Response::Verified(known)),
         }
@@ -131,7 +134,7 @@ fn basic_credentials(header: &str) -> Option<(String, Password)> {
     Some((String::from_utf8_lossy(name).into_owned(), Password(password.into())))
 }
 
-/// Jobs for one thread.
+/// A bounded queue of jobs, and the thread that runs them.
 struct JobQueue<T>(SyncSender<(T, Instant, OnResponse)>);
 
 impl<T: Send + 'static> JobQueue<T> {

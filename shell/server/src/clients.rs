@@ -4,7 +4,7 @@
 //! and is not read at all while its replies go untaken. Connections are served in
 //! rotation, so no client delays another even when a turn has no time for all of them.
 //! Large commands wait in their sockets until there is memory for them; see [`large_requests`].
-//! When a node's connections together hold too much memory, the greediest are closed.
+//! When a node's connections together hold too much memory, those that hold most are closed.
 //!
 //! A connection with many requests in flight is written only now and then, so that its replies share
 //! packets. How its commands are ordered, batched and timed is up to its [`Session`].
@@ -39,7 +39,7 @@ use crate::{net::socket::Socket, observe::slowlog::SlowLog};
 /// A connection goes to the back of the rotation after this many calls. While it has this many in
 /// flight, more replies will soon be ready, and are worth waiting for.
 const BURST: usize = 32;
-/// They are gathered for so long after a write, or until they fill a buffer.
+/// Such a connection's replies are coalesced for this long after a write, or until they fill a buffer.
 const COALESCE_DELAY: Duration = Duration::from_micros(500);
 /// Large requests that are arriving or unanswered may take this fraction of the clients' memory.
 const LARGE_REQUESTS_DIVISOR: usize = 4;
@@ -93,6 +93,7 @@ impl ClientLoad {
     }
 }
 
+/// One client: its socket, its session, and its places in the lists of [`Clients`].
 struct Connection {
     socket: Socket,
     session: Session,
@@ -131,6 +132,7 @@ impl Connection {
     }
 }
 
+/// A worker's connections, and the round-robin order in which they are served.
 pub struct Clients {
     pub times: RequestTimes,
     registry: Registry,
@@ -144,7 +146,7 @@ pub struct Clients {
     rotation: VecDeque<usize>,
     /// How many calls the one at the front has made since it got there.
     burst_length: usize,
-    /// Connections whose replies are gathering, and until when.
+    /// Connections whose replies are being coalesced, and until when.
     coalescing: Vec<(Instant, usize)>,
     /// Releases of the snapshots of clients that have gone. There is at most one for each pin.
     pending_unpins: Vec<Request>,
@@ -215,7 +217,7 @@ impl Clients {
         }
     }
 
-    /// Reaches open connections too, and closes those whose users have been revoked.
+    /// Applies a policy to every connection, and closes those whose users have been revoked.
     pub fn enforce(&mut self, policy: Arc<Policy>) {
         if Arc::ptr_eq(&self.policy, &policy) {
             return;
@@ -317,7 +319,7 @@ impl Clients {
         Some(())
     }
 
-    /// If the client has gone, so must a snapshot that was pinned for it.
+    /// Gives a response to its session. If the client has gone, releases any snapshot pinned for it.
     pub fn respond(&mut self, ticket: Ticket, response: Response) {
         self.large_requests.release(ticket);
         let key = key_of(ticket);

@@ -1,4 +1,4 @@
-//! What a node is told when it starts.
+//! A node's settings. The `tallyport` command fills them in from flags, variables and a file.
 
 use std::{path::PathBuf, time::Duration};
 
@@ -7,19 +7,26 @@ use tallyport_tls::NodeTls;
 /// The user that a secure cluster begins with.
 pub const FIRST_ADMIN: &str = "admin";
 
-/// What `tallyport node` was told. Addresses are `HOST:PORT`.
+/// The settings of one node. Addresses are `HOST:PORT`.
 #[derive(Clone)]
 pub struct Config {
+    /// The data directory.
     pub dir: PathBuf,
     /// Where the evidence that `dir` is current is kept, if not in the usual place.
     pub run_dir: Option<PathBuf>,
+    /// Where the node listens for clients.
     pub listen: String,
+    /// The client address by which the cluster names this node.
     pub advertise: String,
+    /// Where the node listens for other nodes.
     pub peer_listen: String,
+    /// The address at which other nodes dial this one.
     pub peer_advertise: String,
+    /// Where the probes, the metrics and the console are served, if anywhere.
     pub http: Option<String>,
+    /// The peer addresses of the seed nodes through which this node finds its cluster.
     pub join: Vec<String>,
-    /// From 1 to 256.
+    /// The number of worker threads, from 1 to 256.
     pub threads: u16,
     /// Whether busy workers may take cores for themselves, and poll.
     pub may_pin: bool,
@@ -27,26 +34,33 @@ pub struct Config {
     pub memory: usize,
     /// Makes the allocator give its free pages back to the system at once.
     pub release_memory: fn(),
+    /// The node's failure domain, or empty. A shard's replicas go to different zones if they can.
     pub zone: String,
+    /// How long a node may be silent before its replicas are rebuilt elsewhere.
     pub dead_after: Duration,
     /// In bytes a second, for the replicas that the node sends, and again for those it receives.
     pub copy_rate: u64,
-    /// Take part after a short wait, even without evidence that the disk is current.
+    /// Whether replicas take part after a short wait, even without evidence that the disk is
+    /// current.
     pub prefer_availability: bool,
     /// The name under which nodes that have moved become a cluster without waiting for the rest.
     pub new_cluster: Option<String>,
+    /// The certificates and the first password. Without them, nothing is encrypted.
     pub security: Option<Security>,
     /// Whether to listen beyond loopback even without `security`.
     pub insecure: bool,
+    /// Whether to refuse writes that have no ID, since a resend would repeat them.
     pub require_ids: bool,
 }
 
 /// With this, every port speaks TLS and every client must log in.
 #[derive(Clone)]
 pub struct Security {
+    /// The node's certificate, and the authority that it trusts.
     pub tls: NodeTls,
-    /// Of [`FIRST_ADMIN`]'s password. It counts until the cluster's users are first changed.
+    /// The hash of [`FIRST_ADMIN`]'s password, which applies until the users are first changed.
     pub admin_hash: String,
+    /// Whether clients must show a certificate as well as a password.
     pub require_client_certificates: bool,
 }
 

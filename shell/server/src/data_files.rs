@@ -1,4 +1,7 @@
-//! What the process has found out about the files in `--dir`, and so how each life opens them.
+//! The condition of the files in `--dir`, which decides how each run of the node opens them.
+//!
+//! Files that are found old or damaged are kept, and are set aside only once the cluster says that
+//! it can do without them.
 //!
 //! None of this is durable. A fault may pass, or an operator may put a file back, so every new
 //! process begins by trying the files as they are.
@@ -27,6 +30,7 @@ const REPLACEMENT_TTL: Duration = Duration::from_secs(600);
 const SALVAGE_MEMORY: usize = 64 << 20;
 const KNOWN_TO_BE_OLD: &str = "the cluster has seen a later state of this disk, or replaced it";
 
+/// What this process has found out about the data directory, across restarts of the node.
 pub struct DataFiles {
     dir: PathBuf,
     run_dir: PathBuf,
@@ -93,7 +97,7 @@ impl DataFiles {
         }
     }
 
-    /// Remembers whose files these are, if the life that has just ended knew.
+    /// Remembers whose files these are, if the run that has just ended knew.
     pub fn note_cluster(&mut self, cluster: Option<ClusterId>) {
         self.cluster = cluster.or(self.cluster);
     }

@@ -1,15 +1,24 @@
 //! A running node: the threads and sockets around the pure [`tallyport_node::Worker`]s.
 //!
-//! ```text
-//! acceptor (main thread)   accepts connections, checks peers' greetings, hears signals
-//! driver × T           one Worker, its clients and its links; waits for nothing but events
-//! tls handshaker, authenticator       TLS handshakes and password hashes, which are too slow for a worker
-//! watchdog             ends the process if a worker stays in one turn for many seconds
-//! disk threads         tallyport_storage; their results come back as mail
-//! ```
+//! The design is shared-nothing. Each worker thread runs a non-blocking event loop over its own
+//! replicas, clients and links. Threads talk through mailboxes, and anything that could block a
+//! worker runs on another thread.
 //!
-//! `life.rs` starts and stops them, `mail.rs` is what they tell each other, and `shared.rs` is what
-//! they have in common. Start with `driver.rs`, which is one turn of a worker from wake-up to sleep.
+//! | thread | module | what it does |
+//! |---|---|---|
+//! | main | `lifecycle`, `acceptor` | starts and stops the others, and accepts connections |
+//! | `worker-N` | `worker`, `clients`, `peers` | runs one `Worker`, its clients and its links |
+//! | `tls-handshaker` | `acceptor` | completes clients' TLS handshakes |
+//! | `passwords`, `users` | `auth` | hashes passwords, and commits changes to users |
+//! | `watchdog` | `worker` | ends the process if a worker is stuck |
+//! | `scheduling` | `resources` | pins busy workers to cores |
+//! | `http` | `web` | serves the probes, the metrics and the console |
+//! | disk threads | [`tallyport_storage`] | write the log and the engine, and answer by mail |
+//!
+//! `mail` lists what the threads send each other, and `shared` holds what they have in common.
+//! Start reading at `worker/driver.rs`, which is one turn of a worker from wake-up to sleep.
+
+#![warn(missing_docs)]
 
 mod acceptor;
 mod auth;
@@ -48,7 +57,7 @@ pub fn run(config: &Config) -> Result<()> {
         "admin.hash is damaged; copy it again from where `tallyport certs` made it"
     );
     worker::watchdog::log_panics();
-    // Peers check no host, so a node that was moved with its old certificate looks well to them.
+    // Peers do not check the host, so only clients would notice a certificate for an old address.
     if config
         .security
         .as_ref()

@@ -1,4 +1,8 @@
-//! One life of a node: from opening its disk to closing it, with its workers running in between.
+//! Start-up and shutdown: one run of a node, from opening its disk to closing it.
+//!
+//! A process may hold several runs, because a node whose files prove old or damaged starts again
+//! without exiting. A graceful shutdown first transfers the node's leaderships, then redirects
+//! other nodes for a moment, and last answers the requests that it has already read.
 
 use std::{
     sync::{Arc, Mutex},
@@ -20,11 +24,14 @@ use crate::{
     mailbox::{Mailbox, MailboxReceiver},
     observe::{events::EventLog, slowlog::SlowLog},
     peers::{AddressBook, CopyBudget},
-    resources::memory::{self, MemoryMonitor, Shares},
+    resources::{
+        activity::WorkerActivity,
+        memory::{self, MemoryMonitor, Shares},
+    },
     shared::Shared,
     system::wall_time,
     web,
-    worker::{driver::Driver, pacing::WorkerActivity, watchdog::TurnWatchdog},
+    worker::{driver::Driver, watchdog::TurnWatchdog},
 };
 
 /// How long a node that leads nothing stays, to point other nodes' coordinators at its successors.
@@ -32,7 +39,8 @@ const SHUTDOWN_DELAY: Duration = Duration::from_millis(400);
 /// A little over the time within which every request is answered.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(3200);
 
-/// Returns why the node stopped, or `None` after a signal that does not wait.
+/// Opens the disk, starts every thread, and waits until the node stops. Returns why it stopped, or
+/// `None` if the process must exit at once.
 pub fn run_once(
     config: &Config,
     files: &mut DataFiles,
@@ -44,6 +52,7 @@ pub fn run_once(
     let receivers = receivers.context("raise the limit on open files")?;
     let mailboxes: Vec<_> = receivers.iter().map(MailboxReceiver::mailbox).collect();
 
+    // Open the disk, and build what the threads will share.
     let (disk, recovered) = files.open(shares.storage, || deliver_to(mailboxes.clone()))?;
     let has_moved =
         tallyport_placement::has_moved(recovered.node.as_deref(), &config.peer_advertise);
@@ -73,6 +82,7 @@ pub fn run_once(
         mailboxes,
     });
 
+    // Rebuild each worker from what the disk held. Only then may clients connect.
     let mut drivers = Vec::new();
     for (index, receiver) in (0..).zip(receivers) {
         let memory = shares.caches / usize::from(config.threads);
@@ -105,6 +115,7 @@ pub fn run_once(
     drivers[0].apply_recovered_state();
     acceptor.take_clients()?;
 
+    // Run the threads. The scope ends when all of them have exited.
     let watchdog = &TurnWatchdog::default();
     std::thread::scope(|scope| {
         let (running, all_finished) = std::sync::mpsc::channel();
@@ -140,12 +151,12 @@ pub fn run_once(
     })
 }
 
-/// Minds the acceptor until the node should stop, and lets it stop gracefully if it can.
+/// Runs the acceptor and the periodic work of the main thread until the node must stop.
 fn supervise(shared: &Arc<Shared>, acceptor: &mut Acceptor) -> Option<Stop> {
-    let (mut draining, mut next_console_metrics) =
-        (false, Instant::now() + web::CONSOLE_METRICS_INTERVAL);
-    let (mut memory_monitor, mut next_check) =
-        (MemoryMonitor::new(shared.config.memory), next_console_metrics);
+    let mut draining = false;
+    let mut memory_monitor = MemoryMonitor::new(shared.config.memory);
+    let mut next_console_metrics = Instant::now() + web::CONSOLE_METRICS_INTERVAL;
+    let mut next_check = next_console_metrics;
     let mut disk_usage = None;
     shared.publish_disk_usage(&mut disk_usage);
     let stop = loop {
@@ -188,11 +199,16 @@ fn supervise(shared: &Arc<Shared>, acceptor: &mut Acceptor) -> Option<Stop> {
             }
         }
     };
+    shut_down_gracefully(shared, acceptor).then_some(stop)
+}
 
+/// Redirects other nodes for a moment, and then closes the clients as their requests are answered.
+/// Returns `false` if an interrupt came before the clients were told to close.
+fn shut_down_gracefully(shared: &Arc<Shared>, acceptor: &mut Acceptor) -> bool {
     let deadline = Instant::now() + SHUTDOWN_DELAY;
     while let Some(notice) = acceptor.serve(shared, deadline) {
         if matches!(notice, Notice::Interrupt) {
-            return None;
+            return false;
         }
     }
 
@@ -207,9 +223,10 @@ fn supervise(shared: &Arc<Shared>, acceptor: &mut Acceptor) -> Option<Stop> {
             Some(_) => {}
         }
     }
-    Some(stop)
+    true
 }
 
+/// Makes the callback through which the disk's threads send their results to the workers.
 fn deliver_to(mailboxes: Vec<Arc<Mailbox<Mail>>>) -> impl Fn(usize, Vec<DiskEvent>) + Send + Sync {
     move |worker, events| {
         events.iter().for_each(warn_of_damage);

@@ -1,4 +1,4 @@
-//! What a node's threads send to each other.
+//! The messages that a node's threads send to each other's [mailboxes](crate::mailbox).
 
 use std::time::Instant;
 
@@ -11,12 +11,13 @@ use crate::{
     peers::{AcceptedPeer, Lane, Resolved},
 };
 
-/// For a worker.
+/// A message for a worker.
 pub enum Mail {
+    /// An input for the core, passed on unchanged.
     Input(Input),
-    /// For a peer, on a lane that this worker owns.
+    /// An envelope for a peer, on a lane that this worker owns.
     Outgoing(Lane, Envelope),
-    /// From worker 0 or the authenticator, for a client of this worker's.
+    /// A response from worker 0 or the authenticator, for a client of this worker.
     Response(Ticket, Box<Response>),
     /// A new connection, and its `CLIENT ID`.
     Client(Socket, u64),
@@ -24,16 +25,19 @@ pub enum Mail {
     PolicyChanged,
     /// The bytes that this worker's caches may now hold.
     CacheAllowance(usize),
+    /// A connection that a peer dialled, whose greeting the acceptor has checked.
     Peer(Box<AcceptedPeer>),
+    /// The result of a DNS lookup that this worker started.
     Resolved(Box<Resolved>),
-    /// For the worker that holds the ping lane to this peer, which some worker could not dial.
+    /// Some worker could not dial this peer. The worker that holds its ping lane is told.
     DialFailed(NodeId),
     /// Read no more from clients, and tell the acceptor once the last of them is answered and closed.
     CloseClients,
+    /// End the thread after this turn.
     Exit,
 }
 
-/// For the acceptor.
+/// A message for the main thread.
 pub enum Notice {
     /// SIGTERM: stop, once others have taken over.
     Terminate,
@@ -41,16 +45,17 @@ pub enum Notice {
     Interrupt,
     /// This cluster no longer needs the files that are in quarantine.
     DeleteQuarantined(ClusterId),
+    /// The core says that the node must stop, and why.
     Stop(Stop),
     /// A worker has closed all of its connections after [`Mail::CloseClients`].
     ClientsClosed,
-    /// To be logged. Writing the log may block, which no worker may do.
+    /// An event for the log. Writing the log may block, which no worker may do.
     Event(Event),
-    /// Too large for a worker to stop and free.
+    /// A value so large that freeing it would delay a worker.
     Dispose(Box<dyn std::any::Any + Send>),
 }
 
-/// For the tls handshaker: a client that the acceptor has counted in.
+/// A client whose TLS handshake is unfinished. It already counts as a connection of `worker`.
 pub struct PendingClient {
     pub socket: Socket,
     pub id: u64,

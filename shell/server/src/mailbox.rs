@@ -1,7 +1,8 @@
-//! How a thread sleeps, and how others hand it work.
+//! A multi-producer, single-consumer queue whose receiver also waits for sockets.
 //!
-//! No mail is left waiting while its owner sleeps, and a sender makes a system call only if the
-//! owner really is asleep, and then only the first sender.
+//! No wake-up is lost: mail is never left waiting while its receiver sleeps. A sender makes a system
+//! call only if the receiver is asleep, and then only the first sender does. The queue has no bound
+//! of its own, so each sender must bound what it sends.
 
 use std::{
     io,
@@ -16,6 +17,7 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 /// The token of the event that only says "look in the mailbox".
 pub const MAIL: Token = Token(usize::MAX);
 
+/// The senders' side of the queue.
 pub struct Mailbox<T> {
     state: Mutex<State<T>>,
     waker: Waker,
@@ -47,7 +49,7 @@ impl<T> Mailbox<T> {
     }
 }
 
-/// The owner's side of a [`Mailbox`].
+/// The receiving side of a [`Mailbox`], which also owns its thread's poller.
 pub struct MailboxReceiver<T> {
     poll: Poll,
     mailbox: Arc<Mailbox<T>>,
@@ -71,6 +73,7 @@ impl<T> MailboxReceiver<T> {
 
     /// Waits at most `limit` for a socket or for mail, and collects both. `mail` must be empty.
     pub fn sleep(&mut self, limit: Duration, events: &mut Events, mail: &mut Vec<T>) {
+        debug_assert!(mail.is_empty(), "the caller has mail that it has not handled");
         let mut state = self.mailbox.lock();
         let limit = if state.mail.is_empty() { limit } else { Duration::ZERO };
         state.asleep = !limit.is_zero();

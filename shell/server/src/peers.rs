@@ -1,8 +1,11 @@
-//! One worker's links to other nodes.
+//! The transport between nodes: one worker's TCP links to its peers.
 //!
 //! Links open on demand and close when long idle, so a node pays only for the peers that it talks
-//! to. Each is read at most once and written at most once a turn. Delivery is best effort: while a
-//! peer is unreachable its envelopes are dropped, and the core sends again what still matters.
+//! to. Each link is read at most once and written at most once a turn. Delivery is best effort:
+//! while a peer is unreachable its envelopes are dropped, and the core resends what still matters.
+//!
+//! An envelope is assigned to one of the [`lanes`], waits in a [`link`]'s [`send_queue`], and travels
+//! in a checksummed [`frame`]. Every link begins with a [`handshake`].
 
 mod copy_throttle;
 mod frame;
@@ -79,6 +82,7 @@ impl LinkError {
     }
 }
 
+/// Whom a link is dialled to.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub enum Target {
     Node(NodeId),
@@ -107,6 +111,7 @@ struct Backoff {
     pause: Duration,
 }
 
+/// A worker's links, and its back-off from the peers that it could not reach.
 pub struct Peers {
     address_book: Arc<AddressBook>,
     registry: Registry,
@@ -166,6 +171,7 @@ impl Peers {
         }
     }
 
+    /// Takes over a link that a peer dialled.
     pub fn accept(&mut self, peer: AcceptedPeer, now: Instant) {
         let key = self.links.insert(Link::accept(peer, &self.address_book, now));
         self.handle_handshake_done(key);
@@ -173,6 +179,7 @@ impl Peers {
         self.register(key, now);
     }
 
+    /// Connects or closes the links that were waiting for a DNS lookup.
     pub fn resolved(&mut self, Resolved { address, result }: Resolved, now: Instant) {
         self.resolving.retain(|name| *name != address);
         let waits = |link: &Link| link.socket.is_none() && link.address == address;
@@ -357,6 +364,7 @@ impl Peers {
         }
     }
 
+    /// Drops a link. If its dial failed, or its peer misbehaved, the next dial backs off.
     fn close(&mut self, key: usize, error: LinkError, now: Instant) {
         let link = self.links.remove(key);
         self.failed_dials.extend(link.unanswered_dial(Duration::ZERO, now));
@@ -386,6 +394,7 @@ impl Peers {
         self.backoffs.insert(target, Backoff { until: now + pause, pause });
     }
 
+    /// Runs every link's timers, and collects its packet counts.
     fn check(&mut self, now: Instant) {
         self.next_check = now + CHECK_INTERVAL;
         self.backoffs.retain(|_, backoff| now - backoff.until < BACKOFF_TTL);

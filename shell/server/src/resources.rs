@@ -1,5 +1,6 @@
 //! How a node shares out the machine's memory and cores.
 
+pub mod activity;
 pub mod memory;
 #[cfg(target_os = "linux")]
 pub mod scheduling;

@@ -1,4 +1,4 @@
-//! What all the threads of a node have in common, for one life.
+//! What all the threads of a node have in common, for one run of the node.
 
 use std::{
     sync::{
@@ -20,10 +20,13 @@ use crate::{
     mailbox::Mailbox,
     observe::{events::EventLog, metrics::WorkerMetrics, slowlog::SlowLog},
     peers::{AddressBook, CopyBudget},
-    resources::memory::{self, Shares},
-    worker::pacing::WorkerActivity,
+    resources::{
+        activity::WorkerActivity,
+        memory::{self, Shares},
+    },
 };
 
+/// The state that outlives any one of the node's threads. It is rebuilt when the node restarts.
 pub struct Shared {
     pub config: Config,
     pub started_at: Instant,
@@ -40,12 +43,14 @@ pub struct Shared {
     pub events: EventLog,
     /// What the workers' caches may hold between them just now.
     pub cache_allowance: AtomicUsize,
-    /// These two have an entry for each worker.
+    /// Each worker's mailbox.
     pub mailboxes: Vec<Arc<Mailbox<Mail>>>,
+    /// What each worker last published.
     pub worker_metrics: Vec<Mutex<WorkerMetrics>>,
 }
 
 impl Shared {
+    /// The core's monotonic clock, which starts with this run.
     pub fn now(&self) -> tallyport_model::Instant {
         tallyport_model::Instant(self.started_at.elapsed().as_nanos() as u64)
     }
@@ -67,7 +72,7 @@ impl Shared {
         let Some(resident) = memory::resident() else { return };
         let cached =
             self.worker_metrics().iter().map(|metrics| metrics.cached_bytes).sum::<u64>() as usize;
-        // A tally may be from before the last cut.
+        // The published metrics may be from before the last cut.
         let cached = cached.min(self.cache_allowance.load(Relaxed));
         let allowance = Shares::of(self.config.memory).cache_allowance(cached, resident);
         if self.cache_allowance.swap(allowance, Relaxed) != allowance {
@@ -91,6 +96,7 @@ impl Shared {
         }
     }
 
+    /// Sends every worker its own copy of some mail.
     pub fn broadcast(&self, mail: impl Fn() -> Mail) {
         self.mailboxes.iter().for_each(|mailbox| mailbox.send(mail()));
     }

@@ -10,8 +10,8 @@ const MAX_FILES: u64 = 1 << 24;
 /// How long a process that was just killed may take to let go of its ports and files.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Repeats `take` for a moment while what it wants `is_held`, so that a restart can follow a kill
-/// immediately.
+/// Calls `take` again for a few seconds while `is_held` says that another process has the port or
+/// file that it wants. A restart can therefore follow a kill immediately.
 pub fn retry_while_held<T, E>(
     mut take: impl FnMut() -> Result<T, E>,
     is_held: impl Fn(&E) -> bool,
@@ -27,7 +27,7 @@ pub fn retry_while_held<T, E>(
     }
 }
 
-/// Lets the threads that trade go ahead of the calling one.
+/// Raises the calling thread's niceness, so that the workers go ahead of it.
 pub fn lower_priority(niceness: i32) {
     // Elsewhere it would slow the whole process.
     if cfg!(target_os = "linux") {
@@ -53,7 +53,7 @@ pub fn wall_time() -> Timestamp {
 
 /// Linux enlarges a process's table of descriptors as it fills, and once there are threads, each
 /// time stops all who open a file or a socket for tens of milliseconds. Clients return to a node
-/// in a crowd, so the table is enlarged now, by using one high number. Each costs 8 bytes.
+/// all at once, so the table is enlarged now, by using one high number. Each costs 8 bytes.
 pub fn reserve_descriptors(allowed: usize) {
     let highest = allowed.min(1 << 14) - 1;
     drop(rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest as i32));

@@ -1,12 +1,13 @@
-//! What a node shows to those who watch it: probes, metrics and the console. Nothing here changes
-//! the cluster, and no worker ever waits for it.
+//! The pages on the `--http` port: health probes, Prometheus metrics and the console.
 //!
-//! | module | story |
+//! Nothing here changes the cluster, and no worker ever waits for a page.
+//!
+//! | module | contents |
 //! |---|---|
-//! | `node_handle` | how a page sees the node, and puts a question to it |
-//! | `node_metrics` | the node's numbers, for `INFO` and Prometheus |
-//! | `console_metrics` | what it tells the other nodes' consoles |
-//! | `console` | the cluster's overview, and the look-up of an ID |
+//! | [`node_handle`] | how a page's thread reads the node, and sends it a request |
+//! | [`node_metrics`] | the node's metrics, for `INFO` and Prometheus |
+//! | [`console_metrics`] | the metrics that a node sends to other nodes' consoles |
+//! | [`console`] | the cluster's overview, and the lookup of an ID |
 
 mod console;
 mod console_metrics;
@@ -37,7 +38,7 @@ const STYLE: &str = include_str!("../console/console.css");
 const SCRIPT: &str = include_str!("../console/console.js");
 const DRAWING: &str = include_str!("../console/draw.js");
 
-/// Serves the pages of whichever node is shown in the window that it returns.
+/// Starts serving pages, about whichever node is attached to the returned handle.
 pub fn serve(listener: TcpListener, tls: Option<NodeTls>) -> io::Result<Arc<NodeHandle>> {
     let (node_handle, cache) = (Arc::<NodeHandle>::default(), OverviewCache::default());
     let node = node_handle.clone();
@@ -48,7 +49,7 @@ pub fn serve(listener: TcpListener, tls: Option<NodeTls>) -> io::Result<Arc<Node
     Ok(node_handle)
 }
 
-/// A page that is not named here is for admins.
+/// Checks the request's credentials. A page that is not named here is for admins.
 fn authorize(request: &Request, node_handle: &NodeHandle) -> Result<(), Reply> {
     let required = match request.url {
         "/health" | "/ready" => return Ok(()),
@@ -84,7 +85,8 @@ fn probe_reply(problem: Option<&str>) -> Reply {
     problem.map_or_else(|| Reply::text(200, "ok\n"), |why| Reply::text(503, format!("{why}\n")))
 }
 
-/// Only what a restart might cure. A node that is recovering or cut off is healthy.
+/// The liveness probe fails only for what a restart might cure. A node that is recovering or cut
+/// off is healthy.
 fn why_unhealthy(node: &Shared) -> Option<&'static str> {
     let (worker_metrics, now) = (node.worker_metrics(), node.now());
     worker_metrics
@@ -93,7 +95,7 @@ fn why_unhealthy(node: &Shared) -> Option<&'static str> {
         .then_some("a worker is stuck")
 }
 
-/// Why clients would do better to ask another node.
+/// The readiness probe fails when clients would do better to ask another node.
 fn why_unready(node: &Shared) -> Option<&'static str> {
     let worker_metrics = node.worker_metrics();
     let holds_replicas = worker_metrics.iter().any(|metrics| metrics.replicas > 0);

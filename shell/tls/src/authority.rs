@@ -1,4 +1,4 @@
-//! Makes a cluster's certificates.
+//! The certificate authority that issues a cluster's certificates.
 
 use std::time::{Duration, SystemTime};
 
@@ -16,30 +16,36 @@ const AUTHORITY_VALIDITY: Duration = DAY.saturating_mul(20 * 365);
 
 /// A certificate and its private key, as the text of their files.
 pub struct Pem {
+    /// The certificate, followed by any intermediate ones.
     pub certificate: String,
+    /// The private key.
     pub key: String,
 }
 
+/// A cluster's certificate authority, with its private key.
 pub struct Authority(Issuer<'static, KeyPair>);
 
 impl Authority {
-    /// A new authority's own certificate and key.
+    /// Makes a new authority's self-signed certificate and key.
     pub fn generate() -> Result<Pem> {
         let key = KeyPair::generate()?;
         let certificate = own_params()?.self_signed(&key)?.pem();
         Ok(Pem { certificate, key: key.serialize_pem() })
     }
 
+    /// Loads the authority whose key [`Authority::generate`] made.
     pub fn with_key(key: &str) -> Result<Authority> {
         Ok(Authority(Issuer::new(own_params()?, KeyPair::from_pem(key)?)))
     }
 
-    /// For a node that clients reach by any of `hosts`, which are names or IP addresses.
+    /// Issues a certificate to a node that clients reach by any of `hosts`, which are names or IP
+    /// addresses.
     pub fn issue_node_certificate(&self, hosts: &[String], validity: Duration) -> Result<Pem> {
         let names = [hosts, &[NODE_NAME.to_owned()]].concat();
         self.sign(params(&names[0], &names, validity)?, &[ServerAuth, ClientAuth])
     }
 
+    /// Issues a certificate that a client can show, and that no node accepts from a peer.
     pub fn issue_client_certificate(&self, name: &str, validity: Duration) -> Result<Pem> {
         self.sign(params(name, &[], validity)?, &[ClientAuth])
     }

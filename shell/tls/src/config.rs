@@ -1,4 +1,4 @@
-//! What each end of a connection shows, and what it demands of the other.
+//! The TLS settings of nodes and clients: which certificate each shows, and which it accepts.
 
 use std::{io, sync::Arc};
 
@@ -64,16 +64,19 @@ impl NodeTls {
             .is_some_and(|(certificate, name)| verify_server_name(&certificate, &name).is_ok())
     }
 
+    /// Begins the handshake with a client. If `needs_certificate`, the client must show one.
     pub fn accept_client(&self, needs_certificate: bool) -> io::Result<Tunnel> {
         let config =
             if needs_certificate { &self.with_client_auth } else { &self.without_client_auth };
         Tunnel::new(ServerConnection::new(config.clone()), None)
     }
 
+    /// Begins the handshake with a node that dialled this one. It must show a node's certificate.
     pub fn accept_peer(&self) -> io::Result<Tunnel> {
         Tunnel::new(ServerConnection::new(self.with_client_auth.clone()), Some(node_name()))
     }
 
+    /// Begins the handshake with another node, whatever its host is called.
     pub fn dial_peer(&self) -> io::Result<Tunnel> {
         Tunnel::new(ClientConnection::new(self.to_peers.clone(), node_name()), None)
     }
@@ -84,6 +87,7 @@ impl NodeTls {
 pub struct ClientTls(Arc<ClientConfig>);
 
 impl ClientTls {
+    /// Trusts the PEM certificates in `authorities`, and shows `own` to nodes that ask for one.
     pub fn new(authorities: &str, own: Option<&Pem>) -> Result<ClientTls> {
         let builder = ClientConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()?

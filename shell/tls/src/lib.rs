@@ -1,8 +1,10 @@
-//! TLS for Tallyport: who is trusted for what, and how bytes are wrapped.
+//! TLS for Tallyport, over rustls: a private certificate authority, and connections without sockets.
 //!
-//! One [`Authority`] signs every certificate of a cluster. A node's names its hosts, for clients,
-//! and also [`NODE_NAME`], which is what its peers look for. A client's does not, so it opens the
-//! client port and never the peer port.
+//! One [`Authority`] signs every certificate of a cluster, and nodes use mutual TLS with each other.
+//! A node's certificate names its hosts, which clients check, and also [`NODE_NAME`], which peers
+//! check. A client's certificate lacks that name, so it opens the client port and never the peer port.
+
+#![warn(missing_docs)]
 
 mod authority;
 mod config;

@@ -15,6 +15,7 @@ const MAX_ENCRYPTED_BYTES: usize = 128 << 10;
 /// What the emptied buffer of plain text may keep.
 const SPARE_BYTES: usize = 16 << 10;
 
+/// The TLS state of one connection. Each call borrows the socket that it needs.
 pub struct Tunnel {
     connection: Connection,
     /// A name that the other end's certificate has yet to be checked for.
@@ -35,6 +36,7 @@ impl Tunnel {
         Ok(Tunnel { connection, required_name, plaintext: Vec::new(), encrypted: 0 })
     }
 
+    /// Whether the handshake is unfinished, so that nothing can be written yet.
     pub fn is_handshaking(&self) -> bool {
         self.connection.is_handshaking()
     }
@@ -44,6 +46,7 @@ impl Tunnel {
         self.connection.wants_write()
     }
 
+    /// Whether decrypted bytes are waiting for [`Tunnel::take`].
     pub fn has_plaintext(&self) -> bool {
         !self.plaintext.is_empty()
     }
@@ -51,7 +54,7 @@ impl Tunnel {
     /// Decrypts what has arrived, and sends what the handshake has to say to that.
     pub fn receive(&mut self, mut arrived: &[u8], socket: &mut impl Write) -> io::Result<()> {
         let was_handshaking = self.is_handshaking();
-        // Nothing more is taken once the other end has said goodbye.
+        // Nothing more is taken once the other end has sent its close_notify.
         while !arrived.is_empty() && self.connection.read_tls(&mut arrived)? > 0 {
             if let Err(error) =
                 self.connection.process_new_packets().map(drop).and(self.verify_peer_name())
@@ -123,6 +126,7 @@ impl Tunnel {
         Ok(())
     }
 
+    /// Once the handshake is over, checks the other end's certificate for the required name.
     fn verify_peer_name(&mut self) -> Result<(), Error> {
         if let Some(name) = self.required_name.as_ref().filter(|_| !self.is_handshaking()) {
             let shown = self.connection.peer_certificates().and_then(<[_]>::first);

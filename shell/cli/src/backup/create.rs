@@ -54,7 +54,7 @@ impl Partial {
 
 #[derive(Debug, thiserror::Error)]
 #[error("a shard lost the snapshot, as it does when its leader changes; try again when calm")]
-struct Lost;
+struct SnapshotLost;
 
 pub fn backup(BackupArgs { to, allow_partial, cluster }: BackupArgs) -> Result<()> {
     let created = DirBuilder::new().recursive(true).mode(0o700).create(&to);
@@ -63,7 +63,7 @@ pub fn backup(BackupArgs { to, allow_partial, cluster }: BackupArgs) -> Result<(
     let mut tries = 1;
     let manifest = loop {
         match copy_snapshot(&cluster, &to) {
-            Err(error) if error.is::<Lost>() && tries < TRIES => tries += 1,
+            Err(error) if error.is::<SnapshotLost>() && tries < TRIES => tries += 1,
             result => break result?.write(&to)?,
         }
         println!("... the snapshot was lost; starting again, try {tries} of {TRIES}");
@@ -127,7 +127,7 @@ fn copy_shard(
             .pop()
         {
             Some(ControlResponse::Page(page)) => page,
-            Some(ControlResponse::Lost) => bail!(Lost),
+            Some(ControlResponse::Lost) => bail!(SnapshotLost),
             other => bail!("shard {shard} answered {other:?}; use the release that the node runs"),
         };
         bytes.fetch_add(file.append(&page.entries)? as u64, Relaxed);

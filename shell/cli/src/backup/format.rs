@@ -32,6 +32,7 @@ const HEADER_BYTES: usize = 12;
 /// No shard sends a page nearly so large, so a greater length is damage.
 const MAX_PAGE_BYTES: usize = 8 << 20;
 
+/// What a backup holds, with one summary for each shard.
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
     pub id: u64,
@@ -55,6 +56,7 @@ pub struct FileSummary {
     checksum: u64,
 }
 
+/// The contents of `manifest.json`.
 #[derive(Serialize, Deserialize)]
 struct ManifestFile {
     version: u64,
@@ -168,6 +170,7 @@ impl FileSummary {
     }
 }
 
+/// Writes one shard's file.
 pub struct PageWriter {
     file: File,
     summary: FileSummary,

@@ -1,6 +1,6 @@
 //! Restoring a backup: check all of it, claim every shard, fill them, and only then let them serve.
 //!
-//! Every stage may be repeated, so the same command finishes a restore that was interrupted.
+//! Every phase is idempotent, so the same command finishes a restore that was interrupted.
 
 use std::{
     path::{Path, PathBuf},
@@ -50,26 +50,29 @@ pub fn restore(RestoreArgs { from, check, allow_partial, cluster }: RestoreArgs)
         println!("{} is {state}: {}", from.display(), describe(&manifest));
         return Ok(());
     }
+
+    // Claim every shard, unless an earlier run of this command has filled them all.
     let client = &mut cluster.host.client()?;
     let mut send_to_all =
         |phase| send_control(client, None, ControlRequest::Restore(manifest.id, phase));
-    let mut reports = send_to_all(RestorePhase::Inspect)?;
-    let is_restored = |report: &ControlResponse| *report == ControlResponse::Restored;
+    let mut responses = send_to_all(RestorePhase::Inspect)?;
+    let is_restored = |response: &ControlResponse| *response == ControlResponse::Restored;
     ensure!(
-        !reports.iter().all(is_restored),
+        !responses.iter().all(is_restored),
         "the cluster is not empty: it has this backup already"
     );
     // No shard is finished until all are filled.
-    let is_filled = reports.iter().any(is_restored);
-    if !is_filled && !reports.contains(&ControlResponse::Occupied) {
-        reports = send_to_all(RestorePhase::Claim)?;
+    let is_filled = responses.iter().any(is_restored);
+    if !is_filled && !responses.contains(&ControlResponse::Occupied) {
+        responses = send_to_all(RestorePhase::Claim)?;
     }
-    if reports.contains(&ControlResponse::Occupied) {
+    if responses.contains(&ControlResponse::Occupied) {
         send_to_all(RestorePhase::Cancel)?;
         bail!(NOT_EMPTY);
     }
 
-    let shards = reports.len() as u16;
+    // Fill the shards, and then let each serve once it has the expected number of keys.
+    let shards = responses.len() as u16;
     let unfinished = "the restore is unfinished, and the cluster serves nobody until the same \
                       command is run again";
     if !is_filled {

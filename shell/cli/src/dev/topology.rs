@@ -1,4 +1,4 @@
-//! What `dev` was asked for, and the command line that this gives each node.
+//! The layout of a `dev` cluster: its nodes' addresses, folders and command lines.
 
 use std::{
     ffi::OsString,

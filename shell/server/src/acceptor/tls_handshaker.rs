@@ -1,7 +1,8 @@
-//! The thread that shakes hands with TLS clients.
+//! The thread that completes clients' TLS handshakes.
 //!
 //! A handshake costs as much as several trades and anyone can ask for one, so a worker gets only
-//! connections that have finished theirs. Peers shake hands with the acceptor, and never queue here.
+//! connections that have finished theirs. The acceptor handles peers' handshakes itself, so a flood
+//! of clients cannot delay them.
 
 use std::{
     sync::atomic::Ordering::Relaxed,
@@ -26,7 +27,7 @@ const MAX_SLEEP: Duration = Duration::from_secs(3600);
 /// On a core that a worker wants too, handshakes get about a quarter.
 const NICENESS: i32 = 5;
 
-/// Runs until it is mailed `None`.
+/// Runs until it receives `None`.
 pub fn run(node: &Shared, mut receiver: MailboxReceiver<Option<PendingClient>>) {
     system::lower_priority(NICENESS);
     let (mut events, mut mail) = (Events::with_capacity(256), Vec::new());

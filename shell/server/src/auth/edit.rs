@@ -1,4 +1,4 @@
-//! Commits one change to the users.
+//! Commits one change to the users, by compare-and-swap on the whole table.
 //!
 //! The map's group takes a table only if it is the next edition, so of two edits made at once on
 //! different nodes one is made again on top of the other, and neither is lost.
@@ -15,7 +15,8 @@ use super::{passwords::Argon, policy::PolicyStore};
 pub const OVERLOADED: &str = "OVERLOADED too many logins or changes to users are waiting";
 const PROPOSE_INTERVAL: Duration = Duration::from_millis(200);
 
-/// An error is the line to answer with.
+/// Applies `edit` to the latest table until the cluster takes it, or until `deadline`. An error is
+/// the line to answer with.
 pub fn commit(edit: &UserEdit, store: &PolicyStore, deadline: Instant) -> Result<Response, String> {
     let mut policy =
         store.cluster_policy().ok_or("UNAVAILABLE this node is not yet part of a cluster")?;
@@ -27,7 +28,7 @@ pub fn commit(edit: &UserEdit, store: &PolicyStore, deadline: Instant) -> Result
         }
         let removed = policy.users.by_name.len().saturating_sub(proposed.by_name.len());
         failure = "UNKNOWN the shard map's group has not agreed yet; send the same change again";
-        // Even if hashing took all the time, or on a slow node no try would ever be proposed.
+        // Propose once even if hashing used up the time. Otherwise a slow node would never propose.
         policy = store.propose(&proposed, PROPOSE_INTERVAL);
         while policy.users.edition < proposed.edition && Instant::now() < deadline {
             policy = store.propose(&proposed, PROPOSE_INTERVAL);

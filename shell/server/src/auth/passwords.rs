@@ -1,4 +1,4 @@
-//! Passwords: Argon2id hashes to store, and a memory of those already proven.
+//! Passwords: Argon2id hashes to store, and a cache of the passwords already verified.
 //!
 //! A hash takes tens of milliseconds by design, and a game server opens hundreds of connections at
 //! once. So a password that has matched is remembered, as a digest under a key that dies with the
@@ -22,9 +22,10 @@ use tallyport_redis::{
 
 /// How every hash begins: 19 MiB and two passes. No other cost is accepted from a client.
 const SCHEME: &str = "$argon2id$v=19$m=19456,t=2,p=1$";
-/// With this many proven, most belong to passwords that are gone, and all are forgotten.
+/// With this many cached, most belong to passwords that are gone, and the cache is cleared.
 const MAX_CACHED: usize = 2 * MAX_USERS * MAX_PASSWORDS;
 
+/// Hashes passwords with Argon2id.
 pub struct Argon;
 
 impl Hasher for Argon {
@@ -43,7 +44,7 @@ impl Hasher for Argon {
     }
 }
 
-/// A password that nobody will guess, and its hash.
+/// Returns a random password, and its hash.
 pub fn new_password() -> (String, String) {
     let password = BASE64_URL_SAFE_NO_PAD.encode(entropy::<24>());
     let hash = Argon.hash(&Password(password.as_bytes().into()));
@@ -64,14 +65,15 @@ static KEY: LazyLock<hmac::Key> =
     LazyLock::new(|| hmac::Key::new(hmac::HMAC_SHA256, &entropy::<32>()));
 
 impl PasswordCache {
-    /// The hash that this password has matched before. It is quick.
+    /// Returns the hash that this password has matched before, in about a microsecond.
     pub fn lookup(&self, password: &Password, hashes: &[String]) -> Option<String> {
         let verified = self.0.read().expect("a panic stops the node");
         let fits = |tag: &hmac::Tag| hmac::verify(&KEY, &password.0, tag.as_ref()).is_ok();
         hashes.iter().find(|hash| verified.get(*hash).is_some_and(fits)).cloned()
     }
 
-    /// The hash that this password matches. It is slow, even if there are none to try.
+    /// Returns the hash that this password matches. It is slow even with no hashes to try, so that
+    /// its timing does not reveal whether a user exists.
     pub fn verify_and_cache(&self, password: &Password, hashes: Vec<String>) -> Option<String> {
         if hashes.is_empty() {
             Argon.hash(password);

@@ -1,8 +1,9 @@
 //! Turns the cluster's table of users into this node's policy.
 //!
-//! A cluster begins with an empty table, and nobody has to be quick to fill it: while it has no
-//! admin, a node supplies a *founder*. A secure node's is `admin`, whose hash came with its
-//! certificates. The first edit stores the founder with the rest, and from then on only the table counts.
+//! A cluster begins with an empty table. While the table has no admin, each node supplies an initial
+//! one, so there is no moment at which anyone could claim the cluster. On a secure node that is
+//! `admin`, whose hash came with the certificates. The first edit stores the initial admin with the
+//! other users, and from then on only the table counts.
 
 use std::{
     sync::{Arc, Condvar, Mutex},
@@ -23,8 +24,9 @@ use crate::{
     mailbox::Mailbox,
 };
 
+/// The node's current policy, which an editing thread can wait on.
 pub struct PolicyStore {
-    /// The hash of the founder's password, on a secure node.
+    /// The hash of the initial admin's password, on a secure node.
     initial_admin_hash: Option<String>,
     require_ids: bool,
     workers: Vec<Arc<Mailbox<Mail>>>,
@@ -57,7 +59,7 @@ impl PolicyStore {
         self.current.lock().expect("a panic stops the node").0.clone()
     }
 
-    /// `None` until the node is part of a cluster.
+    /// Returns the policy, or `None` until the node is part of a cluster.
     pub fn cluster_policy(&self) -> Option<Arc<Policy>> {
         let (policy, has_map) = &*self.current.lock().expect("a panic stops the node");
         has_map.then(|| policy.clone())
@@ -69,7 +71,7 @@ impl PolicyStore {
             return;
         }
         *current = (self.derive(Some(users)), true);
-        // Posted under the lock, so that an edit's answer cannot overtake its effect.
+        // Sent under the lock, so that an edit's answer cannot overtake its effect.
         self.workers.iter().for_each(|worker| worker.send(Mail::PolicyChanged));
         self.changed.notify_all();
     }
@@ -87,7 +89,7 @@ impl PolicyStore {
     fn derive(&self, stored: Option<&Users>) -> Arc<Policy> {
         let mut users = stored.cloned().unwrap_or_default();
         if self.is_secure() {
-            // They can only be left from before the cluster was secured.
+            // Users without a password can only be left from before the cluster was secured.
             users.by_name.retain(|_, user| !user.needs_no_password);
         }
         if !users.has_admin() {

@@ -1,5 +1,7 @@
-//! A web page asks worker 0 as a client would, under a ticket that no connection can hold. There is
-//! at most one inquiry for each thread that serves pages.
+//! Requests that the console's threads are waiting on.
+//!
+//! A web page asks worker 0 as a client would, under a ticket that no connection can hold. At most
+//! one request is pending for each thread that serves pages.
 
 use std::sync::{
     Mutex, MutexGuard,
@@ -14,11 +16,13 @@ use tallyport_model::{
 
 use crate::clients;
 
+/// Worker 0's answer to a client's request or to an operator's.
 pub enum ConsoleResponse {
     Answer(Answer),
     Admin(AdminAnswer),
 }
 
+/// The pending requests, by ticket.
 #[derive(Default)]
 pub struct ConsoleRequests(Mutex<Pending>);
 
@@ -29,7 +33,7 @@ struct Pending {
 }
 
 impl ConsoleRequests {
-    /// A ticket to ask under, and where its answer will come.
+    /// Returns a new ticket, and the channel on which its answer will arrive.
     pub fn open(&self) -> (Ticket, Receiver<ConsoleResponse>) {
         let (mut pending, (asker, reply)) = (self.pending(), sync_channel(1));
         pending.so_far += 1;

@@ -1,6 +1,6 @@
-//! Just enough HTTP for a scraper and a browser: one `GET` a connection, over TLS if the node has it.
+//! A minimal HTTP/1.1 server: one `GET` for each connection, over TLS if the node has it.
 //!
-//! The port is open to strangers, so threads, bytes and time are all capped.
+//! Anyone may reach the port, so threads, bytes and time are all capped.
 
 use std::{
     io::{self, ErrorKind, Read, Write},
@@ -14,7 +14,7 @@ use tallyport_tls::{NodeTls, Tunnel};
 
 /// Further connections are closed unanswered.
 const MAX_CONNECTIONS: usize = 64;
-/// So is one whose request is longer, or slower.
+/// A connection whose request is longer than this, or slower than `TIMEOUT`, is closed too.
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const MAX_HEADERS: usize = 64;
 const TIMEOUT: Duration = Duration::from_secs(5);

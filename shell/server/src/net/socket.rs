@@ -12,6 +12,7 @@ use tallyport_tls::Tunnel;
 /// The most that one read takes during a handshake.
 const HANDSHAKE_READ: usize = 4 << 10;
 
+/// A TCP stream, its TLS state if any, and what edge-triggered events have said of its readiness.
 pub struct Socket {
     stream: TcpStream,
     tunnel: Option<Box<Tunnel>>,
@@ -88,6 +89,7 @@ impl Socket {
         registry.deregister(&mut self.stream)
     }
 
+    /// Records the readiness that the poller has reported.
     pub fn handle_event(&mut self, event: &Event) {
         self.hung_up |= event.is_read_closed() || event.is_error();
         self.readable |= event.is_readable() || self.hung_up;

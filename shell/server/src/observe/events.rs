@@ -9,7 +9,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tallyport_model::{NodeId, event::Event, placement::ShardMap};
 
-/// What is kept travels in every answer to `status`, so it must be little.
+/// The kept events travel in every answer to `status`, so they must be few.
 const MAX_PER_KIND: usize = 8;
 const EVENT_TTL: Duration = Duration::from_secs(3600);
 
@@ -20,6 +20,7 @@ pub struct RecordedEvent {
     pub event: Event,
 }
 
+/// The latest few events of each kind.
 #[derive(Default)]
 pub struct EventLog {
     /// Gives the names of nodes.
@@ -33,7 +34,7 @@ impl EventLog {
         *lock(&self.map) = Some(map);
     }
 
-    /// Not for a worker to call, since writing the log may block.
+    /// Logs an event and keeps it. A worker must not call this, since writing the log may block.
     pub fn record(&self, event: Event) {
         let map = lock(&self.map).clone();
         let name = |node: NodeId| match map.as_ref().and_then(|map| map.profile(node)) {

@@ -1,5 +1,7 @@
-//! Each worker counts in plain integers of its own, and publishes a copy four times a second. All
-//! who watch read the copies.
+//! A worker's counters, gauges and rates.
+//!
+//! Each worker counts in plain integers of its own, and publishes a copy four times a second.
+//! `INFO`, Prometheus and the console read the copies, so counting costs no atomic operation.
 
 use std::{sync::Mutex, time::Duration};
 
@@ -13,7 +15,7 @@ const RATE_INTERVAL: Duration = Duration::from_secs(1);
 const HOT_KEYS: usize = 5;
 const HOT_KEY_BYTES: usize = 128;
 
-/// One worker's figures.
+/// One worker's counters and gauges at one moment. docs/monitoring.md explains each.
 #[derive(Debug, Clone, Default)]
 pub struct WorkerMetrics {
     pub at: Instant,
@@ -38,7 +40,7 @@ pub struct WorkerMetrics {
     pub rates: Rates,
 }
 
-/// The last second, of a worker, a node or a cluster.
+/// The rates and latencies of the last second, for a worker, a node or a cluster.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Rates {
     /// These five are per second.
@@ -53,11 +55,11 @@ pub struct Rates {
     pub hot_keys: Vec<(Blob, u32)>,
 }
 
-/// A worker's side of its [`WorkerMetrics`].
+/// Turns a worker's reports into [`WorkerMetrics`], and publishes them.
 #[derive(Default)]
 pub struct MetricsPublisher {
     latest: WorkerMetrics,
-    /// Where the current pulse began.
+    /// The metrics as they were when the current rate interval began.
     interval_start: WorkerMetrics,
     /// Each led shard's last counters, which begin again at each election.
     shard_counters: HashMap<GroupId, ShardCounters>,
@@ -170,7 +172,8 @@ impl Rates {
         add(&mut self.read_latency, &other.read_latency);
         add(&mut self.write_latency, &other.write_latency);
 
-        // Every coordinator hears a key's whole heat from its shard, so heats are not added.
+        // Every coordinator hears a key's whole contention rate from its shard, so the highest
+        // rate is kept, and not the sum.
         self.hot_keys.extend_from_slice(&other.hot_keys);
         self.hot_keys.sort_by(|a, b| (&a.0, b.1).cmp(&(&b.0, a.1)));
         self.hot_keys.dedup_by(|a, b| a.0 == b.0);
@@ -184,7 +187,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn rates_add_up_but_heat_does_not() {
+    fn rates_add_up_but_those_of_hot_keys_do_not() {
         let rates = |hot_keys: &[(&str, u32)]| Rates {
             committed: 10.0,
             write_latency: vec![0, 3],

@@ -71,8 +71,12 @@ impl SlowLog {
             }
             SlowLogCall::Reset => rings.for_each(|mut ring| *ring = VecDeque::new()),
             SlowLogCall::Configure { threshold_micros, max_len } => {
-                threshold_micros.inspect(|&micros| self.threshold_micros.store(micros, Relaxed));
-                max_len.inspect(|&length| self.max_len.store(length, Relaxed));
+                if let Some(micros) = threshold_micros {
+                    self.threshold_micros.store(micros, Relaxed);
+                }
+                if let Some(length) = max_len {
+                    self.max_len.store(length, Relaxed);
+                }
                 rings.for_each(|mut ring| self.trim(&mut ring));
             }
         }

@@ -1,4 +1,4 @@
-//! Holds the copying of replicas to `--copy-rate`, in each direction, for the node as a whole.
+//! Rate limiting for Raft snapshots: `--copy-rate` in each direction, for the node as a whole.
 //!
 //! A copy moves one chunk for each request, so delaying the requests that a node makes bounds what
 //! it receives, and delaying its answers bounds what it sends.
@@ -14,7 +14,7 @@ use tallyport_model::{Envelope, Instant, Message, replication::Body};
 /// What would have to wait longer is dropped, and its copy asks again.
 const MAX_DELAY: Duration = Duration::from_secs(2);
 
-/// What a node's workers share.
+/// The rate limiter that a node's workers share.
 pub struct CopyBudget {
     bytes_per_second: u64,
     /// What a request is expected to bring.
@@ -30,7 +30,7 @@ impl CopyBudget {
         CopyBudget { bytes_per_second, chunk_bytes, receiving, sending }
     }
 
-    /// When `envelope` may leave, if ever.
+    /// Reserves bandwidth for `envelope`. Returns when it may leave, or `None` if it must be dropped.
     fn reserve(&self, envelope: &Envelope, now: Instant) -> Option<Instant> {
         let Message::Replication(message) = &envelope.message else { return Some(now) };
         let (taken, bytes) = match &message.body {

@@ -21,7 +21,7 @@ use crate::net::socket::Socket;
 
 /// The largest first frame.
 const MAX_GREETING: usize = 1024;
-/// With this many addresses known, those that strangers announce are no longer remembered.
+/// With this many addresses known, those that new peers announce are no longer remembered.
 const MAX_ADDRESSES: usize = 1 << 16;
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -20,7 +20,7 @@ const FEW_PEERS: usize = 2;
 const PACKET_INTERVAL: Duration = Duration::from_micros(100);
 /// In a fleet so large that this is reached, a link has too little traffic to gather anyway.
 const MAX_GAP: Duration = Duration::from_millis(4);
-/// Every commit and read waits for Raft, whose traffic crews keep to a few links.
+/// Every commit and read waits for Raft, whose traffic copysets keep to a few links.
 const MAX_GAP_FOR_RAFT: Duration = Duration::from_millis(1);
 /// How many writes a link that has been quiet may make without a gap.
 const BURST: u32 = 3;

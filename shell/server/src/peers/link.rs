@@ -24,6 +24,7 @@ const DEAD_TIMEOUT: Duration = Duration::from_millis(1750);
 const TRIM_DELAY: Duration = Duration::from_millis(250);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// A connection's buffers, and the timers that detect its failure.
 pub struct Link {
     /// Missing while a name is being resolved.
     pub socket: Option<Socket>,
@@ -62,26 +63,8 @@ impl Link {
         address_book: &AddressBook,
         now: Instant,
     ) -> Link {
-        Link {
-            socket: None,
-            outbound: SendQueue::new(address_book.greet(target.node(), lane)),
-            inbound_memory: address_book.frame_budget.empty_reservation(),
-            fragments: Reassembly::new(&address_book.fragment_budget),
-            dialled: Some(target),
-            peer: None,
-            address,
-            lane,
-            listed_to_read: false,
-            listed_to_flush: false,
-            inbound: Inbound::default(),
-            waiting_since: Some(now),
-            unacknowledged_since: None,
-            write_pacer: WritePacer::default(),
-            carries_raft: false,
-            last_heard: now,
-            packets_counted: PacketCount::default(),
-            has_uncounted_packets: false,
-        }
+        let link = Link::new(target.node(), address, lane, address_book, now);
+        Link { dialled: Some(target), waiting_since: Some(now), ..link }
     }
 
     pub fn accept(
@@ -89,18 +72,30 @@ impl Link {
         address_book: &AddressBook,
         now: Instant,
     ) -> Link {
+        let link = Link::new(Some(hello.from), hello.address, hello.lane, address_book, now);
+        Link { socket: Some(socket), peer: Some(hello.from), inbound, ..link }
+    }
+
+    /// A link with no socket yet, whose greeting for the node `to` is queued.
+    fn new(
+        to: Option<NodeId>,
+        address: String,
+        lane: Lane,
+        address_book: &AddressBook,
+        now: Instant,
+    ) -> Link {
         Link {
-            socket: Some(socket),
-            outbound: SendQueue::new(address_book.greet(Some(hello.from), hello.lane)),
+            socket: None,
+            outbound: SendQueue::new(address_book.greet(to, lane)),
             inbound_memory: address_book.frame_budget.empty_reservation(),
             fragments: Reassembly::new(&address_book.fragment_budget),
             dialled: None,
-            peer: Some(hello.from),
-            address: hello.address,
-            lane: hello.lane,
+            peer: None,
+            address,
+            lane,
             listed_to_read: false,
             listed_to_flush: false,
-            inbound,
+            inbound: Inbound::default(),
             waiting_since: None,
             unacknowledged_since: None,
             write_pacer: WritePacer::default(),

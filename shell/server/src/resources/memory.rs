@@ -21,14 +21,15 @@ const MAX_GROWTH_RATE: f64 = 1e9;
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
+/// The bytes that each user of memory may hold.
 #[derive(Clone, Copy)]
 pub struct Shares {
     pub caches: usize,
     pub storage: usize,
     pub clients: usize,
-    /// The resident size to stay under. The rest of the memory is for bursts between two looks.
+    /// The resident size to stay under. The rest of the memory is for bursts between two checks.
     target: usize,
-    /// Halfway from there to the bound.
+    /// Halfway from `target` to `--memory`. Above this, memory is freed at once.
     pub high_watermark: usize,
 }
 
@@ -72,7 +73,7 @@ impl Shares {
     }
 }
 
-/// Looks at the resident size more often, the nearer that is to the bound.
+/// Checks the resident size, more often the nearer that is to the bound.
 pub struct MemoryMonitor {
     high_watermark: usize,
     last: usize,
@@ -83,7 +84,7 @@ impl MemoryMonitor {
         MemoryMonitor { high_watermark: Shares::of(memory).high_watermark, last: 0 }
     }
 
-    /// Calls `relieve` if need be, and says how soon to look again.
+    /// Calls `relieve` above the high watermark, and returns the time until the next check.
     pub fn check(&mut self, resident: usize, relieve: impl FnOnce()) -> Duration {
         if std::mem::replace(&mut self.last, resident) == resident {
             return MAX_CHECK_INTERVAL;

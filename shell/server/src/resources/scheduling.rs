@@ -24,7 +24,7 @@ use std::{
 use rustix::time::{ClockId, clock_gettime};
 
 use self::{cores::Cores, threads::Threads};
-use crate::worker::pacing::WorkerActivity;
+use super::activity::WorkerActivity;
 
 /// How often to look while the node is busy, which is about the longest that a thread can starve.
 const BUSY_INTERVAL: Duration = Duration::from_millis(200);

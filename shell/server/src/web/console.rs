@@ -1,6 +1,6 @@
-//! The console's two questions, answered in JSON. The page itself is in `console/`.
-//!
-//! An overview costs one roll call, however many are watching, and nothing while nobody is.
+//! The console's JSON API: the cluster's overview, and the outcome of an ID.
+//! The page itself is in the crate's `console/` folder. An overview costs one status request to
+//! every node, however many people are watching, and nothing while nobody is.
 
 use std::{
     sync::Mutex,
@@ -58,7 +58,7 @@ fn describe(Overview { status, console_metrics, shards }: &Overview, ttl: Durati
     let mut events = Vec::new();
     let console_metrics: Vec<_> = (console_metrics.iter().zip(&status.nodes))
         .map(|(encoded, node)| {
-            // A node of another release may say it differently. It is then shown without.
+            // A node of another release may encode them differently, and is then shown without them.
             let metrics: ConsoleMetrics = codec::decode(encoded).ok()?;
             total.add(&metrics.rates);
             events.extend(metrics.events.into_iter().map(|event| (node, event)));

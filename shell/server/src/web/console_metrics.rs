@@ -1,4 +1,4 @@
-//! What a node tells the others of itself, so that any console can show the whole cluster.
+//! The metrics that a node sends to the others, so that any console can show the whole cluster.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use crate::{
 
 pub const CONSOLE_METRICS_INTERVAL: Duration = Duration::from_millis(500);
 
-/// What a node adds to its answer to a roll call.
+/// What a node adds to its answer to a status request.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ConsoleMetrics {
     pub rates: Rates,
@@ -26,7 +26,8 @@ pub struct ConsoleMetrics {
     pub events: Vec<RecordedEvent>,
 }
 
-/// Not for a worker to call, since asking the disk for its size may take a lock.
+/// Gathers the node's metrics and gives them to worker 0. A worker must not call this, since asking
+/// the disk for its size may take a lock.
 pub fn take_console_metrics(node: &Shared) {
     let (worker_metrics, disk, mut rates) =
         (node.worker_metrics(), node.disk.usage(), Rates::default());

@@ -1,4 +1,4 @@
-//! How the threads that serve pages see a node, which may close or be born again meanwhile.
+//! How the threads that serve pages reach a node, which may stop or restart meanwhile.
 
 use std::{
     sync::{Mutex, Weak},
@@ -15,7 +15,8 @@ use crate::{
 /// A little over the time within which every request is answered.
 const TIMEOUT: Duration = Duration::from_secs(4);
 
-/// The node is held only while this is locked, so it is never kept from closing.
+/// A weak reference to the running node. It is upgraded only under its lock, so a page never keeps
+/// the node from closing.
 #[derive(Default)]
 pub struct NodeHandle(Mutex<Weak<Shared>>);
 
@@ -24,17 +25,17 @@ impl NodeHandle {
         *self.0.lock().expect("a panic stops the node") = node;
     }
 
-    pub fn with_node<T>(&self, with_node: impl FnOnce(&Shared) -> T) -> Result<T, Reply> {
+    pub fn with_node<T>(&self, read: impl FnOnce(&Shared) -> T) -> Result<T, Reply> {
         let node = self.0.lock().expect("a panic stops the node");
-        let seen = node.upgrade().as_deref().map(with_node);
+        let seen = node.upgrade().as_deref().map(read);
         seen.ok_or_else(|| Reply::text(503, "opening its disk\n"))
     }
 
-    /// Puts a question to worker 0, and waits for its answer.
-    pub fn ask(&self, question: impl FnOnce(Ticket) -> Input) -> Result<ConsoleResponse, Reply> {
+    /// Sends a request to worker 0, and waits for its answer.
+    pub fn ask(&self, request: impl FnOnce(Ticket) -> Input) -> Result<ConsoleResponse, Reply> {
         let (ticket, reply) = self.with_node(|node| {
             let (ticket, reply) = node.console_requests.open();
-            node.mailbox(0).send(Mail::Input(question(ticket)));
+            node.mailbox(0).send(Mail::Input(request(ticket)));
             (ticket, reply)
         })?;
         reply.recv_timeout(TIMEOUT).or_else(|_| {

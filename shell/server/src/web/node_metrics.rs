@@ -1,5 +1,5 @@
-//! What a node says about itself, for `INFO` and `/metrics`. Reading it disturbs no worker, and it
-//! is at most a moment old. docs/monitoring.md says what each figure means.
+//! A node's metrics, for `INFO` and `/metrics`. Reading them disturbs no worker, and they are at
+//! most a moment old. docs/monitoring.md says what each one means.
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -8,7 +8,7 @@ use tallyport_redis::InfoField;
 
 use crate::{observe::metrics::WorkerMetrics, resources::memory, shared::Shared};
 
-/// Every figure, under its heading in `INFO`. Names that begin with `total_` only rise.
+/// Every metric, under its heading in `INFO`. Names that begin with `total_` only rise.
 fn node_metrics(
     node: &Shared,
     worker_metrics: &[WorkerMetrics],
@@ -85,7 +85,7 @@ pub fn info_fields(node: &Shared) -> Vec<InfoField> {
     info_fields
 }
 
-/// The same figures and the latencies, in Prometheus's text format.
+/// The same metrics and the latencies, in Prometheus's text format.
 pub fn prometheus(node: &Shared) -> String {
     let worker_metrics = node.worker_metrics();
     let mut text: String = node_metrics(node, &worker_metrics).into_iter().map(metric).collect();

@@ -1,4 +1,4 @@
-//! An operator's requests, as the Redis command `TALLYPORT verb ...`. Answers are JSON.
+//! Parses an operator's `TALLYPORT verb ...` command, and renders its answer as JSON.
 
 use tallyport_model::placement::{AdminAnswer, AdminRequest, RecoverRequest};
 

@@ -1,9 +1,9 @@
-//! A worker's thread. Each turn takes in all that has arrived, lets the worker act on it, and then
-//! sends: one batch to the disk, and one write to each peer and each client.
+//! A worker's event loop. Each turn takes in all that has arrived, lets the worker act on it, and
+//! then sends: one batch to the disk, and one write to each peer and each client.
 //!
 //! System calls and wake-ups cost more than the work that they carry, so the busier the node, the
 //! more each turn holds and the less each request costs. Mail between siblings needs neither, and
-//! most requests cross from one to another twice, so it is traded at every stage of a turn.
+//! most requests cross from one to another twice, so it is exchanged at every stage of a turn.
 
 use std::{collections::hash_map::Entry, io, sync::Arc, time::Duration};
 
@@ -38,6 +38,7 @@ const FULL_MAILBOX: usize = 1 << 18;
 const CALLS_PER_CHECK: usize = 16;
 const MAX_SLEEP: Duration = Duration::from_secs(1);
 
+/// One worker, with the sockets and the mailbox that feed it.
 pub struct Driver {
     worker: Worker,
     receiver: MailboxReceiver<Mail>,
@@ -52,13 +53,13 @@ pub struct Driver {
     metrics: MetricsPublisher,
 }
 
-/// Takes a turn's output to wherever it is going.
+/// Gathers a turn's output by destination, and sends each batch when the turn ends.
 struct Dispatcher {
     node: Arc<Shared>,
     index: u16,
     peers: Peers,
     copy_throttle: CopyThrottle,
-    /// The address book's, without its lock.
+    /// A copy of the address book's ranks, which can be read without its lock.
     ranks: HashMap<NodeId, usize>,
     for_siblings: Vec<Vec<Mail>>,
     for_disk: Vec<DiskRequest>,
@@ -118,6 +119,7 @@ impl Driver {
         self.turn(self.dispatcher.node.now());
     }
 
+    /// Runs turns until the worker receives [`Mail::Exit`].
     pub fn run(mut self, turns: &TurnCounter) {
         let mut events = Events::with_capacity(EVENTS_PER_TURN);
         while !self.exiting {
@@ -174,17 +176,23 @@ impl Driver {
             .map_or(MAX_SLEEP, |deadline| MAX_SLEEP.min(deadline - self.dispatcher.node.now()))
     }
 
-    /// Returns the time that went on writing to clients, if requests are being refused.
+    /// Runs one turn. If requests are being refused, returns the time that went on writing to
+    /// clients.
     fn turn(&mut self, now: Instant) -> Duration {
         self.worker.set_slow_threshold(self.dispatcher.node.slow_log.threshold());
+        // Take input. Peers go before clients, since their messages finish work that has begun.
         self.read_peers(now);
         self.exchange_mail(now);
         self.take_calls(now);
         self.exchange_mail(now);
+
+        // Run the core, and run it again if other workers sent mail meanwhile.
         self.work(now);
         if self.exchange_mail(now) {
             self.work(now);
         }
+
+        // Send output: to the disk, the other workers and the peers, and last to the clients.
         self.dispatcher.flush(&self.worker, now);
         if self.dispatcher.peers.take_sent_bulk() {
             self.worker.note_bulk_transfer();
@@ -206,6 +214,7 @@ impl Driver {
         refusing
     }
 
+    /// Runs the core and dispatches its effects, until no client has a further call to start.
     fn work(&mut self, now: Instant) {
         // An answer lets its client's next pipelined call start, in time for this turn's packets.
         loop {
@@ -232,7 +241,7 @@ impl Driver {
         });
     }
 
-    /// Gives siblings their mail and opens our own. Says whether there was any.
+    /// Sends the other workers their mail, and handles this one's. Says whether there was any.
     fn exchange_mail(&mut self, now: Instant) -> bool {
         self.dispatcher.flush_siblings();
         self.receiver.collect(&mut self.mail);
@@ -391,6 +400,7 @@ impl Dispatcher {
         }
     }
 
+    /// Queues an envelope for its owner on this node, or for the worker that owns its lane.
     fn send(&mut self, envelope: Envelope) {
         let (address_book, workers) = (&self.node.address_book, self.node.config.threads);
         let next_hop = envelope.next_hop();
@@ -420,7 +430,8 @@ impl Dispatcher {
         self.for_siblings[usize::from(worker)].push(mail);
     }
 
-    /// Takes only what has changed, since a node that has moved greets us before the map knows.
+    /// Updates the address book from a map. Only changed addresses are taken, since a node that has
+    /// moved announces its new address before the map has it.
     fn update_addresses(&mut self, map: Arc<ShardMap>) {
         self.node.address_book.join(map.cluster);
         for (&id, member) in &map.members {
@@ -432,7 +443,8 @@ impl Dispatcher {
         self.map = Some(map);
     }
 
-    /// The slowest first: the disk, then other threads, then the network.
+    /// Sends the turn's output, the slowest destination first: the disk, other workers, the
+    /// network.
     fn flush(&mut self, worker: &Worker, now: Instant) {
         while let Some(envelope) = self.copy_throttle.take_due(now) {
             self.send(envelope);

@@ -1,27 +1,26 @@
-//! What a worker does between turns.
+//! Pacing: how a worker waits between turns. This is interrupt coalescing, done in user space.
 //!
 //! A turn has a fixed cost in system calls, and waking a thread costs more than serving a read. So
 //! when inputs are frequent a worker pauses between turns, ignores them all, and then takes them
 //! together. When they are sparse a pause would gather nothing, and it makes none.
 //!
-//! A worker that is [pinned](crate::resources::scheduling) to a core of its own waits by polling. Nobody then
-//! pays to wake it, and it starts at once. Any other worker sleeps.
+//! A worker that is [pinned](crate::resources::scheduling) to a core of its own waits by
+//! polling. Nobody then pays to wake it, and it starts at once. Any other worker sleeps.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
 use tallyport_model::Instant;
 
+use crate::resources::activity::WorkerActivity;
+
 /// The least time from the start of one turn to the start of the next, while busy.
 const TURN_INTERVAL: Duration = Duration::from_micros(100);
-/// A worker is busy while a stride brings it at least this many sockets and pieces of mail.
+/// A worker is busy while one such interval brings it at least this many sockets and pieces of mail.
 const BUSY_INPUTS: u32 = 4;
-/// Busyness is judged afresh this often.
+/// How often the pacer decides whether the worker is busy.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 /// A shorter sleep would cost more than the wake-up that it might save.
 const MIN_PAUSE: Duration = Duration::from_micros(30);
@@ -30,29 +29,7 @@ const POLL_TIMEOUT: Duration = Duration::from_millis(1);
 /// Between two polls the core is left to its other hardware thread, for a microsecond or two.
 const SPINS_PER_POLL: u32 = 64;
 
-/// What the workers and the scheduling monitor tell each other.
-pub struct WorkerActivity {
-    count: usize,
-    working_nanos: AtomicU64,
-    pub are_pinned: AtomicBool,
-}
-
-#[cfg_attr(not(target_os = "linux"), expect(dead_code))]
-impl WorkerActivity {
-    pub fn new(workers: u16) -> WorkerActivity {
-        WorkerActivity { count: workers.into(), working_nanos: 0.into(), are_pinned: false.into() }
-    }
-
-    pub fn count(&self) -> usize {
-        self.count
-    }
-
-    /// The time that all the workers have spent in turns.
-    pub fn working_time(&self) -> Duration {
-        Duration::from_nanos(self.working_nanos.load(Relaxed))
-    }
-}
-
+/// Decides whether one worker pauses after a turn, and whether it waits by polling.
 pub struct Pacer {
     activity: Arc<WorkerActivity>,
     window_began: Instant,
@@ -121,7 +98,7 @@ impl Pacer {
         if window >= SAMPLE_INTERVAL {
             self.is_busy = TURN_INTERVAL * self.inputs >= window * BUSY_INPUTS;
             self.polls = self.activity.are_pinned.load(Relaxed);
-            self.activity.working_nanos.fetch_add(self.worked.as_nanos() as u64, Relaxed);
+            self.activity.add_working_time(self.worked);
             (self.window_began, self.inputs, self.worked) = (ended, 0, Duration::ZERO);
         }
         TURN_INTERVAL.checked_sub(ended - began).filter(|pause| self.is_busy && *pause >= MIN_PAUSE)

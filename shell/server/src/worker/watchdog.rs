@@ -20,7 +20,7 @@ use std::{
 use tallyport_model::activity::{self, Activities};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// The longest honest turn, with the largest request that is allowed, takes about a tenth of this.
+/// The longest legitimate turn, with the largest request that is allowed, takes about a tenth of this.
 const MAX_TURN_CPU: Duration = Duration::from_secs(10);
 /// An idle worker begins a turn every second, so one that is asleep this often in a row is blocked.
 const MAX_CHECKS_ASLEEP: u32 = 30;
@@ -167,7 +167,7 @@ impl WatchedThread {
         Some(Sample { turn: self.turns.load(Relaxed), cpu_time, is_asleep: fields[0] == "S" })
     }
 
-    /// A loop may enter and leave its request many times, so this is the fullest of several looks.
+    /// A loop may enter and leave its request many times, so this is the fullest of several samples.
     fn activity(&self) -> String {
         let samples = (0..1000).map(|_| self.activities.describe());
         samples.max_by_key(String::len).unwrap_or_default()

@@ -1,0 +1,33 @@
+//! What the workers and the scheduling monitor tell each other.
+
+use std::{
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
+
+/// The workers' total working time, and whether they are pinned to cores.
+pub struct WorkerActivity {
+    count: usize,
+    working_nanos: AtomicU64,
+    pub are_pinned: AtomicBool,
+}
+
+#[cfg_attr(not(target_os = "linux"), expect(dead_code))]
+impl WorkerActivity {
+    pub fn new(workers: u16) -> WorkerActivity {
+        WorkerActivity { count: workers.into(), working_nanos: 0.into(), are_pinned: false.into() }
+    }
+
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    pub fn add_working_time(&self, time: Duration) {
+        self.working_nanos.fetch_add(time.as_nanos() as u64, Relaxed);
+    }
+
+    /// The time that all the workers have spent in turns.
+    pub fn working_time(&self) -> Duration {
+        Duration::from_nanos(self.working_nanos.load(Relaxed))
+    }
+}
