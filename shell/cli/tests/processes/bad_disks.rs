@@ -19,7 +19,6 @@ const GOLD: &str = "one-hundred-gold-coins";
 const WAITS: &str = "It stays as it is";
 
 /// Restarts the nodes with `failing_io.c` preloaded, and returns the file that switches it on.
-#[cfg(target_os = "linux")]
 fn preload_faults(nodes: &mut Nodes) -> PathBuf {
     let (library, switch) = (nodes.path("failing_io.so"), nodes.path("fault"));
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/failing_io.c");
@@ -32,8 +31,8 @@ fn preload_faults(nodes: &mut Nodes) -> PathBuf {
     switch
 }
 
-#[cfg(target_os = "linux")]
 #[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "the faults are injected with LD_PRELOAD")]
 fn nodes_whose_writes_or_syncs_all_fail_stop_and_then_serve_everything() {
     let mut nodes = Nodes::form(3, GOLD);
     let members = nodes.await_healthy(0, &ALL);
@@ -57,8 +56,8 @@ fn nodes_whose_writes_or_syncs_all_fail_stop_and_then_serve_everything() {
     }
 }
 
-#[cfg(target_os = "linux")]
 #[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "the faults are injected with LD_PRELOAD")]
 fn an_error_while_the_files_are_opened_costs_nothing() {
     let mut nodes = Nodes::form(3, GOLD);
     let members = nodes.await_healthy(0, &ALL);

@@ -1,6 +1,5 @@
 //! Many clients write large values as fast as they can. Memory stays within `--memory`, on a node
 //! that must catch up as well, and the clients are made to wait rather than disconnected.
-#![cfg(target_os = "linux")]
 
 use std::{
     io::{BufRead, BufReader, Write},
@@ -45,6 +44,7 @@ fn bulk_load(cluster: &Cluster, nodes: usize) {
 }
 
 #[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "only Linux reports peak memory in /proc")]
 fn pipelines_of_large_values_stay_within_memory_while_a_follower_catches_up() {
     let mut cluster = Cluster::start(3);
     cluster.kill(&[2]);

@@ -102,7 +102,6 @@ impl Cluster {
     }
 
     /// The most bytes that the node has ever had resident.
-    #[cfg(target_os = "linux")]
     pub fn peak_memory(&self, node: usize) -> usize {
         let pid = self.nodes[node].pid.expect("it is up").as_raw_nonzero();
         let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();

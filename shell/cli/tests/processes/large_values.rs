@@ -87,7 +87,7 @@ fn a_set_too_large_to_list_is_intersected_with_a_small_one() {
 }
 
 #[test]
-#[cfg(target_os = "linux")]
+#[cfg_attr(not(target_os = "linux"), ignore = "only Linux reports peak memory in /proc")]
 fn values_larger_than_memory_are_listed_refused_expired_and_flushed_within_it() {
     let mut cluster = Cluster::start(3);
     let (mut session, value) = (Session::open(cluster.host(0)), "x".repeat(1_000_000));

@@ -80,8 +80,8 @@ fn a_deep_pipeline_on_an_idle_node_is_never_refused() {
     assert!(replies == expected.as_bytes());
 }
 
-#[cfg(target_os = "linux")]
 #[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "only Linux reports peak memory in /proc")]
 fn clients_that_ask_for_gigabytes_and_read_nothing_leave_memory_within_its_bound() {
     let cluster = Cluster::start(3);
     let mut bystander = Session::open(cluster.host(0));
@@ -104,8 +104,8 @@ fn clients_that_ask_for_gigabytes_and_read_nothing_leave_memory_within_its_bound
     }
 }
 
-#[cfg(target_os = "linux")]
 #[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "only Linux reports peak memory in /proc")]
 fn a_read_too_large_for_memory_is_refused_but_the_same_reads_in_a_pipeline_are_served() {
     let cluster = Cluster::start(3);
     let mut session = Session::open(cluster.host(0));

@@ -253,7 +253,7 @@ fn small_messages_overtake_a_large_one_but_its_groups_appends_do_not() {
 }
 
 #[test]
-#[cfg(target_os = "linux")]
+#[cfg_attr(not(target_os = "linux"), ignore = "only Linux has TCP_INFO")]
 fn each_packet_is_counted_once() {
     let (mut a, mut b) = linked();
     let mut sent_for = |messages: u64| {

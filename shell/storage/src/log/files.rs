@@ -201,7 +201,7 @@ impl WriteExt for Cursor {
     }
 }
 
-#[cfg(all(test, target_os = "linux"))]
+#[cfg(test)]
 mod tests {
     use tallyport_model::disk::{DiskEvent, DiskRequest};
 
@@ -209,6 +209,7 @@ mod tests {
     use crate::{Config, Disk};
 
     #[test]
+    #[cfg_attr(not(target_os = "linux"), ignore = "it relies on how Linux treats files")]
     fn a_write_to_a_recycled_file_clears_the_rest_of_its_last_page_and_nothing_else() {
         let dir = tempfile::tempdir().unwrap();
         let config = Config { reserve: Some(0), ..Config::new(dir.path(), 8 << 20, 1) };
@@ -230,6 +231,7 @@ mod tests {
     }
 
     #[test]
+    #[cfg_attr(not(target_os = "linux"), ignore = "it relies on how Linux treats files")]
     fn after_a_failed_sync_nothing_is_acknowledged_or_changed_until_the_disk_is_opened_again() {
         let dir = tempfile::tempdir().unwrap();
         let config = Config { reserve: Some(0), ..Config::new(dir.path(), 8 << 20, 1) };
