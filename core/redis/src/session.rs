@@ -28,7 +28,8 @@ use crate::{
     },
     error::{Error, Limit, Result},
     limits::{
-        BUFFER_BYTES, LARGE_COMMAND_BYTES, MAX_STALLED_INPUT_BYTES, MAX_UNAUTHENTICATED_BYTES,
+        BUFFER_BYTES, BULK_LOAD_DEPTH, LARGE_COMMAND_BYTES, MAX_STALLED_INPUT_BYTES,
+        MAX_UNAUTHENTICATED_BYTES,
     },
     plan::Plan,
     reply::outcome::OVERLOADED,
@@ -181,7 +182,9 @@ impl Session {
     fn note_progress(&mut self, now: Instant) {
         self.overload.advance(self.pipeline.served, self.parser.backlog() >= BUFFER_BYTES, now);
         if std::mem::take(&mut self.has_served) {
-            self.arrivals.note_served(self.parser.backlog() > 2 * BUFFER_BYTES, now);
+            let is_bulk_load = self.pipeline.len() > BULK_LOAD_DEPTH && !self.overload.is_shared();
+            let is_far_ahead = is_bulk_load || self.parser.backlog() > 2 * BUFFER_BYTES;
+            self.arrivals.note_served(is_far_ahead, now);
         }
         if self.is_client_stalled {
             self.arrivals.restart(now);
@@ -208,8 +211,7 @@ impl Session {
         if !std::mem::take(&mut self.is_time_fresh) && self.pipeline.needs_time(now) {
             return Some((Caller::Clock, Call::Moment));
         }
-        let width = self.overload.width(now);
-        if let Some((sequence, request)) = self.pipeline.start_single(&mut self.client, width) {
+        if let Some((sequence, request)) = self.pipeline.start_single(&mut self.client) {
             return Some((Caller::Queued(sequence), Call::Request(request)));
         }
         Some((Caller::Batch, Call::Request(self.pipeline.start_batch(&mut self.client)?)))

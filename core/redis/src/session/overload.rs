@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tallyport_model::{Instant, coverage};
 
-use crate::limits::{BUFFER_BYTES, MAX_QUEUE_WAIT, PIPELINE_WIDTH};
+use crate::limits::{BUFFER_BYTES, MAX_QUEUE_WAIT};
 
 const INTERVAL: Duration = Duration::from_millis(50);
 /// An overload begins when the backlog has grown in this many intervals in a row, and ends when
@@ -20,9 +20,6 @@ const INTERVALS_TO_CHANGE: u32 = 6;
 /// In an overload, the pipeline holds what is served in this many intervals, or else the least.
 const INTERVALS_QUEUED: usize = 2;
 const LEAST_QUEUED: usize = 32;
-/// A bulk load has in flight what is served in this many intervals, or else the least.
-const INTERVALS_IN_FLIGHT: usize = 5;
-const LEAST_IN_FLIGHT: usize = 128;
 /// A connection is shared once about this many small writes have overlapped earlier commands.
 const OVERLAPS_OF_SHARED: u32 = 16;
 
@@ -42,8 +39,6 @@ pub struct Overload {
     /// The average that is served in an interval, and the highest that this has been in the overload.
     rate: usize,
     best_rate: usize,
-    /// When a request was last served, or the pipeline was empty.
-    last_progress: Instant,
 }
 
 impl Overload {
@@ -52,9 +47,6 @@ impl Overload {
         if !is_waiting && now - self.interval_began > 2 * INTERVAL {
             self.overlaps = 0;
         }
-        if !is_waiting {
-            self.last_progress = now;
-        }
         self.is_behind = bytes.len() >= BUFFER_BYTES;
         match (self.is_behind, bytes.ends_with(b"\r\n")) {
             (true, _) => {}
@@ -62,6 +54,10 @@ impl Overload {
             (false, false) => self.overlaps -= self.overlaps.div_ceil(8),
         }
         self.overlaps = self.overlaps.min(8 * OVERLAPS_OF_SHARED);
+    }
+
+    pub fn is_shared(&self) -> bool {
+        self.overlaps >= OVERLAPS_OF_SHARED
     }
 
     /// The backlog comes from a lost shard, or from a client that is not taking its replies.
@@ -84,9 +80,6 @@ impl Overload {
         let offered = in_one_interval(std::mem::take(&mut self.offered) as u64);
         let served = in_one_interval(served - std::mem::replace(&mut self.served_before, served));
         (self.interval_began, self.rate) = (now, (3 * self.rate + served) / 4);
-        if served > 0 {
-            self.last_progress = now;
-        }
         let has_refused = std::mem::take(&mut self.has_refused);
         let is_backed_up = self.is_behind || has_unread_input;
         self.streak = if self.is_overloaded {
@@ -94,7 +87,7 @@ impl Overload {
             // A pipeline that is too short for its round trips would go on refusing at any load.
             let is_excessive = has_refused && offered > self.best_rate * 3 / 4;
             if is_backed_up || is_excessive { 0 } else { self.streak + 1 }
-        } else if self.overlaps < OVERLAPS_OF_SHARED {
+        } else if !self.is_shared() {
             0
         } else if served == 0 {
             // A stall says nothing about the load.
@@ -108,16 +101,6 @@ impl Overload {
             coverage::reached("a shared connection begins or ceases to be overloaded");
             (self.is_overloaded, self.streak, self.best_rate) = (!self.is_overloaded, 0, self.rate);
         }
-    }
-
-    /// How many requests may be in flight. More of a bulk load would only use up their time in the
-    /// node's queues. But those that a lost shard holds up must not keep the others from starting.
-    pub fn width(&self, now: Instant) -> usize {
-        let is_stalled = now - self.last_progress >= INTERVALS_TO_CHANGE * INTERVAL;
-        if is_stalled || self.overlaps >= OVERLAPS_OF_SHARED {
-            return PIPELINE_WIDTH.get();
-        }
-        (INTERVALS_IN_FLIGHT * self.rate).max(LEAST_IN_FLIGHT).min(PIPELINE_WIDTH.get())
     }
 
     /// A queued command that has waited this long without starting is refused.

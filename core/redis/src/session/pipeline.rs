@@ -32,7 +32,7 @@ use self::{
 use crate::{
     api::{Call, Moment, Response, Sequence},
     client::{Awaited, Client, read_modify_write::ReadModifyWrite},
-    limits::MAX_IN_FLIGHT_BYTES,
+    limits::{MAX_IN_FLIGHT_BYTES, PIPELINE_WIDTH},
 };
 
 #[derive(Default)]
@@ -169,14 +169,10 @@ impl Pipeline {
     }
 
     /// The request of the next command that is not plain, if one may start. The oldest always may.
-    pub fn start_single(
-        &mut self,
-        client: &mut Client,
-        width: usize,
-    ) -> Option<(Sequence, Request)> {
+    pub fn start_single(&mut self, client: &mut Client) -> Option<(Sequence, Request)> {
         let &Reverse(sequence) = self.ready.peek()?;
-        let has_room =
-            self.in_flight < width && client.async_requests.has_room_for_replies(self.in_flight);
+        let has_room = self.in_flight < PIPELINE_WIDTH.get()
+            && client.async_requests.has_room_for_replies(self.in_flight);
         if !(has_room || sequence == self.first) || !self.may_start(sequence) {
             return None;
         }
