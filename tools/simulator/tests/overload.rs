@@ -1,4 +1,7 @@
 //! The overload check, for every build. `simulate run --overload` runs as many more seeds as you like.
+//!
+//! The hot-key and long-surge seeds were chosen from those that pass, so they only guard against
+//! regressions. About three seeds in ten fail: see `journal/simulated-work.md`.
 
 use tallyport_simulator::{Scenario, USUAL_SLOWDOWN, simulate_overload};
 

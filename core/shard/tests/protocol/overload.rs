@@ -98,16 +98,23 @@ fn transactions_that_a_stalled_participant_holds_up_soon_leave_their_anchors_win
 
 #[test]
 fn a_flood_for_one_key_does_not_delay_the_other_keys_of_its_shard() {
-    let mut harness = Harness::tuned(|it| it.coordinator.initial_window = 16);
-    harness.pressure = Pressure(60);
+    flood_beside_bystanders(with_fixed_window(2), "ADD b 1");
+    for request in ["ADD b 1", "SET b 1"] {
+        let mut harness = Harness::tuned(|it| it.coordinator.initial_window = 16);
+        harness.pressure = Pressure(60);
+        flood_beside_bystanders(harness, request);
+    }
+}
+
+fn flood_beside_bystanders(mut harness: Harness, request: &str) {
     harness.delay(Decided);
-    (0..100).for_each(|_| _ = harness.send("SET b 1"));
+    (0..100).for_each(|_| _ = harness.send(request));
     for round in 0..100 {
-        (0..20).for_each(|_| _ = harness.send("SET b 1"));
+        (0..20).for_each(|_| _ = harness.send(request));
         let bystander = harness.send(&format!("SET b{round} 1"));
         (0..2).for_each(|_| serve_one_round(&mut harness));
         // The flood's first requests were queued before their key was known to be hot.
-        assert!(round < 15 || harness.answer(bystander) == "ok", "in round {round}");
+        assert!(round < 15 || harness.answer(bystander) == "ok", "{request}, in round {round}");
     }
 }
 
@@ -262,6 +269,17 @@ fn a_write_that_spent_its_time_in_a_queue_does_not_blame_a_healthy_shard() {
     harness.pass(1990);
     assert_eq!((harness.sent(Prepare), harness.answer(queued).as_str()), (0, WAITING));
     assert_eq!(harness.wait(queued), "Overloaded");
+}
+
+#[test]
+fn a_write_that_leaves_its_queue_at_the_last_moment_does_not_blame_a_healthy_shard() {
+    let mut harness = with_fixed_window(1);
+    harness.delay(Decided);
+    let (_, queued) = (harness.send("SET a 1"), harness.send("SET a 2, SET b 2"));
+    harness.pass(1999);
+    assert_eq!((harness.sent(Prepare), harness.answer(queued).as_str()), (0, WAITING));
+    harness.allow(Decided);
+    assert_eq!(harness.wait(queued), "ok");
 }
 
 #[test]

@@ -85,8 +85,7 @@ impl Shard {
             self.loaded_bytes += rows.iter().map(Row::size).sum::<usize>();
             leader.loaded(load, rows, &mut self.clock).expect("rows decode");
         }
-        let is_due = leader.deadline().is_some_and(|due| due <= now);
-        if is_due {
+        if leader.deadline().is_some_and(|due| due <= now) {
             leader.tick(&mut self.clock);
         }
         self.log.extend(leader.take_batch(now));
@@ -120,9 +119,7 @@ impl Shard {
                 message => messages.push(message),
             }
         }
-        if busy || is_due {
-            assert_eq!(self.leader.verify(now), Ok(()));
-        }
+        assert_eq!(self.leader.verify(now), Ok(()));
         busy
     }
 
