@@ -100,6 +100,29 @@ No limit, timing, workload or judgment was changed. Nobody else has read the cor
 Separate machines, the loss of unsynced writes (the data was in memory), full, stalled or damaged disks, clock jumps, TLS, RESP3, sets, large values, `SNAPSHOT`, `SCAN`, backups, `recover`, `trust-disk`,
 moved disks, adding and removing nodes, retention, bounds on memory, and any figure of speed. Admission control and the order of lock waiters are judged only by what clients see.
 
+## Changed tests, read by someone else, after 68ee86e
+
+Someone who wrote none of the changes read what every commit after 68ee86e removed from or altered in a test, a simulator check or a fault scenario. Commits that only rename were compared by their numbers and assertions.
+**No check of a right answer was weakened. Two tests of admission control were loosened to fit the code,** and both are [known bugs](../docs/known-bugs.md). `scripts/overload` is unchanged, and no test was newly ignored.
+
+| change | verdict |
+|---|---|
+| `transactions_that_a_stalled_participant_holds_up...` allows 230 ms, where it allowed 30. | **Weaker, and not justified.** The write waits 200 ms with a window of 2 or 16, and not at all with one of 256, which the backlog does not fill. |
+| The admission window's tests ask for 95% of capacity, and 75% at a distance, where they asked for all of it. | **Weaker about use.** They are stricter about waiting (40 ms, where the distant case allowed 240), and have up to 2,000 coordinators. |
+| `a_flood_for_one_key...` floods with `SET` under pressure, where it flooded with `ADD`. | Weaker, and **restored**: the original passes. |
+| `a_write_that_spent_its_time_in_a_queue...` no longer lets its write out of the queue. | Weaker, and **restored** as a test that admits the write with 1 ms left. |
+| The shard's protocol tests verified a leader only after a step in which it did something. | Weaker, and **restored**. |
+| The simulator's overload check was replaced in dafbfa8. | Stricter. Every old limit remains, and floors, bystanders, long surges and resending clients were added. That commit stopped running two of the four cold seeds, and 00407eb put them back. |
+| `tests/overload.rs` gained 13 seeds that were chosen because they pass. | Nothing was lost, but they only guard against regressions. They are no evidence that the check passes, and the file now says so. |
+| The simulator and `faults_cost_only_time` give `trust-disk` to a replica that waits after a disk was lost, or that is the only voter. A lone node waits after a reboot. The tests of the seal are gone. | Weaker about recovering unaided, and justified: a replica [must now wait for evidence](old-disks.md). |
+| The simulator no longer cuts the power at the moment when a restored disk is declared sound. | Weaker, and justified, since that declaration is gone. Nodes with copied disks are still restarted in a partition, but at fixed times. |
+| The dead-coordinator scenarios accept that a returning node leads an even share of other shards. | Weaker, and justified. Nothing promises a node the same shards, the wait only prepares the next round, and a node that gets too few still fails. |
+| Three stories of hot keys set a window of 2. Two stories of waiters send a write on two shards. A pipeline's buffer has a new bound, and its adds may overlap. | As strict, for behaviour that was changed on purpose. |
+| The fault harness counts a pipelined command's 3 seconds from when it was sent. The simulator judges every Redis reply, takes the time from its own clock, and excuses no diverged replica. | Stricter. |
+| All other changes | As strict. They follow new names, types or messages. |
+
+The simulator's `seeds_that_once_failed` keeps its numbers, but every change to the workload gives those seeds other runs, so it no longer replays those bugs.
+
 ## The first check
 
 Someone who had not written or read the code listed what the README and the
