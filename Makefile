@@ -33,6 +33,7 @@ test: setup
 	scripts/mutants --check
 	scripts/book
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
+	RUSTDOCFLAGS=-Dwarnings cargo doc --release --locked --workspace --no-deps --document-private-items
 	cargo test --release --locked --workspace
 	cargo build --release --locked
 	$(FAULTS) mixed lost-majority large-hashes broken-links pipelines
