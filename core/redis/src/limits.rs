@@ -56,7 +56,8 @@ pub const PIPELINE_WIDTH: Threshold = Threshold::new(1000, 9);
 /// When the oldest command has been served this many times in a row, with no failure, the commands
 /// behind them count as having been read no earlier than the first of those times.
 pub const PROMPT_RUN: usize = 128;
-/// With more commands than this queued, on a connection that is not shared, one command makes such a run.
+/// With more commands than this queued, a connection that is not shared carries a bulk load. Each of
+/// its commands counts towards such a run, even if many are served at once.
 pub const BULK_LOAD_DEPTH: usize = 1024;
 /// A session itself refuses a queued command that has waited this long. The node would refuse it too,
 /// but only one such command in each turn, which is too slow for a long queue to be answered in time.

@@ -76,6 +76,8 @@ pub struct Session {
     needs_poll: bool,
     /// Whether the oldest command has been served since the last poll.
     has_served: bool,
+    /// How many commands the pipeline had served at the last poll.
+    served_at_poll: u64,
     /// Whether a write has left the output full since the last poll.
     is_client_stalled: bool,
     /// The bytes of the commands that were run since the output was last written.
@@ -96,6 +98,7 @@ impl Session {
             arrivals: Arrivals::default(),
             overload: Overload::default(),
             has_served: false,
+            served_at_poll: 0,
             needs_poll: false,
             is_client_stalled: false,
             run_bytes: 0,
@@ -179,12 +182,18 @@ impl Session {
             && self.arrivals.begun(self.client.read_at) + self.overload.longest_wait() <= now
     }
 
+    fn is_bulk_load(&self) -> bool {
+        self.pipeline.len() > BULK_LOAD_DEPTH && !self.overload.is_shared()
+    }
+
     fn note_progress(&mut self, now: Instant) {
         self.overload.advance(self.pipeline.served, self.parser.backlog() >= BUFFER_BYTES, now);
+        let served = self.pipeline.served
+            - std::mem::replace(&mut self.served_at_poll, self.pipeline.served);
         if std::mem::take(&mut self.has_served) {
-            let is_bulk_load = self.pipeline.len() > BULK_LOAD_DEPTH && !self.overload.is_shared();
-            let is_far_ahead = is_bulk_load || self.parser.backlog() > 2 * BUFFER_BYTES;
-            self.arrivals.note_served(is_far_ahead, now);
+            // A busy node answers hundreds of a bulk load's commands between two polls.
+            let count = if self.is_bulk_load() { served.max(1) as usize } else { 1 };
+            self.arrivals.note_served(count, self.parser.backlog() > 2 * BUFFER_BYTES, now);
         }
         if self.is_client_stalled {
             self.arrivals.restart(now);
@@ -234,7 +243,8 @@ impl Session {
         let is_pipelined = matches!(caller, Caller::Queued(_) | Caller::Batch)
             && !self.client.is_unordered
             && self.is_pipelining();
-        if begun < now {
+        if begun < now || self.is_bulk_load() && is_pipelined && matches!(caller, Caller::Queued(_))
+        {
             Request::Continuation { begun, is_pipelined, request: Box::new(request) }
         } else {
             request

@@ -57,15 +57,15 @@ impl Arrivals {
         self.floor = now;
     }
 
-    /// The oldest command has been served. After a whole run of those, the commands that are still
-    /// waiting count as read when the run began. `is_far_ahead` says that the client has sent far more than
-    /// can be in flight, in which case a single command makes a run.
-    pub fn note_served(&mut self, is_far_ahead: bool, now: Instant) {
+    /// The oldest `count` commands have been served. After a whole run of those, the commands that are still
+    /// waiting count as read when the run began. `is_far_ahead` says that the node holds more input
+    /// than it would have read by choice, in which case a single command makes a run.
+    pub fn note_served(&mut self, count: usize, is_far_ahead: bool, now: Instant) {
         if self.run == 0 {
             self.run_began = now;
         }
-        self.run += 1;
-        if self.run == PROMPT_RUN || is_far_ahead {
+        self.run += count;
+        if self.run >= PROMPT_RUN || is_far_ahead {
             (self.floor, self.run) = (self.floor.max(self.run_began), 0);
         }
     }
