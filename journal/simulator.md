@@ -20,7 +20,7 @@ healthy, then one **drill**, a race between slow logs, an audit of every key and
 - A storm draws its own mix of crashes, pauses, partitions, late and repeated messages, slow and full disks, joins and
   decommissions, and at most one empty, old or damaged disk. A fault hits anyone, a leader, or whoever next handles a chosen kind of
   message. Only safety and the 3-second answer are required here.
-- A drill is one fault in fair weather, where time can be held to the letter: a dead coordinator (5 seconds), a lost majority, or a
+- A drill, which the code calls a single-fault scenario, is one fault while nothing else fails, where time can be held to the letter: a dead coordinator (5 seconds), a lost majority, or a
   rollback that leaves no sign on the disk.
 
 ## How answers are judged

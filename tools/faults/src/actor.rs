@@ -1,4 +1,5 @@
-//! One client. It hides nothing: every request that it makes is a [`Try`] in the history.
+//! One client, and the recorder of the history. Every request that a client makes, resends included,
+//! is a [`Try`] in that history.
 
 use std::{
     io::{self, BufReader, Write},
@@ -14,7 +15,7 @@ use redis::{Arg, Cmd, Pipeline, Value};
 
 use crate::{
     economy::Economy,
-    history::{Answer, Deed, Moment, Op, Try, Verb},
+    history::{Action, Answer, Moment, Op, Try, Verb},
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -59,10 +60,10 @@ impl Recorder {
         Ok(stream)
     }
 
-    pub fn begin(&self, deed: Deed) -> Op {
+    pub fn begin(&self, action: Action) -> Op {
         Op {
             number: self.numbers.fetch_add(1, Relaxed),
-            deed,
+            action,
             tries: Vec::new(),
             marks: Vec::new(),
         }
@@ -98,9 +99,9 @@ impl Actor {
         Ok(())
     }
 
-    /// Asks for a deed once, and records it.
-    pub fn once(&mut self, deed: Deed) -> Try {
-        let mut op = self.recorder.begin(deed);
+    /// Asks for an action once, and records it.
+    pub fn once(&mut self, action: Action) -> Try {
+        let mut op = self.recorder.begin(action);
         let only = self.attempt(&mut op, Verb::Send).clone();
         self.recorder.keep(op);
         only

@@ -14,7 +14,7 @@ use mio::{Events, Interest, Poll, Token, net::TcpStream};
 
 use crate::{
     actor::{REPLY_TIMEOUT, Recorder, interpret},
-    history::{Answer, Deed, Moment, Op, Try, Verb},
+    history::{Action, Answer, Moment, Op, Try, Verb},
 };
 
 /// Replies are looked for between bursts of this many requests, so that their times are true.
@@ -55,21 +55,21 @@ pub struct Rush {
 }
 
 impl ClientPool {
-    /// A client for each deed.
+    /// A client for each action.
     pub fn gather(
         recorder: &Arc<Recorder>,
         hosts: &[usize],
-        deeds: Vec<Deed>,
+        actions: Vec<Action>,
     ) -> Result<ClientPool> {
-        ClientPool::sharing(deeds.len(), recorder, hosts, deeds)
+        ClientPool::sharing(actions.len(), recorder, hosts, actions)
     }
 
-    /// Each deed takes the next of these connections that is free.
+    /// Each action takes the next of these connections that is free.
     pub fn sharing(
         connections: usize,
         recorder: &Arc<Recorder>,
         hosts: &[usize],
-        deeds: Vec<Deed>,
+        actions: Vec<Action>,
     ) -> Result<ClientPool> {
         let poll = Poll::new()?;
         let seat = |place: usize| -> io::Result<Seat> {
@@ -87,7 +87,7 @@ impl ClientPool {
             poll,
             seats,
             idle: (0..connections).collect(),
-            ops: deeds.into_iter().map(|deed| recorder.begin(deed)).collect(),
+            ops: actions.into_iter().map(|action| recorder.begin(action)).collect(),
             due: BTreeSet::new(),
             busy: 0,
             max_tries: 1,
@@ -99,7 +99,7 @@ impl ClientPool {
         ClientPool { max_tries: 20, ..self }
     }
 
-    /// Sends the deeds evenly over this long, whether or not earlier ones have been answered.
+    /// Sends the actions evenly over this long, whether or not earlier ones have been answered.
     pub fn release(mut self, over: Duration) -> Rush {
         let (now, count) = (self.recorder.now(), self.ops.len());
         self.due = (0..count).map(|op| (now + over * op as u32 / count as u32, op)).collect();
@@ -137,7 +137,7 @@ impl ClientPool {
         self.ops
     }
 
-    /// If something could be sent, returns whether it was the last deed.
+    /// If something could be sent, returns whether it was the last action.
     fn send_next(&mut self, now: Moment) -> Option<bool> {
         self.due.first().filter(|(due, _)| *due <= now)?;
         let (place, (_, op)) = (self.idle.pop_front()?, self.due.pop_first()?);
@@ -182,7 +182,7 @@ impl ClientPool {
 }
 
 impl Rush {
-    /// Waits until every deed has been sent once.
+    /// Waits until every action has been sent once.
     pub fn sent(self) -> Rush {
         _ = self.all_sent.recv();
         self

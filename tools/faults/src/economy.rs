@@ -7,7 +7,7 @@
 use redis::{Cmd, Pipeline, cmd};
 use tallyport_model::Slot;
 
-use crate::history::{Deed, Form, Op, Transfer, Verb};
+use crate::history::{Action, Form, Op, Transfer, Verb};
 
 /// Keys fall in this many equal ranges of slots, and a guild has an account in each. In a cluster
 /// of as many shards, a lane is a shard.
@@ -58,20 +58,20 @@ impl Economy {
 
     /// A third of IDs live on a shard that the transaction may not otherwise touch.
     fn id(&self, op: &Op) -> String {
-        let home = match &op.deed {
-            Deed::Transfer(Transfer { amount, .. }) if amount % 3 == 0 => op.number as u32,
-            Deed::Transfer(transfer) => transfer.accounts[0],
-            Deed::Purchase { buyer, .. } => *buyer,
-            Deed::Look(_) | Deed::Count { .. } => unreachable!("a read has no ID"),
+        let home = match &op.action {
+            Action::Transfer(Transfer { amount, .. }) if amount % 3 == 0 => op.number as u32,
+            Action::Transfer(transfer) => transfer.accounts[0],
+            Action::Purchase { buyer, .. } => *buyer,
+            Action::Look(_) | Action::Count { .. } => unreachable!("a read has no ID"),
         };
         self.key("id", home, op.number)
     }
 
     pub fn marks(&self, op: &Op) -> Vec<String> {
-        let lanes = match &op.deed {
-            Deed::Transfer(transfer) => transfer.accounts.clone(),
-            Deed::Purchase { buyer, .. } => vec![*buyer],
-            Deed::Look(_) | Deed::Count { .. } => Vec::new(),
+        let lanes = match &op.action {
+            Action::Transfer(transfer) => transfer.accounts.clone(),
+            Action::Purchase { buyer, .. } => vec![*buyer],
+            Action::Look(_) | Action::Count { .. } => Vec::new(),
         };
         lanes.into_iter().map(|lane| self.key("mark", lane, op.number)).collect()
     }
@@ -93,20 +93,20 @@ impl Economy {
         commands
     }
 
-    /// The commands that ask for the deed. The last one's reply is the answer.
+    /// The commands that ask for the action. The last one's reply is the answer.
     pub fn request(&self, op: &Op) -> Pipeline {
-        match &op.deed {
-            Deed::Transfer(transfer) if transfer.form == Form::Txn => self.txn(op, transfer),
-            Deed::Transfer(transfer) => self.block(op, transfer),
-            Deed::Purchase { item, numbered, .. } => {
+        match &op.action {
+            Action::Transfer(transfer) if transfer.form == Form::Txn => self.txn(op, transfer),
+            Action::Transfer(transfer) => self.block(op, transfer),
+            Action::Purchase { item, numbered, .. } => {
                 let [sold, paid] = self.counters(*item);
                 let mut txn = cmd("TXN");
                 txn.arg(self.id(op)).arg(("IF", &sold, "LT", STOCK)).arg(("ADD", &sold, 1));
                 txn.arg(("ADD", paid, 1)).arg(("ADD", &self.marks(op)[0], 1));
                 alone(txn.arg(numbered.then_some(("GET", &sold))))
             }
-            Deed::Count { item } => alone(cmd("MGET").arg(&self.counters(*item))),
-            Deed::Look(accounts) => {
+            Action::Count { item } => alone(cmd("MGET").arg(&self.counters(*item))),
+            Action::Look(accounts) => {
                 let mut block = alone(&cmd("MULTI"));
                 for &account in accounts {
                     block.cmd("HMGET").arg((self.account(account), "stamp", "turn", "coins"));
@@ -132,7 +132,7 @@ impl Economy {
 
     fn block(&self, op: &Op, transfer: &Transfer) -> Pipeline {
         let mut block = alone(&cmd("MULTI"));
-        if op.deed.has_id() {
+        if op.action.has_id() {
             block.cmd("TXID").arg(self.id(op));
         }
         for (place, mark) in self.marks(op).iter().enumerate() {

@@ -28,14 +28,15 @@ pub struct Absence {
 pub struct Op {
     /// Unique, and above zero.
     pub number: i64,
-    pub deed: Deed,
+    #[serde(rename = "deed")]
+    pub action: Action,
     pub tries: Vec<Try>,
     /// How often the audit found a write applied, on each shard that it wrote to.
     pub marks: Vec<i64>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub enum Deed {
+pub enum Action {
     Transfer(Transfer),
     /// Reads these accounts in one snapshot.
     Look(Vec<u32>),
@@ -131,14 +132,14 @@ impl Transfer {
     }
 }
 
-impl Deed {
+impl Action {
     pub fn writes(&self) -> bool {
-        matches!(self, Deed::Transfer(_) | Deed::Purchase { .. })
+        matches!(self, Action::Transfer(_) | Action::Purchase { .. })
     }
 
     pub fn has_id(&self) -> bool {
         match self {
-            Deed::Transfer(Transfer {
+            Action::Transfer(Transfer {
                 form: Form::Block { id } | Form::Watched { id, .. },
                 ..
             }) => *id,

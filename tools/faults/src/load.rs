@@ -16,7 +16,7 @@ use fastrand::Rng;
 use crate::{
     actor::{Actor, Recorder},
     economy::{self, LANES, STOCK},
-    history::{Answer, Deed, Form, History, Moment, Op, Transfer, Verb},
+    history::{Action, Answer, Form, History, Moment, Op, Transfer, Verb},
 };
 
 /// The steady load keeps to the guilds below this.
@@ -51,12 +51,12 @@ impl Load {
     pub fn mixed(recorder: &Arc<Recorder>, pace: Pace, seed: u64) -> Load {
         let buyers = AtomicU32::new(0);
         Load::start(recorder, pace, seed, move |actor, rng| match rng.u8(..102) {
-            100.. => pursue_together(actor, overlapping_deeds(&buyers, rng), rng),
+            100.. => pursue_together(actor, overlapping_actions(&buyers, rng), rng),
             0..40 => transfer(actor, rng),
             40..65 => pursue(actor, purchase(&buyers, rng), rng),
-            65..72 => pursue(actor, Deed::Count { item: buyers.load(Relaxed) / BUYERS }, rng),
-            72..80 => pursue(actor, Deed::Look(some_accounts(LANES as usize, rng)), rng),
-            _ => pursue(actor, Deed::Look(some_accounts(rng.usize(1..5), rng)), rng),
+            65..72 => pursue(actor, Action::Count { item: buyers.load(Relaxed) / BUYERS }, rng),
+            72..80 => pursue(actor, Action::Look(some_accounts(LANES as usize, rng)), rng),
+            _ => pursue(actor, Action::Look(some_accounts(rng.usize(1..5), rng)), rng),
         })
     }
 
@@ -67,7 +67,7 @@ impl Load {
             let guild = rng.bool().then(|| rng.u32(..GUILDS));
             let count = rng.usize(2..40);
             let mut ops: Vec<_> =
-                (0..count).map(|_| actor.recorder.begin(pipelined_deed(guild, rng))).collect();
+                (0..count).map(|_| actor.recorder.begin(pipelined_action(guild, rng))).collect();
             actor.attempt_in_order(&mut ops);
             if ops.iter().any(|op| op.settled().is_none()) {
                 actor.move_on();
@@ -123,37 +123,37 @@ fn some_accounts(count: usize, rng: &mut Rng) -> Vec<u32> {
     accounts
 }
 
-fn purchase(buyers: &AtomicU32, rng: &mut Rng) -> Deed {
+fn purchase(buyers: &AtomicU32, rng: &mut Rng) -> Action {
     let item = buyers.fetch_add(1, Relaxed) / BUYERS;
     // Items take turns: shared adds alone, serial numbers alone, and both at once.
     let numbered = [false, true, rng.bool()][item as usize % 3];
-    Deed::Purchase { item, buyer: rng.u32(..LANES), numbered }
+    Action::Purchase { item, buyer: rng.u32(..LANES), numbered }
 }
 
-/// Deeds of the kinds that take one command, and so can be sent with `ASYNC`.
-fn overlapping_deeds(buyers: &AtomicU32, rng: &mut Rng) -> Vec<Deed> {
+/// Actions of the kinds that take one command, and so can be sent with `ASYNC`.
+fn overlapping_actions(buyers: &AtomicU32, rng: &mut Rng) -> Vec<Action> {
     let count = rng.usize(2..20);
-    let deed = |_| match rng.u8(..5) {
-        0 => Deed::Count { item: buyers.load(Relaxed) / BUYERS },
+    let action = |_| match rng.u8(..5) {
+        0 => Action::Count { item: buyers.load(Relaxed) / BUYERS },
         1 | 2 => purchase(buyers, rng),
         _ => {
             let (accounts, amount) = (some_accounts(rng.usize(2..4), rng), rng.i64(1..40));
-            Deed::Transfer(Transfer { accounts, amount, witness: None, form: Form::Txn })
+            Action::Transfer(Transfer { accounts, amount, witness: None, form: Form::Txn })
         }
     };
-    (0..count).map(deed).collect()
+    (0..count).map(action).collect()
 }
 
-fn pipelined_deed(guild: Option<u32>, rng: &mut Rng) -> Deed {
+fn pipelined_action(guild: Option<u32>, rng: &mut Rng) -> Action {
     let mut accounts = economy::guild(guild.unwrap_or_else(|| rng.u32(..GUILDS)));
     rng.shuffle(&mut accounts);
     accounts.truncate(rng.usize(2..4));
     let form = match rng.u8(..6) {
-        0 | 1 => return Deed::Look(accounts),
+        0 | 1 => return Action::Look(accounts),
         2 => Form::Txn,
         kind => Form::Block { id: kind == 3 },
     };
-    Deed::Transfer(Transfer { accounts, amount: rng.i64(1..40), witness: None, form })
+    Action::Transfer(Transfer { accounts, amount: rng.i64(1..40), witness: None, form })
 }
 
 fn transfer(actor: &mut Actor, rng: &mut Rng) {
@@ -169,17 +169,18 @@ fn transfer(actor: &mut Actor, rng: &mut Rng) {
     let witness = accounts.pop_if(|_| rng.bool());
     pursue(
         actor,
-        Deed::Transfer(Transfer { accounts, amount: rng.i64(1..40), witness, form }),
+        Action::Transfer(Transfer { accounts, amount: rng.i64(1..40), witness, form }),
         rng,
     );
 }
 
-/// Tries for a final answer, in all the ways that the deed allows, and records it.
-fn pursue(actor: &mut Actor, deed: Deed, rng: &mut Rng) {
+/// Tries for a final answer, in all the ways that the action allows, and records it.
+fn pursue(actor: &mut Actor, action: Action, rng: &mut Rng) {
     // A watch lasts only as long as its connection.
-    let resendable = !matches!(&deed, Deed::Transfer(Transfer { form: Form::Watched { .. }, .. }));
-    let mut op = actor.recorder.begin(deed);
-    let mut verb = if op.deed.writes() && rng.u8(..40) == 0 { Verb::Abandon } else { Verb::Send };
+    let resendable =
+        !matches!(&action, Action::Transfer(Transfer { form: Form::Watched { .. }, .. }));
+    let mut op = actor.recorder.begin(action);
+    let mut verb = if op.action.writes() && rng.u8(..40) == 0 { Verb::Abandon } else { Verb::Send };
     loop {
         let answer = &actor.attempt(&mut op, verb).answer;
         // Now and then a client asks again although it has its answer.
@@ -190,7 +191,7 @@ fn pursue(actor: &mut Actor, deed: Deed, rng: &mut Rng) {
         if verb != Verb::Abandon {
             sleep(BACKOFF);
         }
-        if !op.deed.has_id() || tries_besides_peeks(&op) == MAX_TRIES {
+        if !op.action.has_id() || tries_besides_peeks(&op) == MAX_TRIES {
             break;
         }
         if rng.bool() {
@@ -202,15 +203,15 @@ fn pursue(actor: &mut Actor, deed: Deed, rng: &mut Rng) {
     actor.recorder.keep(op);
 }
 
-/// Does the same for several deeds at once, on one connection.
-fn pursue_together(actor: &mut Actor, deeds: Vec<Deed>, rng: &mut Rng) {
+/// Does the same for several actions at once, on one connection.
+fn pursue_together(actor: &mut Actor, actions: Vec<Action>, rng: &mut Rng) {
     let recorder = actor.recorder.clone();
-    let mut open: Vec<_> = deeds.into_iter().map(|it| (recorder.begin(it), Verb::Send)).collect();
+    let mut open: Vec<_> = actions.into_iter().map(|it| (recorder.begin(it), Verb::Send)).collect();
     loop {
         actor.attempt_all(&mut open);
         let is_done = |(op, _): &mut (Op, Verb)| {
             let is_settled = op.settled().is_some() && rng.u8(..10) > 0;
-            is_settled || !op.deed.has_id() || op.tries.len() == MAX_TRIES
+            is_settled || !op.action.has_id() || op.tries.len() == MAX_TRIES
         };
         open.extract_if(.., is_done).for_each(|(op, _)| recorder.keep(op));
         if open.is_empty() {
@@ -233,21 +234,21 @@ fn tries_besides_peeks(op: &Op) -> usize {
 /// Once all clients have stopped: asks for every ID's outcome, and reads every mark and balance.
 pub fn audit(recorder: &Arc<Recorder>) -> Result<History> {
     let mut ops = std::mem::take(&mut *recorder.ops.lock().unwrap());
-    let unsettled = ops.iter().filter(|op| op.deed.writes() && op.settled().is_none());
+    let unsettled = ops.iter().filter(|op| op.action.writes() && op.settled().is_none());
     let last_doubt = unsettled.flat_map(|op| &op.tries).map(|it| it.ended).max();
     recorder.sleep_until(last_doubt.map_or(Moment::ZERO, |it| it + LANDING));
 
     let audit = recorder.now();
     let (mut guilds, mut items) = (BTreeSet::new(), BTreeSet::new());
     for op in &ops {
-        match &op.deed {
-            Deed::Transfer(transfer) => _ = guilds.insert(transfer.accounts[0] / LANES),
-            Deed::Purchase { item, .. } => _ = items.insert(*item),
-            Deed::Look(_) | Deed::Count { .. } => {}
+        match &op.action {
+            Action::Transfer(transfer) => _ = guilds.insert(transfer.accounts[0] / LANES),
+            Action::Purchase { item, .. } => _ = items.insert(*item),
+            Action::Look(_) | Action::Count { .. } => {}
         }
     }
-    ops.extend(guilds.into_iter().map(|it| recorder.begin(Deed::Look(economy::guild(it)))));
-    ops.extend(items.into_iter().map(|item| recorder.begin(Deed::Count { item })));
+    ops.extend(guilds.into_iter().map(|it| recorder.begin(Action::Look(economy::guild(it)))));
+    ops.extend(items.into_iter().map(|item| recorder.begin(Action::Count { item })));
 
     let share = ops.len().div_ceil(AUDITORS).max(1);
     thread::scope(|scope| {
@@ -264,14 +265,14 @@ pub fn audit(recorder: &Arc<Recorder>) -> Result<History> {
 }
 
 fn examine(actor: &mut Actor, op: &mut Op) -> Result<()> {
-    if op.tries.is_empty() || op.deed.has_id() {
-        let verb = if op.deed.has_id() { Verb::Outcome } else { Verb::Send };
+    if op.tries.is_empty() || op.action.has_id() {
+        let verb = if op.action.has_id() { Verb::Outcome } else { Verb::Send };
         insist(actor, |actor| {
             let answer = &actor.attempt(op, verb).answer;
             (answer.is_final() || matches!(answer, Answer::Nonsense(_))).then_some(())
         })?;
     }
-    if op.deed.writes() {
+    if op.action.writes() {
         let marks = economy::alone(redis::cmd("MGET").arg(actor.recorder.economy.marks(op)));
         op.marks = insist(actor, |actor| actor.fetch(&marks))?;
     }

@@ -1,11 +1,11 @@
 //! The fault harness: real processes, real clients, and each promise checked by name.
 //!
-//! | module | story |
+//! | modules | what they hold |
 //! |---|---|
 //! | `economy`, `actor`, `load`, `client_pool` | what clients send, to any list of hosts |
 //! | `large` | a load on large hashes, sets and strings, compared with a model as it runs |
 //! | `history`, `check` | what they saw, and whether the promises allow it |
-//! | `harness`, `stage`, `scenarios` | a cluster on this machine, and what is done to it |
+//! | `harness`, `testbed`, `scenarios` | a cluster on this machine, and what is done to it |
 
 mod actor;
 mod check;
@@ -16,7 +16,7 @@ mod history;
 mod large;
 mod load;
 mod scenarios;
-mod stage;
+mod testbed;
 
 use std::{
     fs,
@@ -35,7 +35,7 @@ use crate::{
     history::{Answer, History},
     load::{Load, Pace},
     scenarios::Scenario,
-    stage::Stage,
+    testbed::Testbed,
 };
 
 const NODES: usize = 5;
@@ -134,19 +134,19 @@ impl Run {
         let binary =
             self.binary.clone().unwrap_or(std::env::current_exe()?.with_file_name("tallyport"));
         let cluster = Cluster::form(&binary, dir, NODES, scenario.extra)?;
-        let mut stage = Stage::new(cluster, self.pace, self.rounds, self.seed);
-        let history = stage
+        let mut testbed = Testbed::new(cluster, self.pace, self.rounds, self.seed);
+        let history = testbed
             .await_health()
-            .and_then(|()| (scenario.play)(&mut stage))
-            .and_then(|()| stage.conclude());
-        stage.expect_no_accidents();
+            .and_then(|()| (scenario.execute)(&mut testbed))
+            .and_then(|()| testbed.conclude());
+        testbed.expect_no_accidents();
         if let Ok(history) = &history {
             summarise(history);
-            if !stage.verdict.broken().is_empty() {
+            if !testbed.verdict.broken().is_empty() {
                 save(history, &dir.join("history.json"))?;
             }
         }
-        pronounce(&stage.verdict).and(history.map(drop))
+        pronounce(&testbed.verdict).and(history.map(drop))
     }
 }
 
@@ -164,7 +164,7 @@ fn pronounce(verdict: &Verdict) -> Result<()> {
 }
 
 fn summarise(history: &History) {
-    let (writes, reads): (Vec<_>, Vec<_>) = history.ops.iter().partition(|op| op.deed.writes());
+    let (writes, reads): (Vec<_>, Vec<_>) = history.ops.iter().partition(|op| op.action.writes());
     let doubted = writes.iter().filter(|op| op.tries[0].answer.leaves_doubt());
     let refusals = history
         .ops

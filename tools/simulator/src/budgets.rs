@@ -30,14 +30,14 @@ impl Run {
     /// Overwrites one key with more than a leader may remember, and then sends one machine more large
     /// requests at once than it may hold.
     pub fn press_on_budgets(&mut self) -> Verdict {
-        say!(self.cluster, "== drill: large values");
+        say!(self.cluster, "== single fault: large values");
         let key = "flood:{0}".into();
         let overwrite = |letter: u8, length| {
             let steps = vec![set(&key, None, vec![letter; length][..].into())];
             Request::Write { steps, idempotency_key: None }
         };
         for letter in b'a'..=b't' {
-            self.insist(overwrite(letter, MAX_VALUE_BYTES))?;
+            self.retry_until_final(overwrite(letter, MAX_VALUE_BYTES))?;
             self.pass(millis(10))?;
             self.cluster.check_budgets()?;
         }

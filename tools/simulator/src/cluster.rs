@@ -25,7 +25,7 @@ use crate::{
     campaign::heartbeat,
     check::ClockLeaps,
     cost::TurnCost,
-    disk::{Contents, Disk, Habits},
+    disk::{Contents, Disk, DiskProfile},
     history::History,
     machine::{LocalClock, Machine, Process, Thread},
     network::{Kind, Network},
@@ -48,7 +48,7 @@ pub enum Notice {
     Ended(usize),
     Admin(Ticket, AdminAnswer),
     /// A message of the awaited kind has just left the first machine for the second.
-    Ambush(usize, usize),
+    Triggered(usize, usize),
     /// The node ended by itself.
     Exited(usize, Stop),
 }
@@ -73,7 +73,7 @@ pub struct Cluster {
     pub events: Vec<(Time, usize, Event)>,
     pub trace: Trace,
     pub notices: VecDeque<Notice>,
-    pub ambush: Option<Kind>,
+    pub trigger: Option<Kind>,
     /// The newest that any node has.
     pub map: Option<Arc<ShardMap>>,
     pub max_packets: u64,
@@ -92,11 +92,11 @@ impl Cluster {
     pub fn new(mut rng: SeededRng, setup: Setup, trace: Trace) -> Cluster {
         Threshold::shrink(setup.features.small_thresholds);
         let blank = |index| {
-            let habits = Habits::draw(&mut rng);
-            trace.say(Time::default(), format_args!("m{index} has a disk with {habits:?}"));
+            let profile = DiskProfile::draw(&mut rng);
+            trace.say(Time::default(), format_args!("m{index} has a disk with {profile:?}"));
             Machine {
                 node: NodeId::from_random(rng.bits()),
-                disk: Disk::new(rng.fork(), habits),
+                disk: Disk::new(rng.fork(), profile),
                 process: None,
                 in_service: index < setup.nodes,
                 disk_spoiled: false,
@@ -114,7 +114,7 @@ impl Cluster {
             history: History::of(&setup),
             notices: VecDeque::new(),
             events: Vec::new(),
-            ambush: None,
+            trigger: None,
             map: None,
             max_packets: MAX_PACKETS,
             longest_turn: Default::default(),
@@ -644,8 +644,8 @@ impl Cluster {
             self.history.saw_decide(decide);
         }
         let kind = Kind::of(&envelope.message);
-        if self.ambush.take_if(|awaited| *awaited == kind).is_some() {
-            self.notices.push_back(Notice::Ambush(from, to));
+        if self.trigger.take_if(|awaited| *awaited == kind).is_some() {
+            self.notices.push_back(Notice::Triggered(from, to));
         }
         kind
     }

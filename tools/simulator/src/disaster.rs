@@ -61,7 +61,7 @@ impl Run {
 
         let (trades, lost, reports) = Default::default();
         let mut disaster = Disaster { run: self, trades, replicated: 0, lost, reports };
-        disaster.strike()?;
+        disaster.inject()?;
         disaster.operate()?;
         disaster.bring_back_the_lost()?;
         disaster.judge()
@@ -70,7 +70,7 @@ impl Run {
 
 impl Disaster<'_> {
     /// Loses two or three nodes, perhaps after another has been left behind.
-    fn strike(&mut self) -> Verdict {
+    fn inject(&mut self) -> Verdict {
         self.trade_for(millis(100))?;
         self.run.pass(seconds(4))?;
         self.replicated = self.trades.len();
@@ -219,7 +219,7 @@ impl Disaster<'_> {
 
     fn judge(&mut self) -> Verdict {
         self.run.recover()?;
-        self.run.await_tidiness()?;
+        self.run.await_cleanup()?;
         for (number, trade) in std::mem::take(&mut self.trades).iter().enumerate() {
             let present =
                 self.count_present(&trade.keys)? + usize::from(self.has_receipt(&trade.id)?);
@@ -271,7 +271,7 @@ impl Disaster<'_> {
 
     fn count_present(&mut self, keys: &[Blob]) -> Result<usize, Violation> {
         let steps = keys.iter().map(|key| answered(key, Op::Get { field: None })).collect();
-        self.run.insist(Request::Read(steps))?;
+        self.run.retry_until_final(Request::Read(steps))?;
         match self.run.cluster.history.calls.last().and_then(|call| call.answer()) {
             Some(Answer::Snapshot { outputs, .. }) => {
                 Ok(outputs.iter().filter(|output| **output != Output::Nil).count())
@@ -281,7 +281,7 @@ impl Disaster<'_> {
     }
 
     fn has_receipt(&mut self, id: &Blob) -> Result<bool, Violation> {
-        self.run.insist(Request::Outcome { id: id.clone() })?;
+        self.run.retry_until_final(Request::Outcome { id: id.clone() })?;
         let answer = self.run.cluster.history.calls.last().and_then(|call| call.answer());
         Ok(matches!(answer, Some(Answer::Final(Outcome::Committed { .. }))))
     }

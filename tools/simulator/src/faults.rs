@@ -1,6 +1,15 @@
-//! What goes wrong in a storm. None of it is more than the promises allow: any number of nodes may
-//! stop or be cut off, and any number of disks may fail or seem damaged for a while, but one disk at
-//! most is lost for good before the cluster is whole again.
+//! Fault injection. This file has the faults of a *storm*, which is a period in which faults are
+//! drawn at random and may overlap. The submodules inject one fault at a time, except that storms
+//! also use [`disk_copies`].
+//!
+//! No storm does more than the promises allow: any number of nodes may stop or be cut off, and any
+//! number of disks may fail or seem damaged for a while, but one disk at most is lost for good
+//! before the cluster is whole again.
+
+pub mod disk_copies;
+pub mod links;
+pub mod single;
+pub mod slow_nodes;
 
 use std::time::Duration;
 
@@ -21,7 +30,7 @@ use crate::{
 };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum StepError {
+pub enum Fault {
     /// The process is killed, or the machine loses power.
     Crash,
     /// Every machine at once.
@@ -37,7 +46,7 @@ pub enum StepError {
     /// The machines fall into two sides.
     Split,
     /// Some links fail, each in one direction or both.
-    Fray,
+    CutLinks,
     SlowDisk,
     FullDisk,
     EmptyDisk,
@@ -53,9 +62,9 @@ pub enum StepError {
     Decommission,
 }
 
-impl StepError {
-    pub const ALL: [StepError; 22] = {
-        use StepError::*;
+impl Fault {
+    pub const ALL: [Fault; 22] = {
+        use Fault::*;
         [
             Crash,
             Crash,
@@ -69,7 +78,7 @@ impl StepError {
             Pause,
             OneWay,
             Split,
-            Fray,
+            CutLinks,
             SlowDisk,
             FullDisk,
             EmptyDisk,
@@ -94,7 +103,7 @@ pub enum Repair {
     Damage(usize),
 }
 
-const AMBUSHES: [Kind; 11] = {
+const TRIGGER_MESSAGES: [Kind; 11] = {
     use Kind::*;
     [
         Prepare,
@@ -112,8 +121,8 @@ const AMBUSHES: [Kind; 11] = {
 };
 
 impl Run {
-    /// Strikes a machine, a leader, or whoever next sends or is sent a chosen message.
-    pub fn strike_somewhere(&mut self) {
+    /// Injects a fault at a machine, a leader, or the machine that next sends or is sent a chosen message.
+    pub fn inject_somewhere(&mut self) {
         let fault = self.rng.pick(&self.faults);
         let anyone = self.rng.pick(&self.cluster.in_service());
         if self.rng.chance(0.3) {
@@ -124,17 +133,20 @@ impl Run {
             process.wall_error = self.rng.up_to(self.cluster.setup.skew);
         }
         match self.rng.below(3) {
-            0 => self.strike(fault, anyone),
+            0 => self.inject(fault, anyone),
             1 => {
                 let leaders = self.cluster.leaders().into_values().map(|(machine, _)| machine);
                 let victim = self.rng.pick(&leaders.chain([anyone]).collect::<Vec<_>>());
-                self.strike(fault, victim);
+                self.inject(fault, victim);
             }
-            _ => (self.ambush, self.cluster.ambush) = (Some(fault), Some(self.rng.pick(&AMBUSHES))),
+            _ => {
+                (self.triggered_fault, self.cluster.trigger) =
+                    (Some(fault), Some(self.rng.pick(&TRIGGER_MESSAGES)))
+            }
         }
     }
 
-    pub fn strike(&mut self, fault: StepError, victim: usize) {
+    pub fn inject(&mut self, fault: Fault, victim: usize) {
         if !self.cluster.machines[victim].in_service {
             return;
         }
@@ -143,39 +155,37 @@ impl Run {
         say!(self.cluster, "== {fault:?} strikes m{victim} for {length:?}");
         let everyone = 0..self.cluster.machines.len();
         // A firewall that rejects connections makes a live node look as if it had exited.
-        if matches!(fault, StepError::Pause | StepError::Isolate)
-            && length.as_nanos().is_multiple_of(3)
-        {
+        if matches!(fault, Fault::Pause | Fault::Isolate) && length.as_nanos().is_multiple_of(3) {
             self.cluster.report_exit(victim);
         }
         match fault {
-            StepError::Crash => self.power_off(victim, length),
-            StepError::Blackout => everyone.for_each(|machine| {
+            Fault::Crash => self.power_off(victim, length),
+            Fault::Blackout => everyone.for_each(|machine| {
                 let length = self.rng.up_to(length);
                 self.power_off(machine, length);
                 self.cluster.machines[machine].disk.last_marks.clear();
             }),
-            StepError::Drain => self.cluster.post(victim, 0, Input::Drain),
-            StepError::Pause => {
+            Fault::Drain => self.cluster.post(victim, 0, Input::Drain),
+            Fault::Pause => {
                 let process = &mut self.cluster.machines[victim].process;
                 process.iter_mut().for_each(|process| process.pause(self.cluster.now + length));
             }
-            StepError::Isolate => self.cut(length, |from, to| (from == victim) != (to == victim)),
-            StepError::Zombie => {
+            Fault::Isolate => self.cut(length, |from, to| (from == victim) != (to == victim)),
+            Fault::Zombie => {
                 let asleep = millis(700) + length;
                 let process = &mut self.cluster.machines[victim].process;
                 process.iter_mut().for_each(|process| process.suspend(self.cluster.now, asleep));
                 self.cut(asleep + millis(700), |from, to| (from == victim) != (to == victim));
-                self.schedule(asleep, Action::Visit(victim));
+                self.schedule(asleep, Action::ArrivalsAt(victim));
             }
-            StepError::OneWay if self.rng.chance(0.5) => self.cut(length, |from, _| from == victim),
-            StepError::OneWay => self.cut(length, |_, to| to == victim),
-            StepError::Split => self.split_around_copy(length),
-            StepError::Fray => {
+            Fault::OneWay if self.rng.chance(0.5) => self.cut(length, |from, _| from == victim),
+            Fault::OneWay => self.cut(length, |_, to| to == victim),
+            Fault::Split => self.split_around_copy(length),
+            Fault::CutLinks => {
                 let mut rng = self.rng.fork();
                 self.cut(length, |_, _| rng.chance(0.25));
             }
-            StepError::SlowDisk => {
+            Fault::SlowDisk => {
                 let lane = self.rng.pick(&[Lane::Log, Lane::Engine, Lane::Reads]);
                 let by = self.rng.pick(&[millis(50), seconds(10)]);
                 self.cluster.machines[victim].disk.slow_down(
@@ -184,15 +194,15 @@ impl Run {
                     self.cluster.now + length * 2,
                 );
             }
-            StepError::FullDisk => {
+            Fault::FullDisk => {
                 self.cluster.post_disk_event(victim, DiskEvent::Space { full: true });
                 self.schedule(length, Action::Repair(Repair::FreeSpace(victim)));
             }
-            StepError::EmptyDisk | StepError::OldDisk | StepError::Damage => {
+            Fault::EmptyDisk | Fault::OldDisk | Fault::Damage => {
                 self.spoil_disk(fault, victim, length)
             }
-            StepError::PassingDamage if self.has_lost_disk => {}
-            StepError::PassingDamage => {
+            Fault::PassingDamage if self.has_lost_disk => {}
+            Fault::PassingDamage => {
                 self.may_lose_disk = false;
                 let (group, spread) = (self.any_group(), millis(self.rng.pick(&[0, 100, 1500])));
                 for machine in self.several_with(victim) {
@@ -201,20 +211,20 @@ impl Run {
                     self.schedule(spread + length * 2, Action::Repair(Repair::Damage(machine)));
                 }
             }
-            StepError::FailingSyncs => {
+            Fault::FailingSyncs => {
                 for machine in self.several_with(victim) {
                     self.cluster.machines[machine].disk.fails_syncs = true;
                     self.schedule(length, Action::Repair(Repair::Syncs(machine)));
                 }
             }
-            StepError::Join => {
+            Fault::Join => {
                 let spare = self.cluster.machines.iter().position(|machine| !machine.in_service);
                 if let Some(spare) = spare.filter(|&spare| self.leaving != Some(spare)) {
                     self.cluster.machines[spare].in_service = true;
                     self.cluster.start(spare);
                 }
             }
-            StepError::Decommission => self.decommission(victim),
+            Fault::Decommission => self.decommission(victim),
         }
     }
 
@@ -262,8 +272,8 @@ impl Run {
         self.schedule(length, Action::Repair(Repair::Reconnect(links)));
     }
 
-    fn spoil_disk(&mut self, fault: StepError, victim: usize, length: Duration) {
-        if fault == StepError::OldDisk && self.images.is_empty() {
+    fn spoil_disk(&mut self, fault: Fault, victim: usize, length: Duration) {
+        if fault == Fault::OldDisk && self.images.is_empty() {
             return self.copy_disk(victim);
         }
         if !std::mem::take(&mut self.may_lose_disk) {
@@ -271,7 +281,7 @@ impl Run {
         }
         self.has_lost_disk = true;
         match fault {
-            StepError::OldDisk => {
+            Fault::OldDisk => {
                 let copied = self.rng.pick(&self.images.keys().copied().collect::<Vec<_>>());
                 let delay = self.rng.up_to(length);
                 self.start_copy(copied, delay);
@@ -279,7 +289,7 @@ impl Run {
                     self.split_around_copy(length + seconds(3));
                 }
             }
-            StepError::Damage => {
+            Fault::Damage => {
                 let group = self.any_group();
                 self.damage(victim, group);
             }

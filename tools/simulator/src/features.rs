@@ -5,7 +5,7 @@
 
 use tallyport_model::coverage;
 
-use crate::{faults::StepError, rng::SeededRng};
+use crate::{faults::Fault, rng::SeededRng};
 
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Features {
@@ -60,10 +60,10 @@ impl Features {
         Features { faults: true, moves: true, copies: true, expiry: true, ..Features::default() }
     }
 
-    pub fn allows(&self, fault: StepError) -> bool {
+    pub fn allows(&self, fault: Fault) -> bool {
         match fault {
-            StepError::Join | StepError::Decommission => self.moves,
-            StepError::OldDisk => self.copies,
+            Fault::Join | Fault::Decommission => self.moves,
+            Fault::OldDisk => self.copies,
             _ => self.faults,
         }
     }

@@ -1,25 +1,32 @@
-//! Whole clusters of the real core, run on one thread from one seed.
+//! Deterministic simulation testing, as in FoundationDB: whole clusters of the real core run on one
+//! thread from one seed.
 //!
 //! A seed draws a cluster, its tunings, its clients and its faults, and always gives the same run.
 //! Everything from `init` to Raft and checkpoints is the code that a server runs; only the network,
 //! the disks and the clocks are made up. Start with `run.rs` for the course of a run, and
 //! [`Promise`] for what is checked.
+//!
+//! | modules | what they hold |
+//! |---|---|
+//! | `run`, `setup`, `features`, `campaign` | the course of a run, what its seed draws, and running many seeds |
+//! | `cluster`, `machine`, `network`, `bandwidth`, `disk`, `cost` | the simulated shell and hardware |
+//! | `workload`, `sessions`, `statement`, `steps` | what clients send |
+//! | `faults` | the faults that are injected, at random or one at a time |
+//! | `history`, `check`, `budgets`, `promise` | what clients saw, and whether the promises allow it |
+//! | `overload`, `disaster`, `restore`, `fuzz`, `scenarios` | overload, a lost majority, backups, bad input and scripted faults |
 
 mod bandwidth;
 mod budgets;
 mod campaign;
 mod check;
 mod cluster;
-mod copies;
 mod cost;
 mod disaster;
 mod disk;
-mod drills;
 mod faults;
 mod features;
 mod fuzz;
 mod history;
-mod link_drills;
 mod machine;
 mod network;
 mod overload;
@@ -31,7 +38,6 @@ mod run;
 mod scenarios;
 mod sessions;
 mod setup;
-mod sickness;
 mod statement;
 mod steps;
 mod trace;
@@ -78,7 +84,7 @@ impl Report {
 /// Runs one seed, and tells the narrator all that happens.
 pub fn simulate(seed: u64, narrator: Option<Narrator>) -> Report {
     let mut run = Run::new(seed, Trace::new(narrator));
-    let verdict = catch_panic(|| run.play());
+    let verdict = catch_panic(|| run.execute());
     report(&run, verdict)
 }
 
@@ -96,12 +102,12 @@ pub fn simulate_overload(
     narrator: Option<Narrator>,
 ) -> (Report, Figures) {
     let mut overload = OverloadRun::new(scenario, seed, Trace::new(narrator));
-    let verdict = catch_panic(|| overload.play());
+    let verdict = catch_panic(|| overload.execute());
     (report(&overload.run, verdict), overload.figures)
 }
 
-fn catch_panic(play: impl FnOnce() -> Verdict) -> Verdict {
-    panic::catch_unwind(AssertUnwindSafe(play)).unwrap_or_else(|panic| {
+fn catch_panic(execute: impl FnOnce() -> Verdict) -> Verdict {
+    panic::catch_unwind(AssertUnwindSafe(execute)).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
         Err(Promise::NoPanic.broken(text.into()))

@@ -133,7 +133,7 @@ pub struct Network {
     pub bytes_carried: u64,
     /// All the pings and pongs that were sent or forwarded, whether or not they arrived.
     pub link_messages: u64,
-    /// What ails the links from one machine to another, beyond the weather.
+    /// The lasting faults of the links from one machine to another, apart from any storm.
     pub impairments: BTreeMap<(usize, usize), Impairment>,
     queues: Vec<Vec<LinkQueue>>,
     /// When the last orderly message on each link arrives.

@@ -1,5 +1,5 @@
-//! One run from start to finish: form a cluster, put it through storms and drills, let it calm
-//! down, audit it, and judge all that clients heard.
+//! One run from start to finish: form a cluster, inject random and then single faults, let it
+//! recover, audit its data, and check every answer that clients received.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,9 +17,9 @@ use tallyport_node::Stop;
 use crate::{
     check,
     cluster::{Cluster, Notice, client_address},
-    copies::Duplicate,
     disk::Contents,
-    faults::{Repair, StepError},
+    faults::disk_copies::Duplicate,
+    faults::{Fault, Repair},
     features::Features,
     machine::Machine,
     network::Storm,
@@ -41,17 +41,17 @@ const OPERATOR_TIMEOUT: Duration = seconds(5);
 const POLL_EVERY: Duration = millis(250);
 
 pub enum Action {
-    /// A few clients turn up together.
-    Crowd,
-    /// Many turn up at one machine.
-    Visit(usize),
+    /// A few clients arrive together.
+    Arrivals,
+    /// Many clients arrive at one machine.
+    ArrivalsAt(usize),
     Request(Request),
     /// A client sends these to a session.
     Statements(Vec<Statement>),
     /// The client that made this call has done with its pin.
     Unpin(usize),
     /// A fault from the storm's mix.
-    Strike,
+    InjectFault,
     /// Damage to this machine's disk, perhaps only to its replica of this group.
     Damage(usize, GroupId),
     Repair(Repair),
@@ -67,12 +67,12 @@ pub struct Run {
     pub skipped: Duration,
     pub connections: Connections,
     admin_answers: BTreeMap<Ticket, AdminAnswer>,
-    /// Until when clients play, and until when faults from `faults` strike.
-    pub play_until: Time,
+    /// Until when clients send requests, and until when `faults` are injected.
+    pub clients_until: Time,
     pub storm_until: Time,
-    pub faults: Vec<StepError>,
-    /// What befalls one end of the message that the cluster's ambush waits for.
-    pub ambush: Option<StepError>,
+    pub faults: Vec<Fault>,
+    /// The fault to inject at one end of the message that the cluster's trigger waits for.
+    pub triggered_fault: Option<Fault>,
     /// A second lost disk, before the first is made good, could rightly lose data.
     pub may_lose_disk: bool,
     /// Whether one has been lost in this storm. Damage that passes can cost a disk too.
@@ -113,10 +113,10 @@ impl Run {
             skipped: Duration::ZERO,
             connections: Connections::default(),
             admin_answers: BTreeMap::new(),
-            play_until: Time::default(),
+            clients_until: Time::default(),
             storm_until: Time::default(),
             faults: Vec::new(),
-            ambush: None,
+            triggered_fault: None,
             may_lose_disk: false,
             has_lost_disk: false,
             images: BTreeMap::new(),
@@ -126,17 +126,20 @@ impl Run {
         }
     }
 
-    pub fn play(&mut self) -> Verdict {
+    pub fn execute(&mut self) -> Verdict {
         self.cluster.setup.features.note();
         self.form()?;
         self.recover()?;
-        self.workload.opening().into_iter().try_for_each(|request| self.insist(request))?;
+        self.workload
+            .opening()
+            .into_iter()
+            .try_for_each(|request| self.retry_until_final(request))?;
         for _ in 0..self.rng.pick(&[1, 1, 2]) {
             self.storm()?;
             self.recover()?;
         }
         if self.cluster.setup.features.faults {
-            self.run_drills()?;
+            self.run_single_faults()?;
         }
         if self.workload.is_large() && self.rng.chance(0.4) {
             self.press_on_budgets()?;
@@ -153,15 +156,15 @@ impl Run {
         Ok(())
     }
 
-    fn run_drills(&mut self) -> Verdict {
-        self.drill()?;
+    fn run_single_faults(&mut self) -> Verdict {
+        self.run_single_fault()?;
         self.recover()?;
         if self.rng.chance(0.4) {
             self.break_links()?;
             self.recover()?;
         }
         if self.rng.chance(0.25) {
-            self.sicken_a_machine()?;
+            self.degrade_a_machine()?;
             self.recover()?;
         }
         self.race_slow_logs()?;
@@ -171,15 +174,15 @@ impl Run {
     fn conclude(&mut self) -> Verdict {
         self.await_expiries()?;
         self.audit()?;
-        self.await_tidiness()?;
+        self.await_cleanup()?;
         self.eventually(|run| Ok(run.cluster.cache_over_budget()))
             .map_err(|violation| Promise::WithinMemory.broken(violation.detail))?;
         check::check(&self.cluster.history)
     }
 
-    /// Runs `init`, perhaps on two nodes at once and in bad weather.
+    /// Runs `init`, perhaps on two nodes at once and on a faulty network.
     pub fn form(&mut self) -> Verdict {
-        self.draw_weather(0.2);
+        self.draw_network_faults(0.2);
         let machines = self.cluster.in_service();
         machines.iter().for_each(|&machine| self.cluster.start(machine));
         let Setup { nodes, shards, .. } = self.cluster.setup;
@@ -204,22 +207,22 @@ impl Run {
         let length = millis(self.rng.pick(&[1000, 3000, 7000]));
         let features = self.cluster.setup.features;
         self.faults = self.rng.mix(if features.faults {
-            &StepError::ALL
+            &Fault::ALL
         } else {
-            &[StepError::Join, StepError::Decommission]
+            &[Fault::Join, Fault::Decommission]
         });
         self.faults.retain(|&fault| features.allows(fault));
-        self.draw_weather(0.7);
+        self.draw_network_faults(0.7);
         say!(self.cluster, "== storm of {:?} in {:?}", self.faults, self.cluster.network.storm);
         self.may_lose_disk = self.cluster.tolerates_a_failure();
         self.has_lost_disk = false;
         self.storm_until = self.cluster.now + length;
-        self.schedule(millis(100), Action::Strike);
-        self.let_clients_play(length);
+        self.schedule(millis(100), Action::InjectFault);
+        self.run_clients_for(length);
     }
 
     /// With this probability, messages become late, lost and repeated.
-    fn draw_weather(&mut self, probability: f64) {
+    fn draw_network_faults(&mut self, probability: f64) {
         let is_bad = self.rng.chance(probability) && self.cluster.setup.features.faults;
         self.cluster.network.storm = is_bad.then(|| Storm::draw(&mut self.rng));
     }
@@ -227,7 +230,8 @@ impl Run {
     /// Ends every fault, and waits until the cluster is whole and says so.
     pub fn recover(&mut self) -> Verdict {
         say!(self.cluster, "== calm");
-        (self.cluster.network.storm, self.cluster.ambush, self.ambush) = (None, None, None);
+        (self.cluster.network.storm, self.cluster.trigger, self.triggered_fault) =
+            (None, None, None);
         for action in std::mem::take(&mut self.agenda).into_values() {
             if let Action::Repair(repair) = action {
                 self.repair(repair);
@@ -239,17 +243,17 @@ impl Run {
             let wiped = self.rng.pick(&[original, copy]);
             self.wipe_given_up_disk(wiped);
         }
-        self.eventually(Run::ailment)?;
+        self.eventually(Run::why_unhealthy)?;
         // Status can be a moment ahead of the news that a disk is bad.
         if self.cluster.machines.iter().any(|machine| machine.disk_spoiled) {
             self.pass(seconds(2))?;
-            self.eventually(Run::ailment)?;
+            self.eventually(Run::why_unhealthy)?;
         }
         self.old_disks.clear();
         Ok(())
     }
 
-    fn ailment(&mut self) -> Result<Option<String>, Violation> {
+    fn why_unhealthy(&mut self) -> Result<Option<String>, Violation> {
         if let Some(leaving) = self.leaving {
             let mut others = self.cluster.running();
             others.retain(|&other| other != leaving);
@@ -320,14 +324,14 @@ impl Run {
         ids.dedup();
         let outcomes = ids.into_iter().map(|id| Request::Outcome { id });
         let requests: Vec<_> = self.workload.audit().into_iter().chain(outcomes).collect();
-        requests.into_iter().try_for_each(|request| self.insist(request))?;
+        requests.into_iter().try_for_each(|request| self.retry_until_final(request))?;
         // The retention cutoff must stand still for the replicas' rows to be compared.
-        self.insist(self.workload.retain(0))?;
+        self.retry_until_final(self.workload.retain(0))?;
         self.commit_on_every_shard()
     }
 
     /// No intents, no transaction records, and the same rows on every replica.
-    pub fn await_tidiness(&mut self) -> Verdict {
+    pub fn await_cleanup(&mut self) -> Verdict {
         // Commits are witnessed at checkpoints, so the last must have time to reach one.
         let witnessed = self.cluster.now + seconds(1);
         self.eventually(|run| {
@@ -376,7 +380,7 @@ impl Run {
     }
 
     /// Sends a request until it is served.
-    pub fn insist(&mut self, request: Request) -> Verdict {
+    pub fn retry_until_final(&mut self, request: Request) -> Verdict {
         self.eventually(|run| {
             let machine = run.rng.pick(&run.cluster.running());
             let answer = run.call(machine, request.clone())?;
@@ -415,9 +419,9 @@ impl Run {
         Ok(self.admin_answers.remove(&ticket))
     }
 
-    pub fn let_clients_play(&mut self, length: Duration) {
-        self.play_until = self.cluster.now + length;
-        self.schedule(Duration::ZERO, Action::Crowd);
+    pub fn run_clients_for(&mut self, length: Duration) {
+        self.clients_until = self.cluster.now + length;
+        self.schedule(Duration::ZERO, Action::Arrivals);
     }
 
     pub fn schedule(&mut self, delay: Duration, action: Action) {
@@ -451,16 +455,17 @@ impl Run {
     }
 
     fn act(&mut self, action: Action) -> Verdict {
-        let Setup { crowd, crowd_every, fault_every, features, .. } = self.cluster.setup;
-        let playing = self.cluster.now < self.play_until;
+        let Setup { max_arrivals, arrival_interval, fault_interval, features, .. } =
+            self.cluster.setup;
+        let playing = self.cluster.now < self.clients_until;
         match action {
-            Action::Crowd if playing => {
+            Action::Arrivals if playing => {
                 self.workload.wall = millis_of(wall_time(self.cluster.now));
                 let spread = millis(self.rng.pick(&[1, 10, 50]));
                 let is_surge = features.overload
                     && self.cluster.now < self.storm_until
-                    && self.rng.chance(crowd_every.as_secs_f64() / 2.0);
-                for _ in 0..=if is_surge { SURGE } else { self.rng.below(crowd) } {
+                    && self.rng.chance(arrival_interval.as_secs_f64() / 2.0);
+                for _ in 0..=if is_surge { SURGE } else { self.rng.below(max_arrivals) } {
                     let mut delay = self.rng.up_to(spread);
                     if let Some(statements) = self.workload.statements() {
                         self.schedule(delay, Action::Statements(statements));
@@ -472,10 +477,10 @@ impl Run {
                         delay += self.rng.up_to(gap);
                     }
                 }
-                let delay = self.rng.around(crowd_every);
-                self.schedule(delay, Action::Crowd);
+                let delay = self.rng.around(arrival_interval);
+                self.schedule(delay, Action::Arrivals);
             }
-            Action::Visit(machine) if self.cluster.running().contains(&machine) => {
+            Action::ArrivalsAt(machine) if self.cluster.running().contains(&machine) => {
                 for request in (0..20).flat_map(|_| self.workload.next()).collect::<Vec<_>>() {
                     self.cluster.request(machine, request);
                 }
@@ -487,15 +492,18 @@ impl Run {
                 }
             }
             Action::Statements(statements) => return self.send_statements(statements),
-            Action::Strike if self.cluster.now < self.storm_until && !self.faults.is_empty() => {
-                self.strike_somewhere();
-                let delay = self.rng.around(fault_every);
-                self.schedule(delay, Action::Strike);
+            Action::InjectFault
+                if self.cluster.now < self.storm_until && !self.faults.is_empty() =>
+            {
+                self.inject_somewhere();
+                let delay = self.rng.around(fault_interval);
+                self.schedule(delay, Action::InjectFault);
             }
             Action::Unpin(call) => self.cluster.unpin(call),
             Action::Damage(machine, group) => self.damage(machine, group),
             Action::Repair(repair) => self.repair(repair),
-            Action::Crowd | Action::Visit(_) | Action::Request(_) | Action::Strike => {}
+            Action::Arrivals | Action::ArrivalsAt(_) | Action::Request(_) | Action::InjectFault => {
+            }
         }
         Ok(())
     }
@@ -516,7 +524,7 @@ impl Run {
                     let delay = self.rng.up_to(millis(20));
                     self.schedule(delay, Action::Request(peek));
                 }
-                if self.cluster.now < self.play_until
+                if self.cluster.now < self.clients_until
                     && let Some(request) =
                         self.workload.follow_up(&self.cluster.history.calls[call])
                 {
@@ -525,10 +533,10 @@ impl Run {
                 }
             }
             Notice::Admin(ticket, answer) => drop(self.admin_answers.insert(ticket, answer)),
-            Notice::Ambush(from, to) => {
-                if let Some(fault) = self.ambush.take() {
+            Notice::Triggered(from, to) => {
+                if let Some(fault) = self.triggered_fault.take() {
                     let victim = self.rng.pick(&[from, from, to]);
-                    self.strike(fault, victim);
+                    self.inject(fault, victim);
                 }
             }
             Notice::Exited(machine, Stop::Duplicate | Stop::Replaceable(_)) => {

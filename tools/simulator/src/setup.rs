@@ -27,9 +27,9 @@ pub struct Setup {
     /// How long a thread may take to notice an input.
     pub wake_up: Duration,
     /// The most clients that turn up together, and how often some do.
-    pub crowd: usize,
-    pub crowd_every: Duration,
-    pub fault_every: Duration,
+    pub max_arrivals: usize,
+    pub arrival_interval: Duration,
+    pub fault_interval: Duration,
     pub memory: usize,
     pub tuning: Tuning,
     /// How many times slower than a real core a worker is. With zero, work takes no time.
@@ -40,11 +40,11 @@ pub struct Setup {
 impl Setup {
     /// Machines that may join later.
     pub const SPARES: usize = 2;
-    /// The least that the limit on a write's keys is shrunk to. A drill's writes name fewer.
+    /// The least that the limit on a write's keys is shrunk to. The writes of single-fault scenarios name fewer.
     pub const FEW_WRITE_KEYS: usize = 12;
 
     pub fn draw(rng: &mut SeededRng) -> Setup {
-        let (crowd, crowd_every) = rng.pick(&[(2, 30), (8, 70), (30, 250)]);
+        let (max_arrivals, arrival_interval) = rng.pick(&[(2, 30), (8, 70), (30, 250)]);
         Setup {
             nodes: rng.pick(&[1, 2, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 5, 5, 7]),
             shards: rng.pick(&[1, 2, 2, 3, 3, 4, 5, 8]),
@@ -53,9 +53,9 @@ impl Setup {
             skew: rng.pick(&[millis(0), millis(20), seconds(2), seconds(5 * 3600)]),
             drift: rng.pick(&[0, 1, 80]),
             wake_up: Duration::from_micros(rng.pick(&[0, 100, 1000])),
-            crowd,
-            crowd_every: millis(crowd_every),
-            fault_every: millis(rng.pick(&[150, 500, 1500])),
+            max_arrivals,
+            arrival_interval: millis(arrival_interval),
+            fault_interval: millis(rng.pick(&[150, 500, 1500])),
             memory: rng.pick(&[0, 4 << 10, 256 << 10, 16 << 20]),
             tuning: shrunken_tuning(rng),
             slowdown: rng.pick(&[0, 1, 1, 10]),
@@ -77,8 +77,8 @@ impl Setup {
         }
         if features.hot_counters {
             // Counters are contended across shards, and only by clients that come together.
-            (self.shards, self.crowd_every) = (self.shards.max(2), self.crowd_every * 2);
-            self.crowd *= 2;
+            (self.shards, self.arrival_interval) = (self.shards.max(2), self.arrival_interval * 2);
+            self.max_arrivals *= 2;
         }
         if features.large_requests && !features.large_values && rng.chance(0.3) {
             self.tuning.coordinator.max_write_keys = Setup::FEW_WRITE_KEYS;

@@ -1,7 +1,7 @@
 //! What the clients ask for: a small game economy, played carelessly.
 //!
-//! Each seed draws how many players there are, and so how hot the keys get, and a mix of plays.
-//! The plays need keep no invariant of their own, because the checker replays them exactly.
+//! Each seed draws how many players there are, and so how hot the keys get, and a mix of transactions.
+//! The transactions need keep no invariant of their own, because the checker replays them exactly.
 
 mod commands;
 mod counters;
@@ -28,9 +28,9 @@ use crate::{
 
 const ITEMS: [&str; 4] = ["sword", "shield", "potion", "gems"];
 
-type Play = fn(&mut Workload) -> Vec<Step>;
+type MakeSteps = fn(&mut Workload) -> Vec<Step>;
 
-const PLAYS: [Play; 11] = [
+const TRANSACTION_KINDS: [MakeSteps; 11] = [
     Workload::transfer,
     Workload::trade,
     Workload::purchase,
@@ -50,7 +50,7 @@ pub struct Workload {
     players: usize,
     counters: usize,
     shops: usize,
-    plays: Vec<Play>,
+    transaction_kinds: Vec<MakeSteps>,
     read_share: f64,
     id_share: f64,
     twin_share: f64,
@@ -77,15 +77,16 @@ pub struct Workload {
 
 impl Workload {
     pub fn new(mut rng: SeededRng, shards: u16, features: Features) -> Workload {
-        let (is_large, mut plays) = (features.large_values, rng.mix(&PLAYS));
+        let (is_large, mut transaction_kinds) =
+            (features.large_values, rng.mix(&TRANSACTION_KINDS));
         if features.hot_counters {
-            plays.resize(plays.len() * rng.pick(&[2, 5]), Workload::tally);
+            transaction_kinds.resize(transaction_kinds.len() * rng.pick(&[2, 5]), Workload::tally);
         }
         Workload {
             players: rng.pick(&[2, 3, 5, 12, 60]),
             shops: rng.pick(&[1, 2, 4]),
             counters: rng.pick(&[1, 2, 6]),
-            plays,
+            transaction_kinds,
             read_share: rng.pick(&[0.1, 0.3, 0.6]),
             id_share: rng.pick(&[0.0, 0.5, 0.9]),
             twin_share: rng.pick(&[0.0, 0.1, 0.5]),
@@ -148,7 +149,7 @@ impl Workload {
         let mut requests = vec![if self.rng.chance(self.large_share) {
             self.large_write()
         } else {
-            let steps = self.play();
+            let steps = self.draw_steps();
             self.write(steps)
         }];
         while let Request::Write { steps, idempotency_key: Some(idempotency_key) } =
@@ -159,7 +160,7 @@ impl Workload {
             requests.push(match self.rng.below(8) {
                 0..=3 => Request::Write { steps, idempotency_key: Some(idempotency_key) },
                 4 | 5 => Request::Outcome { id: idempotency_key.id },
-                6 => Request::Write { steps: self.play(), idempotency_key: Some(other) },
+                6 => Request::Write { steps: self.draw_steps(), idempotency_key: Some(other) },
                 _ => {
                     let fault = StepError { reason: Reason::Error, position: 0 };
                     Request::Abort { idempotency_key: other, fault }
@@ -183,7 +184,7 @@ impl Workload {
             Some(Answer::Snapshot { at, .. }) if self.rng.chance(self.watch_share) => {
                 let watch = |read: &Step| step(&read.key, Op::Watch { since: *at });
                 let mut steps: Vec<_> = call.steps().iter().take(2).map(watch).collect();
-                steps.extend(self.play());
+                steps.extend(self.draw_steps());
                 Some(self.write(steps))
             }
             Some(Answer::Snapshot { .. } | Answer::IdReused) => None,
@@ -232,7 +233,7 @@ impl Workload {
         if self.rng.chance(self.large_share) {
             return self.large_read();
         }
-        let mut keys: Vec<_> = self.play().into_iter().map(|step| step.key).collect();
+        let mut keys: Vec<_> = self.draw_steps().into_iter().map(|step| step.key).collect();
         keys.dedup();
         keys.extend((0..self.rng.pick(&[0, 0, 2, 6])).map(|_| self.any_key()));
         keys.truncate(self.rng.pick(&[1, 12, 12]));
@@ -251,8 +252,8 @@ impl Workload {
         answered(key, op)
     }
 
-    fn play(&mut self) -> Vec<Step> {
-        self.rng.pick(&self.plays)(self)
+    fn draw_steps(&mut self) -> Vec<Step> {
+        self.rng.pick(&self.transaction_kinds)(self)
     }
 
     fn transfer(&mut self) -> Vec<Step> {

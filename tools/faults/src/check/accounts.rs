@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, HashMap};
 use super::{HighWater, Promise, Verdict};
 use crate::{
     economy::{CREDIT, LANES, LOOK_VALUES, TRANSFER_VALUES},
-    history::{Deed, Form, History, Moment, Op},
+    history::{Action, Form, History, Moment, Op},
 };
 
 #[derive(Debug, Clone, Copy, Default, PartialEq)]
@@ -19,8 +19,8 @@ pub struct State {
 /// The state in which an acknowledged op found each of its accounts.
 pub fn found(op: &Op) -> Vec<(u32, State)> {
     let values = op.values().map_or(&[][..], |it| it.0);
-    match &op.deed {
-        Deed::Look(accounts) => {
+    match &op.action {
+        Action::Look(accounts) => {
             let states = values.chunks_exact(LOOK_VALUES).map(|it| State {
                 stamp: it[0],
                 turn: it[1],
@@ -28,20 +28,20 @@ pub fn found(op: &Op) -> Vec<(u32, State)> {
             });
             accounts.iter().copied().zip(states).collect()
         }
-        Deed::Transfer(transfer) => {
+        Action::Transfer(transfer) => {
             let states = values.chunks_exact(TRANSFER_VALUES).enumerate().map(|(place, it)| {
                 State { stamp: it[0], turn: it[1] - 1, coins: it[2] - transfer.change(place) }
             });
             transfer.accounts.iter().copied().zip(states).collect()
         }
-        Deed::Purchase { .. } | Deed::Count { .. } => Vec::new(),
+        Action::Purchase { .. } | Action::Count { .. } => Vec::new(),
     }
 }
 
 /// The state in which it left them.
 fn left(op: &Op) -> Vec<(u32, State)> {
     let mut states = found(op);
-    if let Deed::Transfer(transfer) = &op.deed {
+    if let Action::Transfer(transfer) = &op.action {
         for (place, (_, state)) in states.iter_mut().enumerate() {
             *state = State {
                 stamp: op.number,
@@ -121,11 +121,11 @@ fn shows_all_of(writer: &Op, found: &[(u32, State)]) -> bool {
 /// A guild sums to zero, a guard held, and a watched account had not changed.
 fn conditions(op: &Op, found: &[(u32, State)], verdict: &mut Verdict) {
     let mut states = found.iter().map(|it| it.1);
-    let (promise, holds) = match &op.deed {
-        Deed::Look(_) if found.len() == LANES as usize => {
+    let (promise, holds) = match &op.action {
+        Action::Look(_) if found.len() == LANES as usize => {
             (Promise::WholeReads, states.map(|it| it.coins).sum::<i64>() == 0)
         }
-        Deed::Transfer(transfer) => match &transfer.form {
+        Action::Transfer(transfer) => match &transfer.form {
             Form::Txn => (Promise::Serializable, found[0].1.coins + transfer.change(0) >= -CREDIT),
             Form::Watched { stamps, .. } => (
                 Promise::Serializable,
@@ -153,7 +153,7 @@ fn high_water(history: &History) -> BTreeMap<u32, HighWater> {
 fn totals(history: &History) -> HashMap<u32, (i64, i64)> {
     let mut totals: HashMap<u32, (i64, i64)> = HashMap::new();
     for op in history.ops.iter().filter(|op| op.took_effect()) {
-        let Deed::Transfer(transfer) = &op.deed else { continue };
+        let Action::Transfer(transfer) = &op.action else { continue };
         for (place, &account) in transfer.accounts.iter().enumerate() {
             let (turn, coins) = totals.entry(account).or_default();
             (*turn, *coins) = (*turn + 1, *coins + transfer.change(place));

@@ -7,7 +7,7 @@ use adya::{Opts, Valid, Workload};
 use serde_json::{Value, json};
 
 use super::{Promise, Verdict, accounts};
-use crate::history::{Deed, Form, History, Op};
+use crate::history::{Action, Form, History, Op};
 
 pub fn check(history: &History, verdict: &mut Verdict) {
     let mut lines = String::new();
@@ -31,7 +31,7 @@ fn translate(op: &Op) -> Option<(&'static str, Vec<Value>)> {
     let read = |account: u32, stamp: i64| json!(["r", account, (stamp != 0).then_some(stamp)]);
     let mut steps: Vec<_> =
         accounts::found(op).into_iter().map(|(it, state)| read(it, state.stamp)).collect();
-    let Deed::Transfer(transfer) = &op.deed else {
+    let Action::Transfer(transfer) = &op.action else {
         return (!steps.is_empty()).then_some(("ok", steps));
     };
     if let (Some(witness), Some((values, _))) = (transfer.witness, op.values()) {

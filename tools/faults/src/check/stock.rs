@@ -5,13 +5,13 @@ use std::collections::{BTreeMap, HashSet};
 use super::{HighWater, Promise, Verdict};
 use crate::{
     economy::STOCK,
-    history::{Answer, Deed, History, Moment, Op, Try},
+    history::{Action, Answer, History, Moment, Op, Try},
 };
 
 pub fn check(history: &History, verdict: &mut Verdict) {
     let mut items: BTreeMap<u32, Vec<&Op>> = BTreeMap::new();
     for op in &history.ops {
-        if let Deed::Purchase { item, .. } | Deed::Count { item } = op.deed {
+        if let Action::Purchase { item, .. } | Action::Count { item } = op.action {
             items.entry(item).or_default().push(op);
         }
     }
@@ -32,16 +32,16 @@ fn check_item(item: u32, ops: &[&Op], audit: Moment, verdict: &mut Verdict) {
         let Some(Try { answer, ended, .. }) = op.settled() else { continue };
         let (least, most) = (at_least.before(op.began()), at_most.before(*ended));
         let story = || format!("between {least} and {most} were sold during {op:?}");
-        match (answer, &op.deed) {
+        match (answer, &op.action) {
             (Answer::Aborted(reason), _) if reason == "guard" => {
                 verdict.expect(Promise::TrueReasons, most >= STOCK, story);
             }
-            (Answer::Values(values), Deed::Purchase { numbered: true, .. }) => {
+            (Answer::Values(values), Action::Purchase { numbered: true, .. }) => {
                 let fits =
                     matches!(values[..], [it] if least < it && it <= most && serials.insert(it));
                 verdict.expect(Promise::ExactStock, fits, story);
             }
-            (Answer::Values(values), Deed::Count { .. }) => {
+            (Answer::Values(values), Action::Count { .. }) => {
                 let count = values.first().copied().unwrap_or_default();
                 verdict.expect(Promise::WholeReads, values[..] == [count, count], story);
                 verdict.expect(Promise::FreshReads, count >= least, story);

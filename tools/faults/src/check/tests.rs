@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::{Promise, Promise::*, Verdict, check};
 use crate::{
     economy::{self, STOCK},
-    history::{Absence, Answer, Deed, Form, History, Op, Transfer, Try, Verb},
+    history::{Absence, Action, Answer, Form, History, Op, Transfer, Try, Verb},
 };
 
 const AUDIT: u64 = 10_000;
@@ -19,12 +19,12 @@ fn values(values: &[i64]) -> Answer {
     Answer::Values(values.into())
 }
 
-fn transfer(accounts: &[u32], amount: i64, witness: Option<u32>) -> Deed {
-    Deed::Transfer(Transfer { accounts: accounts.into(), amount, witness, form: Form::Txn })
+fn transfer(accounts: &[u32], amount: i64, witness: Option<u32>) -> Action {
+    Action::Transfer(Transfer { accounts: accounts.into(), amount, witness, form: Form::Txn })
 }
 
-fn purchase(numbered: bool) -> Deed {
-    Deed::Purchase { item: 0, buyer: 0, numbered }
+fn purchase(numbered: bool) -> Action {
+    Action::Purchase { item: 0, buyer: 0, numbered }
 }
 
 struct Story(History);
@@ -43,19 +43,19 @@ impl Story {
             .fold(Story::two_transfers(), |it, _| it.then(100, purchase(false), values(&[]), &[1]))
     }
 
-    fn then(mut self, sent: u64, deed: Deed, answer: Answer, marks: &[i64]) -> Story {
+    fn then(mut self, sent: u64, action: Action, answer: Answer, marks: &[i64]) -> Story {
         let (number, tries) =
             (self.0.ops.len() as i64 + 1, vec![attempt(Verb::Send, sent, answer)]);
-        self.0.ops.push(Op { number, deed, tries, marks: marks.into() });
+        self.0.ops.push(Op { number, action, tries, marks: marks.into() });
         self
     }
 
     fn look(self, sent: u64, accounts: &[u32], seen: &[i64]) -> Story {
-        self.then(sent, Deed::Look(accounts.into()), values(seen), &[])
+        self.then(sent, Action::Look(accounts.into()), values(seen), &[])
     }
 
     fn count(self, sent: u64, seen: [i64; 2]) -> Story {
-        self.then(sent, Deed::Count { item: 0 }, values(&seen), &[])
+        self.then(sent, Action::Count { item: 0 }, values(&seen), &[])
     }
 
     /// Changes the last op.
@@ -107,7 +107,7 @@ fn half_a_transfer_is_read() {
 
 #[test]
 fn a_count_gets_another_requests_reply() {
-    let story = Story::two_transfers().then(30, Deed::Count { item: 0 }, values(&[]), &[]);
+    let story = Story::two_transfers().then(30, Action::Count { item: 0 }, values(&[]), &[]);
     assert_eq!(story.breaks(), [WholeReads]);
 }
 
@@ -210,7 +210,7 @@ fn a_guard_or_a_watch_is_ignored() {
         [Serializable]
     );
     let story = Story::two_transfers().but(|op| {
-        let Deed::Transfer(transfer) = &mut op.deed else { unreachable!() };
+        let Action::Transfer(transfer) = &mut op.action else { unreachable!() };
         transfer.form = Form::Watched { id: false, stamps: vec![0, 0] };
     });
     assert_eq!(story.breaks(), [Serializable]);

@@ -9,65 +9,65 @@ use crate::{
     check::Promise,
     client_pool::ClientPool,
     history::{Answer, Try},
-    stage::{Stage, all_lanes, look, payment},
+    testbed::{Testbed, all_lanes, look, payment},
 };
 
 const DOOMED: usize = 3000;
 const MEDDLING: Duration = Duration::from_secs(3);
 const PROBES: usize = 50;
 
-pub fn play(stage: &mut Stage) -> Result<()> {
-    stage.start_load();
-    let (victims, lost) = choose(stage)?;
+pub fn execute(testbed: &mut Testbed) -> Result<()> {
+    testbed.start_load();
+    let (victims, lost) = choose(testbed)?;
     let healthy: Vec<_> = all_lanes().into_iter().filter(|lane| !lost.contains(lane)).collect();
     let killed =
-        stage.note(format!("kill -9 nodes {victims:?}: the map and shards {lost:?} are lost"));
-    stage.cluster.stop(&victims, Signal::KILL)?;
-    let (up, guild) = (stage.cluster.up(), stage.fresh_guilds(1));
+        testbed.note(format!("kill -9 nodes {victims:?}: the map and shards {lost:?} are lost"));
+    testbed.cluster.stop(&victims, Signal::KILL)?;
+    let (up, guild) = (testbed.cluster.up(), testbed.fresh_guilds(1));
 
-    let refusals = |stage: &mut Stage| -> Result<()> {
-        let deeds = lost.iter().flat_map(|&lane| [look(guild, &[lane]), payment(guild, &[lane])]);
-        let tries = ClientPool::gather(&stage.recorder, &up, deeds.collect())?
+    let refusals = |testbed: &mut Testbed| -> Result<()> {
+        let actions = lost.iter().flat_map(|&lane| [look(guild, &[lane]), payment(guild, &[lane])]);
+        let tries = ClientPool::gather(&testbed.recorder, &up, actions.collect())?
             .release(Duration::ZERO)
             .tries();
         for it in &tries {
             // A write sent before the loss was noticed may be in the last replica's log.
             let refused = matches!(it.answer, Answer::Refused(_) | Answer::Unknown);
-            stage.verdict.expect(Promise::MinorityRefuses, refused, || format!("{it:?}"));
+            testbed.verdict.expect(Promise::MinorityRefuses, refused, || format!("{it:?}"));
         }
-        stage.note(format!(
+        testbed.note(format!(
             "reads and writes of lost shards are refused within {:.2?}",
             longest(&tries)
         ));
         Ok(())
     };
-    refusals(stage)?;
-    stage.expect_service(&healthy, &up, killed);
+    refusals(testbed)?;
+    testbed.expect_service(&healthy, &up, killed);
     sleep(Duration::from_secs(1));
-    refusals(stage)?;
+    refusals(testbed)?;
 
     // These want a healthy key and a lost one, with the ID on either side.
     let doomed = [[healthy[0], lost[0]], [lost[0], healthy[0]]].map(|lanes| payment(guild, &lanes));
     let doomed = doomed.into_iter().cycle().take(DOOMED).collect();
-    let meddlers = ClientPool::gather(&stage.recorder, &up, doomed)?.release(MEDDLING);
+    let meddlers = ClientPool::gather(&testbed.recorder, &up, doomed)?.release(MEDDLING);
     let probes = vec![payment(guild, &healthy[..2]); PROBES];
-    let tries = ClientPool::sharing(1, &stage.recorder, &up, probes)?.release(MEDDLING).tries();
+    let tries = ClientPool::sharing(1, &testbed.recorder, &up, probes)?.release(MEDDLING).tries();
     for it in &tries {
         let served = matches!(it.answer, Answer::Values(_));
-        stage.verdict.expect(Promise::MajorityServes, served, || {
+        testbed.verdict.expect(Promise::MajorityServes, served, || {
             format!("a healthy key is locked up: {it:?}")
         });
     }
-    stage.note(format!(
+    testbed.note(format!(
         "a key that {DOOMED} doomed transactions also want commits within {:.0?}",
         longest(&tries)
     ));
     meddlers.finish();
 
-    let restarted = stage.note(format!("restart node {}", victims[0]));
-    stage.cluster.start(victims[0])?;
-    stage.expect_service(&all_lanes(), &up, restarted);
-    stage.cluster.start(victims[1])
+    let restarted = testbed.note(format!("restart node {}", victims[0]));
+    testbed.cluster.start(victims[0])?;
+    testbed.expect_service(&all_lanes(), &up, restarted);
+    testbed.cluster.start(victims[1])
 }
 
 fn longest(tries: &[Try]) -> Duration {
@@ -75,8 +75,8 @@ fn longest(tries: &[Try]) -> Duration {
 }
 
 /// Two of the map's replicas that also share shards, and those shards.
-fn choose(stage: &Stage) -> Result<([usize; 2], Vec<u32>)> {
-    let cluster = &stage.cluster;
+fn choose(testbed: &Testbed) -> Result<([usize; 2], Vec<u32>)> {
+    let cluster = &testbed.cluster;
     let map = cluster.numbers(&cluster.status(0).context("no status")?.map.replicas);
     let homes: Vec<_> =
         all_lanes().into_iter().map(|lane| Ok(cluster.locate(lane)?.1)).collect::<Result<_>>()?;

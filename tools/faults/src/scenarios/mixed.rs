@@ -10,7 +10,7 @@ use crate::{
     check::Promise,
     harness::disk,
     load::Load,
-    stage::{Stage, all_lanes},
+    testbed::{Testbed, all_lanes},
 };
 
 #[derive(Debug, Clone, Copy)]
@@ -40,72 +40,72 @@ use Fault::*;
 
 const PARTITIONS: [Fault; 4] = [Isolate, Mute, Deafen, Partial];
 
-pub fn everything(stage: &mut Stage) -> Result<()> {
+pub fn everything(testbed: &mut Testbed) -> Result<()> {
     let others = [Kill, KillAll, Terminate, Pause, Wipe, RollBack, FlipBit, CorruptLog, Replace];
-    deal(stage, [&PARTITIONS[..], &others].concat())
+    deal(testbed, [&PARTITIONS[..], &others].concat())
 }
 
-pub fn partitions(stage: &mut Stage) -> Result<()> {
-    deal(stage, PARTITIONS.repeat(2))
+pub fn partitions(testbed: &mut Testbed) -> Result<()> {
+    deal(testbed, PARTITIONS.repeat(2))
 }
 
 /// Besides the usual load, some connections carry many requests at once.
-pub fn pipelines(stage: &mut Stage) -> Result<()> {
-    let _pipelines = Load::pipelines(&stage.recorder, stage.rng.u64(..));
-    deal(stage, vec![Kill, KillAll, Pause, Isolate, Mute, Partial])?;
+pub fn pipelines(testbed: &mut Testbed) -> Result<()> {
+    let _pipelines = Load::pipelines(&testbed.recorder, testbed.rng.u64(..));
+    deal(testbed, vec![Kill, KillAll, Pause, Isolate, Mute, Partial])?;
 
     // Batches now fail for some of their commands' shards, and must be split in time.
-    let victims = stage.cluster.up()[..3].to_vec();
-    stage.note(format!("some shards lose their majorities: nodes {victims:?}"));
-    stage.cluster.stop(&victims, Signal::KILL)?;
+    let victims = testbed.cluster.up()[..3].to_vec();
+    testbed.note(format!("some shards lose their majorities: nodes {victims:?}"));
+    testbed.cluster.stop(&victims, Signal::KILL)?;
     sleep(Duration::from_secs(6));
-    victims.into_iter().try_for_each(|node| stage.cluster.start(node))?;
-    stage.await_health()
+    victims.into_iter().try_for_each(|node| testbed.cluster.start(node))?;
+    testbed.await_health()
 }
 
 /// Each fault strikes while replicas are on their way to a new node: that node, or a donor.
-pub fn moves(stage: &mut Stage) -> Result<()> {
-    stage.start_load();
+pub fn moves(testbed: &mut Testbed) -> Result<()> {
+    testbed.start_load();
     for fault in [Kill, Isolate, Partial, Pause, KillAll] {
-        let veterans = stage.cluster.up();
-        let newcomer = stage.cluster.add()?;
-        stage.wait_for(Promise::Recovers, "a move", |stage| {
-            (stage.cluster.status(veterans[0])?.shards.moving > 0).then_some(())
+        let veterans = testbed.cluster.up();
+        let newcomer = testbed.cluster.add()?;
+        testbed.wait_for(Promise::Recovers, "a move", |testbed| {
+            (testbed.cluster.status(veterans[0])?.shards.moving > 0).then_some(())
         })?;
-        let donor = stage.rng.choice(veterans).expect("a node is up");
-        let victim = if stage.rng.bool() { newcomer } else { donor };
-        inflict(stage, fault, victim)?;
-        stage.cluster.decommission(donor)?;
+        let donor = testbed.rng.choice(veterans).expect("a node is up");
+        let victim = if testbed.rng.bool() { newcomer } else { donor };
+        inflict(testbed, fault, victim)?;
+        testbed.cluster.decommission(donor)?;
     }
-    stage.await_health()
+    testbed.await_health()
 }
 
-fn deal(stage: &mut Stage, mut deck: Vec<Fault>) -> Result<()> {
-    stage.start_load();
-    for _ in 0..stage.rounds {
-        stage.rng.shuffle(&mut deck);
+fn deal(testbed: &mut Testbed, mut deck: Vec<Fault>) -> Result<()> {
+    testbed.start_load();
+    for _ in 0..testbed.rounds {
+        testbed.rng.shuffle(&mut deck);
         for &fault in &deck {
-            let victim = stage.rng.choice(stage.cluster.up()).expect("a node is up");
-            inflict(stage, fault, victim)?;
+            let victim = testbed.rng.choice(testbed.cluster.up()).expect("a node is up");
+            inflict(testbed, fault, victim)?;
         }
     }
     Ok(())
 }
 
 /// Returns once the cluster has got over it.
-pub fn inflict(stage: &mut Stage, fault: Fault, victim: usize) -> Result<()> {
-    let (others, data) = (stage.cluster.others(&[victim]), stage.cluster.data(victim));
-    let (network, old_copy) = (stage.cluster.network.clone(), data.with_extension("old"));
+pub fn inflict(testbed: &mut Testbed, fault: Fault, victim: usize) -> Result<()> {
+    let (others, data) = (testbed.cluster.others(&[victim]), testbed.cluster.data(victim));
+    let (network, old_copy) = (testbed.cluster.network.clone(), data.with_extension("old"));
     if let RollBack = fault {
-        stage.cluster.stop(&[victim], Signal::KILL)?;
+        testbed.cluster.stop(&[victim], Signal::KILL)?;
         disk::copy(&data, &old_copy)?;
-        stage.cluster.start(victim)?;
-        stage.await_health()?;
+        testbed.cluster.start(victim)?;
+        testbed.await_health()?;
         sleep(Duration::from_secs(2));
     }
 
-    let began = stage.note(format!("{fault:?}: node {victim}"));
-    let cluster = &mut stage.cluster;
+    let began = testbed.note(format!("{fault:?}: node {victim}"));
+    let cluster = &mut testbed.cluster;
     match fault {
         Kill | Wipe | RollBack | FlipBit | CorruptLog => cluster.stop(&[victim], Signal::KILL)?,
         // A clean stop leaves everything in the engine's files.
@@ -124,8 +124,8 @@ pub fn inflict(stage: &mut Stage, fault: Fault, victim: usize) -> Result<()> {
             cluster.decommission(victim)?;
         }
     }
-    stage.expect_service(&all_lanes(), &others, began);
-    sleep(Duration::from_millis(stage.rng.u64(..3000)));
+    testbed.expect_service(&all_lanes(), &others, began);
+    sleep(Duration::from_millis(testbed.rng.u64(..3000)));
 
     match fault {
         Wipe => fs::remove_dir_all(&data)?,
@@ -133,11 +133,11 @@ pub fn inflict(stage: &mut Stage, fault: Fault, victim: usize) -> Result<()> {
         CorruptLog => disk::corrupt(&data.join("log"), "raftlog", 1000)?,
         FlipBit => disk::corrupt(&data.join("log"), "raftlog", 1)?,
         CorruptEngine => disk::corrupt(&data.join("engine"), "sst", 1000)?,
-        Pause => stage.cluster.signal(victim, Signal::CONT)?,
+        Pause => testbed.cluster.signal(victim, Signal::CONT)?,
         _ => network.heal(),
     }
-    if !stage.cluster.up().contains(&victim) && !matches!(fault, Replace) {
-        stage.cluster.start(victim)?;
+    if !testbed.cluster.up().contains(&victim) && !matches!(fault, Replace) {
+        testbed.cluster.start(victim)?;
     }
-    stage.await_health()
+    testbed.await_health()
 }

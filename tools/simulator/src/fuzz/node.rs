@@ -14,7 +14,7 @@ use tallyport_redis::{Call, CallId, Response, Session};
 
 use super::forge::Specimens;
 use crate::{
-    disk::{Contents, Disk, Habits},
+    disk::{Contents, Disk, DiskProfile},
     rng::{SeededRng, Time, millis, wall_time},
 };
 
@@ -43,7 +43,7 @@ pub struct Node {
 impl Node {
     pub fn formed() -> Node {
         let mut rng = SeededRng::new(1);
-        let disk = Disk::new(rng.fork(), Habits::draw(&mut rng));
+        let disk = Disk::new(rng.fork(), DiskProfile::draw(&mut rng));
         let (now, worker, sessions, mut specimens, backup): (_, _, _, Specimens, _) =
             Default::default();
         for at in [

@@ -11,7 +11,7 @@ pub const USUAL_SLOWDOWN: u32 = 4;
 const LONG_SURGE_SLOWDOWN: u32 = 3;
 
 #[derive(Debug, Clone, Copy, PartialEq)]
-pub enum Trouble {
+pub enum Disturbance {
     /// This many times the capacity is offered, for this long.
     Surge(f64, Duration),
     /// The machine that leads most shards is paused.
@@ -27,7 +27,7 @@ pub enum Trouble {
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub struct Scenario {
     pub pattern: Pattern,
-    pub trouble: Trouble,
+    pub disturbance: Disturbance,
     pub nodes: usize,
     /// Each worker is a coordinator.
     pub workers: u16,
@@ -39,35 +39,35 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    const TROUBLES: [Trouble; 6] = [
-        Trouble::Surge(5.0, seconds(5)),
-        Trouble::Surge(2.0, seconds(5)),
-        Trouble::Pause,
-        Trouble::Death,
-        Trouble::Delay,
-        Trouble::Surge(2.0, seconds(120)),
+    const DISTURBANCES: [Disturbance; 6] = [
+        Disturbance::Surge(5.0, seconds(5)),
+        Disturbance::Surge(2.0, seconds(5)),
+        Disturbance::Pause,
+        Disturbance::Death,
+        Disturbance::Delay,
+        Disturbance::Surge(2.0, seconds(120)),
     ];
 
-    /// Any 48 consecutive seeds have every pairing of a pattern with a trouble. Of each three such
+    /// Any 48 consecutive seeds have every pairing of a pattern with a disturbance. Of each three such
     /// runs of seeds, the last has 240 coordinators, and the others have three or four.
     pub fn of_seed(seed: u64, slowdown: u32) -> Scenario {
-        let (patterns, troubles) = (Pattern::ALL.len(), Scenario::TROUBLES.len());
+        let (patterns, disturbances) = (Pattern::ALL.len(), Scenario::DISTURBANCES.len());
         let pattern = Pattern::ALL[seed as usize % patterns];
-        let trouble = Scenario::TROUBLES[seed as usize / patterns % troubles];
-        let is_wide = seed as usize / patterns / troubles % 3 == 2;
+        let disturbance = Scenario::DISTURBANCES[seed as usize / patterns % disturbances];
+        let is_wide = seed as usize / patterns / disturbances % 3 == 2;
         let mut rng = SeededRng::new(seed);
         let latency = Duration::from_micros(rng.pick(&[50, 500, 3000]));
         let (nodes, workers) = if is_wide { (30, 8) } else { (rng.pick(&[3, 3, 4]), 1) };
-        let is_long = matches!(trouble, Trouble::Surge(_, length) if length > seconds(60));
+        let is_long = matches!(disturbance, Disturbance::Surge(_, length) if length > seconds(60));
         let slowdown = if is_long { slowdown * LONG_SURGE_SLOWDOWN } else { slowdown };
-        Scenario { pattern, trouble, nodes, workers, shards: 6, slowdown, latency }
+        Scenario { pattern, disturbance, nodes, workers, shards: 6, slowdown, latency }
     }
 
     /// An item drop with serial numbers and a fee, at 50,000 purchases a second on real cores.
     pub fn fleet(nodes: usize) -> Scenario {
-        let (pattern, trouble) = (Pattern::Drop, Trouble::Steady(50_000.0));
+        let (pattern, disturbance) = (Pattern::Drop, Disturbance::Steady(50_000.0));
         let (shards, latency) = (2 * nodes as u16, millis(1));
-        Scenario { pattern, trouble, nodes, workers: 5, shards, slowdown: 1, latency }
+        Scenario { pattern, disturbance, nodes, workers: 5, shards, slowdown: 1, latency }
     }
 
     /// What a rate that suits the usual cores comes to on this scenario's. It is never higher, since
@@ -79,7 +79,7 @@ impl Scenario {
 
 impl fmt::Display for Scenario {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Scenario { pattern, trouble, nodes, workers, latency, .. } = self;
-        write!(f, "{pattern:?}, {trouble:?}, {nodes} nodes of {workers}, {latency:?} apart")
+        let Scenario { pattern, disturbance, nodes, workers, latency, .. } = self;
+        write!(f, "{pattern:?}, {disturbance:?}, {nodes} nodes of {workers}, {latency:?} apart")
     }
 }

@@ -10,7 +10,7 @@ use tallyport_model::{
 
 use super::{SHARDS, cluster};
 use crate::{
-    drills::{read, write},
+    faults::single::{read, write},
     rng::seconds,
     steps::step,
 };
@@ -19,7 +19,7 @@ use crate::{
 fn full_shards_refuse_new_data_and_delete_across_shards() {
     let mut run = cluster(3);
     let keys: Vec<_> = (0..SHARDS).map(|shard| run.unused_key(GroupId(shard))).collect();
-    run.insist(write(&keys)).unwrap();
+    run.retry_until_final(write(&keys)).unwrap();
     (0..3)
         .for_each(|machine| run.cluster.post_disk_event(machine, DiskEvent::Space { full: true }));
     run.pass(seconds(2)).unwrap();

@@ -67,7 +67,7 @@ fn any_link_may_break_in_either_direction_without_an_election() {
 }
 
 #[test]
-fn the_drill_passes_in_larger_clusters() {
+fn broken_links_are_survived_in_larger_clusters() {
     for nodes in [9, 15] {
         let mut run = cluster_with(nodes, |setup| setup.shards = 16);
         for _ in 0..6 {

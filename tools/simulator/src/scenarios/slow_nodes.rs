@@ -1,4 +1,4 @@
-//! A sick machine loses its leaders and gets them back, and no other machine loses any.
+//! A slow machine loses its leaders and gets them back, and no other machine loses any.
 
 use std::time::Duration;
 
@@ -8,14 +8,14 @@ use super::cluster_with;
 use crate::{
     check,
     disk::{Disk, Lane},
+    faults::slow_nodes::{Degradation, EVICT_WITHIN, Traffic},
     network::Impairment,
     rng::{Time, millis, seconds},
     run::Run,
     setup::Setup,
-    sickness::{EVICT_WITHIN, Sickness, Traffic},
 };
 
-const HEALTHY: Traffic = Traffic { every: millis(5), sick: None };
+const HEALTHY: Traffic = Traffic { every: millis(5), degraded: None };
 
 /// Every node leads two shards, and all disks are alike.
 fn cluster(nodes: usize, adjust: impl FnOnce(&mut Setup)) -> Run {
@@ -61,8 +61,8 @@ fn found_slow(run: &Run) -> Vec<usize> {
     machines_with(run, Time::default(), |event| matches!(event, Event::NodeSlow { .. }))
 }
 
-/// The whole story, in a cluster of three and one of nine. The sick machine hosts the planner.
-fn loses_its_leaders_and_gets_them_back(sickness: fn(usize) -> Sickness, reason: &str) {
+/// The whole story, in a cluster of three and one of nine. The slow machine hosts the planner.
+fn loses_its_leaders_and_gets_them_back(degradation: fn(usize) -> Degradation, reason: &str) {
     for nodes in [3, 9] {
         let mut run = cluster(nodes, |setup| {
             // The traffic and the choked links are about a hundredth of real ones, and so are these.
@@ -73,25 +73,25 @@ fn loses_its_leaders_and_gets_them_back(sickness: fn(usize) -> Sickness, reason:
         let victim = run.cluster.leaders()[&GroupId::MAP].0;
         assert_eq!(run.groups_led_by(victim).len(), 3);
 
-        let sick = Traffic { sick: Some((victim, sickness(nodes))), ..HEALTHY };
+        let degraded = Traffic { degraded: Some((victim, degradation(nodes))), ..HEALTHY };
         let began = run.cluster.now;
-        run.offer(sick, EVICT_WITHIN).unwrap();
+        run.offer(degraded, EVICT_WITHIN).unwrap();
         assert_eq!(run.groups_led_by(victim), [], "of {nodes}: {:?}", run.cluster.events);
         assert_eq!(run.cluster.leaders().len(), 2 * nodes + 1);
 
         let evicted = run.cluster.now;
-        let meanwhile = measure(&mut run, sick, seconds(25));
+        let meanwhile = measure(&mut run, degraded, seconds(25));
         let is_near = |kind: usize| meanwhile[kind] <= 2 * healthy[kind];
         assert!(is_near(0) && is_near(1), "of {nodes}: {meanwhile:?}, against {healthy:?}");
         let winners = machines_with(&run, evicted, |event| matches!(event, Event::Elected { .. }));
-        assert!(!winners.contains(&victim), "of {nodes}: it was elected while it was sick");
+        assert!(!winners.contains(&victim), "of {nodes}: it was elected while it was slow");
         let last_loss = run.cluster.events.iter().rfind(|(_, machine, event)| {
             *machine == victim && matches!(event, Event::SteppedDown { .. })
         });
         let took = last_loss.expect("it led").0 - began;
         println!(
             "{:?} of {nodes}: {took:.1?}, p99 {healthy:.1?} then {meanwhile:.1?}",
-            sickness(nodes)
+            degradation(nodes)
         );
 
         let status = run.status();
@@ -101,7 +101,7 @@ fn loses_its_leaders_and_gets_them_back(sickness: fn(usize) -> Sickness, reason:
         assert!(slow[0].slow_reason.as_ref().is_some_and(|it| it.contains(reason)), "{slow:?}");
 
         run.cluster.flush_network();
-        run.offer(Traffic { every: millis(20), sick: None }, seconds(30)).unwrap();
+        run.offer(Traffic { every: millis(20), degraded: None }, seconds(30)).unwrap();
         assert_eq!(run.groups_led_by(victim).len(), 2, "of {nodes}");
         assert!(run.status().verdict.starts_with("HEALTHY"));
         assert_eq!(found_slow(&run), [victim]);
@@ -112,34 +112,37 @@ fn loses_its_leaders_and_gets_them_back(sickness: fn(usize) -> Sickness, reason:
 
 #[test]
 fn a_machine_that_stutters() {
-    loses_its_leaders_and_gets_them_back(|_| Sickness::Stutter, "keeps pausing");
+    loses_its_leaders_and_gets_them_back(|_| Degradation::Stutter, "keeps pausing");
 }
 
 #[test]
 fn a_machine_whose_packets_are_late() {
-    loses_its_leaders_and_gets_them_back(|_| Sickness::Delay, "network is delayed");
+    loses_its_leaders_and_gets_them_back(|_| Degradation::Delay, "network is delayed");
 }
 
 #[test]
 fn a_machine_whose_packets_are_lost() {
-    loses_its_leaders_and_gets_them_back(|_| Sickness::Loss, "network is lossy");
+    loses_its_leaders_and_gets_them_back(|_| Degradation::Loss, "network is lossy");
 }
 
 #[test]
 fn a_machine_whose_disk_is_slow() {
-    loses_its_leaders_and_gets_them_back(|_| Sickness::Disk, "disk is slow");
+    loses_its_leaders_and_gets_them_back(|_| Degradation::Disk, "disk is slow");
 }
 
 #[test]
 fn a_machine_whose_link_cannot_carry_even_a_followers_traffic() {
-    loses_its_leaders_and_gets_them_back(|nodes| Sickness::Choke(15_000 / nodes as u64), "network");
+    loses_its_leaders_and_gets_them_back(
+        |nodes| Degradation::Throttle(15_000 / nodes as u64),
+        "network",
+    );
 }
 
-/// Once its leaders have gone, only the bandwidth test can tell that it is still sick.
+/// Once its leaders have gone, only the bandwidth test can tell that it is still slow.
 #[test]
 fn a_machine_whose_link_can_carry_a_followers_traffic_but_not_a_leaders() {
     loses_its_leaders_and_gets_them_back(
-        |nodes| Sickness::Choke(150_000 / nodes as u64),
+        |nodes| Degradation::Throttle(150_000 / nodes as u64),
         "network",
     );
 }
@@ -160,7 +163,7 @@ fn a_cluster_that_is_slow_everywhere_has_no_slow_node() {
         for machine in &mut run.cluster.machines {
             machine.disk.slow_down(Lane::Log, millis(50), until);
         }
-        run.offer(Traffic { every: millis(20), sick: None }, seconds(20)).unwrap();
+        run.offer(Traffic { every: millis(20), degraded: None }, seconds(20)).unwrap();
         assert_eq!(found_slow(&run), []);
     }
 }
@@ -170,11 +173,12 @@ fn a_distant_zone_is_not_slow_but_a_slow_node_in_it_is() {
     let mut run = cluster(9, |setup| setup.zones = 3);
     let is_far = |machine: usize| machine % 3 == 2;
     delay_links(&mut run, |from, to| millis(if is_far(from) == is_far(to) { 0 } else { 40 }));
-    let traffic = Traffic { every: millis(20), sick: None };
+    let traffic = Traffic { every: millis(20), degraded: None };
     run.offer(traffic, seconds(20)).unwrap();
     assert_eq!(found_slow(&run), []);
 
-    run.offer(Traffic { sick: Some((5, Sickness::Stutter)), ..traffic }, EVICT_WITHIN).unwrap();
+    run.offer(Traffic { degraded: Some((5, Degradation::Stutter)), ..traffic }, EVICT_WITHIN)
+        .unwrap();
     assert_eq!((found_slow(&run), run.groups_led_by(5)), (vec![5], vec![]));
 }
 

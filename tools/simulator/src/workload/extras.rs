@@ -1,4 +1,4 @@
-//! Plays for what Redis's commands add: sets, keys that expire, writes that are worked out from a
+//! Requests for what Redis's commands add: sets, keys that expire, writes that are worked out from a
 //! snapshot, and key scans. They share their keys with the economy, so that the two collide.
 
 use std::sync::LazyLock;

@@ -1,4 +1,4 @@
-//! Plays on large values, and on hashes and sets that are too large to stay whole in a small cache.
+//! Requests on large values, and on hashes and sets that are too large to stay whole in a small cache.
 //! Only some seeds have these keys, since they make a run several times slower.
 
 use tallyport_model::{

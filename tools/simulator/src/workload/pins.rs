@@ -1,4 +1,4 @@
-//! Plays for auditors and operators: reading and exporting a pinned snapshot, and retiring outcomes.
+//! Requests for auditors and operators: reading and exporting a pinned snapshot, and retiring outcomes.
 
 use tallyport_model::{
     Blob, GroupId,

@@ -9,7 +9,7 @@ use rand::Rng;
 
 use super::{
     Call, Economy, Lane, Pace, Purse, STARTING_COINS, Verdict, balance, popularity::Popularity,
-    roll::Roll,
+    seen_items::SeenItems,
 };
 use crate::{
     args::Options,
@@ -137,7 +137,7 @@ impl Swap {
     }
 
     fn count_items(&self, cluster: &Cluster) -> Result<String> {
-        let roll = Roll::new(item_number(self.dataset.players, 0));
+        let seen_items = SeenItems::new(item_number(self.dataset.players, 0));
         let ask = |player: &Tag| Command::new(&[b"GET", &player.inventory()]);
         cluster.sweep(
             "reading inventories",
@@ -151,12 +151,15 @@ impl Swap {
                         owner < self.dataset.players && *item == self.item(owner, position);
                     ensure!(intact, "{player} holds an item that was never made");
                     let item = item_number(owner, position);
-                    ensure!(roll.tick(item), "item {item} is in two places, one with {player}");
+                    ensure!(
+                        seen_items.insert(item),
+                        "item {item} is in two places, one with {player}"
+                    );
                 }
                 Ok(())
             },
         )?;
-        roll.all_present()
+        seen_items.all_present()
     }
 }
 

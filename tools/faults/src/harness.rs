@@ -1,4 +1,5 @@
-//! Real node processes on this machine, and the means to hurt them. Nodes are numbered from zero.
+//! Starts real node processes on this machine, and injects faults into them. Nodes are numbered
+//! from zero.
 
 pub mod disk;
 mod network;

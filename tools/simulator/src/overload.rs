@@ -19,12 +19,12 @@ use tallyport_node::Tuning;
 pub use self::scenario::{Scenario, USUAL_SLOWDOWN};
 use self::{
     clients::{Clients, Kind, Load, percentile, share_served_within},
-    scenario::Trouble,
+    scenario::Disturbance,
     traffic::{Pattern, Traffic},
 };
 use crate::{
     check,
-    disk::{Disk, Habits},
+    disk::{Disk, DiskProfile},
     network::Impairment,
     promise::{Verdict, Violation, ensure},
     rng::{SeededRng, Time, millis, seconds},
@@ -109,7 +109,7 @@ impl OverloadRun {
         run.cluster.network.latency = scenario.latency;
         run.cluster.history.steps_per_call = Some(100.max(2 * u32::from(scenario.shards)));
         for machine in &mut run.cluster.machines {
-            machine.disk = Disk::new(rng.fork(), Habits::HEALTHY);
+            machine.disk = Disk::new(rng.fork(), DiskProfile::HEALTHY);
         }
         let mut clients = Clients::new(Traffic::new(scenario.pattern, rng.fork()), rng);
         if scenario.pattern != Pattern::Cold {
@@ -118,15 +118,15 @@ impl OverloadRun {
         OverloadRun { run, figures: Figures::default(), clients, scenario }
     }
 
-    pub fn play(&mut self) -> Verdict {
+    pub fn execute(&mut self) -> Verdict {
         self.run.form()?;
         self.run.recover()?;
         self.run.commit_on_every_shard()?;
         let first_call = self.run.cluster.history.calls.len();
-        match self.scenario.trouble {
-            Trouble::Steady(rate) => self.hold_steady(rate)?,
-            Trouble::Surge(factor, length) => self.surge(factor, length)?,
-            Trouble::Pause | Trouble::Death | Trouble::Delay => self.stall()?,
+        match self.scenario.disturbance {
+            Disturbance::Steady(rate) => self.hold_steady(rate)?,
+            Disturbance::Surge(factor, length) => self.surge(factor, length)?,
+            Disturbance::Pause | Disturbance::Death | Disturbance::Delay => self.stall()?,
         }
         self.clients.bystander_rate = 0.0;
         self.offer(Load::Closed(0), seconds(3))?;
@@ -135,17 +135,17 @@ impl OverloadRun {
         self.run.cluster.network.impairments.clear();
         self.run.cluster.in_service().into_iter().for_each(|it| self.run.cluster.start(it));
         self.run.recover()?;
-        self.run.await_tidiness()?;
+        self.run.await_cleanup()?;
         check::check(&self.run.cluster.history)
     }
 
     /// Load alone evicts no node, leaves no outcome in doubt and starves nobody who resends.
     fn judge_answers(&self, first_call: usize) -> Verdict {
-        let (cluster, trouble) = (&self.run.cluster, self.scenario.trouble);
+        let (cluster, disturbance) = (&self.run.cluster, self.scenario.disturbance);
         let mut events = cluster.events.iter().filter(|it| Some(it.1) != self.clients.avoided);
         let evicted = events.find(|(.., event)| matches!(event, Event::NodeSlow { .. }));
         ensure!(evicted.is_none(), SlowNodeEvicted, "a node was merely busy: {evicted:?}");
-        if let Trouble::Surge(..) | Trouble::Steady(_) = trouble {
+        if let Disturbance::Surge(..) | Disturbance::Steady(_) = disturbance {
             let calls = &cluster.history.calls[first_call..];
             let unknown = calls.iter().filter(|it| it.answer() == Some(&Answer::Unknown)).count();
             ensure!(unknown == 0, Answered, "with no fault, {unknown} requests got UNKNOWN");
@@ -265,17 +265,17 @@ impl OverloadRun {
         let led =
             |machine: &usize| leaders.range(..GroupId::MAP).filter(|it| it.1.0 == *machine).count();
         let victim = cluster.running().into_iter().max_by_key(led).expect("machines are running");
-        say!(cluster, "== {:?} of m{victim}", self.scenario.trouble);
+        say!(cluster, "== {:?} of m{victim}", self.scenario.disturbance);
         // What is left of the cluster has less capacity, and 70% of that is offered.
         let nodes = cluster.setup.nodes as f64;
         let reduced = Load::Resent(rate * (nodes - 1.0) / nodes);
-        match (self.scenario.trouble, &mut cluster.machines[victim].process) {
-            (Trouble::Pause, Some(process)) => {
+        match (self.scenario.disturbance, &mut cluster.machines[victim].process) {
+            (Disturbance::Pause, Some(process)) => {
                 process.pause(cluster.now + PAUSE_LENGTH);
                 self.offer(Load::Resent(rate), PAUSE_LENGTH)?;
                 self.await_recovery(Load::Resent(rate), RECOVERY_AFTER_STALL)
             }
-            (Trouble::Delay, _) => {
+            (Disturbance::Delay, _) => {
                 let links = (0..cluster.machines.len()).map(|other| (victim, other));
                 cluster.network.impairments.extend(links.map(|it| (it, Impairment::Delay(DELAY))));
                 self.offer(reduced, LEAVE_DELAYED_AFTER)?;

@@ -1,4 +1,7 @@
-//! Single faults in otherwise fair weather, where the promises about time can be held to the letter.
+//! Single-fault scenarios, such as a dead coordinator or a lost majority.
+//!
+//! Overlapping faults can delay anything, so a storm says little about time. Here nothing else
+//! fails, and the promises about time are checked exactly.
 
 use std::time::Duration;
 
@@ -24,7 +27,7 @@ const SETTLE_WITHIN: Duration = seconds(5);
 const THROUGHOUT: Duration = seconds(600);
 
 impl Run {
-    pub fn drill(&mut self) -> Verdict {
+    pub fn run_single_fault(&mut self) -> Verdict {
         if !self.cluster.tolerates_a_failure() {
             return Ok(());
         }
@@ -39,22 +42,22 @@ impl Run {
     pub fn commit_on_every_shard(&mut self) -> Verdict {
         let shards = (0..self.cluster.setup.shards).map(GroupId);
         let keys: Vec<_> = shards.map(|shard| self.unused_key(shard)).collect();
-        self.insist(write(&keys))
+        self.retry_until_final(write(&keys))
     }
 
     /// Promise 5. The coordinator dies with intents out, perhaps taking the anchor's leader along,
     /// and nobody asks after its transactions.
     fn kill_a_coordinator(&mut self) -> Verdict {
-        say!(self.cluster, "== drill: a dead coordinator");
-        self.let_clients_play(millis(400));
+        say!(self.cluster, "== single fault: a dead coordinator");
+        self.run_clients_for(millis(400));
         self.pass(millis(200))?;
         let victim = self.rng.pick(&self.cluster.running());
         let shards = (0..self.cluster.setup.shards).map(GroupId);
         let keys: Vec<_> = shards.map(|shard| self.unused_key(shard)).collect();
         self.cluster.request(victim, write(&keys));
-        self.cluster.ambush = Some(self.rng.pick(&[Kind::Prepared, Kind::Decide, Kind::Decided]));
-        self.pass_until(millis(200), |run| run.cluster.ambush.is_none())?;
-        self.play_until = self.cluster.now;
+        self.cluster.trigger = Some(self.rng.pick(&[Kind::Prepared, Kind::Decide, Kind::Decided]));
+        self.pass_until(millis(200), |run| run.cluster.trigger.is_none())?;
+        self.clients_until = self.cluster.now;
         self.power_off(victim, THROUGHOUT);
         self.pass(SETTLE_WITHIN)?;
         // A shard may be between two leaders at just this moment, so look at each new one too.
@@ -75,8 +78,8 @@ impl Run {
 
     /// Promise 4. On each side of a partition, just the shards with a majority there serve.
     fn split_the_cluster(&mut self) -> Verdict {
-        say!(self.cluster, "== drill: a lost majority");
-        self.let_clients_play(millis(600));
+        say!(self.cluster, "== single fault: a lost majority");
+        self.run_clients_for(millis(600));
         self.pass(millis(300))?;
         let (leaders, map) =
             (self.cluster.leaders(), self.cluster.map.clone().expect("it is formed"));
@@ -139,13 +142,13 @@ impl Run {
     /// Strict order. Commits overtake one another on their way into the logs, while some clients
     /// read one key and others all. Nothing here parts the clocks, and few requests conflict.
     pub fn race_slow_logs(&mut self) -> Verdict {
-        say!(self.cluster, "== drill: slow logs");
+        say!(self.cluster, "== single fault: slow logs");
         let (length, lag) = (millis(self.rng.pick(&[30, 150])), millis(self.rng.pick(&[10, 60])));
-        self.play_until = self.cluster.now + length;
+        self.clients_until = self.cluster.now + length;
         self.cluster.network.storm = self.rng.chance(0.5).then(|| Storm::of_late_appends(lag));
         for machine in self.cluster.running() {
             if self.rng.chance(0.5) {
-                self.cluster.machines[machine].disk.slow_down(Lane::Log, lag, self.play_until);
+                self.cluster.machines[machine].disk.slow_down(Lane::Log, lag, self.clients_until);
             }
         }
         let shards = (0..self.cluster.setup.shards).map(GroupId).cycle().take(8);

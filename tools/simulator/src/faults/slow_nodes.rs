@@ -1,4 +1,5 @@
-//! Machines that are slow but not dead, under a steady load.
+//! Gray failures: a machine that is slow but not dead, under a steady load. If the degradation is
+//! one that always does harm, the machine must lose its leaderships within [`EVICT_WITHIN`].
 
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use tallyport_model::{
 use crate::{
     bandwidth::Capacity,
     disk::Lane,
-    drills::read,
+    faults::single::read,
     network::Impairment,
     promise::{Verdict, ensure},
     rng::{millis, seconds},
@@ -24,7 +25,7 @@ pub const EVICT_WITHIN: Duration = seconds(5);
 const STUTTER_EVERY: Duration = millis(250);
 
 #[derive(Debug, Clone, Copy, PartialEq)]
-pub enum Sickness {
+pub enum Degradation {
     /// The process is stopped for 200 ms of every 250.
     Stutter,
     /// All that it sends is 100 ms late.
@@ -32,45 +33,48 @@ pub enum Sickness {
     /// 5% of the packets to and from it are lost.
     Loss,
     /// Its links carry this many bytes a second each way.
-    Choke(u64),
+    Throttle(u64),
     /// Each sync of its log takes 50 ms.
     Disk,
 }
 
-/// An open-loop load from clients that are connected to every machine but the sick one.
+/// An open-loop load from clients that are connected to every machine but the slow one.
 #[derive(Clone, Copy)]
 pub struct Traffic {
     /// One transaction on two shards, and one read of two, arrive this often.
     pub every: Duration,
-    pub sick: Option<(usize, Sickness)>,
+    pub degraded: Option<(usize, Degradation)>,
 }
 
 impl Run {
-    /// One machine falls sick in otherwise fair weather, and must soon lead nothing.
-    pub fn sicken_a_machine(&mut self) -> Verdict {
+    /// One machine becomes slow while nothing else fails, and must soon lead nothing.
+    pub fn degrade_a_machine(&mut self) -> Verdict {
         if !self.cluster.tolerates_a_failure() {
             return Ok(());
         }
         // Only a minority may be called slow, so an earlier verdict must first have lapsed.
         self.await_no_slow_node()?;
         let Some(&(victim, _)) = self.cluster.leaders().get(&GroupId(0)) else { return Ok(()) };
-        let always_harmful = [Sickness::Stutter, Sickness::Delay, Sickness::Disk];
+        let always_harmful = [Degradation::Stutter, Degradation::Delay, Degradation::Disk];
         // These slow a machine only if it has enough traffic, which depends on the seed.
-        let others = [Sickness::Loss, Sickness::Choke(20_000)];
-        let sickness = self.rng.pick(&[&always_harmful[..], &others].concat());
-        say!(self.cluster, "== drill: m{victim} is sick with {sickness:?}");
-        self.let_clients_play(seconds(3));
-        self.offer(Traffic { every: millis(50), sick: Some((victim, sickness)) }, EVICT_WITHIN)?;
+        let others = [Degradation::Loss, Degradation::Throttle(20_000)];
+        let degradation = self.rng.pick(&[&always_harmful[..], &others].concat());
+        say!(self.cluster, "== single fault: m{victim} is degraded by {degradation:?}");
+        self.run_clients_for(seconds(3));
+        self.offer(
+            Traffic { every: millis(50), degraded: Some((victim, degradation)) },
+            EVICT_WITHIN,
+        )?;
         let led = self.groups_led_by(victim);
-        if let Sickness::Choke(_) = sickness {
+        if let Degradation::Throttle(_) = degradation {
             // What was queued at the old speed would otherwise hold up the cured link for minutes.
             self.cluster.flush_network();
         }
-        let may_lead = others.contains(&sickness);
+        let may_lead = others.contains(&degradation);
         ensure!(
             led.is_empty() || may_lead,
             SlowNodeEvicted,
-            "with {sickness:?}, m{victim} leads {led:?}"
+            "with {degradation:?}, m{victim} leads {led:?}"
         );
         Ok(())
     }
@@ -90,15 +94,15 @@ impl Run {
         leaders.filter(|(_, (leader, _))| *leader == machine).map(|(group, _)| group).collect()
     }
 
-    /// Runs the traffic for this long, with its sick machine sick throughout.
-    pub fn offer(&mut self, Traffic { every, sick }: Traffic, length: Duration) -> Verdict {
+    /// Runs the traffic for this long, with its machine degraded throughout.
+    pub fn offer(&mut self, Traffic { every, degraded }: Traffic, length: Duration) -> Verdict {
         let (mut next_stutter, end) = (self.cluster.now, self.cluster.now + length);
         let impairments = self.cluster.network.impairments.clone();
-        if let Some((machine, sickness)) = sick {
-            self.impair(machine, sickness, length);
+        if let Some((machine, degradation)) = degraded {
+            self.impair(machine, degradation, length);
         }
         while self.cluster.now < end {
-            if let Some((machine, Sickness::Stutter)) = sick
+            if let Some((machine, Degradation::Stutter)) = degraded
                 && self.cluster.now >= next_stutter
                 && let Some(process) = &mut self.cluster.machines[machine].process
             {
@@ -106,7 +110,7 @@ impl Run {
                 next_stutter = self.cluster.now + STUTTER_EVERY;
             }
             let mut healthy = self.cluster.running();
-            healthy.retain(|&machine| sick.is_none_or(|(sick, _)| machine != sick));
+            healthy.retain(|&machine| degraded.is_none_or(|(degraded, _)| machine != degraded));
             for request in self.write_and_read() {
                 self.cluster.request(self.rng.pick(&healthy), request);
             }
@@ -126,16 +130,16 @@ impl Run {
         [Request::Write { steps, idempotency_key: None }, read(&[c, d])]
     }
 
-    fn impair(&mut self, machine: usize, sickness: Sickness, length: Duration) {
-        let (outbound, inbound) = match sickness {
-            Sickness::Stutter => return,
-            Sickness::Disk => {
+    fn impair(&mut self, machine: usize, degradation: Degradation, length: Duration) {
+        let (outbound, inbound) = match degradation {
+            Degradation::Stutter => return,
+            Degradation::Disk => {
                 let until = self.cluster.now + length;
                 return self.cluster.machines[machine].disk.slow_down(Lane::Log, millis(50), until);
             }
-            Sickness::Delay => (Impairment::Delay(millis(100)), None),
-            Sickness::Loss => (Impairment::Loss(0.05), Some(Impairment::Loss(0.05))),
-            Sickness::Choke(bytes_per_second) => {
+            Degradation::Delay => (Impairment::Delay(millis(100)), None),
+            Degradation::Loss => (Impairment::Loss(0.05), Some(Impairment::Loss(0.05))),
+            Degradation::Throttle(bytes_per_second) => {
                 let narrow = Impairment::Narrow(Capacity { bytes_per_second, ..Capacity::FAST });
                 (narrow, Some(narrow))
             }

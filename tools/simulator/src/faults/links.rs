@@ -1,4 +1,5 @@
-//! Links that break or are slow, in otherwise fair weather.
+//! Partial network partitions as a single fault: some links between machines fail, and the cluster
+//! must keep serving every shard through every node.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -30,11 +31,11 @@ impl Run {
     /// Promise 4. Links break under load, in one direction or both, but every node still reaches a
     /// majority. Every node must then serve transactions that span all shards.
     pub fn break_links(&mut self) -> Verdict {
-        say!(self.cluster, "== drill: broken links");
+        say!(self.cluster, "== single fault: broken links");
         let most = self.rng.pick(&[1, 1, 3, usize::MAX]);
         let cuts = self.draw_cuts(most);
         let Some(&(end, _)) = cuts.first() else { return Ok(()) };
-        self.let_clients_play(millis(800));
+        self.run_clients_for(millis(800));
         self.pass(millis(300))?;
         say!(self.cluster, "== links break: {cuts:?}");
         self.cluster.network.cuts.extend(&cuts);

@@ -1,12 +1,12 @@
 //! `peak`: an evening's trades, listings and payouts, with five reads for each.
 //!
 //! A player has a wallet, a hash of items and some filler. Every item's bytes follow from its number,
-//! and so does the key under which it is listed, which lets a census find them all without a scan.
+//! and so does the key under which it is listed, which lets an audit find them all without a scan.
 //!
 //! Four arbitrary wallets can hold any sum, so a torn snapshot of them would pass unnoticed. A few of
 //! the payouts and snapshots therefore go to *circles*: four wallets that only ever pay each other.
 
-mod census;
+mod item_search;
 mod market;
 
 use anyhow::{Context, Result, ensure};

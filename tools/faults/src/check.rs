@@ -8,7 +8,7 @@ mod tests;
 
 use std::{collections::BTreeMap, fmt, time::Duration};
 
-use crate::history::{Answer, Deed, Form, History, Moment, Op, Verb};
+use crate::history::{Action, Answer, Form, History, Moment, Op, Verb};
 
 pub const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 /// Further violations of a promise are counted and not shown.
@@ -83,7 +83,7 @@ impl fmt::Display for Verdict {
 pub fn check(history: &History, verdict: &mut Verdict) {
     for op in &history.ops {
         answers(op, history, verdict);
-        if op.deed.writes() {
+        if op.action.writes() {
             effects(op, verdict);
         }
     }
@@ -103,7 +103,7 @@ fn answers(op: &Op, history: &History, verdict: &mut Verdict) {
         let prompt = it.answer != Answer::Silence && it.ended - it.sent <= ANSWER_WITHIN;
         let sensible = !matches!(it.answer, Answer::Nonsense(_));
         verdict.expect(Promise::Answered, sensible && (prompt || excused), || {
-            format!("{it:?} of {:?}", op.deed)
+            format!("{it:?} of {:?}", op.action)
         });
     }
 }
@@ -141,8 +141,8 @@ fn effects(op: &Op, verdict: &mut Verdict) {
 }
 
 fn could_abort(op: &Op, reason: &str) -> bool {
-    let form = match &op.deed {
-        Deed::Transfer(transfer) => &transfer.form,
+    let form = match &op.action {
+        Action::Transfer(transfer) => &transfer.form,
         _ => &Form::Txn,
     };
     match reason {

@@ -5,7 +5,7 @@ use anyhow::{Context, Result, ensure};
 use super::{Endpoint, ITEM_BYTES, LISTINGS_PER_TAG, PLAYER, Peak, filler_key, listing_key};
 use crate::{
     args::Share,
-    economy::roll::Roll,
+    economy::seen_items::SeenItems,
     tag::Tag,
     wire::{Cluster, Command, Kind, parse},
 };
@@ -13,22 +13,22 @@ use crate::{
 impl Peak {
     /// Stocks the market with this generator's items. Other generators may be moving theirs meanwhile.
     pub(super) fn find_items(&self, cluster: &Cluster, share: Share) -> Result<()> {
-        let roll = Roll::new(self.items().into());
+        let seen_items = SeenItems::new(self.items().into());
         let found = |item, place| {
-            if share.has(item) && roll.tick(item.into()) {
+            if share.has(item) && seen_items.insert(item.into()) {
                 self.market.put(item, place);
             }
             Ok(())
         };
         self.search_inventories(cluster, found)?;
-        self.search_listings(cluster, |item| share.has(item) && !roll.has(item.into()), found)
+        self.search_listings(cluster, |item| share.has(item) && !seen_items.has(item.into()), found)
     }
 
     pub(super) fn count_items(&self, cluster: &Cluster) -> Result<String> {
-        let roll = Roll::new(self.items().into());
+        let seen_items = SeenItems::new(self.items().into());
         let found = |item: u32, place: Endpoint| {
             ensure!(
-                roll.tick(item.into()),
+                seen_items.insert(item.into()),
                 "item {item} is in two places, one with {}",
                 place.player()
             );
@@ -36,7 +36,7 @@ impl Peak {
         };
         self.search_inventories(cluster, found)?;
         self.search_listings(cluster, |_| true, found)?;
-        roll.all_present()
+        seen_items.all_present()
     }
 
     pub(super) fn compare_filler(&self, cluster: &Cluster, share: Share) -> Result<String> {

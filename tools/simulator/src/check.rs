@@ -2,7 +2,7 @@
 //!
 //! The commits are replayed one at a time, in timestamp order, on a [sequential] model. Then each
 //! output, snapshot and reason for aborting is compared with the replay, and the order must be
-//! [strict]. Promises about time are checked while the cluster runs, in the drills.
+//! [strict]. Promises about time are checked while the cluster runs, in the single-fault scenarios.
 
 mod commands;
 mod extras;

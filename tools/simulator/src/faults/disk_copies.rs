@@ -9,7 +9,7 @@ use std::time::Duration;
 use tallyport_model::placement::{AdminAnswer, AdminRequest};
 
 use crate::{
-    faults::{Repair, StepError},
+    faults::{Fault, Repair},
     promise::{Verdict, Violation},
     rng::{millis, seconds},
     run::{Action, Run},
@@ -86,12 +86,12 @@ impl Run {
         self.cluster.start(wiped);
     }
 
-    /// The drill. Writes go on without one machine, and then a disk that lacks them meets it.
+    /// Writes go on without one machine, and then a disk that lacks them meets it.
     pub fn start_a_copy_across_a_partition(&mut self) -> Verdict {
-        say!(self.cluster, "== drill: a copy of a disk");
+        say!(self.cluster, "== single fault: a copy of a disk");
         self.has_lost_disk = true;
         let original = self.rng.pick(&self.cluster.running());
-        self.let_clients_play(seconds(60));
+        self.run_clients_for(seconds(60));
         let age = self.rng.up_to(millis(500));
         self.pass(age)?;
         let is_move = self.rng.chance(0.5);
@@ -108,7 +108,7 @@ impl Run {
             }
         }
         self.pass(millis(4400))?;
-        self.play_until = self.cluster.now;
+        self.clients_until = self.cluster.now;
         Ok(())
     }
 
@@ -134,7 +134,7 @@ impl Run {
         self.pass(millis(3500))?;
         let spare = self.cluster.machines.iter().position(|machine| !machine.in_service);
         if let Some(spare) = spare.filter(|_| self.cluster.setup.features.moves) {
-            self.strike(StepError::Join, copy);
+            self.inject(Fault::Join, copy);
             self.pass(seconds(5))?;
             behind = spare;
         }

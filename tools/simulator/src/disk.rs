@@ -26,7 +26,7 @@ use crate::rng::{SeededRng, Time, millis};
 
 /// How one disk behaves.
 #[derive(Debug, Clone)]
-pub struct Habits {
+pub struct DiskProfile {
     sync: Duration,
     engine_write: Duration,
     read: Duration,
@@ -37,9 +37,9 @@ pub struct Habits {
     cached: f64,
 }
 
-impl Habits {
+impl DiskProfile {
     /// A good disk, with all its data cached.
-    pub const HEALTHY: Habits = Habits {
+    pub const HEALTHY: DiskProfile = DiskProfile {
         sync: Duration::from_micros(500),
         engine_write: millis(2),
         read: Duration::from_micros(100),
@@ -48,9 +48,9 @@ impl Habits {
         cached: 1.0,
     };
 
-    pub fn draw(rng: &mut SeededRng) -> Habits {
+    pub fn draw(rng: &mut SeededRng) -> DiskProfile {
         let micros = Duration::from_micros;
-        Habits {
+        DiskProfile {
             sync: micros(rng.pick(&[50, 500, 4000])),
             engine_write: micros(rng.pick(&[50, 2000, 20_000])),
             read: micros(rng.pick(&[50, 1000, 10_000])),
@@ -102,7 +102,7 @@ enum Read {
 
 pub struct Disk {
     rng: SeededRng,
-    habits: Habits,
+    profile: DiskProfile,
     pub contents: Contents,
     /// What the machine remembers of each node's disk, until it loses power.
     pub last_marks: BTreeMap<NodeId, LastSyncSeq>,
@@ -123,10 +123,10 @@ pub struct Disk {
 }
 
 impl Disk {
-    pub fn new(rng: SeededRng, habits: Habits) -> Disk {
+    pub fn new(rng: SeededRng, profile: DiskProfile) -> Disk {
         Disk {
             rng,
-            habits,
+            profile,
             contents: Contents::default(),
             last_marks: BTreeMap::new(),
             owner: None,
@@ -159,7 +159,7 @@ impl Disk {
                         now,
                     );
                 }
-                let due = self.due(Lane::Engine, self.habits.engine_write, now);
+                let due = self.due(Lane::Engine, self.profile.engine_write, now);
                 self.engine_queue.push_back((due, (group, replica, work)));
             }
         }
@@ -167,12 +167,12 @@ impl Disk {
 
     /// From now on, the disk never asks for the log to be trimmed.
     pub fn keep_whole_log(&mut self) {
-        self.habits.log_budget = usize::MAX;
+        self.profile.log_budget = usize::MAX;
     }
 
     /// The load that a server tries first, without I/O.
     pub fn try_load(&mut self, group: GroupId, query: &Query) -> Option<Vec<Row>> {
-        self.rng.chance(self.habits.cached).then(|| self.load(group, query))
+        self.rng.chance(self.profile.cached).then(|| self.load(group, query))
     }
 
     pub fn rows(&self, group: GroupId) -> Option<&Rows> {
@@ -182,7 +182,7 @@ impl Disk {
     /// Replaces whatever habits were drawn for it.
     #[cfg(test)]
     pub fn make_healthy(&mut self) {
-        self.habits = Habits::HEALTHY;
+        self.profile = DiskProfile::HEALTHY;
     }
 
     pub fn slow_down(&mut self, lane: Lane, by: Duration, until: Time) {
@@ -193,7 +193,7 @@ impl Disk {
     /// From now on every load needs I/O.
     #[cfg(test)]
     pub fn empty_cache(&mut self) {
-        self.habits.cached = 0.0;
+        self.profile.cached = 0.0;
     }
 
     /// The bytes of entries that wait to be written, to the log or to the engine.
@@ -236,7 +236,7 @@ impl Disk {
         while let Some((group, replica, work)) = take_due(&mut self.engine_queue, now) {
             let done = self.write_engine(group, work);
             events.extend(done.map(|done| DiskEvent::Replica { group, replica, done }));
-            self.next_flush = self.next_flush.min(now + self.rng.around(self.habits.flush_every));
+            self.next_flush = self.next_flush.min(now + self.rng.around(self.profile.flush_every));
         }
         while let Some(read) = take_due(&mut self.reads, now) {
             match read {
@@ -297,12 +297,12 @@ impl Disk {
     }
 
     fn queue_for_log(&mut self, request: DiskRequest, now: Time) {
-        let due = self.due(Lane::Log, self.habits.sync, now);
+        let due = self.due(Lane::Log, self.profile.sync, now);
         self.log_queue.push_back((due, request));
     }
 
     fn queue_read(&mut self, read: Read, now: Time) {
-        let due = self.due(Lane::Reads, self.habits.read / 2, now);
+        let due = self.due(Lane::Reads, self.profile.read / 2, now);
         self.reads.insert(self.reads.partition_point(|(other, _)| *other <= due), (due, read));
     }
 
@@ -401,10 +401,11 @@ impl Disk {
                 done: DiskCompletion::Flushed { index },
             });
             if let Some(log) = self.contents.log.replicas.get(&group)
-                && log.entries.len() > self.habits.log_budget
+                && log.entries.len() > self.profile.log_budget
                 && let Some(through) = log.last_index()
             {
-                let pressure = match log.entries.len() - self.habits.log_budget > CATCH_UP_ENTRIES {
+                let pressure = match log.entries.len() - self.profile.log_budget > CATCH_UP_ENTRIES
+                {
                     true => tallyport_model::disk::LogPressure::High,
                     false => tallyport_model::disk::LogPressure::Low,
                 };

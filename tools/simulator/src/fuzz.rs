@@ -36,7 +36,7 @@ const CLAUSES: [&str; 10] = [
     "GET ?",
 ];
 
-/// Plays the story that these bytes spell. The first of them says who misbehaves.
+/// Runs the case that these bytes encode. The first of them says who misbehaves.
 pub fn fuzz(input: &[u8]) {
     let (choices, node) = (&mut Choices(input), &mut Node::formed());
     let mischief = choices.pick(&[client, forge_for_shards, forge_anything, spoil_disk]);

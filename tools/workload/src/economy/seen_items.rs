@@ -1,22 +1,22 @@
-//! How an audit finds an item that is in two places, or in none.
+//! A bitmap of item numbers, with which an audit finds an item that is in two places, or in none.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Result, bail};
 
-/// A roll call of numbered items, at one bit each.
-pub struct Roll {
+/// The set of numbered items that an audit has seen, as a bitmap.
+pub struct SeenItems {
     count: u64,
     seen: Vec<AtomicU64>,
 }
 
-impl Roll {
-    pub fn new(count: u64) -> Roll {
-        Roll { count, seen: (0..count.div_ceil(64)).map(|_| AtomicU64::new(0)).collect() }
+impl SeenItems {
+    pub fn new(count: u64) -> SeenItems {
+        SeenItems { count, seen: (0..count.div_ceil(64)).map(|_| AtomicU64::new(0)).collect() }
     }
 
     /// Says whether this is the first sight of the item.
-    pub fn tick(&self, item: u64) -> bool {
+    pub fn insert(&self, item: u64) -> bool {
         let bit = 1 << (item % 64);
         self.seen[(item / 64) as usize].fetch_or(bit, Relaxed) & bit == 0
     }

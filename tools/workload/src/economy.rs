@@ -4,7 +4,7 @@ pub mod drop;
 pub mod mix;
 pub mod peak;
 mod popularity;
-mod roll;
+mod seen_items;
 pub mod swap;
 
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};

@@ -1,4 +1,5 @@
-//! What every scenario has to hand: a cluster, load, a timeline and the verdict so far.
+//! The testbed that each scenario is given: a cluster of real processes, the load on it, the
+//! recorder of its history, and the verdict so far.
 
 use std::{
     sync::Arc,
@@ -15,7 +16,7 @@ use crate::{
     check::{self, Promise, Verdict},
     economy::{LANES, account},
     harness::Cluster,
-    history::{Answer, Deed, Form, History, Moment, Transfer},
+    history::{Action, Answer, Form, History, Moment, Transfer},
     load::{self, GUILDS, Load, Pace},
 };
 
@@ -25,7 +26,7 @@ pub const SERVE_WITHIN: Duration = Duration::from_secs(10);
 const TIMEOUT: Duration = Duration::from_secs(90);
 const POLL: Duration = Duration::from_millis(20);
 
-pub struct Stage {
+pub struct Testbed {
     /// Before the cluster, so that it stops first.
     pub load: Option<Load>,
     pub cluster: Cluster,
@@ -39,23 +40,23 @@ pub struct Stage {
 }
 
 /// A `TXN` among a guild's accounts in these lanes. Its ID lives in the first.
-pub fn payment(guild: u32, lanes: &[u32]) -> Deed {
+pub fn payment(guild: u32, lanes: &[u32]) -> Action {
     let accounts = lanes.iter().map(|&lane| account(guild, lane)).collect();
-    Deed::Transfer(Transfer { accounts, amount: 1, witness: None, form: Form::Txn })
+    Action::Transfer(Transfer { accounts, amount: 1, witness: None, form: Form::Txn })
 }
 
-pub fn look(guild: u32, lanes: &[u32]) -> Deed {
-    Deed::Look(lanes.iter().map(|&lane| account(guild, lane)).collect())
+pub fn look(guild: u32, lanes: &[u32]) -> Action {
+    Action::Look(lanes.iter().map(|&lane| account(guild, lane)).collect())
 }
 
 pub fn all_lanes() -> Vec<u32> {
     (0..LANES).collect()
 }
 
-impl Stage {
-    pub fn new(cluster: Cluster, pace: Pace, rounds: u32, seed: u64) -> Stage {
+impl Testbed {
+    pub fn new(cluster: Cluster, pace: Pace, rounds: u32, seed: u64) -> Testbed {
         let (recorder, rng) = (cluster.recorder.clone(), Rng::with_seed(seed));
-        Stage {
+        Testbed {
             load: None,
             cluster,
             recorder,
@@ -98,7 +99,7 @@ impl Stage {
         &mut self,
         promise: Promise,
         what: &str,
-        mut found: impl FnMut(&Stage) -> Option<T>,
+        mut found: impl FnMut(&Testbed) -> Option<T>,
     ) -> Result<T> {
         let deadline = self.now() + TIMEOUT;
         let mut result = found(self);
@@ -116,18 +117,18 @@ impl Stage {
 
     /// The node that leads each lane.
     pub fn leaders(&mut self) -> Result<Vec<usize>> {
-        self.wait_for(Promise::Recovers, "a leader for every shard", |stage| {
+        self.wait_for(Promise::Recovers, "a leader for every shard", |testbed| {
             let lanes = all_lanes();
             // A node knows the leaders that it has lately heard from.
-            stage.actor(stage.cluster.up()[0]).once(look(0, &lanes));
-            lanes.into_iter().map(|lane| stage.cluster.locate(lane).ok()?.0).collect()
+            testbed.actor(testbed.cluster.up()[0]).once(look(0, &lanes));
+            lanes.into_iter().map(|lane| testbed.cluster.locate(lane).ok()?.0).collect()
         })
     }
 
     /// Waits until every node that is up is a member, and every replica has caught up.
     pub fn await_health(&mut self) -> Result<()> {
         let began = self.now();
-        self.wait_for(Promise::Recovers, "a healthy cluster", |Stage { cluster, .. }| {
+        self.wait_for(Promise::Recovers, "a healthy cluster", |Testbed { cluster, .. }| {
             let status = cluster.status(cluster.up()[0])?;
             let holds_replicas = |node| {
                 let id = cluster.fact(node, "node_id").unwrap_or_default();
@@ -180,7 +181,7 @@ impl Stage {
         self.wait_for(
             Promise::SettledInTime,
             "every intent to be settled",
-            |Stage { cluster, .. }| {
+            |Testbed { cluster, .. }| {
                 // A shard without a leader has nobody to count its intents. The map has one too.
                 let all_led = cluster.total("leaders").ok()? == u64::from(LANES) + 1;
                 (all_led && cluster.total("open_intents").ok()? == 0).then_some(())

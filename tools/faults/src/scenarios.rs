@@ -1,0 +1,47 @@
+//! The scenarios. Each runs on a cluster of its own, and ends with the audit and every check.
+//!
+//! They assert promises only. Times and rates are printed in the timeline, for a person to judge.
+
+mod dead_coordinator;
+mod disks;
+mod failover_storm;
+mod large_hashes;
+mod links;
+mod lost_majority;
+mod mixed;
+mod pauses;
+mod slow_nodes;
+
+use anyhow::Result;
+
+use crate::{harness::Extra, testbed::Testbed};
+
+pub struct Scenario {
+    pub name: &'static str,
+    pub extra: Extra,
+    pub execute: fn(&mut Testbed) -> Result<()>,
+}
+
+const fn plain(name: &'static str, execute: fn(&mut Testbed) -> Result<()>) -> Scenario {
+    Scenario { name, extra: Extra::None, execute }
+}
+
+pub const ALL: &[Scenario] = &[
+    plain("mixed", mixed::everything),
+    plain("dead-coordinator", dead_coordinator::alone),
+    plain("dead-coordinator-and-anchor", dead_coordinator::with_its_anchor),
+    plain("failover-storm", failover_storm::execute),
+    plain("lost-majority", lost_majority::execute),
+    plain("bad-disks", disks::empty_old_and_damaged),
+    Scenario { name: "full-disk", extra: Extra::Volumes, execute: disks::full },
+    Scenario { name: "stalled-disk", extra: Extra::Volumes, execute: disks::stalled },
+    plain("paused-leader", pauses::paused_leader),
+    plain("partitions", mixed::partitions),
+    Scenario { name: "large-hashes", extra: Extra::LittleMemory, execute: large_hashes::execute },
+    plain("broken-links", links::execute),
+    plain("sick-machines", slow_nodes::machines),
+    Scenario { name: "slow-disk", extra: Extra::Volumes, execute: slow_nodes::slow_disk },
+    plain("pipelines", mixed::pipelines),
+    plain("moves", mixed::moves),
+    Scenario { name: "clock-jumps", extra: Extra::FalseClocks, execute: pauses::clock_jumps },
+];
