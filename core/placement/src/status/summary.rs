@@ -12,7 +12,7 @@ use tallyport_model::{
     placement::{LeaderStatus, NodeReport},
 };
 
-/// Each node's report and vitals, or `None` if it has not answered.
+/// Each node's report and metrics, or `None` if it has not answered.
 pub(crate) type Responses = BTreeMap<NodeId, Option<(NodeReport, Bytes)>>;
 
 /// What the nodes that answered say that they run.
