@@ -117,6 +117,19 @@ Every batch then failed, the connection fell to one round trip a command, and 59
 All 76,000 commands for healthy shards are now served, as `GET`s or as `SET`s, at a median of 37 ms. Most of that is the one ping's chance that the lost shard gets.
 Our first draft answered the refused commands at once. That would have let a later command with an ID pass an earlier plain one, since it waits only for the last command on its key. They are now answered in their turn.
 
+### A key that keeps failing goes alone
+
+One connection sent 5,000 `INCR`s a second, one in twenty of them for a key that held no integer. Every batch that reached such a command failed, and the width started again from one.
+
+| option | why not, or why |
+|---|---|
+| Number the commands of a batch, so that an abort names the one at fault | Each failure still costs three requests, and it does nothing for reads. Argued, not built. |
+| Answer the command at fault at once, and send the rest together | It would fail before the commands ahead of it had taken effect, which breaks their order. Argued, not built. |
+| Remember the first keys of the last 16 commands that failed, and send commands on those keys alone | **Chosen.** Each failure costs two requests, and nothing is tried twice. |
+
+A test of 1,000 writes took 545 requests before and 104 after. In single runs of three nodes on 12 quiet cores, the median of the other commands fell from 4,660 ms to 5 ms.
+On a starved machine it fell from 16 s, with 46% refused, to 1.1 s with none refused. Failures that keep moving to new keys are not helped.
+
 ### Four bugs that reviewers and the simulator found
 
 - **A lifetime counted from when its command was queued.** To let `SET ... EX` overlap others, we told it the time early, reasoning that asking the time has no effect. Behind 6,000 transactions on its key,

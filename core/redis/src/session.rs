@@ -198,11 +198,14 @@ impl Session {
         if self.is_client_stalled {
             self.arrivals.restart(now);
             self.overload.excuse();
+            self.is_time_fresh = false;
             self.is_client_stalled = self.is_output_full();
         }
     }
 
     fn next_call(&mut self, now: Instant) -> Option<(Caller, Call)> {
+        // It is spent however this ends, since the next poll may be much later.
+        let is_time_fresh = std::mem::take(&mut self.is_time_fresh);
         while self.client.awaited.is_none() && self.may_run() && self.run_next().is_some() {}
         if let Some((place, request)) = self.client.async_requests.uncollected.take() {
             return Some((Caller::Async(place), Call::Request(request)));
@@ -217,7 +220,7 @@ impl Session {
         if self.is_output_full() {
             return None;
         }
-        if !std::mem::take(&mut self.is_time_fresh) && self.pipeline.needs_time(now) {
+        if !is_time_fresh && self.pipeline.needs_time(now) {
             return Some((Caller::Clock, Call::Moment));
         }
         if let Some((sequence, request)) = self.pipeline.start_single(&mut self.client) {

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tallyport_model::{
     Instant, Timestamp,
-    request::{Answer, Outcome, Request},
-    step::Output,
+    request::{Answer, Outages, Outcome, Request},
+    step::{Output, Reason, StepError},
 };
 use tallyport_redis::{Call, CallId, Moment, Response, Session, limits::*};
 
@@ -209,4 +209,52 @@ fn a_long_queue_that_has_run_out_of_time_is_refused_at_once_and_later_commands_a
         let replies = String::from_utf8_lossy(harness.session.output());
         assert_eq!(replies.matches("-OVERLOADED").count(), 299);
     }
+}
+
+#[test]
+fn a_lifetime_does_not_run_while_the_client_leaves_its_replies_untaken() {
+    let mut harness = Harness::new("GET a|SET k v PX 1000|");
+    let (read, ..) = harness.poll().unwrap();
+    assert!(harness.poll().is_none());
+    // The time is asked for, and is told just as the read's reply fills the output.
+    harness.now = 1;
+    let now = harness.instant();
+    let Some((clock, Call::Moment)) = harness.session.poll(now) else { panic!() };
+    let moment = Moment { now, wall: Timestamp(now.0), serial: 0 };
+    harness.session.respond(clock, Response::Moment(moment));
+    let outputs = vec![Output::String("v".repeat(MAX_VALUE_BYTES)[..].into())];
+    harness.session.respond(read, Response::Answer(Answer::Snapshot { at: Timestamp(1), outputs }));
+    harness.session.written(10);
+    harness.now = 60_000;
+    harness.take_replies();
+    let started = format!("{:?}", harness.poll().unwrap().1);
+    assert!(started.contains("Until(61000)"), "{started}");
+}
+
+/// How many requests serve a pipeline of 1,000 commands, of which one in 20 names a key that has
+/// failed before.
+fn requests_beside_a_failing_key(command: &str, failure: Answer) -> usize {
+    let key = |n| if n % 20 == 0 { "bad".into() } else { format!("k{n}") };
+    let commands = |count| (0..count).map(|n| command.replace("KEY", &key(n))).collect::<String>();
+    let mut harness = Harness::new(&commands(40));
+    let answer = |request: &Request| match request {
+        Request::Outages => Answer::Outages(Outages { shards: 1, lost: Default::default() }),
+        _ if format!("{request:?}").contains("bad") => failure.clone(),
+        _ => success(request),
+    };
+    while harness.answer(0, answer).is_some() {}
+    harness.take_replies();
+    harness.send(&commands(1000));
+    let requests = std::iter::from_fn(|| harness.answer(0, answer)).count();
+    let replies = String::from_utf8_lossy(harness.session.output());
+    assert_eq!(replies.lines().filter(|reply| reply.starts_with('-')).count(), 50);
+    requests
+}
+
+#[test]
+fn a_key_that_keeps_failing_does_not_keep_splitting_batches() {
+    let wrong_type = Outcome::Aborted(StepError { reason: Reason::WrongType, position: 1 });
+    let writes = requests_beside_a_failing_key("SET KEY 1|", Answer::Final(wrong_type));
+    let reads = requests_beside_a_failing_key("GET KEY|", Answer::Unavailable);
+    assert!(writes <= 110 && reads <= 110, "{writes} and {reads} requests");
 }

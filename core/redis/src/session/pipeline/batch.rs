@@ -8,11 +8,17 @@
 //! Trying commands alone is too slow for a connection that keeps sending some for a lost shard. So
 //! when a batch is unavailable, the node is first asked which shards are lost. The commands that
 //! name those are refused, and the others go again together.
+//!
+//! A command that fails for a reason of its own is likely to be sent again. So its first key is
+//! remembered, and commands that begin with that key go alone until one of them succeeds.
 
-use std::{cmp::Reverse, collections::BinaryHeap};
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, VecDeque},
+};
 
 use tallyport_model::{
-    coverage,
+    Blob, coverage,
     request::{Answer, Outcome, Request},
     step::{Op, Output, Reason, Step},
 };
@@ -25,6 +31,9 @@ use crate::{
     reply::ReplyFormat,
 };
 
+/// How many failing keys a connection remembers. The one that failed longest ago is forgotten first.
+const MAX_FAILING_KEYS: usize = 16;
+
 pub struct Batching {
     /// How many of the first plain commands are in flight, and whether as a transaction.
     in_flight: usize,
@@ -36,6 +45,10 @@ pub struct Batching {
     /// it back to one. So commands that often fail are not often tried twice.
     write_width: usize,
     retry: Option<Retry>,
+    /// The first key of the command that is in flight alone.
+    lone_key: Option<Blob>,
+    /// The first keys of the commands that have lately failed for reasons of their own.
+    failing_keys: VecDeque<Blob>,
     /// The commands that were taken out of a batch because they name a lost shard. Each is answered
     /// after the plain commands before it, since whatever waits for it relies on that order.
     refused: BinaryHeap<Reverse<Sequence>>,
@@ -58,6 +71,8 @@ impl Default for Batching {
             read_width: 1,
             write_width: 1,
             retry: None,
+            lone_key: None,
+            failing_keys: VecDeque::new(),
             refused: BinaryHeap::new(),
         }
     }
@@ -94,6 +109,7 @@ impl Pipeline {
         let count = self.next_batch_len(is_write);
         (self.batching.in_flight, self.batching.is_write) = (count, is_write);
         if count == 1 {
+            self.batching.lone_key = self.entry(first).first_key().cloned();
             return Some(self.start_alone(first, client));
         }
         self.note_start(first, client);
@@ -121,7 +137,8 @@ impl Pipeline {
         }
         let has_succeeded = has_succeeded(&response);
         let must_retry = count > 1 && !has_succeeded && may_succeed_apart(&response, is_write);
-        if is_write && !has_succeeded {
+        let was_expected_to_fail = count == 1 && self.update_failing_keys(&response);
+        if is_write && !has_succeeded && !was_expected_to_fail {
             self.batching.write_width = 1;
         }
         if must_retry {
@@ -141,6 +158,31 @@ impl Pipeline {
         if has_succeeded {
             self.adjust_width(is_write, count, reply_bytes);
         }
+    }
+
+    /// Learns from the answer to a command that went alone. Returns whether its key was failing before.
+    fn update_failing_keys(&mut self, response: &Response) -> bool {
+        let is_own_failure = match response {
+            Response::Answer(Answer::Final(Outcome::Aborted(it))) => it.reason != Reason::Watch,
+            // Its batch was split although no shard is lost, so its key is held by a stuck intent.
+            Response::Answer(Answer::Unavailable) => self.entry(self.plain[0]).must_go_alone,
+            _ => false,
+        };
+        let Batching { lone_key, failing_keys, .. } = &mut self.batching;
+        let Some(key) = lone_key.take() else { return false };
+        let place = failing_keys.iter().position(|failing| *failing == key);
+        let was_failing = place.and_then(|place| failing_keys.remove(place)).is_some();
+        if is_own_failure || was_failing && !has_succeeded(response) {
+            failing_keys.truncate(MAX_FAILING_KEYS - 1);
+            failing_keys.push_front(key);
+        }
+        was_failing
+    }
+
+    /// Whether a command must be kept out of batches, or had better be.
+    fn goes_alone(&self, entry: &Entry) -> bool {
+        entry.must_go_alone
+            || entry.first_key().is_some_and(|key| self.batching.failing_keys.contains(key))
     }
 
     /// Learns from the replies to commands that succeeded. An error is short however large the
@@ -174,7 +216,11 @@ impl Pipeline {
             let fits = steps <= PIPELINE_WIDTH.get()
                 && bytes <= BUFFER_BYTES
                 && comparisons <= MAX_COMPARISONS;
-            if !fits || entry.must_go_alone || entry.blockers > 0 || entry.is_write() && !is_write {
+            if !fits
+                || entry.blockers > 0
+                || self.goes_alone(entry)
+                || entry.is_write() && !is_write
+            {
                 break;
             }
             if entry.is_write() == is_write {
@@ -261,6 +307,10 @@ impl Pipeline {
 impl Entry {
     fn steps(&self) -> &[Step] {
         id_and_steps(self.request.as_ref().expect("it has not gone alone")).1
+    }
+
+    fn first_key(&self) -> Option<&Blob> {
+        self.steps().first().map(|step| &step.key)
     }
 
     fn is_write(&self) -> bool {
