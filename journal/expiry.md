@@ -69,6 +69,19 @@ These are single closed-loop runs of 3 s, on three nodes that shared 12 cores of
 | `HSET` and `HDEL` of one hash, from 96 clients of one Python script | 21,536 | 14,720 |
 | the same, with half of those clients adding to its fields instead | 14,368 | 11,424 |
 
+## Overdue keys in a snapshot
+
+A snapshot that began 0.3 s after 60,000 keys had fallen due saw 100 of a sample of 100, and a plain read saw none. A plain read deletes the overdue keys that it meets, but nothing can be deleted from a pin.
+
+| option | why not, or why |
+|---|---|
+| Hide overdue keys as the pin is read | A key could be seen gone and then return, under a new leader with a slower clock. `DBSIZE` would need a scan. Argued, not built. |
+| Wait until the index has no row that is overdue | A node with a slow clock could add such rows for ever. Argued, not built. |
+| Open the pin only after one whole pass over the index, which began once all earlier writes were stored | **Chosen.** The deletions are ordinary commits below the pin, so reads, scans, counts and backups agree. |
+
+A shard with nothing overdue answers at once. While a pin waits, the pass does not pause between pages. Our first draft also began new passes without a pause, and so spun while the engine was behind.
+The pin does not wait for a deletion that waits for a lock, or one dead anchor could prevent a partial backup.
+
 ## Cost when unused
 
 Instructions in the leader and the coordinator, counted by callgrind on the protocol tests' rig, before and after sets, expiry and scans

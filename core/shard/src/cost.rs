@@ -27,6 +27,11 @@ impl Cost {
         self.0.update(|cost| cost.saturating_add(units).saturating_add(bytes / BYTES_PER_UNIT));
     }
 
+    /// Adds the work that was done on another cache.
+    pub fn include(&self, other: &Cost) {
+        self.charge(other.0.get(), 0);
+    }
+
     #[inline]
     pub fn is_over_budget(&self) -> bool {
         self.0.get() >= BUDGET.get()

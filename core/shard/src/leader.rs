@@ -56,7 +56,7 @@ pub struct Leader {
     /// Reads that wait for a load or for news of an intent.
     pub(crate) readers: HashMap<RequestId, Reader>,
     scans: Scans,
-    pins: Pins,
+    pub(crate) pins: Pins,
     pinned_reads: PinnedReads,
     pub(crate) restoration: Restoration,
     pub(crate) receipt_gc: ReceiptGc,
@@ -243,6 +243,7 @@ impl Leader {
             BlockedRequest::Job(attempt) => self.job_loaded(attempt, clock),
             BlockedRequest::Reader(request_id) => self.reader_loaded(request_id, clock),
             BlockedRequest::Intent(attempt) => self.intent_loaded(attempt, clock),
+            BlockedRequest::PinnedRead(index) => self.run_pinned_read(Some(index), clock.now()),
             BlockedRequest::Nobody => {}
         }
     }
@@ -273,6 +274,7 @@ impl Leader {
             self.sweep_intents(clock);
             self.sweep_jobs(clock);
             self.sweep_readers(now);
+            self.answer_open_pins(clock);
             self.sweep_pins(now);
             self.delegated_sums.sweep(now, &self.tuning);
             self.txn_records.sweep(now, &self.tuning, &mut self.outbox);

@@ -27,11 +27,19 @@ pub struct FinalizeOutcome {
     pub request_id: Option<RequestId>,
     pub sent: Option<Sent>,
     not_before: Instant,
+    /// Whether the message in flight asks for a receipt to be stored, and has not been refused.
+    may_be_stored: bool,
 }
 
 impl FinalizeOutcome {
     pub fn new(request: OutcomeRequest) -> FinalizeOutcome {
-        FinalizeOutcome { request, request_id: None, sent: None, not_before: Instant(0) }
+        FinalizeOutcome {
+            request,
+            request_id: None,
+            sent: None,
+            not_before: Instant(0),
+            may_be_stored: false,
+        }
     }
 
     /// The shard that holds the ID's receipt.
@@ -55,9 +63,8 @@ impl FinalizeOutcome {
             return Progress::AwaitingLeader(self.request.shard);
         }
         // An abort that has been sent may be stored yet, so it is seen through.
-        let awaits_reply = self.request.in_doubt
-            || !due
-            || matches!(self.request.purpose, Purpose::CheckReceipt(_));
+        let awaits_reply =
+            self.is_in_doubt() || !due || matches!(self.request.purpose, Purpose::CheckReceipt(_));
         if deadline.ends_task(awaits_reply, now) || spent {
             return Progress::Done(self.give_up(Answer::Overloaded));
         }
@@ -69,7 +76,7 @@ impl FinalizeOutcome {
                 }
                 Purpose::Outcome | Purpose::Peek | Purpose::CheckReceipt(_) => None,
             };
-            self.request.in_doubt |= receipt.is_some();
+            self.may_be_stored = receipt.is_some();
             let request_id = *self.request_id.get_or_insert_with(|| context.new_request_id(clock));
             let (id, time_left) = (self.request.id.clone(), deadline.time_left(now));
             self.sent = context.send(
@@ -88,6 +95,10 @@ impl FinalizeOutcome {
         clock: &Clock,
     ) -> Option<Progress> {
         let ToCoordinator::OutcomeFinalized { result, .. } = reply else { return None };
+        // A shard records its refusal, so no copy of the message can be stored later. The exception is
+        // a message so old that the record of an earlier copy may be gone.
+        let may_be_stored = std::mem::take(&mut self.may_be_stored);
+        self.request.in_doubt |= may_be_stored && result == Err(Refusal::TooOld);
         let pause = match (result, &self.request.purpose) {
             (Ok(Some(receipt)), _) => {
                 return Some(Progress::Done(answer(receipt, self.request.fingerprint)));
@@ -111,10 +122,14 @@ impl FinalizeOutcome {
         None
     }
 
+    fn is_in_doubt(&self) -> bool {
+        self.request.in_doubt || self.may_be_stored
+    }
+
     /// `error` says "no effect", so it is given only if that is certain.
     pub fn give_up(&self, error: Answer) -> Answer {
         match &self.request.purpose {
-            _ if self.request.in_doubt => Answer::Unknown,
+            _ if self.is_in_doubt() => Answer::Unknown,
             Purpose::CheckReceipt(otherwise) => otherwise.clone(),
             Purpose::Abort(_) | Purpose::Outcome | Purpose::Peek => error,
         }

@@ -1,7 +1,8 @@
 //! Making a pinned snapshot: a frozen view of the engine, and a patch that takes it back to the
 //! pin's timestamp. Once made, neither grows, however long it is held and whatever is written.
 //!
-//! 1. **Open.** From now on no version is forgotten. The coordinator hears this leader's clock.
+//! 1. **Open.** From now on no version is forgotten. Once the keys that were overdue have been
+//!    deleted, the coordinator hears this leader's clock, which is then above those deletions.
 //! 2. **Fix.** The clock rises to the pin's timestamp, so whatever prepares later commits above it.
 //!    The intents that are already here may commit below it, so each must end first.
 //! 3. One more batch is stored. The engine now has every commit up to the timestamp, and the log
@@ -49,6 +50,8 @@ struct PinEntry {
     /// The clock's reading then. Every commit that was applied earlier is at or below it.
     opened_clock: Timestamp,
     expires_at: Instant,
+    /// Who waits to hear this leader's clock, until the overdue keys have been deleted.
+    opener: Option<Caller>,
     /// Its timestamp, and who waits to hear that it is ready.
     fixed: Option<(Timestamp, Caller)>,
     state: PinState,
@@ -93,24 +96,46 @@ impl Pins {
         }
     }
 
-    /// Begins to keep versions for a pin, and tells the caller this leader's clock.
+    /// Begins to keep versions for a pin. [`Pins::report_clock`] answers the caller.
     pub fn open(&mut self, caller: Caller, id: PinId, clock: &Clock, ctx: &mut Context) {
         if self.len() >= MAX_PINS && !self.held.contains_key(&id) {
             coverage::reached("a shard holds too many pins");
             return ctx.outbox.send(caller.reply(ControlResponse::Full));
         }
-        self.held.entry(id).or_insert(PinEntry {
+        let held = self.held.entry(id).or_insert(PinEntry {
             opened_at: clock.now(),
             opened_in: ctx.outbox.open_batch(),
             opened_clock: clock.reading(),
             expires_at: clock.now() + FIRST_LEASE,
+            opener: None,
             fixed: None,
             state: PinState::Open,
         });
+        held.opener = Some(caller);
         self.hold_versions(ctx.cache);
-        // A deposed leader's clock may be below its successor's commits.
-        ctx.outbox
-            .send_confirmed(BatchId::NONE, caller.reply(ControlResponse::Clock(clock.reading())));
+    }
+
+    /// Whether any pin is waiting for overdue keys to be deleted.
+    pub fn await_expiry(&self) -> bool {
+        self.held.values().any(|held| held.opener.is_some())
+    }
+
+    /// Tells this leader's clock to those whose pins can have no overdue key, and hurries the
+    /// deletions for the others. Every deletion that has begun must have ended, or wait for a lock.
+    pub fn report_clock(&mut self, clock: &Clock, ctx: &mut Context) {
+        for held in self.held.values_mut() {
+            let Some(opener) = held.opener else { continue };
+            if ctx.cache.expiry_index.has_reported_all(held.opened_in, clock) {
+                held.opener = None;
+                // A deposed leader's clock may be below its successor's commits.
+                let reply = opener.reply(ControlResponse::Clock(clock.reading()));
+                ctx.outbox.send_confirmed(BatchId::NONE, reply);
+            } else {
+                coverage::reached("a pin waits for overdue keys to be deleted");
+                ctx.outbox.expedite(held.opened_in);
+                ctx.cache.expiry_index.expedite(held.opened_in, clock.now());
+            }
+        }
     }
 
     /// Gives an open pin its timestamp, and makes it wait for these intents. Returns whether it did,

@@ -1,7 +1,8 @@
 //! Reading a pinned snapshot: steps, and the pages of a backup.
 //!
 //! Rows come from the pin's view with its patch laid over them, and never from the leader's cache.
-//! They can no longer change, so an answer waits for no intent, batch or round.
+//! They can no longer change, so an answer waits for no intent, batch or round. Steps count
+//! against the [budget of the turn](crate::limits::turn_budget), like those of any other read.
 
 use std::{collections::BTreeMap, ops::Bound};
 
@@ -34,7 +35,7 @@ const MAX_PINNED_READS: usize = 256;
 /// a worker converts it.
 const PAGE_ROWS: Threshold = Threshold::new(1024, 40);
 
-/// The reads and exports of pins that are waiting for the engine.
+/// The reads and exports of pins that are waiting for the engine, or for a later turn.
 #[derive(Default)]
 pub struct PinnedReads {
     waiting: Slab<PinnedRead>,
@@ -65,7 +66,8 @@ struct StepsRead {
 }
 
 impl PinnedReads {
-    /// Runs steps on a pin. A reply of more than `room` bytes is only measured.
+    /// Runs steps on a pin. A reply of more than `room` bytes is only measured. Returns the
+    /// read's index if it is ready for [`PinnedReads::run`].
     pub fn read(
         &mut self,
         caller: Caller,
@@ -74,11 +76,11 @@ impl PinnedReads {
         room: usize,
         pins: &Pins,
         ctx: &mut Context,
-    ) {
+    ) -> Option<u32> {
         let mut cache = Cache::tuned(ctx.tuning);
         let plan = Plan::new(steps, None, &mut cache);
         let read = StepsRead { plan, cache, room, loads: BTreeMap::new(), is_lost: false };
-        self.advance(caller, pin, Box::new(read), pins, ctx);
+        self.advance(caller, pin, Box::new(read), pins, ctx)
     }
 
     /// Fetches the page of a backup that begins at `bookmark`.
@@ -106,7 +108,7 @@ impl PinnedReads {
         }
     }
 
-    /// Takes a read with no load in flight to its reply, or to its next loads.
+    /// Takes a read with no load in flight to its next loads. Returns its index if it needs no more.
     fn advance(
         &mut self,
         caller: Caller,
@@ -114,21 +116,24 @@ impl PinnedReads {
         mut read: Box<StepsRead>,
         pins: &Pins,
         ctx: &mut Context,
-    ) {
+    ) -> Option<u32> {
         let Some(&PinnedSnapshot { view, .. }) = pins.frozen(pin).filter(|_| !read.is_lost) else {
-            return ctx.outbox.send(caller.reply(ControlResponse::Lost));
+            ctx.outbox.send(caller.reply(ControlResponse::Lost));
+            return None;
         };
         let StepsRead { plan, cache, room, loads, .. } = &mut *read;
         let was_admitted = plan.reserved() > 0;
         let mut wanted = Outbox::default();
         let limits = Limits::Read { room: *room };
-        if plan.load(BlockedRequest::Reader(caller.request_id), limits, cache, &mut wanted) == 0 {
-            return ctx.outbox.send(caller.reply(report_of(plan, cache, *room)));
+        let is_ready =
+            plan.load(BlockedRequest::Reader(caller.request_id), limits, cache, &mut wanted) == 0;
+        if !is_ready
+            && !was_admitted
+            && !ctx.cache.has_room_to_load(self.reserved(), plan.reserved())
+        {
+            return None;
         }
-        if !was_admitted && !ctx.cache.has_room_to_load(self.reserved(), plan.reserved()) {
-            return;
-        }
-        let Some(index) = self.index_for(caller) else { return };
+        let index = self.index_for(caller)?;
         // The private cache asks for the engine's rows, but must be given the view's.
         loads.extend(wanted.ready.into_iter().map(|effect| match effect {
             Effect::Load { load: LoadId(LoadFor::Cache(load)), query } => (load, query),
@@ -139,6 +144,18 @@ impl PinnedReads {
             ctx.outbox.send(Effect::LoadView { view, load, query: query.clone() });
         }
         self.waiting.insert(PinnedRead { caller, pin, task: Task::Steps(read) });
+        is_ready.then_some(index)
+    }
+
+    /// Answers a read that has all its rows, and charges the turn for the work.
+    pub fn run(&mut self, index: u32, ctx: &mut Context) {
+        let PinnedRead { caller, task: Task::Steps(read), .. } =
+            self.waiting.remove(index as usize)
+        else {
+            unreachable!("an export has no steps")
+        };
+        ctx.outbox.send(caller.reply(report_of(&read.plan, &read.cache, read.room)));
+        ctx.cache.cost.include(&read.cache.cost);
     }
 
     /// The memory that the waiting reads have set aside.
@@ -156,7 +173,7 @@ impl PinnedReads {
         (is_new && self.waiting.len() < MAX_PINNED_READS).then(|| self.waiting.vacant_key() as u32)
     }
 
-    /// Takes the rows for a [`LoadFor::PinnedRead`].
+    /// Takes the rows for a [`LoadFor::PinnedRead`]. Returns the read's index if it is ready to run.
     pub fn read_loaded(
         &mut self,
         index: u32,
@@ -164,7 +181,7 @@ impl PinnedReads {
         rows: Vec<Row>,
         pins: &Pins,
         ctx: &mut Context,
-    ) -> Result<(), Malformed> {
+    ) -> Result<Option<u32>, Malformed> {
         let PinnedRead { pin, task: Task::Steps(read), .. } = &mut self.waiting[index as usize]
         else {
             unreachable!("an export has no cache")
@@ -181,9 +198,9 @@ impl PinnedReads {
             && let PinnedRead { caller, pin, task: Task::Steps(read) } =
                 self.waiting.remove(index as usize)
         {
-            self.advance(caller, pin, read, pins, ctx);
+            return Ok(self.advance(caller, pin, read, pins, ctx));
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Takes the rows for a [`LoadFor::Export`].

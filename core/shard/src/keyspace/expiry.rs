@@ -7,6 +7,10 @@
 //!
 //! A request that meets an overdue key starts the job. For keys that nobody touches, each has a row
 //! in an index by time, which the leader reads whenever the earliest is due.
+//!
+//! Nothing can be deleted from a pinned snapshot, so a pin waits for a whole pass over that index.
+
+use std::time::Duration;
 
 use tallyport_model::{
     Blob, Clock, Slot, Threshold, Timestamp,
@@ -137,7 +141,8 @@ impl Leader {
         rows: &[Row],
         clock: &mut Clock,
     ) -> Result<(), Malformed> {
-        for key in self.cache.expiry_index.loaded(rows, clock, self.tuning.sweep)? {
+        let interval = if self.pins.await_expiry() { Duration::ZERO } else { self.tuning.sweep };
+        for key in self.cache.expiry_index.loaded(rows, clock, interval)? {
             self.start_expiry(key, clock);
         }
         Ok(())

@@ -13,6 +13,8 @@ use crate::{
     backup::restore::RestoreTarget,
     context::{Caller, Context},
     ids::LoadFor,
+    mvcc::cache::BlockedRequest,
+    txn::job::Job,
 };
 
 /// Borrows only these fields of a leader, so that one of its parts can be borrowed beside them.
@@ -40,7 +42,10 @@ impl Leader {
             ControlRequest::OpenPin(_) if self.restoration.is_under_way() => {
                 ctx.outbox.send(caller.reply(ControlResponse::Occupied));
             }
-            ControlRequest::OpenPin(name) => self.pins.open(caller, name, clock, ctx),
+            ControlRequest::OpenPin(name) => {
+                self.pins.open(caller, name, clock, ctx);
+                self.answer_open_pins(clock);
+            }
             ControlRequest::FixPin(pin) => self.fix_pin(caller, pin, |_| true, clock),
             ControlRequest::FixPartialPin { pin, shards, without } => {
                 self.fix_pin(caller, pin, |anchor| !without.contains(&anchor.shard(shards)), clock);
@@ -54,10 +59,13 @@ impl Leader {
                 ctx.outbox.send(caller.reply(ControlResponse::Done));
             }
             ControlRequest::Read(pin, steps) => {
-                self.pinned_reads.read(caller, pin, steps, usize::MAX, &self.pins, ctx);
+                let ready = self.pinned_reads.read(caller, pin, steps, usize::MAX, &self.pins, ctx);
+                self.run_pinned_read(ready, clock.now());
             }
             ControlRequest::ReadIfSmall(pin, steps) => {
-                self.pinned_reads.read(caller, pin, steps, self.tuning.large, &self.pins, ctx);
+                let ready =
+                    self.pinned_reads.read(caller, pin, steps, self.tuning.large, &self.pins, ctx);
+                self.run_pinned_read(ready, clock.now());
             }
             ControlRequest::KeyScan(pin, scope) => {
                 self.scans.scan_pinned(caller, pin, scope, &self.pins, ctx.outbox)
@@ -97,6 +105,21 @@ impl Leader {
         }
     }
 
+    pub(super) fn answer_open_pins(&mut self, clock: &Clock) {
+        if self.pins.await_expiry() && !self.jobs.values().any(Job::is_loading_to_expire) {
+            self.pins.report_clock(clock, context!(self));
+        }
+    }
+
+    /// Answers a pinned read that has all its rows, unless it must wait for a later turn.
+    pub(super) fn run_pinned_read(&mut self, ready: Option<u32>, now: Instant) {
+        if let Some(index) = ready
+            && !self.defer_if_over_budget(BlockedRequest::PinnedRead(index), now)
+        {
+            self.pinned_reads.run(index, context!(self));
+        }
+    }
+
     pub(super) fn sweep_pins(&mut self, now: Instant) {
         self.pins.sweep(|attempt| self.intents.contains_key(attempt), now, context!(self));
     }
@@ -131,12 +154,19 @@ impl Leader {
             }
             LoadFor::Scan(index) => self.scans.loaded(index, rows, &self.pins, &mut self.outbox),
             LoadFor::PinnedRead(index, load) => {
-                self.pinned_reads.read_loaded(index, load, rows, &self.pins, context!(self))
+                let ready =
+                    self.pinned_reads.read_loaded(index, load, rows, &self.pins, context!(self))?;
+                self.run_pinned_read(ready, clock.now());
+                Ok(())
             }
             LoadFor::Export(index) => {
                 self.pinned_reads.export_loaded(index, rows, &self.pins, &mut self.outbox)
             }
-            LoadFor::ExpiryIndex => self.expiry_index_loaded(&rows, clock),
+            LoadFor::ExpiryIndex => {
+                self.expiry_index_loaded(&rows, clock)?;
+                self.answer_open_pins(clock);
+                Ok(())
+            }
             LoadFor::ReceiptGc => {
                 self.receipt_gc.loaded(&rows, clock.now(), &self.tuning, &mut self.outbox)
             }

@@ -55,6 +55,8 @@ pub enum BlockedRequest {
     Job(Attempt),
     Reader(RequestId),
     Intent(Attempt),
+    /// It loads from its pin, and so only ever waits for a later turn.
+    PinnedRead(u32),
     /// The key is loaded in case it will be wanted.
     Nobody,
 }

@@ -24,6 +24,9 @@ const PAGE: Threshold = Threshold::new(256, 2);
 /// How often a shard that has expiring keys looks at the wall clock.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
+/// Stands for the earliest time until the index has been read. No key expires so early.
+const UNREAD: UnixMillis = 0;
+
 /// What a leader knows of its index.
 pub struct ExpiryIndex {
     /// No row is earlier, except those that the pass under way has yet to report.
@@ -34,17 +37,25 @@ pub struct ExpiryIndex {
     resume: Option<Blob>,
     next_poll: Instant,
     is_loading: bool,
+    /// The last batch that the engine has.
+    stored: BatchId,
+    /// What `stored` was when the pass under way began, and when the last complete pass began.
+    pass_began_after: BatchId,
+    last_pass_began_after: BatchId,
 }
 
 impl ExpiryIndex {
     /// A new leader's, which must look once to learn whether there are any rows.
     pub fn unknown() -> ExpiryIndex {
         ExpiryIndex {
-            earliest: Some(0),
+            earliest: Some(UNREAD),
             unstored: VecDeque::new(),
             resume: None,
             next_poll: Instant(0),
             is_loading: false,
+            stored: BatchId::NONE,
+            pass_began_after: BatchId::NONE,
+            last_pass_began_after: BatchId::NONE,
         }
     }
 
@@ -65,7 +76,27 @@ impl ExpiryIndex {
 
     /// The engine has every batch up to this one.
     pub fn stored(&mut self, batch: BatchId) {
+        self.stored = batch;
         while self.unstored.pop_front_if(|(added_in, _)| *added_in <= batch).is_some() {}
+    }
+
+    /// Whether every key that was overdue while `batch` was open has been reported.
+    pub fn has_reported_all(&self, batch: BatchId, clock: &Clock) -> bool {
+        let is_between_passes = !self.is_loading && self.resume.is_none();
+        self.last_pass_began_after >= batch
+            || is_between_passes && self.earliest.is_none_or(|at| at >= clock.wall())
+    }
+
+    /// A key that was reported could not be deleted, so only a new pass is complete.
+    pub fn note_missed_key(&mut self) {
+        (self.pass_began_after, self.last_pass_began_after) = (BatchId::NONE, BatchId::NONE);
+    }
+
+    /// Makes the next page due at once, unless it would begin a further pass before `batch` is stored.
+    pub fn expedite(&mut self, batch: BatchId, now: Instant) {
+        if self.earliest == Some(UNREAD) || self.resume.is_some() || self.stored >= batch {
+            self.next_poll = now;
+        }
     }
 
     /// When [`ExpiryIndex::poll`] is next needed.
@@ -84,6 +115,7 @@ impl ExpiryIndex {
         };
         // Starting at the earliest row spares the engine the tombstones of all before it.
         let from = self.resume.take().unwrap_or_else(|| {
+            self.pass_began_after = self.stored;
             self.earliest = self.unstored.iter().map(|(_, at)| *at).min();
             Blob::new(&row_keys::expiry(earliest, &[]))
         });
@@ -108,6 +140,7 @@ impl ExpiryIndex {
             // The row is expected again until the engine has lost it, in case the deletion fails.
             self.expect(at);
             if at >= clock.wall() {
+                self.last_pass_began_after = self.pass_began_after;
                 return Ok(overdue);
             }
             overdue.push(key.into());
@@ -115,6 +148,8 @@ impl ExpiryIndex {
         if let Some(last) = rows.last().filter(|_| Range::is_full(PAGE.get(), rows)) {
             self.resume = Some(Blob::new(&row_keys::after(&last.name)));
             self.next_poll = clock.now() + page_interval;
+        } else {
+            self.last_pass_began_after = self.pass_began_after;
         }
         Ok(overdue)
     }

@@ -62,6 +62,11 @@ enum Task {
 }
 
 impl Job {
+    /// Whether it is the deletion of an overdue key, and waits only for that key to be loaded.
+    pub fn is_loading_to_expire(&self) -> bool {
+        matches!(self.task, Task::Expire) && self.loads > 0
+    }
+
     fn new(
         Requester { from, deadline }: Requester,
         attempt: Attempt,
@@ -193,8 +198,14 @@ impl Leader {
         receipt: Option<Receipt>,
         clock: &mut Clock,
     ) {
-        let plan = Plan::new(Vec::new(), Some(id), &mut self.cache);
         let attempt = request_id.to_attempt();
+        if let Some((Record { result: Err(refusal), .. }, batch)) = self.txn_records.record(attempt)
+        {
+            let result = Err(refusal.clone());
+            let message = ToCoordinator::OutcomeFinalized { request_id, result };
+            return self.outbox.send_after(batch, Effect::Reply { to: requester.from, message });
+        }
+        let plan = Plan::new(Vec::new(), Some(id), &mut self.cache);
         self.begin(requester, attempt, attempt, Task::FinalizeOutcome(receipt), plan, clock);
     }
 
@@ -351,7 +362,7 @@ impl Leader {
 
     /// Asked again on every waking, since the GC threshold may have risen meanwhile.
     fn is_too_old(&self, job: &Job) -> bool {
-        !matches!(job.task, Task::FinalizeOutcome(_) | Task::Expire)
+        !matches!(job.task, Task::FinalizeOutcome(None) | Task::Expire)
             && self.txn_records.is_forgotten(job.attempt)
     }
 
@@ -488,6 +499,7 @@ impl Leader {
                 let message = ToCoordinator::Decided { attempt, result: Err(refusal) };
                 self.outbox.send_after(self.outbox.open_batch(), reply(message));
             }
+            (Task::Expire, Refusal::Busy) => self.cache.expiry_index.note_missed_key(),
             (Task::Expire, _) => {}
             (Task::FinalizeOutcome(_), Refusal::Settled(receipt)) => {
                 // A receipt never changes, but a successor may have called its ID expired.
@@ -497,7 +509,13 @@ impl Leader {
                 };
                 self.outbox.send_confirmed(batch, reply(outcome));
             }
-            (Task::FinalizeOutcome(_), refusal) => {
+            (Task::FinalizeOutcome(receipt), refusal) => {
+                // As with a Decide, only a record keeps a second copy from being stored.
+                let mut batch = batch;
+                if receipt.is_some() && refusal != Refusal::TooOld {
+                    self.txn_records.decide(attempt, Record::refused(&refusal), &mut self.outbox);
+                    batch = self.outbox.open_batch();
+                }
                 let message = ToCoordinator::OutcomeFinalized {
                     request_id: attempt.into(),
                     result: Err(refusal),

@@ -46,6 +46,7 @@ pub enum Kind {
     Wound,
     Leading,
     ReadPinned,
+    StoreOutcome,
     Other,
 }
 
@@ -68,6 +69,7 @@ impl Letter {
             Message::Shard(ToShard::CheckStatus(_)) => Kind::CheckStatus,
             Message::Shard(ToShard::Status { .. }) => Kind::Status,
             Message::Shard(ToShard::Read { .. }) => Kind::Read,
+            Message::Shard(ToShard::FinalizeOutcome { receipt: Some(_), .. }) => Kind::StoreOutcome,
             Message::Shard(ToShard::Control { control, .. })
                 if matches!(
                     **control,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::harness::{Harness, Kind::*, TRANSFER, WAITING};
+use crate::harness::{Harness, Kind::*, Letter, TRANSFER, WAITING};
 
 fn forgetful_harness() -> Harness {
     Harness::tuned(|tuning| tuning.shard.gc_delay = Duration::from_millis(10))
@@ -222,4 +222,37 @@ fn a_deposed_leader_does_not_say_that_an_id_has_no_outcome_yet() {
     harness.pass(50);
     harness.route_to('b', successor);
     assert_eq!(harness.wait(peek), "ok");
+}
+
+/// Asks for an outcome, and has every fence that follows refused. Returns the answer and the fences.
+fn refuse_fences(harness: &mut Harness) -> (String, Vec<Letter>) {
+    let (outcome, mut fences) = (harness.send("OUTCOME b7"), Vec::new());
+    while harness.answer(outcome) == WAITING {
+        harness.delay(StoreOutcome);
+        harness.pass(50);
+        for fence in harness.intercept(StoreOutcome) {
+            harness.refuse_as_busy(&fence);
+            fences.push(fence);
+        }
+    }
+    (harness.answer(outcome), fences)
+}
+
+#[test]
+fn an_outcome_whose_fences_were_all_refused_has_had_no_effect_and_says_so() {
+    let mut harness = Harness::new();
+    let (answer, fences) = refuse_fences(&mut harness);
+    assert_eq!(answer, "Overloaded");
+    harness.fail_over('b');
+    harness.deliver(&fences);
+    assert_eq!(harness.run("ID b7, ADD a 1"), "ok");
+}
+
+#[test]
+fn a_refused_fence_that_comes_again_after_its_record_is_gone_stores_nothing() {
+    let mut harness = forgetful_harness();
+    let (_, fences) = refuse_fences(&mut harness);
+    harness.pass(3000);
+    harness.deliver(&fences);
+    assert_eq!(harness.run("ID b7, ADD a 1"), "ok");
 }

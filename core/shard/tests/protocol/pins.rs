@@ -123,3 +123,83 @@ fn a_pin_waits_until_the_engine_has_every_commit_below_it() {
     assert_eq!([harness.wait(pin), harness.run("PINNED GET b")], ["pinned", "11"]);
     harness.kill_coordinator();
 }
+
+/// More keys than two pages of the expiry index hold, and all of them due at one moment.
+fn expire_many_together(harness: &mut Harness) {
+    let soon = harness.shard('d').clock.wall() + 100;
+    for key in 0..600 {
+        assert_eq!(harness.run(&format!("SET d{key} 1, EXPIRE d{key} {soon}")), "ok");
+    }
+}
+
+#[test]
+fn a_pin_has_no_key_that_was_overdue_when_it_was_asked_for() {
+    let mut harness = Harness::new();
+    expire_many_together(&mut harness);
+    harness.shard('d').stalls.loads = true;
+    harness.pass(300);
+    let pin = harness.send("PIN");
+    harness.shard('d').stalls.loads = false;
+    assert_eq!(harness.wait(pin), "pinned");
+    assert_eq!(harness.run("PINNED GET d0, GET d99, GET a"), "nil nil 10");
+    harness.kill_coordinator();
+}
+
+#[test]
+fn a_pin_has_no_overdue_key_that_the_engine_had_yet_to_store() {
+    let mut harness = Harness::new();
+    harness.shard('d').stalls.engine = true;
+    expire_many_together(&mut harness);
+    harness.pass(300);
+    let pin = harness.send("PIN");
+    harness.pass(200);
+    harness.shard('d').stalls.engine = false;
+    assert_eq!(harness.wait(pin), "pinned");
+    assert_eq!(harness.run("PINNED GET d0, GET d99"), "nil nil");
+    harness.kill_coordinator();
+}
+
+#[test]
+fn a_key_that_falls_due_after_a_pin_stays_in_it() {
+    let mut harness = Harness::new();
+    let later = harness.shard('b').clock.wall() + 500;
+    assert_eq!(harness.run(&format!("EXPIRE b {later}")), "ok");
+    assert_eq!(harness.run("PIN"), "pinned");
+    harness.pass(1000);
+    assert_eq!([harness.run("PINNED GET b"), harness.run("GET b")], ["10", "nil"]);
+    harness.kill_coordinator();
+}
+
+#[test]
+fn a_partial_pin_does_not_wait_for_an_overdue_key_that_a_dead_shard_holds() {
+    let mut harness = Harness::new();
+    let soon = harness.shard('b').clock.wall() + 100;
+    assert_eq!(harness.run(&format!("EXPIRE b {soon}")), "ok");
+    harness.prepare(TRANSFER);
+    harness.kill_coordinator();
+    harness.shard('a').stalls.log = true;
+    for _ in 0..3 {
+        harness.pass(1200);
+        assert_eq!(harness.run("PIN WITHOUT a"), "pinned");
+    }
+    harness.shard('a').stalls.log = false;
+    harness.kill_coordinator();
+}
+
+#[test]
+fn reads_of_a_pin_share_the_budget_of_a_turn() {
+    let mut harness = Harness::new();
+    fill(&mut harness, "d", 0..2000);
+    assert_eq!(harness.run("PIN"), "pinned");
+    harness.shard('d').stalls.loads = true;
+    let read = format!("PINNED {}", ["ALL d"; 16].join(", "));
+    let reads: Vec<_> = (0..12).map(|_| harness.send(&read)).collect();
+    harness.pass(300);
+    harness.shard('d').stalls.loads = false;
+    harness.deliver(&[]);
+    assert!(reads.iter().any(|&read| harness.answer(read) == WAITING));
+    for read in reads {
+        assert_eq!(harness.wait(read), ["2000-fields"; 16].join(" "));
+    }
+    harness.kill_coordinator();
+}
