@@ -751,3 +751,30 @@ None of these could be caused by a client. The tests are `tools/simulator/tests/
 - **Fix.** Appends and heartbeats say which entries a live member may lack, and followers keep those too, unless the log has outgrown its budget by more than the size of the rows or the disk is short of space. A new leader, and a replica that has just restarted, keep everything until they know better. A member that has been silent for three heartbeats is still not waited for.
 - **Not chosen.** Followers could have trimmed only as far as the leader had, with no new field. But the leader's disk may have no wish to trim for a long time, and its followers' logs would then grow until their disks overrode it.
 - **Test.** `a_lagging_follower_needs_no_snapshot_when_the_leader_dies`, and the others in `retention.rs`.
+
+## A lifetime ran while the client left its replies untaken
+
+- **Symptom.** In a story, `SET k v PX 1000` started a minute late with the time of a minute before, so its key was overdue at once.
+- **Cause.** A session notes that it has just been told the time, and that note survived a full output.
+- **Fix.** The note is spent by the next poll however that ends, and by any stall.
+- **Test.** `a_lifetime_does_not_run_while_the_client_leaves_its_replies_untaken`.
+
+## `OUTCOME` was answered `UNKNOWN` with no fault
+
+- **Symptom.** In a story, a busy shard refused every fence, and the answer was `UNKNOWN`.
+- **Cause.** The coordinator stayed in doubt once it had sent a fence or an abort. It had to, since a second copy of a refused message could still be stored.
+- **Fix.** The shard records such a refusal, as it does for a Decide, and refuses a copy that is older than its records. A refusal now ends the doubt.
+- **Test.** `an_outcome_whose_fences_were_all_refused_has_had_no_effect_and_says_so`, and the story after it.
+
+## Reads of a pin ignored the budget of a turn
+
+- **Cause.** Each has a cache of its own, and its work was charged to that.
+- **Fix.** They are charged to the shard, and deferred like other reads.
+- **Test.** `reads_of_a_pin_share_the_budget_of_a_turn`.
+
+## Long turns were reported as a lost majority
+
+- **Symptom.** Beside twelve clients that sent `HSET`s of 120,000 fields, 104 of 4,500 trades got `UNAVAILABLE`, with no fault and no election.
+- **Cause.** A request that ran out of time blamed any shard that had ignored a ping for 250 ms, and one such `HSET` can take longer.
+- **Fix.** A leader that was lately given up and then answered is taken to be busy, until it has been silent for as long as an outage. Those requests get `OVERLOADED`. The turns are no shorter.
+- **Test.** `a_leader_with_long_turns_is_overloaded_and_not_unavailable`.

@@ -129,6 +129,11 @@ impl Routes {
         self.routes[usize::from(shard.0)].pinged.map_or(Duration::ZERO, |(first, _)| now - first)
     }
 
+    /// Whether its leader was lately given up and then answered, so that silence says little.
+    pub fn has_slow_leader(&self, shard: GroupId, now: Instant) -> bool {
+        now < self.routes[usize::from(shard.0)].slow_until
+    }
+
     /// Any reply shows that its sender led a moment ago. Only a leader ping's may change the route.
     pub fn heard(
         &mut self,

@@ -63,3 +63,29 @@ fn a_queue_for_a_dead_shard_is_not_taken_for_overload_before_its_silence_is_noti
     }
     assert_eq!(answers, vec![Answer::Unavailable; 3]);
 }
+
+/// The answer to a request whose shard answers only pings, and only at these milliseconds.
+fn answer_with_pongs_at(pongs: &[u64]) -> Option<Answer> {
+    let mut clock = Clock::new(Instant(0), Timestamp(0));
+    let mut coordinator = Coordinator::new(1, Tuning::default());
+    coordinator.set_routes(Arc::new(TwoShards));
+    let leader = Address { node: NodeId(2), endpoint: Endpoint::Group(GroupId(1)) };
+    coordinator.submit(Ticket(0), Request::Outcome { id: "foo".into() }, &mut clock);
+    (0..3000).step_by(10).find_map(|millis| {
+        clock.advance(Instant(0) + Duration::from_millis(millis));
+        if pongs.contains(&millis) {
+            coordinator.receive(leader, ToCoordinator::LeaderPong, Pressure(0), &mut clock);
+        }
+        coordinator.tick(&mut clock);
+        coordinator.effects().find_map(|effect| match effect {
+            Effect::Answer { answer, .. } => Some(answer),
+            _ => None,
+        })
+    })
+}
+
+#[test]
+fn a_leader_with_long_turns_is_overloaded_and_not_unavailable() {
+    assert_eq!(answer_with_pongs_at(&[0, 600, 1200]), Some(Answer::Overloaded));
+    assert_eq!(answer_with_pongs_at(&[0]), Some(Answer::Unavailable));
+}

@@ -165,7 +165,11 @@ impl Coordinator {
         let is_down =
             |shard| outage(&self.context.routes, shard, self.context.tuning.unanswered, now);
         match self.admission.resource(id) {
-            Resource::Shard(shard) if is_down(shard).is_some() => Answer::Unavailable,
+            Resource::Shard(shard)
+                if is_down(shard).is_some() && !self.is_only_busy(shard, now) =>
+            {
+                Answer::Unavailable
+            }
             _ => Answer::Overloaded,
         }
     }
