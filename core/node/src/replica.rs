@@ -132,8 +132,8 @@ impl Replica {
         self.leader_state.set_memory(bytes);
     }
 
-    pub fn set_log_memory(&mut self, bytes: usize, tuning: &crate::Tuning) {
-        self.raft.set_memory(bytes, &tuning.replication);
+    pub fn set_log_memory(&mut self, bytes: usize, burst_bytes: usize, tuning: &crate::Tuning) {
+        self.raft.set_memory(bytes, burst_bytes, &tuning.replication);
     }
 
     /// Whether it leads, and another voter could do so instead.

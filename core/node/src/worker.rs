@@ -39,6 +39,9 @@ const MAX_PASSES: usize = 8;
 const IN_FLIGHT_DIVISOR: usize = 6;
 const MIN_LOG_BYTES: usize = 2 << 20;
 const MIN_REQUEST_BYTES: usize = 16 << 20;
+/// One replica's backlog may take this fraction of the logs' memory, so that a shard with a hot key
+/// outlasts a pause of the engine for as long as the others do.
+const BURST_DIVISOR: usize = 3;
 /// A leader takes no more writes while its next log entry is this fraction of the worker's cache.
 const BATCH_DIVISOR: usize = 48;
 const MIN_BATCH_BYTES: usize = 512 << 10;
@@ -483,9 +486,9 @@ impl Worker {
                 let budget = (self.memory / IN_FLIGHT_DIVISOR).max(MIN_LOG_BYTES);
                 let replicas = self.replica_set.iter().count().max(1);
                 self.replica_set.log_budget.set_limit(budget, replicas);
-                let each = budget / replicas;
+                let (each, burst) = (budget / replicas, budget / BURST_DIVISOR);
                 for replica in self.replica_set.touch_all() {
-                    replica.set_log_memory(each.max(MIN_LOG_BYTES), &self.ctx.tuning);
+                    replica.set_log_memory(each.max(MIN_LOG_BYTES), burst, &self.ctx.tuning);
                 }
                 self.status_reporter.send_this_turn();
             }

@@ -134,9 +134,15 @@ pub fn run_once(
         });
         #[cfg(target_os = "linux")]
         let _monitoring = {
-            let ((monitoring, stop), workers) = (std::sync::mpsc::channel(), &shared.activity);
-            let monitor =
-                move || crate::resources::scheduling::monitor(workers, config.may_pin, &stop);
+            let ((monitoring, stop), node) = (std::sync::mpsc::channel(), &shared);
+            let monitor = move || {
+                crate::resources::scheduling::monitor(
+                    &node.activity,
+                    &node.disk,
+                    config.may_pin,
+                    &stop,
+                )
+            };
             let thread = std::thread::Builder::new().name("scheduling".into());
             thread.spawn_scoped(scope, monitor).map(|_| monitoring)
         };

@@ -396,7 +396,9 @@ impl Peers {
 
     /// Runs every link's timers, and collects its packet counts.
     fn check(&mut self, now: Instant) {
-        self.next_check = now + CHECK_INTERVAL;
+        // Checks fall on multiples of their interval, so they share a wake-up with Raft's ticks.
+        self.next_check =
+            Instant(now.0 - now.0 % CHECK_INTERVAL.as_nanos() as u64) + CHECK_INTERVAL;
         self.backoffs.retain(|_, backoff| now - backoff.until < BACKOFF_TTL);
         for key in 0..self.links.capacity() {
             let Some(link) = self.links.get_mut(key) else { continue };

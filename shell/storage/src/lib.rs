@@ -33,8 +33,9 @@ mod unused;
 
 use std::{
     iter::repeat_n,
-    sync::Arc,
+    sync::{Arc, Mutex},
     thread::{self, JoinHandle},
+    time::{Duration, Instant},
 };
 
 use crossbeam_channel::{Sender, unbounded};
@@ -94,6 +95,8 @@ struct Shared {
     config: Config,
     log: Log,
     engine: Engine,
+    /// When the checkpoint that the engine is working on was queued.
+    checkpoint_queued_at: Mutex<Option<Instant>>,
     space: Arc<Space>,
     notifier: Arc<Notifier>,
     /// An error says why there is none.
@@ -215,7 +218,9 @@ impl Disk {
                 let job = reader::Job::Fetch { fetch, range: first..=last, max_bytes };
                 return self.fetches.push((asker, job));
             }
-            DiskOp::Checkpoint { bodies, applied } => Job::Checkpoint { bodies, applied },
+            DiskOp::Checkpoint { bodies, applied } => {
+                Job::Checkpoint { bodies, applied, queued_at: Instant::now() }
+            }
             DiskOp::OpenSnapshot { snapshot } => Job::OpenSnapshot { snapshot },
             DiskOp::ReadSnapshot { snapshot, after, max_bytes } => {
                 Job::ReadSnapshot { snapshot, after, max_bytes }
@@ -239,6 +244,12 @@ impl Disk {
     /// caller submits it as a [`DiskOp::Load`].
     pub fn try_load(&self, group: GroupId, query: &Query) -> Option<Vec<Row>> {
         self.shared.engine.try_load(group, query)
+    }
+
+    /// How long the oldest unfinished checkpoint has waited.
+    pub fn engine_lag(&self) -> Duration {
+        let queued_at = *self.shared.checkpoint_queued_at.lock().expect("not poisoned");
+        queued_at.map_or(Duration::ZERO, |queued_at| queued_at.elapsed())
     }
 
     /// Why no evidence is kept for this disk, if none is. Every start must then ask the other nodes.

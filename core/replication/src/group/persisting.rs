@@ -181,11 +181,12 @@ impl Group {
         self.memory_limit.shorten_tail(&mut self.ctx, &self.applier, replicated);
     }
 
-    /// Keeps the entries held in memory within about `bytes`, and within what `most` allows.
-    pub fn set_memory(&mut self, bytes: usize, most: &Tuning) {
+    /// Keeps the entries held in memory within about `bytes`, and within what `most` allows. But while
+    /// the replica is not constrained, `burst_bytes` may wait for the disk, if that is more.
+    pub fn set_memory(&mut self, bytes: usize, burst_bytes: usize, most: &Tuning) {
         let tuning = &mut self.ctx.tuning;
         tuning.tail_bytes = most.tail_bytes.min(bytes / 4);
-        tuning.backlog_bytes = most.backlog_bytes.min(bytes - bytes / 4);
+        tuning.backlog_bytes = most.backlog_bytes.min(burst_bytes.max(bytes - bytes / 4));
         // A follower that has stopped reading leaves this much in the queue of its link.
         tuning.bytes_in_flight = most.bytes_in_flight.min(bytes / 2);
     }

@@ -9,6 +9,10 @@
 //! The engine's threads must also give way to the log's. Linux's *idle* class does that best, but a
 //! thread in it starves on a busy machine. So they are in it only while some time is left for them,
 //! and only if the process has the right to take them out again.
+//!
+//! Flushes and compactions come in bursts, which can fill the remaining cores for seconds. An engine
+//! that lags would soon stop its shards from committing, so until it has caught up its threads may
+//! run on every core, and leave the idle class.
 
 mod cores;
 mod threads;
@@ -22,6 +26,7 @@ use std::{
 };
 
 use rustix::time::{ClockId, clock_gettime};
+use tallyport_storage::Disk;
 
 use self::{cores::Cores, threads::Threads};
 use super::activity::WorkerActivity;
@@ -44,6 +49,9 @@ const OTHERS_SHARE_MAX: f64 = 0.2;
 const OTHERS_CORES_MAX: f64 = 0.6;
 /// Pinning changes only after this many looks in a row have called for it.
 const LOOKS_TO_CHANGE: u32 = 3;
+/// The engine lags once a checkpoint has waited this long, and for the second time afterwards.
+const ENGINE_LAG_MAX: Duration = Duration::from_millis(400);
+const CATCH_UP_TIME: Duration = Duration::from_secs(1);
 
 /// How the node's cores were used since the last look, in cores.
 #[derive(Clone, Copy, Default)]
@@ -76,7 +84,7 @@ impl Usage {
 }
 
 /// Runs until `stop`'s sender is dropped. Unless it `may_pin`, it only looks after the idle class.
-pub fn monitor(workers: &WorkerActivity, may_pin: bool, stop: &Receiver<()>) {
+pub fn monitor(workers: &WorkerActivity, disk: &Disk, may_pin: bool, stop: &Receiver<()>) {
     let rest = |time| stop.recv_timeout(time) == Err(RecvTimeoutError::Timeout);
     // Threads name themselves as they start.
     if !rest(IDLE_INTERVAL) {
@@ -85,7 +93,7 @@ pub fn monitor(workers: &WorkerActivity, may_pin: bool, stop: &Receiver<()>) {
     let mut threads = Threads::default();
     let may_use_idle_class = threads::may_leave_idle_class();
     let (mut metrics, mut pinning) = (UsageMeter::default(), Debounced::default());
-    let mut interval = IDLE_INTERVAL;
+    let (mut interval, mut lags_until) = (IDLE_INTERVAL, Instant::now());
     while rest(interval) {
         let busy = metrics.read(workers, &mut threads);
         interval = if busy.is_some() { BUSY_INTERVAL } else { IDLE_INTERVAL };
@@ -95,7 +103,12 @@ pub fn monitor(workers: &WorkerActivity, may_pin: bool, stop: &Receiver<()>) {
         let pins = pins && is_possible;
         threads.place(pins.then_some(&cores), workers.count());
         workers.are_pinned.store(pins, Relaxed);
-        let yields = usage.allows_idle_class(threads.are_in_idle_class());
+        if disk.engine_lag() > ENGINE_LAG_MAX {
+            lags_until = Instant::now() + CATCH_UP_TIME;
+        }
+        let engine_lags = Instant::now() < lags_until;
+        threads.share_workers_cores(engine_lags);
+        let yields = !engine_lags && usage.allows_idle_class(threads.are_in_idle_class());
         threads.set_idle_class(may_use_idle_class && yields);
     }
     // RocksDB's threads outlive a node's restart within the process.

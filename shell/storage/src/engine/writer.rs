@@ -1,6 +1,6 @@
 //! The one thread that changes a group's rows, and so puts its writes and views in order.
 
-use std::{sync::Arc, thread};
+use std::{sync::Arc, thread, time::Instant};
 
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, unbounded};
@@ -19,7 +19,7 @@ const JOBS_PER_BATCH: usize = 16;
 
 /// The engine's share of [`DiskOp`](tallyport_model::disk::DiskOp).
 pub(crate) enum Job {
-    Checkpoint { bodies: Vec<Bytes>, applied: Applied },
+    Checkpoint { bodies: Vec<Bytes>, applied: Applied, queued_at: Instant },
     OpenSnapshot { snapshot: u64 },
     ReadSnapshot { snapshot: u64, after: Option<Blob>, max_bytes: usize },
     LoadSnapshot { snapshot: u64, load: u64, query: Query },
@@ -70,6 +70,9 @@ pub(crate) fn write(
                 }
             }
             shared.notifier.notify(writer.events.drain(..));
+            if jobs.is_empty() {
+                *shared.checkpoint_queued_at.lock().expect("not poisoned") = None;
+            }
         }
     });
 }
@@ -94,14 +97,15 @@ impl Writer<'_> {
     fn perform(&mut self, asker: Asker, job: Job) -> Result<(), DiskError> {
         let (engine, group) = (&self.shared.engine, asker.group);
         let _activity = match &job {
-            Job::Checkpoint { applied, .. } => {
+            Job::Checkpoint { applied, queued_at, .. } => {
+                *self.shared.checkpoint_queued_at.lock().expect("not poisoned") = Some(*queued_at);
                 Some(activity::enter_replica(group, applied.position.index))
             }
             _ => None,
         };
         match job {
             Job::Checkpoint { .. } if self.broken.contains(&group) => {}
-            Job::Checkpoint { bodies, applied } => match Net::of(&bodies) {
+            Job::Checkpoint { bodies, applied, .. } => match Net::of(&bodies) {
                 Ok(net) => {
                     let index = applied.position.index;
                     engine.checkpoint(group, net, applied)?;

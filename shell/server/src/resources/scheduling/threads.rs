@@ -48,6 +48,9 @@ pub struct Threads {
     found: Vec<(Pid, Role)>,
     /// The cores among which they are pinned.
     pinned_to: Option<Cores>,
+    /// The cores that are no worker's, while they are pinned.
+    remaining_cores: Vec<usize>,
+    shares_workers_cores: bool,
     are_in_idle_class: bool,
 }
 
@@ -71,7 +74,7 @@ impl Threads {
             return;
         }
         self.pinned_to = cores.cloned();
-        self.found = find();
+        (self.found, self.shares_workers_cores) = (find(), false);
         let Some(cores) = cores else {
             tracing::debug!("threads are no longer pinned");
             let all = Cores::allowed().unwrap_or_default();
@@ -79,6 +82,7 @@ impl Threads {
         };
         let cores = cores.in_order_of_preference();
         let (dedicated, rest) = cores.split_at(workers);
+        self.remaining_cores = rest.to_vec();
         tracing::debug!("workers are pinned to cores {dedicated:?}");
         for &(thread, role) in &self.found {
             match role {
@@ -91,6 +95,16 @@ impl Threads {
             if getpriority_process(thread).is_ok_and(|niceness| niceness < BACKGROUND_NICENESS) {
                 _ = setpriority_process(thread, BACKGROUND_NICENESS);
             }
+        }
+    }
+
+    /// Lets the engine's threads run on the pinned workers' cores too, or confines them again.
+    pub fn share_workers_cores(&mut self, shares: bool) {
+        let Some(all) = &self.pinned_to else { return };
+        if std::mem::replace(&mut self.shares_workers_cores, shares) != shares {
+            tracing::debug!("the engine shares the workers' cores: {shares}");
+            let cores = if shares { all.numbers() } else { &self.remaining_cores };
+            self.with_role(Role::Background).for_each(|thread| confine(thread, cores));
         }
     }
 
