@@ -4,7 +4,8 @@
 //! ```text
 //! submit ─┬─ log writer      all that is queued, in one write and one fsync
 //!         ├─ engine writer   checkpoints, staged and then spilled ── copier: reads snapshots
-//!         └─ readers         loads that missed the cache, and old log entries
+//!         ├─ readers         loads that missed the cache
+//!         └─ fetchers        old log entries
 //!            maintenance         flushes, trims the log, watches free space
 //!            reclaimer       compacts deleted rows away
 //!            delete scheduler        frees dead files gently
@@ -59,11 +60,14 @@ use crate::{
 };
 
 /// How the names start of the threads that no request is waiting for, in the ordinary course.
-pub const BACKGROUND_THREADS: [&str; 5] =
-    ["rocksdb:", "disk-engine", "disk-janitor", "disk-reclaimer", "disk-shredder"];
+pub const BACKGROUND_THREADS: [&str; 6] =
+    ["rocksdb:", "disk-engine", "disk-janitor", "disk-reclaimer", "disk-shredder", "disk-fetcher"];
 
 /// The name of the thread that writes the log, for which every commit waits.
 pub const LOG_THREAD: &str = "disk-log";
+
+/// The name of the threads that load the rows for which requests are waiting.
+pub const READER_THREAD: &str = "disk-reader";
 
 /// An open data directory. Dropping it finishes the queued writes and flushes the engine.
 pub struct Disk {
@@ -174,9 +178,9 @@ impl Disk {
         let dir = config.dir.join(directory::ENGINE);
         threads
             .spawn("shredder", move |shared| delete_scheduler::run(&dir, &shared.space, &stop))?;
-        let fetchers = repeat_n(fetch_queue, config.fetchers());
-        for queue in repeat_n(read_queue, config.readers.max(1)).chain(fetchers) {
-            threads.spawn("reader", move |shared| reader::run(shared, &queue))?;
+        let readers = repeat_n(("reader", read_queue), config.readers.max(1));
+        for (name, queue) in readers.chain(repeat_n(("fetcher", fetch_queue), config.fetchers())) {
+            threads.spawn(name, move |shared| reader::run(shared, &queue))?;
         }
         Ok((
             Disk { log_jobs, engine_jobs, reads, fetches, _shredding, _threads: threads, shared },
