@@ -38,6 +38,26 @@ fn a_follower_that_accepts_nothing_is_sent_a_bounded_number_of_bytes() {
 }
 
 #[test]
+fn a_leader_whose_engine_pauses_takes_a_burst_and_holds_it_only_while_memory_lasts() {
+    let accepted_and_held = |share| {
+        let mut harness = harness_with_large_rows();
+        let (leader, tuning) = (harness.leader().unwrap(), harness.tuning.clone());
+        harness.group(leader).set_memory(2 * LARGE, 8 * LARGE, &tuning);
+        harness.group(leader).constrain(share);
+        harness.nodes[leader].disk.engine_stalled = true;
+        let mut propose = || {
+            harness.run(20);
+            harness.propose(leader)
+        };
+        let accepted = (0..12).filter_map(|_| propose()).count();
+        (accepted, harness.group(leader).memory() / LARGE)
+    };
+    assert_eq!(accepted_and_held(None), (8, 8));
+    // A constrained replica leaves the burst in its log.
+    assert!(matches!(accepted_and_held(Some(2 * LARGE)), (8, ..=2)));
+}
+
+#[test]
 fn a_lost_append_is_sent_again_once_however_slow_the_probe() {
     let mut harness = harness_with_large_rows();
     let leader = harness.leader().unwrap();
