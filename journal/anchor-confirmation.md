@@ -18,3 +18,17 @@ An idle one sends a ping beside the requests to prepare. It needs no disk, so it
 An attempt that waits for a lock must ask again afterwards, or, for a delegated counter, [when it is next in line](numbered-bundles.md#what-was-built).
 
 The cost is one message and one heartbeat round for each trade on a quiet shard.
+
+## A refused transaction can block keys too
+
+The independent check once saw two trades refused for a key on a healthy shard, 7 s into a partition. Its record showed one possible holder: a trade sent 2 ms before the cut, through a node on the minority's side.
+That trade's anchor had its majority on the same side. The coordinator never sent the `Decide`, and truthfully answered `UNAVAILABLE`, but its `Release` could not reach the participant that had prepared.
+
+The participant has seen a `Prepare` and then nothing. It would have seen exactly the same if its reply had crossed just before the cut and the anchor had committed, so it must keep the intent.
+
+| option | why not |
+|---|---|
+| Ask the other participants, and abort if one of them promises never to prepare. | It frees the keys only when a `Prepare` was lost. They all leave together, so usually all have arrived and it is the replies that are lost. |
+| Keep the decision in a group of its own. | That group can be on the far side of a partition too, and every trade would pay for another round of consensus. |
+
+Both were argued and not built. The [guarantees](../docs/guarantees.md) now name this case.
