@@ -778,3 +778,10 @@ None of these could be caused by a client. The tests are `tools/simulator/tests/
 - **Cause.** A request that ran out of time blamed any shard that had ignored a ping for 250 ms, and one such `HSET` can take longer.
 - **Fix.** A leader that was lately given up and then answered is taken to be busy, until it has been silent for as long as an outage. Those requests get `OVERLOADED`. The turns are no shorter.
 - **Test.** `a_leader_with_long_turns_is_overloaded_and_not_unavailable`.
+
+## A burst of readers was refused just before it would have been served
+
+- **Symptom.** In the `dead-coordinator` scenario on starved cores, 574 of 5,000 readers were answered `OVERLOADED` after 0.97 s. The rest were served within 1.2 s.
+- **Cause.** A long queue refuses what has waited for 0.8 s, so that clients' copies do not double it. It did so even when nothing had joined it for most of that time.
+- **Fix.** That rule applies only while requests are still joining the queue. If copies do come, it applies from the first of them.
+- **Test.** `a_burst_that_nobody_joins_is_served_although_it_takes_over_a_second`.

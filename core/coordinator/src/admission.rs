@@ -540,9 +540,11 @@ impl Admission {
         }
         let queue = &self.limiters[id.0 as usize].queue;
         // A client that has heard nothing for a second sends a copy, which would double a long queue.
-        // But a queue that has only just begun to move gets its chance to drain.
+        // But a queue that has only just begun to move gets its chance to drain, and so does one that
+        // nobody is joining: no copies are coming, and its refusals would make room for no one.
         let is_stale = queue.requests.len() > SHORT_QUEUE
             && queue.requests.first().is_some_and(|it| !it.is_pipelined)
+            && queue.requests.last().is_some_and(|it| now - it.arrived < tuning.quiet)
             && now - queue.formed.max(self.backlog.last_outage) >= tuning.queue_timeout;
         let timeout = match outage {
             Some(outage) if outage >= tuning.outage_timeout() => tuning.ping_timeout(),
