@@ -785,3 +785,10 @@ None of these could be caused by a client. The tests are `tools/simulator/tests/
 - **Cause.** A long queue refuses what has waited for 0.8 s, so that clients' copies do not double it. It did so even when nothing had joined it for most of that time.
 - **Fix.** That rule applies only while requests are still joining the queue. If copies do come, it applies from the first of them.
 - **Test.** `a_burst_that_nobody_joins_is_served_although_it_takes_over_a_second`.
+
+## `status` called a growing cluster healthy while its shards had one replica
+
+- **Symptom.** In the simulator, a cluster that had grown from one node to three said `HEALTHY`. One node then lost power, and a shard whose only replica was there stopped.
+- **Cause.** A shard was short only if it had fewer replicas than the map gave it. The planner widens a few groups at a time, and between two of those the map asked for nothing more.
+- **Fix.** A group is also short if it has fewer than three replicas and fewer than there are nodes that could take one.
+- **Test.** `a_cluster_that_has_grown_to_three_nodes_is_not_healthy_until_it_can_spare_one`.

@@ -25,6 +25,7 @@ use self::{
     summary::{Responses, StatusSummary},
     verdict::verdict,
 };
+use crate::layout::REPLICAS;
 
 /// Answers a request for a status or an overview.
 pub(crate) fn answer(request: &AdminRequest, overview: &Overview) -> AdminAnswer {
@@ -116,6 +117,11 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
         });
     }
 
+    // The planner widens groups a few at a time as a small cluster grows. Those that it has yet to
+    // reach are short too, or an operator would think that a node can be spared.
+    let possible = status.nodes.iter().filter(|node| can_take_replicas(node)).count().min(REPLICAS);
+    let replicas_needed = |assignment: &Assignment| assignment.replicas_needed().max(possible);
+
     // The shards, and how many more failures the weakest of them tolerates.
     let mut shards = Vec::new();
     for (&group, assignment) in map.groups.range(..GroupId::MAP) {
@@ -134,7 +140,7 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
             let moving =
                 !assignment.leaving.is_empty() || !assignment.is_met_by(&leading.membership);
             status.shards.moving += usize::from(moving);
-            shard.condition = match (sound < assignment.replicas_needed(), moving) {
+            shard.condition = match (sound < replicas_needed(assignment), moving) {
                 (true, _) => Condition::Short,
                 (false, true) => Condition::Moving,
                 (false, false) => Condition::Sound,
@@ -162,7 +168,7 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
     status.map.leader = planner.and_then(|(node, _)| name(node));
     status.map.replicas = map.nodes_of(GroupId::MAP).into_iter().filter_map(name).collect();
     let map_is_whole = planner.is_some_and(|(_, leading)| {
-        summary.sound_voters(GroupId::MAP, leading).0 >= map.groups[&GroupId::MAP].replicas_needed()
+        summary.sound_voters(GroupId::MAP, leading).0 >= replicas_needed(&map.groups[&GroupId::MAP])
     });
     let map_stall = planner.and_then(|(_, leading)| leading.stall);
     status.healthy = status.shards.under_replicated + status.shards.stalled == 0
@@ -185,6 +191,10 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
     }
     note_disks(responses, &mut status);
     Overview { status, console_metrics, shards }
+}
+
+fn can_take_replicas(node: &NodeStatus) -> bool {
+    node.up && node.role == Role::Active && !(node.draining || node.disk_full || node.disk_damaged)
 }
 
 fn count_replicas(response: &Option<(NodeReport, Bytes)>, participation: Participation) -> usize {

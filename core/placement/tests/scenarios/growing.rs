@@ -56,6 +56,18 @@ fn a_single_node_gains_replicas_as_others_join() {
 }
 
 #[test]
+fn a_cluster_that_has_grown_to_three_nodes_is_not_healthy_until_it_can_spare_one() {
+    let mut harness = Harness::formed(1);
+    (0..2).for_each(|_| harness.add());
+    for _ in 0..2000 {
+        harness.run(seconds(1) / 100);
+        let status = harness.status();
+        assert!(status.nodes.len() < 3 || status.tolerates == 1 || !status.healthy, "{status:?}");
+    }
+    assert!(harness.status().healthy);
+}
+
+#[test]
 fn the_maps_group_has_five_replicas_only_while_there_are_nodes_for_them() {
     let mut harness = Harness::formed(16);
     assert_eq!(harness.voters_of(GroupId::MAP).len(), 5);
