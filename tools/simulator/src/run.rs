@@ -141,6 +141,9 @@ impl Run {
         if self.cluster.setup.features.faults {
             self.run_single_faults()?;
         }
+        if self.cluster.setup.features.expiry {
+            self.read_keys_as_they_expire()?;
+        }
         if self.workload.is_large() && self.rng.chance(0.4) {
             self.press_on_budgets()?;
         }

@@ -10,7 +10,7 @@ fn assert_passed(seed: u64, report: Report) {
 
 /// Paths that only several features together, or a shrunken threshold, lead to. If no seed reaches
 /// one any more, then the seeds pass for want of trying.
-const MUST_BE_REACHED: [&str; 9] = [
+const MUST_BE_REACHED: [&str; 10] = [
     "feature: no fault",
     "a request serves several statements",
     "a batch of writes is split",
@@ -18,6 +18,7 @@ const MUST_BE_REACHED: [&str; 9] = [
     "a pipelined command waits for another on its key",
     "a command's fields are sorted",
     "an attempt joins a delegation",
+    "a request waits for room to log an expiry",
     "a read needs room for its reply",
     "a failure is checked for being out of date",
 ];

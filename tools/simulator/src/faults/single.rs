@@ -9,16 +9,18 @@ use tallyport_model::{
     Blob, GroupId, Slot,
     placement::LeaderStatus,
     request::{Answer, Outcome, Request},
-    step::Op,
+    step::{Lifetime, Op, Output, Step, UnixMillis, WriteOp},
 };
 
 use crate::{
     disk::Lane,
+    history::Call,
     network::{Kind, Storm},
     promise::{Verdict, ensure},
-    rng::{millis, seconds},
+    rng::{millis, millis_of, seconds, wall_time},
     run::{Action, Run},
-    steps::{answered, set},
+    setup::Setup,
+    steps::{answered, set, step},
     trace::say,
 };
 
@@ -170,6 +172,40 @@ impl Run {
         self.pass(length + lag)
     }
 
+    /// Many keys of one shard expire at the same moment, and are read just after it. Where log entries
+    /// are small, their deletions fill several. The read may see only those that a transaction holds.
+    pub fn read_keys_as_they_expire(&mut self) -> Verdict {
+        say!(self.cluster, "== drill: keys expire together");
+        let shard = GroupId(self.rng.below(self.cluster.setup.shards.into()) as u16);
+        let keys: Vec<_> = (0..self.rng.pick(&[20, 80])).map(|_| self.unused_key(shard)).collect();
+        let Some((leader, leading)) = self.cluster.leaders().remove(&shard) else { return Ok(()) };
+        let process = self.cluster.machines[leader].process.as_ref().expect("a leader is running");
+        let due = self.cluster.now + millis(300);
+        let expires = millis_of(wall_time(due) + process.wall_error);
+        for some in keys.chunks(Setup::FEW_WRITE_KEYS) {
+            let steps = some.iter().flat_map(|key| set_until(key, expires)).collect();
+            let machine = self.rng.pick(&self.cluster.running());
+            self.cluster.request(machine, Request::Write { steps, idempotency_key: None });
+        }
+        let first_bystander = self.cluster.history.calls.len();
+        self.let_clients_play(millis(350));
+        self.pass(due + millis(1) - self.cluster.now)?;
+
+        let machine = self.rng.pick(&self.cluster.running());
+        // Another leader would go by its own wall clock.
+        if let Some(Answer::Snapshot { outputs, .. }) = self.call(machine, read(&keys))?
+            && self.cluster.leaders().get(&shard).is_some_and(|(_, now)| now.term == leading.term)
+        {
+            let bystanders = self.cluster.history.calls[first_bystander..].iter();
+            let writes = bystanders.filter(|call| matches!(call.request, Request::Write { .. }));
+            let may_be_held: Vec<_> = writes.flat_map(Call::steps).map(|step| &step.key).collect();
+            let free = keys.iter().zip(outputs).filter(|(key, _)| !may_be_held.contains(key));
+            let seen = free.filter(|(_, output)| *output != Output::Nil).count();
+            ensure!(seen == 0, FreshReads, "a read saw {seen} keys after their expiry");
+        }
+        self.pass(millis(50))
+    }
+
     pub fn unused_key(&mut self, shard: GroupId) -> Blob {
         loop {
             let key = Blob::from(format!("drill:{:x}", self.rng.bits()).as_str());
@@ -185,6 +221,11 @@ pub fn write(keys: &[Blob]) -> Request {
         steps: keys.iter().map(|key| set(key, None, "x".into())).collect(),
         idempotency_key: None,
     }
+}
+
+fn set_until(key: &Blob, expires: UnixMillis) -> [Step; 2] {
+    let edit = WriteOp::Expire { lifetime: Lifetime::Until(expires), only: Default::default() };
+    [set(key, None, "x".into()), step(key, Op::WriteOp { field: None, edit: Box::new(edit) })]
 }
 
 pub fn read(keys: &[Blob]) -> Request {
