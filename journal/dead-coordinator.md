@@ -54,3 +54,5 @@ For a short while the scenario let them resend. An independent review rejected t
   2,299 writes lost their reply or hung up, and 1,488 of those had committed.
 - Between its two rounds the scenario slept for 3 s. Once leaders were handed back one every 1.25 s, the victim was given a participant just before it was killed,
   and the readers waited for an election. It now waits until the node leads all of its shards again.
+- That wait could never end if the node had been away for more than 2 s, as it was on starved cores. The planner had by then given its shards to others, and later gave it an even share of different ones.
+  Nothing promises a node the same shards, so the scenario now also accepts an even share, once no leader has moved for 5 s.

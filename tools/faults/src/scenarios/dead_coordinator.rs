@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 
 use crate::{
+    NODES,
     check::{ANSWER_WITHIN, Promise},
     client_pool::ClientPool,
     history::{Answer, Moment, Op, Verb},
@@ -24,6 +25,8 @@ const SETTLE_WITHIN: Duration = Duration::from_secs(5);
 const LAST_WORDS: Duration = Duration::from_millis(150);
 /// A node's count of its intents may be this old, so an earlier zero would prove nothing.
 const STALEST_COUNT: Duration = Duration::from_millis(350);
+/// Longer than the planner waits before it gives leaderships to a node that has returned.
+const LEADERS_SETTLED_AFTER: Duration = Duration::from_secs(5);
 
 pub fn alone(testbed: &mut Testbed) -> Result<()> {
     [READERS / 10, READERS].into_iter().try_for_each(|readers| execute(testbed, readers, false))
@@ -95,10 +98,24 @@ fn execute(testbed: &mut Testbed, readers: usize, leads_anchor: bool) -> Result<
     testbed.cluster.start(victim)?;
     testbed.await_health()?;
     // Otherwise it might be handed a participant in the next round, just before it is killed.
+    await_return_of_leaders(testbed, victim, &leaders)
+}
+
+/// A node that was away for a moment leads the same shards as before. One that the planner has
+/// noticed to be down gets an even share, which may be of other shards, and then nothing more moves.
+fn await_return_of_leaders(testbed: &mut Testbed, node: usize, before: &[usize]) -> Result<()> {
+    let (mut seen, mut since) = (Vec::new(), testbed.now());
     testbed.wait_for(Promise::Recovers, "the node to lead its shards again", |testbed| {
-        let leads = |lane| testbed.cluster.locate(lane).is_ok_and(|it| it.0 == Some(victim));
-        let mut its_lanes = (0..).zip(&leaders).filter(|(_, leader)| **leader == victim);
-        its_lanes.all(|(lane, _)| leads(lane)).then_some(())
+        let leader = |lane| testbed.cluster.locate(lane).ok().and_then(|it| it.0);
+        let leaders: Vec<_> = all_lanes().into_iter().map(leader).collect();
+        let has_its_own =
+            before.iter().zip(&leaders).all(|(&old, &new)| old != node || new == Some(node));
+        let share = leaders.iter().filter(|&&leader| leader == Some(node)).count();
+        if leaders != seen {
+            (seen, since) = (leaders, testbed.now());
+        }
+        let is_settled = testbed.now() - since >= LEADERS_SETTLED_AFTER;
+        (has_its_own || is_settled && share >= before.len() / NODES).then_some(())
     })
 }
 
