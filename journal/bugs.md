@@ -792,3 +792,10 @@ None of these could be caused by a client. The tests are `tools/simulator/tests/
 - **Cause.** A shard was short only if it had fewer replicas than the map gave it. The planner widens a few groups at a time, and between two of those the map asked for nothing more.
 - **Fix.** A group is also short if it has fewer than three replicas and fewer than there are nodes that could take one.
 - **Test.** `a_cluster_that_has_grown_to_three_nodes_is_not_healthy_until_it_can_spare_one`.
+
+## Readers behind a dead coordinator's intents were taken for an overload
+
+- **Symptom.** In the `dead-coordinator` scenario on starved cores, 667 of 5,000 readers were answered `OVERLOADED` within 0.33 s. The rest were served within 0.46 s.
+- **Cause.** A coordinator knew of a fault only if one of its own shards was silent or slow. These shards were well, but each read needed a lookup, so the queue grew for as long as the readers kept arriving.
+- **Fix.** A shard says when only readers wait for a key, behind an intent that has stood for 200 ms. The coordinator counts that as a sign of a fault, and waits out the backlog. A refused connection would have been a simpler sign, but a machine that loses power refuses none.
+- **Test.** `readers_that_gather_behind_a_stalled_intent_are_not_taken_for_an_overload`.

@@ -246,7 +246,13 @@ impl Coordinator {
         self.release_permits(place, |_, resource| matches!(resource, Resource::Shard(_)));
         let (Call { admission: call, task, .. }, tuning) =
             (&mut self.calls[place], &self.context.tuning);
-        let Some(Contention { key, waiting, pressure }) = contention else { return };
+        let Some(Contention { key, waiting, pressure, has_stalled_writer }) = contention else {
+            return;
+        };
+        if *has_stalled_writer {
+            coverage::reached("readers gather behind a stalled intent");
+            self.admission.note_fault(false, tuning, now);
+        }
         let Some(id) = self.admission.note_key(key, task.is_read(), tuning, now) else { return };
         let crowd = self.admission.take_news_of_crowd(id, *waiting);
         self.context.effects.extend(crowd.map(|it| Effect::Event(Event::hot_key(key, it))));

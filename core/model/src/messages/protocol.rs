@@ -337,6 +337,8 @@ pub struct Contention {
     pub waiting: u32,
     /// How long the oldest of them has waited.
     pub pressure: Pressure,
+    /// Only readers are waiting, and for an intent so old that its coordinator has probably failed.
+    pub has_stalled_writer: bool,
 }
 
 /// The result of a successful `Prepare` or `Decide`.

@@ -453,6 +453,11 @@ impl Lock {
         unblocked
     }
 
+    /// The writer that could commit earliest, and so holds up the most readers.
+    pub fn first_writer(&self) -> Option<Attempt> {
+        self.writers.first().map(|&(_, attempt)| attempt)
+    }
+
     /// The writers that hold up a reader at `position`, and that are not being looked up yet.
     pub fn take_writers_to_look_up(&mut self, position: Timestamp) -> Vec<Attempt> {
         let from = self.looked_up_to;

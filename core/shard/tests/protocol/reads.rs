@@ -160,6 +160,27 @@ fn undecided_is_no_answer_for_a_reader_that_came_after_the_lookup() {
     assert_eq!([harness.wait(early), harness.wait(late)], ["10", "11"]);
 }
 
+/// Each needs a lookup, and for a while they arrive faster than lookups can serve them.
+#[test]
+fn readers_that_gather_behind_a_stalled_intent_are_not_taken_for_an_overload() {
+    let mut harness = Harness::tuned(|tuning| tuning.coordinator.max_window = 8);
+    harness.prepare(TRANSFER);
+    harness.pass(200);
+    let mut reads = Vec::new();
+    harness.delay(Status);
+    for _ in 0..20 {
+        reads.extend((0..24).map(|_| harness.send("GET b")));
+        harness.pass(20);
+        let answers = harness.intercept(Status);
+        harness.delay(Status);
+        harness.deliver(&answers);
+    }
+    harness.allow(Status);
+    let answers: Vec<_> = reads.into_iter().map(|read| harness.wait(read)).collect();
+    // The transfer commits meanwhile, when its Decide is sent again.
+    assert!(answers.iter().all(|answer| answer == "10" || answer == "11"), "{answers:?}");
+}
+
 #[test]
 fn an_old_undecided_is_no_answer_to_a_new_lookup() {
     let mut harness = Harness::new();

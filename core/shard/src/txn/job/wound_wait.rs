@@ -198,7 +198,10 @@ impl Leader {
         // A delegated counter serves one anchor at a time, however many wait for it. So each anchor
         // adds a delay that a shorter queue would not remove, and that would only make groups smaller.
         let factor = lock.waiting_anchors().take(MAX_ANCHORS_ALLOWED_FOR).count().max(4);
+        let writer = lock.first_writer().and_then(|attempt| self.intents.get(&attempt));
+        let is_writer_old = writer.is_some_and(|intent| now - intent.arrived >= self.tuning.resend);
         Some(Contention {
+            has_stalled_writer: is_writer_old && oldest.is_none(),
             key: self.cache[id.key].name.clone(),
             waiting: lock.queue_length() as u32,
             pressure: Pressure::of(delay, self.tuning.lock_delay_target * factor as u32 / 4)
