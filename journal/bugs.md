@@ -735,7 +735,7 @@ None of these could be caused by a client. The tests are `tools/simulator/tests/
 - **Symptom.** Beside two writers of 7 MiB, 8 of 25,568 `GET`s returned a key that had expired 10 ms before. An `EXISTS` of 7,000 keys, half a second after they had expired, counted 1,022.
 - **Cause.** A request deletes each overdue key that it meets. That deletion is refused when the open log entry is full, and the request went on without it.
 - **Fix.** The request waits for the next log entry.
-- **Test.** `a_read_sees_no_overdue_key_though_their_deletions_fill_several_log_entries`.
+- **Test.** `a_read_sees_no_overdue_key_though_their_deletions_fill_several_log_entries`. The simulator reached this path in 2 seeds of 1,000, and had no check that would have noticed. It now reads many keys just as they expire together, and without the fix 17 seeds of 300 fail.
 
 ## Evidence was rolled back with the disk that it vouched for
 

@@ -175,7 +175,7 @@ impl Run {
     /// Many keys of one shard expire at the same moment, and are read just after it. Where log entries
     /// are small, their deletions fill several. The read may see only those that a transaction holds.
     pub fn read_keys_as_they_expire(&mut self) -> Verdict {
-        say!(self.cluster, "== drill: keys expire together");
+        say!(self.cluster, "== keys expire together");
         let shard = GroupId(self.rng.below(self.cluster.setup.shards.into()) as u16);
         let keys: Vec<_> = (0..self.rng.pick(&[20, 80])).map(|_| self.unused_key(shard)).collect();
         let Some((leader, leading)) = self.cluster.leaders().remove(&shard) else { return Ok(()) };
@@ -188,7 +188,7 @@ impl Run {
             self.cluster.request(machine, Request::Write { steps, idempotency_key: None });
         }
         let first_bystander = self.cluster.history.calls.len();
-        self.let_clients_play(millis(350));
+        self.run_clients_for(millis(350));
         self.pass(due + millis(1) - self.cluster.now)?;
 
         let machine = self.rng.pick(&self.cluster.running());
