@@ -776,7 +776,9 @@ None of these could be caused by a client. The tests are `tools/simulator/tests/
 
 - **Symptom.** Beside twelve clients that sent `HSET`s of 120,000 fields, 104 of 4,500 trades got `UNAVAILABLE`, with no fault and no election.
 - **Cause.** A request that ran out of time blamed any shard that had ignored a ping for 250 ms, and one such `HSET` can take longer.
-- **Fix.** A leader that was lately given up and then answered is taken to be busy, until it has been silent for as long as an outage. Those requests get `OVERLOADED`. The turns are no shorter.
+- **Partial fix.** A leader that was lately given up and then answered is taken to be busy, until it has been silent for as long as an outage. Those requests get `OVERLOADED`. The turns are no shorter.
+- **What is left.** Of two later runs, one had no `UNAVAILABLE`, and the other had 46 among the trades and one `UNKNOWN`. We have not traced those, and so cannot say how much the change helps.
+  They may come from a leader's first long turn, or from an intent that is called stuck because its anchor is slow. The bug stays [open](../docs/known-bugs.md).
 - **Test.** `a_leader_with_long_turns_is_overloaded_and_not_unavailable`.
 
 ## A burst of readers was refused just before it would have been served
