@@ -13,6 +13,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [cache-misses](cache-misses.md) | Winning back some of the CPU that admission control and the lock table cost. |
 | [first-measurements](first-measurements.md) | The runs at the end of the first round of work, and other databases. |
 | [twice-the-trades](twice-the-trades.md) | Pinning, polling, huge pages and a profile for the compiler: what each gave, and what is left. |
+| [engine-lag](engine-lag.md) | Why a sustained `drop` collapsed, and what a node's return and an idle node cost. |
 | [read-tail](read-tail.md) | Why the budget ended with half the cores idle, and what moved it. |
 | [dead-coordinator](dead-coordinator.md) | How intents are settled, and readers served, when their coordinator dies. |
 | [failover-storm](failover-storm.md) | What happens when a leader dies with 10,000 transactions in flight. |
