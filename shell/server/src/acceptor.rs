@@ -1,4 +1,5 @@
-//! The main thread: it accepts connections, checks who a peer is, and hears signals.
+//! The accept loop, on the main thread. It accepts connections, reads each peer's greeting, hands
+//! the connection to a worker, and receives signals.
 //!
 //! Workers see none of this, so a storm of connections or garbage on the peer port costs them
 //! nothing. Clients can never use up the file descriptors that the disk and the peers need.
@@ -36,7 +37,7 @@ use crate::{
     web::{self, NodeHandle},
 };
 
-/// Tokens below these are strangers'.
+/// Tokens below these belong to pending peers.
 const CLIENT_PORT: Token = Token(usize::MAX - 1);
 const PEER_PORT: Token = Token(usize::MAX - 2);
 
@@ -46,6 +47,7 @@ const GREET_WITHIN: Duration = Duration::from_secs(5);
 /// How soon to accept again after running out of file descriptors.
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
+/// The listening ports, and the peers that have yet to greet. It outlives each run of the node.
 pub struct Acceptor {
     receiver: MailboxReceiver<Notice>,
     notices: VecDeque<Notice>,
@@ -67,7 +69,7 @@ impl Acceptor {
         let files = system::raise_file_limit();
         system::reserve_descriptors(files);
         let receiver = MailboxReceiver::new()?;
-        hear_signals(receiver.mailbox())?;
+        forward_signals(receiver.mailbox())?;
         ports::check(config)?;
 
         let nonblocking = |listener: std::net::TcpListener| -> Result<TcpListener> {
@@ -109,20 +111,20 @@ impl Acceptor {
         self.receiver.mailbox()
     }
 
-    /// Lets go of a node whose workers have exited, and of what they had to say. Signals stand.
+    /// Drops a node whose workers have exited, and their unread notices. Signals are kept.
     pub fn forget_workers(&mut self) {
         if let Some(window) = &self.window {
-            window.show(Weak::new());
+            window.attach(Weak::new());
         }
         let is_signal = |notice: &Notice| matches!(notice, Notice::Terminate | Notice::Interrupt);
         self.notices.retain(is_signal);
         self.mailbox().send_with(|waiting| waiting.retain(is_signal));
     }
 
-    /// Lets connections in until there is a notice, or until `deadline`.
+    /// Accepts connections until there is a notice, or until `deadline`.
     pub fn serve(&mut self, node: &Arc<Shared>, deadline: Instant) -> Option<Notice> {
         if let Some(window) = &self.window {
-            window.show(Arc::downgrade(node));
+            window.attach(Arc::downgrade(node));
         }
         let (mut events, mut mail) = (Events::with_capacity(256), Vec::new());
         while self.notices.is_empty() && Instant::now() < deadline {
@@ -136,7 +138,7 @@ impl Acceptor {
             for event in &events {
                 if let Some((stranger, _)) = self.strangers.get_mut(event.token().0) {
                     stranger.socket.handle_event(event);
-                    self.question(event.token().0, node);
+                    self.read_greeting(event.token().0, node);
                 }
             }
             self.strangers.retain(|_, (_, since)| since.elapsed() < GREET_WITHIN);
@@ -160,7 +162,8 @@ impl Acceptor {
             _ = stream.write(b"-ERR max number of clients reached\r\n");
             return;
         }
-        let accept = |it: &Security| it.tls.accept_client(it.require_client_certificates);
+        let accept =
+            |security: &Security| security.tls.accept_client(security.require_client_certificates);
         let Ok(tunnel) = node.config.security.as_ref().map(accept).transpose() else { return };
         let counts = (0..node.config.threads).zip(&node.clients.connections);
         let (worker, count) =
@@ -191,14 +194,14 @@ impl Acceptor {
         }
     }
 
-    /// Once a stranger has greeted us properly, gives it to the worker that owns its lane.
-    fn question(&mut self, key: usize, node: &Shared) {
+    /// Once a pending peer's greeting is accepted, gives the peer to the worker that owns its lane.
+    fn read_greeting(&mut self, key: usize, node: &Shared) {
         let Some(greeting) = self.strangers[key].0.listen(&node.address_book).transpose() else {
             return;
         };
         let (mut stranger, _) = self.strangers.remove(key);
         match greeting {
-            Err(fault) => tracing::debug!("refused a connection to the peer port: {fault}"),
+            Err(error) => tracing::debug!("refused a connection to the peer port: {error}"),
             Ok(hello) => {
                 let rank = node.address_book.rank_of(hello.from).unwrap_or(0);
                 let owner = hello.lane.owner(rank, node.config.threads);
@@ -216,7 +219,7 @@ fn accept(listener: &TcpListener, stalled: &mut bool) -> Option<TcpStream> {
     listener.accept().inspect_err(note).ok().map(|(stream, _)| stream)
 }
 
-fn hear_signals(acceptor: Arc<Mailbox<Notice>>) -> Result<()> {
+fn forward_signals(acceptor: Arc<Mailbox<Notice>>) -> Result<()> {
     let mut signals = Signals::new([SIGTERM, SIGINT])?;
     std::thread::Builder::new().name("signals".into()).spawn(move || {
         for signal in &mut signals {

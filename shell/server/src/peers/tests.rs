@@ -19,7 +19,7 @@ struct End {
     listener: TcpListener,
     address_book: Arc<AddressBook>,
     peers: Peers,
-    strangers: Vec<PendingPeer>,
+    pending_peers: Vec<PendingPeer>,
     refusals: Vec<LinkError>,
     received: Vec<u64>,
     /// The most that one turn reads from a link.
@@ -36,13 +36,13 @@ impl End {
         address_book.join(ClusterId(cluster));
         let peers =
             Peers::new(address_book.clone(), poll.registry().try_clone().unwrap(), None, drop);
-        let (strangers, refusals, received, now) = Default::default();
+        let (pending_peers, refusals, received, now) = Default::default();
         End {
             poll,
             listener,
             address_book,
             peers,
-            strangers,
+            pending_peers,
             refusals,
             received,
             read_size: 4096,
@@ -99,7 +99,7 @@ impl End {
             stream.set_nonblocking(true).unwrap();
             let mut socket = Socket::new(TcpStream::from_std(stream));
             socket.register(self.poll.registry(), Token(0)).unwrap();
-            self.strangers.push(PendingPeer::new(socket));
+            self.pending_peers.push(PendingPeer::new(socket));
         }
         let mut events = Events::with_capacity(16);
         self.poll.poll(&mut events, Some(Duration::from_millis(1))).unwrap();
@@ -108,14 +108,14 @@ impl End {
                 self.peers.handle_event(event);
                 continue;
             }
-            let mut stranger = self.strangers.pop().unwrap();
-            stranger.socket.handle_event(event);
-            match stranger.listen(&self.address_book) {
-                Ok(None) => self.strangers.push(stranger),
+            let mut peer = self.pending_peers.pop().unwrap();
+            peer.socket.handle_event(event);
+            match peer.listen(&self.address_book) {
+                Ok(None) => self.pending_peers.push(peer),
                 Err(error) => self.refusals.push(error),
                 Ok(Some(hello)) => {
-                    stranger.socket.deregister(self.poll.registry()).unwrap();
-                    self.peers.accept(stranger.into_accepted(hello), self.now);
+                    peer.socket.deregister(self.poll.registry()).unwrap();
+                    self.peers.accept(peer.into_accepted(hello), self.now);
                 }
             }
         }

@@ -21,7 +21,7 @@ const TIMEOUT: Duration = Duration::from_secs(4);
 pub struct NodeHandle(Mutex<Weak<Shared>>);
 
 impl NodeHandle {
-    pub fn show(&self, node: Weak<Shared>) {
+    pub fn attach(&self, node: Weak<Shared>) {
         *self.0.lock().expect("a panic stops the node") = node;
     }
 
