@@ -347,7 +347,7 @@ impl Admission {
         now < self.racing_until
     }
 
-    /// A shard is silent, or slow although its worker is not busy. That is taken for the cause of
+    /// A shard is silent, or an intent has stalled behind its writer. That is taken for the cause of
     /// any backlog, unless there was an overload well before it.
     pub fn note_fault(&mut self, is_outage: bool, tuning: &Tuning, now: Instant) {
         if !self.is_overloaded(now) || now - self.overload.start < tuning.resend {

@@ -2,7 +2,8 @@
 //!
 //! Both make queues grow. But a backlog is finite, and its clients send each refused request again,
 //! so refusing it would spend on refusals the spare capacity that could clear it. The two differ
-//! in their cause: a fault shows first as a shard that is silent, or slow although its worker is idle.
+//! in their cause: a fault shows first as a shard that is silent, or as a stalled intent. A slow reply
+//! is no such sign, since a surge makes replies slow too.
 
 use tallyport_model::Instant;
 

@@ -226,9 +226,6 @@ impl Coordinator {
         let at = call.permits.iter().position(|permit| permit.limiter == id);
         let latency = at.and(task.sent_to(shard)).map_or(Duration::ZERO, |sent| now - sent);
         self.admission.adjust(id, Pressure::of(latency, tuning.resend), pressure, tuning, now);
-        if latency >= tuning.quiet && pressure.ratio() < 0.5 {
-            self.admission.note_fault(false, tuning, now);
-        }
         if let Some(at) = at {
             self.admission.complete(call.permits.swap_remove(at), latency, tuning, now);
         }
