@@ -24,6 +24,9 @@ const SLOW_START_ROUND_TRIPS: u32 = 10;
 /// that one long pause is not enough.
 const SUSPECT_AT: (usize, usize) = (4, 6);
 const VERY_LATE: Duration = Duration::from_millis(90);
+/// So is one whose every answer has been very late for this many periods running. Hot keys sell
+/// nothing meanwhile, and each period's backlog takes more than two others to clear.
+const DELAYED_PERIODS: usize = 2;
 /// It stays so while it has been late in 2 of the last 12, or once with padding.
 const KEEP_SUSPECTING_AT: (usize, usize) = (2, 12);
 /// A suspect's bandwidth is tested after this many periods in which it was neither late nor tested.
@@ -219,7 +222,9 @@ impl History {
             let (times, periods) = SUSPECT_AT;
             let is_very_late = |it: &Slowness| it.measured.get() >= it.others.get() + VERY_LATE;
             let very_late = self.late(periods).filter(is_very_late).count();
-            may_begin && (self.is_late(SUSPECT_AT) || very_late >= times - 1)
+            let is_delay = |it: &Slowness| it.cause == Cause::Delay && is_very_late(it);
+            let is_delayed = self.late(DELAYED_PERIODS).filter(is_delay).count() == DELAYED_PERIODS;
+            may_begin && (self.is_late(SUSPECT_AT) || very_late >= times - 1 || is_delayed)
         };
         self.suspicion = if is_suspect { self.commonest_lateness() } else { None };
     }
