@@ -801,3 +801,10 @@ None of these could be caused by a client. The tests are `tools/simulator/tests/
 - **Cause.** A coordinator knew of a fault only if one of its own shards was silent or slow. These shards were well, but each read needed a lookup, so the queue grew for as long as the readers kept arriving.
 - **Fix.** A shard says when only readers wait for a key, behind an intent that has stood for 200 ms. The coordinator counts that as a sign of a fault, and waits out the backlog. A refused connection would have been a simpler sign, but a machine that loses power refuses none.
 - **Test.** `readers_that_gather_behind_a_stalled_intent_are_not_taken_for_an_overload`.
+
+## An ID that had expired was answered with its outcome once more
+
+- **Symptom.** In the simulator, one node answered `EXPIRED` for an ID, and a request sent to another node afterwards was told that it had committed. That was true, but an expired ID must stay expired, as it does even on a deposed leader.
+- **Cause.** The later request joined a call for the same ID, whose reply from the anchor had been delayed. It was given an answer that was older than itself.
+- **Fix.** When a call ends with an outcome, the copies that joined it share one more read of the receipt.
+- **Test.** `a_copy_that_joins_a_call_is_not_told_an_outcome_that_has_since_expired`.

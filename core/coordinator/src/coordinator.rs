@@ -30,7 +30,7 @@ use crate::{
     context::TaskContext,
     deadline::Deadline,
     guard_check::Racers,
-    progress::Progress,
+    progress::{OutcomeRequest, Progress, Purpose},
     tasks::{Task, write},
 };
 
@@ -71,8 +71,10 @@ type CallId = (usize, u64);
 struct Call {
     serial: u64,
     ticket: Ticket,
-    /// Later copies of the request, which get the same answer.
-    copies: Vec<Ticket>,
+    /// Later copies of the request, and when each arrived. See [`Coordinator::reread_for_copies`].
+    copies: Vec<(Ticket, Instant)>,
+    /// Whether it serves only the copies of a request that has been answered, and so counted.
+    is_reread: bool,
     id: Option<(Blob, u64)>,
     submitted: Instant,
     task: Task,
@@ -161,31 +163,38 @@ impl Coordinator {
                 }
                 coverage::reached("a resent request joins its first copy");
                 self.joined += 1;
-                return first.copies.push(ticket);
+                return first.copies.push((ticket, submitted));
             }
         }
 
         // Any other request becomes a call, which starts, queues or is refused.
         self.bulk += bulk;
-        self.last_serial += 1;
-        let index = self.calls.insert(Call {
-            serial: self.last_serial,
-            ticket,
-            copies: Vec::new(),
-            id,
-            submitted,
-            task: Task::new(request, &self.context, clock.now()),
-            current: None,
-            admission,
-            awaits_leader: None,
-            is_to_poll: false,
-            locked_on: None,
-            timer: StageTimer::start(RequestStage::Admission, clock.now()),
-            bulk,
-        });
+        let task = Task::new(request, &self.context, clock.now());
+        let call = self.new_call(ticket, submitted, task, clock.now());
+        let index = self.calls.insert(Call { id, admission, bulk, ..call });
         let progress = self.admit(index, clock);
         self.proceed(index, progress, clock);
         self.start_admitted(clock);
+    }
+
+    fn new_call(&mut self, ticket: Ticket, submitted: Instant, task: Task, now: Instant) -> Call {
+        self.last_serial += 1;
+        Call {
+            serial: self.last_serial,
+            ticket,
+            copies: Vec::new(),
+            is_reread: false,
+            id: None,
+            submitted,
+            task,
+            current: None,
+            admission: CallAdmission::default(),
+            awaits_leader: None,
+            is_to_poll: false,
+            locked_on: None,
+            timer: StageTimer::start(RequestStage::Admission, now),
+            bulk: 0,
+        }
     }
 
     /// The queues and the copies have caps of their own, so that they shut out nobody else.
@@ -391,7 +400,12 @@ impl Coordinator {
                 self.suspend_admission(index, clock.now());
             }
             match next {
-                Progress::Done(answer) => return self.finish(index, answer, clock.now()),
+                Progress::Done(answer) => {
+                    if matches!(answer, Answer::Final(_) | Answer::IdReused) {
+                        self.reread_for_copies(index, clock);
+                    }
+                    return self.finish(index, answer, clock.now());
+                }
                 Progress::Finalizing(request) => self.calls[index].task = Task::finalize(*request),
                 Progress::Waiting => break,
                 Progress::AwaitingMajority(shard) => break self.await_leader(index, shard),
@@ -489,6 +503,24 @@ impl Coordinator {
         }
     }
 
+    /// A call's outcome may have been read before its copies arrived, and the ID may have expired in
+    /// between. So the copies share one more read of the receipt, which no later copy can join.
+    fn reread_for_copies(&mut self, index: usize, clock: &mut Clock) {
+        let Call { copies, id: Some((id, fingerprint)), .. } = &mut self.calls[index] else {
+            return;
+        };
+        let Some(earliest) = (0..copies.len()).min_by_key(|&copy| copies[copy].1) else { return };
+        let (ticket, submitted) = copies.remove(earliest);
+        let copies = std::mem::take(copies);
+        let request =
+            OutcomeRequest::for_id(id.clone(), Purpose::Reread, self.context.routes.shards());
+        let request = OutcomeRequest { fingerprint: Some(*fingerprint), ..request };
+        self.joined -= 1;
+        let call = self.new_call(ticket, submitted, Task::finalize(request), clock.now());
+        let index = self.calls.insert(Call { copies, is_reread: true, ..call });
+        self.proceed(index, None, clock);
+    }
+
     /// Answers a call and its copies, and removes every trace of it.
     fn finish(&mut self, index: usize, answer: Answer, now: Instant) {
         self.report_if_slow(index, now);
@@ -518,10 +550,14 @@ impl Coordinator {
         }
         self.bulk -= call.bulk;
         self.joined -= call.copies.len();
-        for ticket in call.copies {
+        for (ticket, _) in call.copies {
             self.context.answer_copy(ticket, answer.clone());
         }
-        self.context.answer(call.ticket, answer);
+        if call.is_reread {
+            self.context.answer_copy(call.ticket, answer);
+        } else {
+            self.context.answer(call.ticket, answer);
+        }
     }
 }
 

@@ -43,6 +43,8 @@ pub enum Purpose {
     Outcome,
     /// Answers that there is no outcome yet.
     Peek,
+    /// Look for a receipt that has just been seen, in case its ID has expired.
+    Reread,
     /// Gives this answer. The receipt was sought in case another copy of the request committed.
     CheckReceipt(Answer),
 }

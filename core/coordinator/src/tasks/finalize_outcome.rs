@@ -74,7 +74,9 @@ impl FinalizeOutcome {
                     let fingerprint = self.request.fingerprint.unwrap_or_default();
                     Some(Receipt { fingerprint, outcome: Outcome::Aborted(error) })
                 }
-                Purpose::Outcome | Purpose::Peek | Purpose::CheckReceipt(_) => None,
+                Purpose::Outcome | Purpose::Peek | Purpose::Reread | Purpose::CheckReceipt(_) => {
+                    None
+                }
             };
             self.may_be_stored = receipt.is_some();
             let request_id = *self.request_id.get_or_insert_with(|| context.new_request_id(clock));
@@ -131,7 +133,7 @@ impl FinalizeOutcome {
         match &self.request.purpose {
             _ if self.is_in_doubt() => Answer::Unknown,
             Purpose::CheckReceipt(otherwise) => otherwise.clone(),
-            Purpose::Abort(_) | Purpose::Outcome | Purpose::Peek => error,
+            Purpose::Abort(_) | Purpose::Outcome | Purpose::Peek | Purpose::Reread => error,
         }
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tallyport_model::Timestamp;
 
-use crate::harness::{Harness, WAITING};
+use crate::harness::{Harness, Kind, WAITING};
 
 /// An ID on shard `b`, made when this many milliseconds had passed.
 fn id(made: u32) -> String {
@@ -128,4 +128,20 @@ fn a_setting_made_by_a_fast_clock_can_be_changed_once_that_clock_is_gone() {
     assert_eq!(harness.run("RETAIN 0"), "retains");
     // Here replies carry no clock, so look at the one that they would carry.
     assert!(harness.shard('b').clock.reading() > Timestamp(0) + Duration::from_secs(6 * 3600));
+}
+
+#[test]
+fn a_copy_that_joins_a_call_is_not_told_an_outcome_that_has_since_expired() {
+    let mut harness = Harness::new();
+    assert_eq!(harness.run("RETAIN 1"), "retains");
+    harness.pass(900);
+    harness.delay(Kind::Decided);
+    let first = harness.send(&transfer(0));
+    harness.pass(300);
+    assert_eq!(harness.run(&format!("OUTCOME {}", id(0))), "Expired");
+    let copies = [(); 2].map(|()| harness.send(&transfer(0)));
+    harness.allow(Kind::Decided);
+    assert_eq!(harness.wait(first), "ok");
+    assert_eq!(copies.map(|ticket| harness.wait(ticket)), ["Expired"; 2]);
+    assert_eq!(harness.run("RETAIN 0"), "retains");
 }
