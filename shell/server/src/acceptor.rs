@@ -46,22 +46,22 @@ const MAX_STRANGERS: usize = 1024;
 const GREET_WITHIN: Duration = Duration::from_secs(5);
 /// How soon to accept again after running out of file descriptors.
 const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// Under a flood a port's queue is never empty, so one pass takes only this many from it.
+const ACCEPTS_PER_PASS: usize = 32;
 
 /// The listening ports, and the peers that have yet to greet. It outlives each run of the node.
 pub struct Acceptor {
     receiver: MailboxReceiver<Notice>,
     notices: VecDeque<Notice>,
-    client_port: TcpListener,
+    client_port: BatchListener,
     takes_clients: bool,
-    peer_port: TcpListener,
+    peer_port: BatchListener,
     /// Through which the pages of `--http` see the node.
     window: Option<Arc<NodeHandle>>,
     strangers: Slab<(PendingPeer, Instant)>,
     max_strangers: usize,
     max_clients: usize,
     clients_so_far: u64,
-    /// Connections are waiting that could not be accepted.
-    stalled: bool,
 }
 
 impl Acceptor {
@@ -82,9 +82,9 @@ impl Acceptor {
         let mut peer_port = nonblocking(ports::listen("--peer-listen", &config.peer_listen)?)?;
         receiver.registry().register(&mut peer_port, PEER_PORT, Interest::READABLE)?;
         Ok(Acceptor {
-            client_port,
+            client_port: BatchListener::new(client_port, CLIENT_PORT),
             takes_clients: false,
-            peer_port,
+            peer_port: BatchListener::new(peer_port, PEER_PORT),
             window: http.map(|listener| web::serve(listener, config.tls().cloned())).transpose()?,
             receiver,
             notices: VecDeque::new(),
@@ -92,7 +92,6 @@ impl Acceptor {
             max_strangers: MAX_STRANGERS.min(files / 16).max(1),
             max_clients: files - files / 4,
             clients_so_far: 0,
-            stalled: false,
         })
     }
 
@@ -100,9 +99,10 @@ impl Acceptor {
     /// its log would wait for that, on top of its request's deadline, when it could use another node.
     pub fn take_clients(&mut self) -> Result<()> {
         if !std::mem::replace(&mut self.takes_clients, true) {
-            ports::start_listening(&self.client_port).context("choose another --listen")?;
+            ports::start_listening(&self.client_port.listener)
+                .context("choose another --listen")?;
             let registry = self.receiver.registry();
-            registry.register(&mut self.client_port, CLIENT_PORT, Interest::READABLE)?;
+            registry.register(&mut self.client_port.listener, CLIENT_PORT, Interest::READABLE)?;
         }
         Ok(())
     }
@@ -128,13 +128,12 @@ impl Acceptor {
         }
         let (mut events, mut mail) = (Events::with_capacity(256), Vec::new());
         while self.notices.is_empty() && Instant::now() < deadline {
-            let has_timers = self.stalled || !self.strangers.is_empty();
-            let limit = if has_timers { RETRY_AFTER } else { deadline - Instant::now() };
+            let next_timeout = (!self.strangers.is_empty()).then_some(RETRY_AFTER);
+            let timers = [self.peer_port.retry_after, self.client_port.retry_after, next_timeout];
+            let limit = timers.into_iter().flatten().fold(deadline - Instant::now(), Ord::min);
             self.receiver.sleep(limit, &mut events, &mut mail);
             self.notices.extend(mail.drain(..));
 
-            let retry = std::mem::take(&mut self.stalled);
-            let knocked = |port| retry || events.iter().any(|event| event.token() == port);
             for event in &events {
                 if let Some((stranger, _)) = self.strangers.get_mut(event.token().0) {
                     stranger.socket.handle_event(event);
@@ -142,14 +141,10 @@ impl Acceptor {
                 }
             }
             self.strangers.retain(|_, (_, since)| since.elapsed() < GREET_WITHIN);
-            while knocked(PEER_PORT)
-                && let Some(stream) = accept(&self.peer_port, &mut self.stalled)
-            {
+            for stream in self.peer_port.accept_batch(&events) {
                 self.admit_stranger(stream, node);
             }
-            while knocked(CLIENT_PORT)
-                && let Some(stream) = accept(&self.client_port, &mut self.stalled)
-            {
+            for stream in self.client_port.accept_batch(&events) {
                 self.admit_client(stream, node);
             }
         }
@@ -213,10 +208,35 @@ impl Acceptor {
     }
 }
 
-fn accept(listener: &TcpListener, stalled: &mut bool) -> Option<TcpStream> {
-    // After any other error, such as having no descriptor, the rest of the queue raises no event.
-    let note = |error: &std::io::Error| *stalled |= error.kind() != ErrorKind::WouldBlock;
-    listener.accept().inspect_err(note).ok().map(|(stream, _)| stream)
+/// A listening port whose queue is taken in batches.
+struct BatchListener {
+    listener: TcpListener,
+    token: Token,
+    /// Set while connections are left in the queue, since those raise no further event.
+    retry_after: Option<Duration>,
+}
+
+impl BatchListener {
+    fn new(listener: TcpListener, token: Token) -> BatchListener {
+        BatchListener { listener, token, retry_after: None }
+    }
+
+    fn accept_batch(&mut self, events: &Events) -> Vec<TcpStream> {
+        let mut batch = Vec::new();
+        if self.retry_after.is_none() && events.iter().all(|event| event.token() != self.token) {
+            return batch;
+        }
+        self.retry_after = loop {
+            if batch.len() == ACCEPTS_PER_PASS {
+                break Some(Duration::ZERO);
+            }
+            match self.listener.accept() {
+                Ok((stream, _)) => batch.push(stream),
+                Err(error) => break (error.kind() != ErrorKind::WouldBlock).then_some(RETRY_AFTER),
+            }
+        };
+        batch
+    }
 }
 
 fn forward_signals(acceptor: Arc<Mailbox<Notice>>) -> Result<()> {
@@ -227,4 +247,25 @@ fn forward_signals(acceptor: Arc<Mailbox<Notice>>) -> Result<()> {
         }
     })?;
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_queue_is_accepted_in_batches_after_a_single_event() {
+        let mut listener = TcpListener::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let (mut poll, mut events) = (mio::Poll::new().unwrap(), Events::with_capacity(1));
+        poll.registry().register(&mut listener, PEER_PORT, Interest::READABLE).unwrap();
+        let connect = |_| std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let _clients: Vec<_> = (0..2 * ACCEPTS_PER_PASS).map(connect).collect();
+        poll.poll(&mut events, None).unwrap();
+
+        let mut port = BatchListener::new(listener, PEER_PORT);
+        assert_eq!(port.accept_batch(&events).len(), ACCEPTS_PER_PASS);
+        assert_eq!(port.retry_after, Some(Duration::ZERO));
+        events.clear();
+        assert!(!port.accept_batch(&events).is_empty());
+    }
 }
