@@ -86,4 +86,8 @@ That machine was too busy for its latencies to mean anything.
 The cure would be a third family for the heads of long strings. A head's family would then depend on its value as well as its name, and that was not built.
 
 A run with 100,000 players was void, because its load stopped with an error when under half was stored, while two other clusters and another engine were loading on the same disk.
-After their restart in 600 MiB those nodes were not healthy within 30 s. The error and the logs were not kept, so neither is explained.
+After their restart in 600 MiB those nodes were not healthy within 30 s. The error and the logs were not kept.
+
+A full disk explains both. That load needs 29 GB for its three copies, and it was repeated on a volume of 9 GB. It stopped with "no answer for a minute", while `status` said that two disks of three were full.
+One node's engine was by then 600 MB behind the others'. After a cold restart in 600 MiB, the nodes were moving leaderships for balance within 5 s, but they were healthy only after 29 s, in which that engine grew by 1.2 GB.
+Neither is a fault of the nodes. The load's error hid the reason, and now quotes the last refusal.

@@ -124,6 +124,8 @@ pub struct Pool<T> {
     resend_timers: VecDeque<(Sent, usize)>,
     /// How long each `OVERLOADED` took to come, from when its copy was sent.
     refusal_latencies: Vec<Duration>,
+    /// The text of the last error that made a request go again.
+    last_error: Vec<u8>,
     /// Requests that are backing off, by when they are due. Their deadlines bound their number.
     resting: BTreeMap<(Instant, u64), Request<T>>,
     rests: u64,
@@ -176,6 +178,7 @@ impl<T> Pool<T> {
             resend_after: cluster.resend_after,
             resend_timers: VecDeque::new(),
             refusal_latencies: Vec::new(),
+            last_error: Vec::new(),
             resting: BTreeMap::new(),
             rests: 0,
             unfinished: 0,
@@ -198,6 +201,11 @@ impl<T> Pool<T> {
 
     pub fn take_refusal_latencies(&mut self) -> impl Iterator<Item = Duration> {
         self.refusal_latencies.drain(..)
+    }
+
+    /// Says why a request may have come back without a reply.
+    pub fn last_error(&self) -> Option<String> {
+        (!self.last_error.is_empty()).then(|| String::from_utf8_lossy(&self.last_error).into())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -406,6 +414,7 @@ impl<T> Pool<T> {
             if health.is_ok() && event.is_readable() {
                 health = link.receive(&mut self.scratch, now, |sent, reply| {
                     if let Some(setback) = Setback::of(reply) {
+                        reply.error().unwrap_or_default().clone_into(&mut self.last_error);
                         setbacks.push((sent, setback, now));
                     } else if let Some(request) = self.in_flight.remove(sent) {
                         ended(request, Some(reply), now);

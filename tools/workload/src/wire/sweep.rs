@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Error, Result};
+use anyhow::{Error, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use super::{Cluster, Command, Kind, Pool, Reply, Request};
@@ -56,16 +56,21 @@ impl Cluster {
                 if pool.is_empty() {
                     break;
                 }
-                let (mut heard, mut verdict) = (0, Ok(()));
+                let (mut heard, mut verdict, mut timed_out) = (0, Ok(()), false);
                 pool.turn(None, |request, reply, _| {
                     heard += 1;
-                    if verdict.is_ok() {
-                        verdict = reply
-                            .context("no answer for a minute; see what `tallyport status` says")
-                            .and_then(|reply| hear(request.purpose, reply));
+                    match reply {
+                        Some(reply) if verdict.is_ok() => verdict = hear(request.purpose, reply),
+                        Some(_) => {}
+                        None => timed_out = true,
                     }
                 })?;
                 verdict?;
+                ensure!(
+                    !timed_out,
+                    "no answer for a minute{}; see what `tallyport status` says",
+                    pool.last_error().map(|it| format!(" but \"{it}\"")).unwrap_or_default()
+                );
                 pool.take_refusal_latencies().for_each(drop);
                 bar.inc(heard);
             }
