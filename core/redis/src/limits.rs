@@ -44,8 +44,8 @@ pub const MAX_PASSWORDS: usize = 4;
 pub const MAX_PATTERNS: usize = 32;
 /// A connection is closed when it has failed to log in this often.
 pub const MAX_FAILED_LOGINS: u8 = 3;
-/// One that has not logged in is closed if it begins a longer command. This also bounds how much of
-/// its input is read ahead, and how much of its output may be unsent.
+/// One that has not logged in is closed if it begins a longer command, or sends more than this in
+/// empty ones. This also bounds how much of its input is read ahead, and of its output is unsent.
 pub const MAX_UNAUTHENTICATED_BYTES: usize = 16 << 10;
 
 /// The most that a connection may have in queued commands and held replies. No further request

@@ -62,6 +62,8 @@ const COMPILED_AHEAD: [&str; 7] = ["txn", "outcome", "peek", "multi", "txid", "e
 /// ```
 pub struct Session {
     parser: Parser,
+    /// The bytes of input that held no command. They get no reply, so nothing else limits them.
+    skipped_before_login: usize,
     client: Client,
     pipeline: Pipeline,
     /// The command that was compiled last.
@@ -90,6 +92,7 @@ impl Session {
         let client = Client { id, ..Client::default() };
         Session {
             parser: Parser::default(),
+            skipped_before_login: 0,
             client,
             pipeline: Pipeline::default(),
             current: Source::default(),
@@ -160,11 +163,19 @@ impl Session {
             }
         }
         self.needs_poll = false;
-        // The length that a command announces counts, so no memory is ever set aside for this one.
-        self.client.closing |= !self.is_logged_in()
-            && self.parser.is_starved()
-            && self.parser.announced_bytes() > MAX_UNAUTHENTICATED_BYTES;
+        self.limit_unauthenticated_input();
         None
+    }
+
+    fn limit_unauthenticated_input(&mut self) {
+        let skipped = self.parser.take_skipped_bytes();
+        if self.is_logged_in() {
+            return;
+        }
+        self.skipped_before_login += skipped;
+        // The length that a command announces counts, so no memory is ever set aside for this one.
+        let announced = if self.parser.is_starved() { self.parser.announced_bytes() } else { 0 };
+        self.client.closing |= announced.max(self.skipped_before_login) > MAX_UNAUTHENTICATED_BYTES;
     }
 
     /// Whether the connection acts as some user. Until it does, it is allowed very little memory.

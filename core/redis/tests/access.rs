@@ -179,6 +179,21 @@ fn a_connection_that_has_not_logged_in_is_closed_for_announcing_a_large_argument
 }
 
 #[test]
+fn only_a_connection_that_has_logged_in_may_send_empty_commands_without_end() {
+    for (empty, is_logged_in) in [("\n", false), ("*0\r\n", false), ("\n", true)] {
+        let mut harness = Harness::with("+@all");
+        if !is_logged_in {
+            harness.say("ACL SETUSER default off; RESET");
+        }
+        for _ in 0..20 {
+            harness.session.receive(empty.repeat(1000).as_bytes(), NOW);
+            assert!(harness.session.poll(NOW).is_none());
+        }
+        assert_eq!(harness.session.is_finished(), !is_logged_in, "{empty:?}");
+    }
+}
+
+#[test]
 fn a_large_write_may_be_pipelined_behind_a_login() {
     let mut harness = Harness::with("+@all ~*");
     harness.say("ACL SETUSER default off; RESET");

@@ -68,6 +68,8 @@ pub struct Parser {
     starved: bool,
     /// The bytes of the large commands that were consumed since this was last taken.
     large_bytes: usize,
+    /// The bytes of the blank lines and empty arrays that were skipped since this was last taken.
+    skipped_bytes: usize,
 }
 
 impl Parser {
@@ -136,6 +138,10 @@ impl Parser {
         std::mem::take(&mut self.large_bytes).min(MAX_REQUEST_BYTES)
     }
 
+    pub fn take_skipped_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.skipped_bytes)
+    }
+
     /// The name of the unfinished command, or nothing if not even that is here.
     pub fn name(&self) -> &[u8] {
         self.word(0)
@@ -177,7 +183,7 @@ impl Parser {
             return Some(State::Line);
         }
         Some(match self.read_number()? {
-            Ok(..=0) => State::Start,
+            Ok(..=0) => self.skip(),
             Ok(count) => State::Length { left: count as usize },
             Err(()) => State::Broken("invalid multibulk length"),
         })
@@ -250,9 +256,15 @@ impl Parser {
         let line = &self.buffer[self.start..self.cursor];
         Some(match inline::split(line, &mut self.words, &mut self.spans) {
             None => State::Broken("unbalanced quotes in request"),
-            Some(()) if self.spans.is_empty() => State::Start,
+            Some(()) if self.spans.is_empty() => self.skip(),
             Some(()) => State::Complete { inline: true },
         })
+    }
+
+    /// Passes over a command that has no words, and so gets no reply.
+    fn skip(&mut self) -> State {
+        self.skipped_bytes += self.cursor - self.start;
+        State::Start
     }
 
     /// Drops the unfinished command, and the rest of it as it arrives.
