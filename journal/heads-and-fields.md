@@ -3,7 +3,8 @@
 [larger-than-memory](larger-than-memory.md) ended with five to seven device reads a trade, and blamed the inventories' fields. That was wrong. Counting the reads by kind of row showed that
 five in six were for wallets and for hashes' heads. Each is a few dozen bytes in a block of other people's items, so no cache could hold them.
 
-The aim was `peak` within budget at 15,000 a second, with at most 2 device reads a trade, for 600,000 players in 600 MiB a node. **The reads are met. The budget is missed by far.**
+The aim was `peak` within budget at 15,000 a second, with at most 2 device reads a trade, for 600,000 players in 600 MiB a node. **The budget is missed.** It holds to about 9,000 a second in short runs and 6,750 for a minute, against 6,000 for `68ee86e`.
+A trade takes under two reads at first, but nearly three after some minutes of trading. See [the second attempt](#where-the-time-goes).
 
     CONFINE=600M THREADS=3 NODE_FLAGS="--memory 512MiB" scripts/bench peak --players 600000 --filler 0 --rate 15000
 
@@ -70,6 +71,49 @@ Now the first write to enter a page fills the rest of it with zeros ([`files.rs`
 
 This also takes a device read out of most commits' path, so the first table should be measured again. A miss still delays a hit that is pipelined behind it on one connection,
 and a hash that is cached by the engine but not by its leader may queue for a reader with the misses.
+
+## Where the time goes
+
+This is a second attempt, at `ba21279` without profile-guided optimisation. At 15,000 a second a trade and its five reads took 720 µs, which is 11 of the 12 cores.
+Five seconds of `perf record -g` on one node of a busy Intel machine divide that as follows.
+
+| thread | stage | µs a trade |
+|---|---|--:|
+| workers | the protocol, sockets, copying and allocation | 210 |
+| | polling, yielding and being preempted | 85 |
+| | lookups in RocksDB that need no device, mostly of heads, and in the stage | 60 |
+| | filling, searching and evicting the leaders' caches | 30 |
+| | waking readers and siblings | 12 |
+| readers, for 1.8 reads | RocksDB's lookups and iterators, with their allocations and copies | 110 |
+| | going to sleep and waking, for a job and again for the device | 35 |
+| | the page cache, its reclaim and the block layer | 45 |
+| others | the log, the stage, flushes and compaction | 110 |
+
+So a read from the device costs about 100 µs, and only a quarter of that is the kernel's I/O. No stage is large enough for its removal to leave the cores idle, which a read p99 of 5 ms needs.
+The device matters too. It served 49,000 reads a second at most on that machine, and 90,000 to 100,000 on the next, and the three nodes share it.
+
+The rates below are from a quiet AMD machine, loaded and restarted as above. Each cell has the read p99 in ms of two runs of 8 s, where the budget is 5. The rates rose in turn on one cluster.
+
+| offered a second | `68ee86e` | `ba21279` | with time slices of 100 µs for workers and readers | with those and `--memory 600MiB` |
+|--:|--:|--:|--:|--:|
+| 4,500 | 4.1, 3.5 | 4.0, 2.6 | 3.7, 2.9 | |
+| 6,000 | 6.4, 4.0 | 2.6, 2.2 | 3.8, 3.3 | 4.7, 5.2 |
+| 9,000 | 10.3, 10.6 | **3.1, 4.0** | 5.7, 3.9 | 4.8, 4.8 |
+| 12,000 | | 8.8, 13.1 | 11.0, 11.3 | 6.5, 12.9 |
+| 15,000 | | 24.7, 19.5 | 133, 67 | 15.8, 35.3 |
+| the readers' reads a trade | 2.9 to 5.1 | 1.4 to 2.5 | 1.8 to 2.7 | 1.5 to 2.4 |
+
+Then came single runs of 60 s. `68ee86e` held 6,000 with a read p99 of 4.5 ms. `ba21279`, with the short slices, missed at 9,000 with 5.7 ms and held 6,750 with 3.0. It was not run for a minute without them.
+The answers of these runs were not checked.
+
+- **Shorter time slices did not help,** though they had seemed to on the busy machine. They were set from outside the process, and always ran second.
+- **Larger caches barely help.** Players are drawn so evenly that leaders' caches of 130 MiB in place of 40 only took the reads from about 1.9 to 1.75.
+- **Nor would a faster device be enough.** With every file in the page cache, the readers took 130 µs in place of 180, and at 15,000 a second the read p99 of most seconds was still above 5 ms.
+- **Reads grow with the age of the data,** from 1.4 to 2.8 a trade over ten minutes of trading. The count is of system calls, so it includes any that the page cache served.
+  The likely cause is that an inventory's changed fields spread over the levels, each of which a whole read must visit. That was not confirmed.
+
+The design left to try stores a small hash as one row in the engine, while the log still carries only the changed fields. A whole read would then be one lookup in one file, with no iterator.
+Followers would have to merge the changes at compaction. It was not built.
 
 ## A cold restart
 
