@@ -1,7 +1,7 @@
 # Admission control, driven by reported pressure
 
 **Conclusion.** Each worker and each lock reports how long work waits for it, and one kind of limiter follows that report. The rate now stays level through five minutes of overload, a fault's backlog is gone in about 4 seconds, and hot keys work on 22 machines and on 400 simulated ones.
-Several aims were missed. Of simulated overload seeds that were never used for tuning, 43 of 138 fail. `scripts/overload` passes about one seed in ten, and the number of mechanisms was not halved. [Shared connections](shared-connection-overload.md) have an entry of their own.
+Several aims were missed. Of simulated overload seeds that were never used for tuning, 45 of 141 fail. `scripts/overload` passes about one seed in ten, and the number of mechanisms was not halved. [Shared connections](shared-connection-overload.md) have an entry of their own.
 
 **The problem.** [The previous design](admission-control.md) sized each window from its own round trips, which included the queue that the other coordinators had made. On nine machines at 1.8 times capacity, commits fell from 142,000 a second to 44,000 in 110 seconds.
 Every window also had a floor of 2 or 4 requests, so what could converge on one key grew with the cluster.
@@ -69,13 +69,13 @@ A slow reply from a worker that was not busy counted as the sign of a fault, who
 | without it, as now | 75,000 | 109 ms | 81 to 100 ms |
 | with no waiting out of faults at all | 81,000 | 99 ms | 72 to 95 ms |
 
-The last row is within the noise of the second. When one node was delayed by 100 ms, the first and last designs both cleared the backlog in 3 seconds, but the last refused 89,000 requests on the way, against 32. The delay was not repeated with the design that was chosen. Nor was the five-minute surge at 752,000 a second.
+The last row is within the noise of the second. When one node was delayed by 100 ms, the first and last designs both cleared the backlog in 3 seconds, but the last refused 89,000 requests on the way, against 32. The chosen design took 2 seconds, and refused 426. The five-minute surge at 752,000 a second was not repeated.
 
 ### Why simulated seeds fail
 
-Of seeds 0 to 191, 57 failed, and now 46 of the 187 that finished do. The seeds from 1008 to 1151 were run once, and 43 of the 138 that finished fail. A third of those are large clusters, against a quarter of the first set. Nearly all of the failures have hot keys.
+Of seeds 0 to 191, 57 failed, and now 47 do, and 4 long ones did not finish in the time allowed. The seeds from 1008 to 1151 were run once, and 45 of the 141 that finished fail. A third of those are large clusters, against a quarter of the first set. Nearly all of the failures have hot keys.
 
-- **A delayed node** is the largest group. Hot keys sell almost nothing until its leaders have moved, which took 1.2 to 2.5 seconds. The cluster then has about 45% to spare, so the backlog needs 3 to 5 seconds more, and the check allows 5 in all. A node is now suspected after two periods in which its every answer was very late, and not three. That took this group from 18 of 24 small clusters to 12, or 14 with the sign above removed.
+- **A delayed node** is the largest group. Hot keys sell almost nothing until its leaders have moved, which took 1.2 to 2.5 seconds. The cluster then has about 45% to spare, so the backlog needs 3 to 5 seconds more, and the check allows 5 in all. A node is now suspected after two periods in which its every answer was very late, and not three. That took this group from 18 of 24 small clusters to 11.
 - **A death or a pause where packets take 3 ms.** The 4 ms target keeps batches small, and in seed 171 two nodes served 850 a second of the 1,233 that were offered.
 - **Surges of bundles and of mixed transactions,** whose waits for locks alone exceed the 100 ms that the check allows.
 

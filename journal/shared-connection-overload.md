@@ -27,7 +27,7 @@ These are surges of 20 seconds on three nodes of one core, one run each, on virt
 | `drop --fee --numbered --multiplex --unordered` | 109% | 71% | 100 and 83 ms |
 | `drop --bundle --numbered --multiplex --unordered` | 57% | not run | 94 ms |
 
-Every second of every run committed at least 4,000 trades. Before the change, each of three such runs had seconds with none. Surges of five minutes were not run.
+Every second of every run committed about 4,000 trades or more. Nine machines that were offered 160,000 a second with `--multiplex` committed a steady 49,000, against 75,000 with `ASYNC`, with a median of 89 ms. Before the change, each of three such runs had seconds with none. Surges of five minutes were not run.
 Without `UNORDERED`, purchases of one item run one at a time on each connection, and the two `drop` patterns could hardly sustain 40% of their closed loop's rate in an open one. Bundles need more than 100 ms of work in flight, so the short pipeline costs them rate.
 
 ## Bulk loads
