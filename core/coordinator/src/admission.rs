@@ -338,7 +338,7 @@ impl Admission {
     pub fn note_race(&mut self, workers: Pressure, tuning: &Tuning, now: Instant) -> bool {
         let has_time = workers.ratio() * HOT_KEY_BIAS < 1.0;
         if has_time {
-            self.racing_until = now + 2 * tuning.quiet;
+            self.racing_until = now + 2 * tuning.ping_delay;
         }
         has_time
     }
@@ -350,7 +350,7 @@ impl Admission {
     /// A shard is silent, or an intent has stalled behind its writer. That is taken for the cause of
     /// any backlog, unless there was an overload well before it.
     pub fn note_fault(&mut self, is_outage: bool, tuning: &Tuning, now: Instant) {
-        if !self.is_overloaded(now) || now - self.overload.start < tuning.resend {
+        if !self.is_overloaded(now) || now - self.overload.start < tuning.resend_timeout {
             self.backlog.note_fault(tuning, now);
             (self.overload.end, self.general) = (now, Overload::default());
         }
@@ -403,8 +403,8 @@ impl Admission {
         let is_paced = matches!(resource, Resource::Shard(_) | Resource::Key { .. })
             || !queue.requests.is_empty();
         // A stall must not be multiplied into a still longer pause.
-        match window.pause_after(permit.cost, latency.min(tuning.quiet)).filter(|_| is_paced) {
-            Some(pause) => self.pausing.push((now + pause.min(tuning.resend), permit)),
+        match window.pause_after(permit.cost, latency.min(tuning.ping_delay)).filter(|_| is_paced) {
+            Some(pause) => self.pausing.push((now + pause.min(tuning.resend_timeout), permit)),
             None => self.release(permit),
         }
     }
@@ -524,7 +524,7 @@ impl Admission {
         now: Instant,
     ) {
         let queue = &mut self.limiters[id.0 as usize].queue;
-        if now - queue.last_served.max(queue.formed) >= tuning.resend {
+        if now - queue.last_served.max(queue.formed) >= tuning.resend_timeout {
             self.backlog.last_outage = now;
         }
         let is_excused = outage.is_some() || self.backlog.is_under_way(now);
@@ -544,7 +544,7 @@ impl Admission {
         // nobody is joining: no copies are coming, and its refusals would make room for no one.
         let is_stale = queue.requests.len() > SHORT_QUEUE
             && queue.requests.first().is_some_and(|it| !it.is_pipelined)
-            && queue.requests.last().is_some_and(|it| now - it.arrived < tuning.quiet)
+            && queue.requests.last().is_some_and(|it| now - it.arrived < tuning.ping_delay)
             && now - queue.formed.max(self.backlog.last_outage) >= tuning.queue_timeout;
         let timeout = match outage {
             Some(outage) if outage >= tuning.outage_timeout() => tuning.ping_timeout(),
@@ -590,7 +590,7 @@ impl Admission {
     }
 
     fn forget_cold_keys(&mut self, tuning: &Tuning, now: Instant) {
-        if now - self.keys_pruned < tuning.heat || !self.freed.is_empty() {
+        if now - self.keys_pruned < tuning.hot_key_ttl || !self.freed.is_empty() {
             return;
         }
         self.keys_pruned = now;
@@ -598,7 +598,7 @@ impl Admission {
             table.retain(|_, id| {
                 let Limiter { window, reported, is_listed, .. } = &self.limiters[id.0 as usize];
                 let is_needed =
-                    now - *reported < tuning.heat || window.in_flight() > 0 || *is_listed;
+                    now - *reported < tuning.hot_key_ttl || window.in_flight() > 0 || *is_listed;
                 if !is_needed {
                     self.limiters.remove(id.0 as usize);
                 }
@@ -625,9 +625,9 @@ impl Admission {
         }
         let queued: usize = expected.iter().map(|(_, waiting)| waiting).sum();
         verify!(queued == self.queued, "{queued} calls are queued, not {}", self.queued);
-        for (place, Limiter { resource, window, queue, is_listed, .. }) in &self.limiters {
+        for (index, Limiter { resource, window, queue, is_listed, .. }) in &self.limiters {
             let (in_flight, waiting) = (window.in_flight(), queue.requests.len());
-            verify!((in_flight, waiting) == expected[place], "{resource:?} has lost count");
+            verify!((in_flight, waiting) == expected[index], "{resource:?} has lost count");
             verify!(window.limit() > 0.0, "{resource:?} has a limit of {}", window.limit());
             verify!(waiting == 0 || *is_listed, "no sweep will find the queue for {resource:?}");
             verify!(waiting == 0 || in_flight > 0, "requests wait for {resource:?}, which is idle");

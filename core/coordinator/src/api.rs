@@ -57,11 +57,11 @@ pub struct Tuning {
     /// for a busy thread to get round to reading the request and writing the reply.
     pub reply_timeout: Duration,
     /// How long a message may go unanswered before it is presumed lost.
-    pub resend: Duration,
+    pub resend_timeout: Duration,
     /// How long a shard may be silent before its leader is pinged.
-    pub quiet: Duration,
+    pub ping_delay: Duration,
     /// How long a leader ping may go unanswered before that leader is given up.
-    pub unanswered: Duration,
+    pub leader_timeout: Duration,
     /// A write goes only to shards that were heard from as recently as this.
     pub leader_ttl: Duration,
     /// A Decide goes only to an anchor that has shown a majority since this long before the Prepares.
@@ -69,11 +69,11 @@ pub struct Tuning {
     /// How long `OUTCOME` lets a transaction that may be under way finish, before it fences the ID.
     pub fence_delay: Duration,
     /// How long a key counts as hot after a shard last said so.
-    pub heat: Duration,
+    pub hot_key_ttl: Duration,
     /// How often the shards are told that a pin is still wanted.
     pub pin_renewal_interval: Duration,
     /// How often the coordinator checks all of these timers.
-    pub sweep: Duration,
+    pub sweep_interval: Duration,
     /// A write of more bytes than this is large.
     pub large: usize,
     /// How many bytes of large writes may be under way, and how many of large replies.
@@ -107,15 +107,15 @@ impl Default for Tuning {
         Tuning {
             deadline: ms(2000),
             reply_timeout: ms(600),
-            resend: ms(500),
-            quiet: ms(100),
-            unanswered: ms(250),
+            resend_timeout: ms(500),
+            ping_delay: ms(100),
+            leader_timeout: ms(250),
             leader_ttl: ms(500),
             majority_ttl: ms(5),
             fence_delay: ms(100),
-            heat: ms(3000),
+            hot_key_ttl: ms(3000),
             pin_renewal_interval: ms(1000),
-            sweep: ms(10),
+            sweep_interval: ms(10),
             large: 128 << 10,
             large_bytes_limit: 2 << 20,
             initial_window: 16,
@@ -136,12 +136,12 @@ impl Tuning {
     /// How long a shard may be pinged in vain before its requests are refused. It is short of the
     /// deadline, so that the commands behind a refused one on its connection still have time to run.
     pub(crate) fn outage_timeout(&self) -> Duration {
-        self.deadline.saturating_sub(3 * self.quiet)
+        self.deadline.saturating_sub(3 * self.ping_delay)
     }
 
     /// How long a request for such a shard still waits, in case a ping finds that it is back.
     pub(crate) fn ping_timeout(&self) -> Duration {
-        3 * self.sweep
+        3 * self.sweep_interval
     }
 }
 

@@ -74,7 +74,7 @@ impl TaskContext {
     /// Whether a message has yet to be sent, or will probably never be answered.
     pub fn is_due(&self, shard: GroupId, sent: Option<Sent>, now: Instant) -> bool {
         sent.is_none_or(|sent| {
-            self.routes.is_overdue(shard, sent, self.tuning.resend, now)
+            self.routes.is_overdue(shard, sent, self.tuning.resend_timeout, now)
                 || self.routes.leader_changed_since(shard, sent)
         })
     }
@@ -82,7 +82,7 @@ impl TaskContext {
     /// Whether a Prepare will probably never be answered. One that is known to be waiting for a lock
     /// is given longer, since its shard will answer when it has waited long enough.
     pub fn is_lost(&self, batch: &ShardBatch, now: Instant) -> bool {
-        let timeout = self.tuning.resend * if batch.is_waiting { 2 } else { 1 };
+        let timeout = self.tuning.resend_timeout * if batch.is_waiting { 2 } else { 1 };
         batch.sent.is_some_and(|sent| {
             self.routes.is_overdue(batch.shard, sent, timeout, now)
                 || self.routes.leader_changed_since(batch.shard, sent)

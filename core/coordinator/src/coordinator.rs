@@ -233,7 +233,7 @@ impl Coordinator {
             ToCoordinator::Hot { key, heat: rate, rank } => {
                 self.admission.note_key(&key, false, tuning, now);
                 if rate > 0 {
-                    hot_keys.note(key, rate, now, tuning.heat);
+                    hot_keys.note(key, rate, now, tuning.hot_key_ttl);
                     hot_keys.note_rank(shard, rank, now);
                 }
                 return;
@@ -306,7 +306,7 @@ impl Coordinator {
         }
         self.context.renew_pins(now);
         let TaskContext { routes, tuning, effects, .. } = &mut self.context;
-        self.next_sweep = now + tuning.sweep;
+        self.next_sweep = now + tuning.sweep_interval;
         routes.sweep(now, tuning, effects);
 
         for (index, serial) in std::mem::take(&mut self.to_poll) {
@@ -341,7 +341,8 @@ impl Coordinator {
         if !routine {
             routes.reach(shard, Duration::MAX, clock.now(), effects);
         }
-        if routes.leader(shard).is_none() && routes.silence(shard, clock.now()) >= tuning.quiet {
+        if routes.leader(shard).is_none() && routes.silence(shard, clock.now()) >= tuning.ping_delay
+        {
             return None;
         }
         if routine { routes.guess(shard) } else { Some(routes.address(shard, clock.now())?.0) }
@@ -369,7 +370,7 @@ impl Coordinator {
 
     /// The keys that shards have lately called hot, hottest first, with their requests a second.
     pub fn hot_keys(&self, now: Instant) -> Vec<(Blob, u32)> {
-        self.context.hot_keys.hottest(now, self.context.tuning.heat)
+        self.context.hot_keys.hottest(now, self.context.tuning.hot_key_ttl)
     }
 
     /// Hands a call its reply, if there is one, and runs its task until it must wait or has an
@@ -471,7 +472,7 @@ impl Coordinator {
     /// A shard that has only just been pinged is not to blame, since the call's time went elsewhere.
     fn error_for_giving_up_on(&self, shard: GroupId, now: Instant) -> Answer {
         let has_just_been_pinged =
-            self.context.routes.silence(shard, now) < self.context.tuning.unanswered;
+            self.context.routes.silence(shard, now) < self.context.tuning.leader_timeout;
         if has_just_been_pinged || self.is_only_busy(shard, now) {
             Answer::Overloaded
         } else {

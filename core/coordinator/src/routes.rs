@@ -210,7 +210,8 @@ impl Routes {
 
     /// Pings the shards that owe an answer, and gives up the leaders that have ignored their pings.
     pub fn sweep(&mut self, now: Instant, tuning: &Tuning, effects: &mut Vec<Effect>) {
-        let silent = self.watched.iter().filter(|&&it| self.silence(it, now) >= tuning.sweep);
+        let silent =
+            self.watched.iter().filter(|&&it| self.silence(it, now) >= tuning.sweep_interval);
         let slowdown = silent.count().div_ceil(FEW_SILENT).clamp(1, MAX_PING_SLOWDOWN) as u32;
         for shard in std::mem::take(&mut self.watched) {
             let route = &mut self.routes[usize::from(shard.0)];
@@ -222,10 +223,10 @@ impl Routes {
             };
             self.watched.push(shard);
             let due = match route.pinged {
-                None => now - unanswered_since >= tuning.quiet,
+                None => now - unanswered_since >= tuning.ping_delay,
                 Some((first, _))
                     if route.leader.is_some()
-                        && now - first >= route.scaled_timeout(tuning.unanswered, now) =>
+                        && now - first >= route.scaled_timeout(tuning.leader_timeout, now) =>
                 {
                     coverage::reached("a silent leader is given up");
                     route.suspect = route.leader;
@@ -240,8 +241,13 @@ impl Routes {
                     let is_urgent = route.leader.is_none()
                         && !route.is_untried()
                         && slowdown == 1
-                        && (now - first < tuning.quiet || about_to_refuse);
-                    now - last >= if is_urgent { tuning.sweep } else { tuning.quiet * slowdown }
+                        && (now - first < tuning.ping_delay || about_to_refuse);
+                    now - last
+                        >= if is_urgent {
+                            tuning.sweep_interval
+                        } else {
+                            tuning.ping_delay * slowdown
+                        }
                 }
             };
             if due {

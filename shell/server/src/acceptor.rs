@@ -42,10 +42,10 @@ const CLIENT_PORT: Token = Token(usize::MAX - 1);
 const PEER_PORT: Token = Token(usize::MAX - 2);
 
 /// With this many connections yet to greet, a new one displaces the oldest.
-const MAX_STRANGERS: usize = 1024;
-const GREET_WITHIN: Duration = Duration::from_secs(5);
+const MAX_PENDING_PEERS: usize = 1024;
+const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
 /// How soon to accept again after running out of file descriptors.
-const RETRY_AFTER: Duration = Duration::from_millis(100);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Under a flood a port's queue is never empty, so one pass takes only this many from it.
 const ACCEPTS_PER_PASS: usize = 32;
 
@@ -57,11 +57,11 @@ pub struct Acceptor {
     takes_clients: bool,
     peer_port: BatchListener,
     /// Through which the pages of `--http` see the node.
-    window: Option<Arc<NodeHandle>>,
-    strangers: Slab<(PendingPeer, Instant)>,
-    max_strangers: usize,
+    node_handle: Option<Arc<NodeHandle>>,
+    pending_peers: Slab<(PendingPeer, Instant)>,
+    max_pending_peers: usize,
     max_clients: usize,
-    clients_so_far: u64,
+    last_client_id: u64,
 }
 
 impl Acceptor {
@@ -85,13 +85,15 @@ impl Acceptor {
             client_port: BatchListener::new(client_port, CLIENT_PORT),
             takes_clients: false,
             peer_port: BatchListener::new(peer_port, PEER_PORT),
-            window: http.map(|listener| web::serve(listener, config.tls().cloned())).transpose()?,
+            node_handle: http
+                .map(|listener| web::serve(listener, config.tls().cloned()))
+                .transpose()?,
             receiver,
             notices: VecDeque::new(),
-            strangers: Slab::new(),
-            max_strangers: MAX_STRANGERS.min(files / 16).max(1),
+            pending_peers: Slab::new(),
+            max_pending_peers: MAX_PENDING_PEERS.min(files / 16).max(1),
             max_clients: files - files / 4,
-            clients_so_far: 0,
+            last_client_id: 0,
         })
     }
 
@@ -113,8 +115,8 @@ impl Acceptor {
 
     /// Drops a node whose workers have exited, and their unread notices. Signals are kept.
     pub fn forget_workers(&mut self) {
-        if let Some(window) = &self.window {
-            window.attach(Weak::new());
+        if let Some(node_handle) = &self.node_handle {
+            node_handle.attach(Weak::new());
         }
         let is_signal = |notice: &Notice| matches!(notice, Notice::Terminate | Notice::Interrupt);
         self.notices.retain(is_signal);
@@ -123,26 +125,26 @@ impl Acceptor {
 
     /// Accepts connections until there is a notice, or until `deadline`.
     pub fn serve(&mut self, node: &Arc<Shared>, deadline: Instant) -> Option<Notice> {
-        if let Some(window) = &self.window {
-            window.attach(Arc::downgrade(node));
+        if let Some(node_handle) = &self.node_handle {
+            node_handle.attach(Arc::downgrade(node));
         }
         let (mut events, mut mail) = (Events::with_capacity(256), Vec::new());
         while self.notices.is_empty() && Instant::now() < deadline {
-            let next_timeout = (!self.strangers.is_empty()).then_some(RETRY_AFTER);
-            let timers = [self.peer_port.retry_after, self.client_port.retry_after, next_timeout];
+            let next_timeout = (!self.pending_peers.is_empty()).then_some(ACCEPT_RETRY_DELAY);
+            let timers = [self.peer_port.retry_delay, self.client_port.retry_delay, next_timeout];
             let limit = timers.into_iter().flatten().fold(deadline - Instant::now(), Ord::min);
             self.receiver.sleep(limit, &mut events, &mut mail);
             self.notices.extend(mail.drain(..));
 
             for event in &events {
-                if let Some((stranger, _)) = self.strangers.get_mut(event.token().0) {
-                    stranger.socket.handle_event(event);
+                if let Some((peer, _)) = self.pending_peers.get_mut(event.token().0) {
+                    peer.socket.handle_event(event);
                     self.read_greeting(event.token().0, node);
                 }
             }
-            self.strangers.retain(|_, (_, since)| since.elapsed() < GREET_WITHIN);
+            self.pending_peers.retain(|_, (_, since)| since.elapsed() < GREETING_TIMEOUT);
             for stream in self.peer_port.accept_batch(&events) {
-                self.admit_stranger(stream, node);
+                self.admit_peer(stream, node);
             }
             for stream in self.client_port.accept_batch(&events) {
                 self.admit_client(stream, node);
@@ -164,8 +166,8 @@ impl Acceptor {
         let (worker, count) =
             counts.min_by_key(|(_, count)| count.load(Relaxed)).expect("a worker");
         count.fetch_add(1, Relaxed);
-        self.clients_so_far += 1;
-        let (socket, id) = (Socket::new(stream).with_tls(tunnel), self.clients_so_far);
+        self.last_client_id += 1;
+        let (socket, id) = (Socket::new(stream).with_tls(tunnel), self.last_client_id);
         match node.config.security {
             Some(_) => node.tls_handshaker.send(Some(PendingClient {
                 socket,
@@ -177,31 +179,33 @@ impl Acceptor {
         }
     }
 
-    fn admit_stranger(&mut self, stream: TcpStream, node: &Shared) {
+    fn admit_peer(&mut self, stream: TcpStream, node: &Shared) {
         let Ok(tunnel) = node.config.tls().map(NodeTls::accept_peer).transpose() else { return };
-        if self.strangers.len() >= self.max_strangers {
-            let oldest = self.strangers.iter().min_by_key(|(_, (_, since))| *since);
-            self.strangers.remove(oldest.expect("there are many").0);
+        if self.pending_peers.len() >= self.max_pending_peers {
+            let oldest = self.pending_peers.iter().min_by_key(|(_, (_, since))| *since);
+            self.pending_peers.remove(oldest.expect("there are many").0);
         }
         let mut socket = Socket::new(stream).with_tls(tunnel);
-        if socket.register(self.receiver.registry(), Token(self.strangers.vacant_key())).is_ok() {
-            self.strangers.insert((PendingPeer::new(socket), Instant::now()));
+        if socket.register(self.receiver.registry(), Token(self.pending_peers.vacant_key())).is_ok()
+        {
+            self.pending_peers.insert((PendingPeer::new(socket), Instant::now()));
         }
     }
 
     /// Once a pending peer's greeting is accepted, gives the peer to the worker that owns its lane.
     fn read_greeting(&mut self, key: usize, node: &Shared) {
-        let Some(greeting) = self.strangers[key].0.listen(&node.address_book).transpose() else {
+        let Some(greeting) = self.pending_peers[key].0.listen(&node.address_book).transpose()
+        else {
             return;
         };
-        let (mut stranger, _) = self.strangers.remove(key);
+        let (mut peer, _) = self.pending_peers.remove(key);
         match greeting {
             Err(error) => tracing::debug!("refused a connection to the peer port: {error}"),
             Ok(hello) => {
                 let rank = node.address_book.rank_of(hello.from).unwrap_or(0);
                 let owner = hello.lane.owner(rank, node.config.threads);
-                if stranger.socket.deregister(self.receiver.registry()).is_ok() {
-                    node.mailbox(owner).send(Mail::Peer(Box::new(stranger.into_accepted(hello))));
+                if peer.socket.deregister(self.receiver.registry()).is_ok() {
+                    node.mailbox(owner).send(Mail::Peer(Box::new(peer.into_accepted(hello))));
                 }
             }
         }
@@ -213,26 +217,28 @@ struct BatchListener {
     listener: TcpListener,
     token: Token,
     /// Set while connections are left in the queue, since those raise no further event.
-    retry_after: Option<Duration>,
+    retry_delay: Option<Duration>,
 }
 
 impl BatchListener {
     fn new(listener: TcpListener, token: Token) -> BatchListener {
-        BatchListener { listener, token, retry_after: None }
+        BatchListener { listener, token, retry_delay: None }
     }
 
     fn accept_batch(&mut self, events: &Events) -> Vec<TcpStream> {
         let mut batch = Vec::new();
-        if self.retry_after.is_none() && events.iter().all(|event| event.token() != self.token) {
+        if self.retry_delay.is_none() && events.iter().all(|event| event.token() != self.token) {
             return batch;
         }
-        self.retry_after = loop {
+        self.retry_delay = loop {
             if batch.len() == ACCEPTS_PER_PASS {
                 break Some(Duration::ZERO);
             }
             match self.listener.accept() {
                 Ok((stream, _)) => batch.push(stream),
-                Err(error) => break (error.kind() != ErrorKind::WouldBlock).then_some(RETRY_AFTER),
+                Err(error) => {
+                    break (error.kind() != ErrorKind::WouldBlock).then_some(ACCEPT_RETRY_DELAY);
+                }
             }
         };
         batch
@@ -264,7 +270,7 @@ mod tests {
 
         let mut port = BatchListener::new(listener, PEER_PORT);
         assert_eq!(port.accept_batch(&events).len(), ACCEPTS_PER_PASS);
-        assert_eq!(port.retry_after, Some(Duration::ZERO));
+        assert_eq!(port.retry_delay, Some(Duration::ZERO));
         events.clear();
         assert!(!port.accept_batch(&events).is_empty());
     }

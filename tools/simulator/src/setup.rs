@@ -129,9 +129,9 @@ fn shrunken_tuning(rng: &mut SeededRng) -> Tuning {
         placement.quiet_interval_per_node => [seconds(1)];
 
         coordinator.deadline => [millis(1500)];
-        coordinator.resend => [millis(100)];
+        coordinator.resend_timeout => [millis(100)];
         coordinator.fence_delay => [millis(0), millis(5)];
-        coordinator.heat => [millis(100)];
+        coordinator.hot_key_ttl => [millis(100)];
         coordinator.majority_ttl => [millis(0)];
         coordinator.max_request_bytes => [200_000];
         coordinator.large => [40];

@@ -26,11 +26,11 @@ pub struct FaultBacklog {
 
 impl FaultBacklog {
     pub fn note_fault(&mut self, tuning: &Tuning, now: Instant) {
-        if now >= self.ends && now - self.last_sign >= tuning.resend {
+        if now >= self.ends && now - self.last_sign >= tuning.resend_timeout {
             self.first_sign = now;
         }
         self.last_sign = now;
-        let length = (now - self.first_sign + tuning.quiet).min(tuning.deadline);
+        let length = (now - self.first_sign + tuning.ping_delay).min(tuning.deadline);
         self.ends = self.first_sign + length * RECOVERY_FACTOR;
     }
 

@@ -84,7 +84,7 @@ impl Window {
         let needed = (HEADROOM * self.usage).max(self.initial);
         // What is not needed fades, or a surge would begin with the windows of the last one.
         let elapsed = now - std::mem::replace(&mut self.adjusted, now);
-        let kept = 1.0 - (elapsed.as_secs_f32() / tuning.resend.as_secs_f32()).min(1.0);
+        let kept = 1.0 - (elapsed.as_secs_f32() / tuning.resend_timeout.as_secs_f32()).min(1.0);
         let ceiling = needed + (self.limit - needed).max(0.0) * kept;
         self.limit = limit.min(ceiling).min(tuning.max_window as f32).max(MIN_LIMIT);
     }

@@ -92,9 +92,9 @@ impl Coordinator {
     }
 
     /// Starts a call, queues it or refuses it. Returns its progress, unless it is to be polled.
-    pub(super) fn admit(&mut self, place: usize, clock: &mut Clock) -> Option<Progress> {
+    pub(super) fn admit(&mut self, index: usize, clock: &mut Clock) -> Option<Progress> {
         let now = clock.now();
-        let Call { admission: call, task, submitted, serial, bulk, .. } = &mut self.calls[place];
+        let Call { admission: call, task, submitted, serial, bulk, .. } = &mut self.calls[index];
         let (limiters, cost): (Limiters, _) = match call.large {
             Some((resource, bytes)) => (self.admission.find(resource).into_iter().collect(), bytes),
             None => (task.limiters(&self.admission), 1),
@@ -122,48 +122,48 @@ impl Coordinator {
                 let request = QueuedRequest {
                     arrived,
                     serial: *serial,
-                    call: place,
+                    call: index,
                     cost,
                     is_pipelined: call.is_pipelined,
                 };
-                if arrived - *submitted > tuning.sweep {
-                    self.queued_late.insert((*submitted, place));
+                if arrived - *submitted > tuning.sweep_interval {
+                    self.queued_late.insert((*submitted, index));
                 }
                 self.admission.enqueue(id, request, now);
                 call.queued = Some((id, request));
                 if let Resource::Key { .. } = self.admission.resource(id) {
-                    self.add_racer(place, clock);
+                    self.add_racer(index, clock);
                 }
                 None
             }
-            Some(id) => Some(self.shed(place, id, now)),
+            Some(id) => Some(self.shed(index, id, now)),
         }
     }
 
     /// As [`Coordinator::admit`], for a call that has found that its messages are large.
     pub(super) fn admit_large(
         &mut self,
-        place: usize,
+        index: usize,
         room: (Resource, usize),
         clock: &mut Clock,
     ) -> Option<Progress> {
-        self.release_permits(place, |_, _| true);
-        let call = &mut self.calls[place].admission;
+        self.release_permits(index, |_, _| true);
+        let call = &mut self.calls[index].admission;
         (call.large, call.first_queued, call.queues_passed) = (Some(room), None, 0);
-        self.admit(place, clock)
+        self.admit(index, clock)
     }
 
     /// Refuses a call for which this limiter has no room.
-    fn shed(&mut self, place: usize, id: LimiterId, now: Instant) -> Progress {
+    fn shed(&mut self, index: usize, id: LimiterId, now: Instant) -> Progress {
         coverage::reached("a request is shed");
         let error = self.refusal(id, now);
-        self.calls[place].task.shed(error, &self.context)
+        self.calls[index].task.shed(error, &self.context)
     }
 
     /// The answer to a request for which this limiter has no room.
     fn refusal(&self, id: LimiterId, now: Instant) -> Answer {
         let is_down =
-            |shard| outage(&self.context.routes, shard, self.context.tuning.unanswered, now);
+            |shard| outage(&self.context.routes, shard, self.context.tuning.leader_timeout, now);
         match self.admission.resource(id) {
             Resource::Shard(shard)
                 if is_down(shard).is_some() && !self.is_only_busy(shard, now) =>
@@ -176,30 +176,30 @@ impl Coordinator {
 
     /// Starts the queued calls for which there is now room.
     pub(super) fn start_admitted(&mut self, clock: &mut Clock) {
-        while let Some(place) = self.admission.next_admitted(&self.context.tuning, clock.now()) {
-            self.leave_queue(place);
-            let passed = &mut self.calls[place].admission.queues_passed;
+        while let Some(index) = self.admission.next_admitted(&self.context.tuning, clock.now()) {
+            self.leave_queue(index);
+            let passed = &mut self.calls[index].admission.queues_passed;
             *passed = passed.saturating_add(1);
-            let progress = self.admit(place, clock);
-            self.proceed(place, progress, clock);
+            let progress = self.admit(index, clock);
+            self.proceed(index, progress, clock);
         }
         self.check_for_winners(clock);
     }
 
-    fn leave_queue(&mut self, place: usize) {
-        if let Some((id, request)) = self.calls[place].admission.queued.take() {
+    fn leave_queue(&mut self, index: usize) {
+        if let Some((id, request)) = self.calls[index].admission.queued.take() {
             self.admission.withdraw(id, request);
-            self.queued_late.remove(&(self.calls[place].submitted, place));
+            self.queued_late.remove(&(self.calls[index].submitted, index));
             if let Resource::Key { .. } = self.admission.resource(id) {
-                self.remove_racer(place);
+                self.remove_racer(index);
             }
         }
     }
 
     /// A call that is not going on with its attempt needs no place in a queue, and no large room.
-    pub(super) fn suspend_admission(&mut self, place: usize, now: Instant) {
-        self.leave_queue(place);
-        let call = &mut self.calls[place].admission;
+    pub(super) fn suspend_admission(&mut self, index: usize, now: Instant) {
+        self.leave_queue(index);
+        let call = &mut self.calls[index].admission;
         if call.large.take().is_some()
             && let Some(permit) = call.permits.pop()
         {
@@ -215,8 +215,8 @@ impl Coordinator {
         pressure: Pressure,
         now: Instant,
     ) -> Option<usize> {
-        let (&place, tuning) = (self.current.get(&request_id)?, &self.context.tuning);
-        let Call { admission: call, locked_on, task, .. } = &mut self.calls[place];
+        let (&index, tuning) = (self.current.get(&request_id)?, &self.context.tuning);
+        let Call { admission: call, locked_on, task, .. } = &mut self.calls[index];
         locked_on.take_if(|it| *it == shard);
         let id = Admission::shard(shard);
         if self.admission.is_flooded(id) {
@@ -225,24 +225,30 @@ impl Coordinator {
         // Nobody can measure a queue in the network, so a reply that is nearly overdue counts too.
         let at = call.permits.iter().position(|permit| permit.limiter == id);
         let latency = at.and(task.sent_to(shard)).map_or(Duration::ZERO, |sent| now - sent);
-        self.admission.adjust(id, Pressure::of(latency, tuning.resend), pressure, tuning, now);
+        self.admission.adjust(
+            id,
+            Pressure::of(latency, tuning.resend_timeout),
+            pressure,
+            tuning,
+            now,
+        );
         if let Some(at) = at {
             self.admission.complete(call.permits.swap_remove(at), latency, tuning, now);
         }
-        Some(place)
+        Some(index)
     }
 
     /// A call is waiting for another transaction, which is no fault of its shards. From now on it
     /// counts against the key that it is waiting for instead, so that other keys are not affected.
     pub(super) fn note_waiting(
         &mut self,
-        place: usize,
+        index: usize,
         contention: Option<&Contention>,
         now: Instant,
     ) {
-        self.release_permits(place, |_, resource| matches!(resource, Resource::Shard(_)));
+        self.release_permits(index, |_, resource| matches!(resource, Resource::Shard(_)));
         let (Call { admission: call, task, .. }, tuning) =
-            (&mut self.calls[place], &self.context.tuning);
+            (&mut self.calls[index], &self.context.tuning);
         let Some(Contention { key, waiting, pressure, has_stalled_writer }) = contention else {
             return;
         };
@@ -263,24 +269,24 @@ impl Coordinator {
     }
 
     /// A call that one shard is holding up must not use up the windows of its other shards and keys.
-    pub(super) fn release_idle_permits(&mut self, place: usize, now: Instant) {
-        let call = &self.calls[place].admission;
+    pub(super) fn release_idle_permits(&mut self, index: usize, now: Instant) {
+        let call = &self.calls[index].admission;
         let TaskContext { routes, tuning, .. } = &self.context;
-        let is_silent = |shard| outage(routes, shard, tuning.quiet, now).is_some();
+        let is_silent = |shard| outage(routes, shard, tuning.ping_delay, now).is_some();
         let is_down = |permit: &Permit| match self.admission.resource(permit.limiter) {
             Resource::Shard(shard) => is_silent(shard),
             _ => false,
         };
         let is_stalled = match call.large {
-            Some(_) => self.calls[place].task.shards().any(is_silent),
+            Some(_) => self.calls[index].task.shards().any(is_silent),
             None => call.permits.iter().any(is_down),
         };
-        match (is_stalled, now - call.granted >= tuning.quiet) {
+        match (is_stalled, now - call.granted >= tuning.ping_delay) {
             (false, false) => return,
             (true, true) => self.admission.note_fault(true, tuning, now),
             _ => {}
         }
-        self.release_permits(place, |call, resource| match resource {
+        self.release_permits(index, |call, resource| match resource {
             Resource::Shard(shard) => {
                 call.awaits_leader != Some(shard) && call.task.sent_to(shard).is_none()
             }
@@ -290,8 +296,8 @@ impl Coordinator {
         });
     }
 
-    fn release_permits(&mut self, place: usize, is_chosen: impl Fn(&Call, Resource) -> bool) {
-        let call = &mut self.calls[place];
+    fn release_permits(&mut self, index: usize, is_chosen: impl Fn(&Call, Resource) -> bool) {
+        let call = &mut self.calls[index];
         for at in (0..call.admission.permits.len()).rev() {
             if is_chosen(call, self.admission.resource(call.admission.permits[at].limiter)) {
                 self.admission.release(call.admission.permits.swap_remove(at));
@@ -325,17 +331,17 @@ impl Coordinator {
     /// Refuses the calls that have queued until their deadlines, and tells the log of all refusals.
     pub(super) fn sweep_queues(&mut self, clock: &mut Clock) {
         let (now, context) = (clock.now(), &self.context);
-        let outage = |shard| outage(&context.routes, shard, context.tuning.quiet, now);
-        for (id, place) in self.admission.sweep(&context.tuning, now, outage) {
-            let progress = self.shed(place, id, now);
-            self.proceed(place, Some(progress), clock);
+        let outage = |shard| outage(&context.routes, shard, context.tuning.ping_delay, now);
+        for (id, index) in self.admission.sweep(&context.tuning, now, outage) {
+            let progress = self.shed(index, id, now);
+            self.proceed(index, Some(progress), clock);
         }
-        while let Some(&(submitted, place)) = self.queued_late.first()
+        while let Some(&(submitted, index)) = self.queued_late.first()
             && now - submitted >= self.context.tuning.deadline
         {
-            let (id, _) = self.calls[place].admission.queued.expect("only queued calls are listed");
-            let progress = self.shed(place, id, now);
-            self.proceed(place, Some(progress), clock);
+            let (id, _) = self.calls[index].admission.queued.expect("only queued calls are listed");
+            let progress = self.shed(index, id, now);
+            self.proceed(index, Some(progress), clock);
         }
         self.log_shedding(now);
     }
@@ -379,7 +385,7 @@ impl Coordinator {
             (bulk, joined) = (bulk + call.bulk, joined + call.copies.len());
         }
         verify!((bulk, joined) == (self.bulk, self.joined), "the calls' totals are wrong");
-        let is_queued = |&(_, place): &(Instant, usize)| self.calls[place].admission.is_queued();
+        let is_queued = |&(_, index): &(Instant, usize)| self.calls[index].admission.is_queued();
         verify!(
             self.queued_late.iter().all(is_queued),
             "a call that has started is listed as queued"

@@ -118,7 +118,7 @@ impl FinalizeOutcome {
                 self.request.purpose = Purpose::Abort(FENCED);
                 context.tuning.fence_delay
             }
-            _ => context.tuning.sweep,
+            _ => context.tuning.sweep_interval,
         };
         (self.request_id, self.sent, self.not_before) = (None, None, clock.now() + pause);
         None

@@ -235,15 +235,16 @@ impl Write {
         {
             let anchor = self.shard_batches.batches[self.anchor].shard;
             // After a long wait for a lock, the anchor is silent only because nobody has asked it.
-            let may_yet_answer = now - since < context.tuning.quiet && context.reach(anchor, now);
+            let may_yet_answer =
+                now - since < context.tuning.ping_delay && context.reach(anchor, now);
             if !may_yet_answer && !context.reach_recently_heard(anchor, now) {
                 coverage::reached("an anchor goes quiet before the Decide");
                 self.abandon(context, now);
                 return Progress::AwaitingLeader(anchor);
             }
             // Once the Decide has left, only the anchor can free the participants' keys.
-            let since =
-                earlier(since, context.tuning.majority_ttl).max(earlier(now, context.tuning.quiet));
+            let since = earlier(since, context.tuning.majority_ttl)
+                .max(earlier(now, context.tuning.ping_delay));
             if self.shard_batches.batches.len() > 1 && !context.confirm_majority(anchor, since, now)
             {
                 coverage::reached("a Decide waits for its anchor to show a majority");
@@ -364,7 +365,7 @@ impl Write {
         if self.unproven_failure.is_some() {
             return;
         }
-        self.next_guard_check = now + (now - self.submitted).max(context.tuning.sweep / 8);
+        self.next_guard_check = now + (now - self.submitted).max(context.tuning.sweep_interval / 8);
         for batch in self.shard_batches.batches.iter().filter(|batch| batch.sent.is_none()) {
             if guarded_keys(&batch.steps).any(|it| key.is_none_or(|key| it == key))
                 && context.reach(batch.shard, now)

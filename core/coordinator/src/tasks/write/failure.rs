@@ -61,7 +61,7 @@ impl Write {
             Refusal::DiskFull => self.give_up(Answer::DiskFull, context),
             Refusal::Busy => {
                 // The pause grows with the wait so far, so a full queue is not asked ever harder.
-                let pause = (now - self.submitted).max(context.tuning.sweep);
+                let pause = (now - self.submitted).max(context.tuning.sweep_interval);
                 self.phase = Phase::Idle { until: now + pause * context.random.u32(8..24) / 16 };
                 return None;
             }

@@ -28,7 +28,7 @@ impl Write {
     pub(super) fn choose_lock_order(&mut self, context: &TaskContext, now: Instant) {
         let batches = &mut self.shard_batches.batches;
         let is_hot = |batch: &ShardBatch| {
-            context.hot_keys.includes_any(&batch.steps, now, context.tuning.heat)
+            context.hot_keys.includes_any(&batch.steps, now, context.tuning.hot_key_ttl)
         };
         let count =
             |batches: &[ShardBatch]| batches.iter().filter(|batch| batch.is_ordered).count();
@@ -42,7 +42,7 @@ impl Write {
             batches.iter_mut().for_each(|batch| batch.is_ordered = false);
         }
         for batch in batches.iter_mut().filter(|batch| batch.is_ordered) {
-            batch.rank = context.hot_keys.rank_of(batch.shard, now, context.tuning.heat);
+            batch.rank = context.hot_keys.rank_of(batch.shard, now, context.tuning.hot_key_ttl);
         }
     }
 
@@ -52,8 +52,9 @@ impl Write {
         let mut ordered: SmallVec<[_; 4]> =
             self.shard_batches.batches.iter().filter(|batch| batch.is_ordered).collect();
         ordered.sort_unstable_by_key(|batch| batch.lock_order());
-        let rank_now =
-            |batch: &ShardBatch| context.hot_keys.rank_of(batch.shard, now, context.tuning.heat);
+        let rank_now = |batch: &ShardBatch| {
+            context.hot_keys.rank_of(batch.shard, now, context.tuning.hot_key_ttl)
+        };
         !ordered.iter().is_sorted_by_key(|batch| (rank_now(batch), batch.shard))
     }
 
@@ -68,7 +69,10 @@ impl Write {
         let ordered = indexes.clone().filter(|&index| batches[index].is_ordered);
         let last = ordered.max_by_key(|&index| batches[index].lock_order());
         let is_hot = |batch: &ShardBatch| {
-            context.hot_keys.hottest_exclusive(&batch.steps, now, context.tuning.heat).is_some()
+            context
+                .hot_keys
+                .hottest_exclusive(&batch.steps, now, context.tuning.hot_key_ttl)
+                .is_some()
         };
         let contended = last.or_else(|| batches.iter().position(is_hot));
         // In a large cluster, no one coordinator meets a key often enough to know that it is hot.
