@@ -1,8 +1,8 @@
 # Half an hour, a lost node, and twice the threads
 
-**Conclusion.** Half an hour at 22,000 trades a second stayed within budget as a whole, and within `--memory`.
-One ten-second window missed its aim, because of a stall that came every 604 s and was not explained.
-Going from one worker to two gave 1.8 times the rate, and going from three to six was not shown to scale. These runs are from builds before `779f5c6`.
+**Conclusion.** Half an hour at 10,000 trades a second on one eight-core machine stayed within budget as a whole, and within `--memory`, but one of its 180 ten-second windows had a p99 of 38 ms.
+The stall that once came every 604 s was the disk's, and did not come on that machine.
+Going from one worker to two gave 1.8 times the rate, and going from three to six was not shown to scale. The runs that show this are from builds before `779f5c6`.
 
 Unless it says otherwise, all of this is from before `e1a06c6`, on one virtual machine whose disk and other cores were busy with unrelated work (load 40 to 170).
 Even at half its capacity the cluster's read p99 there was 5 to 12 ms, so no rate was reliably within
@@ -70,6 +70,10 @@ One second stood out, with 81 ms. That was second 584, and in that same second t
 **So the stall is the disk's: every sync on it waits, whoever makes it.** It is not a worker, a lock or the generator. Three nodes share that one disk here, which is why all commits stop.
 What makes the disk pause is not established. The time has outlived a change of the engine's layout, and nothing in Tallyport has such a period, which points at the virtual machine.
 But it has twice come about 610 s after the nodes started, which points at them. The probe alone, for half an hour on an idle machine of that kind, would tell.
+
+A third run, of `46f7e9c`, put three nodes and the generator on one eight-core machine of another kind, for half an hour at 10,000 trades a second. That rate was a guess, since the machine's best rate was not measured.
+It committed 18 million trades with a p99 of 5.7 ms, and 2.6 ms for reads. **No stall came at any multiple of 604 s,** and the probe on a second, idle machine saw none either.
+So the period belongs to the earlier machines and not to Tallyport. One window still missed the aim, with 38 ms at second 985, while the probe saw no slow sync. Its cause is not known.
 
 ## Losing a node
 
