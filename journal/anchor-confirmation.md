@@ -22,7 +22,8 @@ The cost is one message and one heartbeat round for each trade on a quiet shard.
 ## A refused transaction can block keys too
 
 The independent check once saw two trades refused for a key on a healthy shard, 7 s into a partition. Its record showed one possible holder: a trade sent 2 ms before the cut, through a node on the minority's side.
-That trade's anchor had its majority on the same side. The coordinator never sent the `Decide`, and truthfully answered `UNAVAILABLE`, but its `Release` could not reach the participant that had prepared.
+By the rule for choosing anchors, that trade's anchor had its majority on the same side. The record does not name the anchor, and if the fee account counted as hot at that moment, it may have been another shard.
+The coordinator never sent the `Decide`, and truthfully answered `UNAVAILABLE`, but its `Release` could not reach the participant that had prepared.
 
 The participant has seen a `Prepare` and then nothing. It would have seen exactly the same if its reply had crossed just before the cut and the anchor had committed, so it must keep the intent.
 

@@ -1,13 +1,15 @@
 # An independent check of the promises
 
-**Conclusion.** In the latest check, the fifth, **the five promises held in every run, no commit was lost, and no read was partial or stale. The check as a whole still failed,** on three smaller promises:
+**Conclusion.** The fifth check was repeated three times on `9cbb104`, after the last fixes, and **passed each time: the five promises held, no commit was lost, and no read was partial or stale** in 14.9 million requests.
+Each run caught all 35 planted faults. The three smaller promises that it had [first found broken](#the-fifth-check) held too: strict order, no `UNAVAILABLE` without a fault, and a reply within 3 seconds of the node's reading the request.
+The slowest reply took 2.6 s from then, and 5.6 s from being sent. On the same code, all 17 scenarios of the fault harness and 500 disaster seeds passed.
 
-- A snapshot was twice not *strictly* serializable, with no fault and one wall clock.
-- A few pipelined commands get `UNAVAILABLE` in an overload, although every shard has a majority.
-- A node that had just restarted took up to 3.8 seconds to reply. The last two runs of that scenario did not show this, but nothing had been changed for it.
+**Not everything passed.** One of 30,000 ordinary seeds failed, because a node with a slow disk kept a leader for more than 5 seconds. So did 172 of 500 overload seeds: 168 on goodput, latency or speed of recovery,
+one because a reply was not given within 3 seconds, and three because the simulator made no progress for 30 seconds. No seed reported a wrong answer, though one that fails early may not reach its final check.
+[Known bugs](../docs/known-bugs.md) has the seeds. These results say nothing about later commits.
 
-The fourth check's two failures did not recur: no pipeline fell behind after an overload, and there was no `UNKNOWN` without a fault.
-The last code checked was "Answer OVERLOADED to a read that runs out of time behind a healthy writer", and these results say nothing about later commits.
+One of the check's excuses was widened beforehand, for [a key held by a write that was refused beyond a partition](anchor-confirmation.md#a-refused-transaction-can-block-keys-too). None of the three runs used it.
+A second reader agreed that the old check was wrong, and had the excuse limited to `UNAVAILABLE`. A client cannot see which shard was the anchor, so the excuse could still hide a key that is stuck although its anchor can be reached.
 
 Tests written beside the code share its blind spots. So each check is made by someone who has not read the code, from what the documents promise.
 Their programs are not in this repository; [the fault harness](../docs/guarantees.md#checking-for-yourself) is the one that you can run.
