@@ -1,7 +1,7 @@
 # A lagging engine stopped the hottest shard
 
 **Conclusion.** A sustained `drop` collapsed because the engine fell half a second behind during a flush, and that was enough to stop the shard with the hottest key.
-A replica may now hold a longer backlog, and an engine that lags may use the workers' cores. [Performance](../docs/performance.md#drop) has the rates.
+A replica may now hold a longer backlog, and an engine that lags may use the workers' cores. It now [keeps its rate](../docs/performance.md#drop) at 115,000 a second, but its p99 there can still be seconds.
 
 ## The problem
 
@@ -35,7 +35,8 @@ The seconds after a return go on two kinds of read, both made by threads that ma
 | that, and readers confined to the spare core | 31, 116, 13, 4.5, 8.6, 13, 13, 31. The two surviving nodes also fell a second behind. |
 | the short slice, and fetching moved to the engine's cores (kept) | 89, 36, 13, 11, 6.0, 6.3, 7.1, 7.7; and 13, 5.3, 9.7, 11, 7.7, 5.5, 12, 11 |
 
-**These runs show no gain that is larger than their noise.** Only confining the readers is clearly worse. The next thing to try is to mark a warm-up's loads as such, so that they can wait on the spare core while a request's do not.
+**These runs show no gain that is larger than their noise.** Only confining the readers is clearly worse. With data larger than memory the short slice did not help either: in two 8 s runs past the budget, at 15,000 a second, the read p99 was 133 and 67 ms with it, and 25 and 20 without.
+The next thing to try is to mark a warm-up's loads as such, so that they can wait on the spare core while a request's do not.
 
 ## An idle node
 

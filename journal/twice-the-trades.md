@@ -47,7 +47,7 @@ The last row shows that the disk is not what ends the budget. A wrong guess was 
 - **`drop` slows down within a minute.** **That looks like a regression.** At 115,000 a second for 42 s, `779f5c6` kept up (p99 330 ms, 81 µs) and this build averaged 95,500.
   Pinning is at least part of it: the engine's, flush, compaction and janitor threads each waited a third to two thirds of the time for the one spare core.
   With `--no-pinning` it kept up for 30 s and then fell to 24,000 with its workers half idle, which is not explained. These were single runs on a disturbed host, and both of this build's were void.
-  The next thing to try is to give the engine's threads every core while the spare one stays full.
+  [A later entry](engine-lag.md) has the cause, and what was done about it.
 - **A node's return** breaks the read budget while it catches up and takes back its leaderships. It also takes clients before its coordinators have found the leaders.
 - **An idle node** wakes each worker about 50 times a second, for Raft's ticks and heartbeats. Getting well under 1% of a core needs idle groups to stop ticking.
 - On a crowded Intel machine, one closed-loop run of four committed only 11,600 a second, and the others 60,000 to 87,000. Other users of its disk are the likely cause, but that was not established.
