@@ -42,3 +42,17 @@ The next thing to try is to mark a warm-up's loads as such, so that they can wai
 
 The check of a worker's links ran every 250 ms from whenever it last had, and so woke the worker by itself. It now falls on Raft's ticks.
 That took a node from 154 wake-ups of its workers a second to 130, and from 1.02% of a core to 0.95%, in one run each. Going much lower needs idle groups to stop ticking.
+
+## The last measurements
+
+On a quieter machine, `8c8665a` committed 113,800 to 115,000 of 115,000 purchases a second for 60 s, in three runs. But the p99 was 179, 1,442 and 3,293 ms, so something still stalls at that rate. Those runs were not traced.
+An idle node took 1.08% of a core there, against 1.18% for `fa93d59`, so that aim is still missed.
+
+The same rounds put a trade of `peak` at 140, 132 and 141 µs, against 127, 131 and 120 for `fa93d59`. Each run took only 5 s, but the ranges do not overlap. **The cause is not established.**
+
+- The short time slice was the first suspect. One binary took 147, 140 and 162 µs without it, and 133, 136 and 137 with it, on a busy machine. So it is probably not the cause.
+- By [the count of instructions](cost-when-unused.md#method), a worker ran 222,600 for a trade at about `49e7e03` (one run), and 226,200 to 226,600 at `8c8665a` (three runs). No count was obtained for `fa93d59`.
+  That script now needs the `PR_GET_AUXV` call to fail, or rustix crashes under valgrind. It also hangs in some runs.
+- The next step is to bisect between the two commits, with longer runs.
+
+`make build` ran from a clean checkout at both commits, and optimised both. Side by side on 32 cores, each took about 16 minutes.
