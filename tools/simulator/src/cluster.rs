@@ -79,6 +79,9 @@ pub struct Cluster {
     pub max_packets: u64,
     /// The longest turn, and its machine, since this was last taken.
     pub longest_turn: (Duration, usize),
+    /// While this is set, a load too large to check is being counted. Answers go here and not into
+    /// the history, and no worker's state is verified.
+    pub unchecked_answers: Option<Vec<(Ticket, Answer, Time)>>,
     worst_wall_error: Duration,
     leaps: ClockLeaps,
     rng: SeededRng,
@@ -118,6 +121,7 @@ impl Cluster {
             map: None,
             max_packets: MAX_PACKETS,
             longest_turn: Default::default(),
+            unchecked_answers: None,
             worst_wall_error: Duration::ZERO,
             leaps: ClockLeaps::default(),
             packets: BTreeMap::new(),
@@ -466,6 +470,9 @@ impl Cluster {
             *restless_turns = if is_restless { *restless_turns + 1 } else { 0 };
             ensure!(*restless_turns < MAX_RESTLESS_TURNS, Recovers, "a worker on m{index} spins");
             (thread.stuck_until, thread.next_turn) = (self.now + length, self.now + length);
+            if self.unchecked_answers.is_some() {
+                return Ok(());
+            }
             return thread
                 .verify()
                 .map_err(|it| Promise::Consistent.broken(format!("m{index}: {it}")));
@@ -484,6 +491,13 @@ impl Cluster {
         let machine = &mut self.machines[index];
         let process = machine.process.as_mut().expect("effects come from running nodes");
         match effect {
+            Effect::Answer(ticket, answer) if let Some(answers) = &mut self.unchecked_answers => {
+                answers.push((ticket, answer, self.now));
+            }
+            Effect::Located(..) if self.unchecked_answers.is_some() => {}
+            Effect::Disk(request) if self.unchecked_answers.is_some() => {
+                machine.disk.submit(request, self.now);
+            }
             Effect::Answer(Ticket(call), answer) => {
                 say!(self, "m{index} answers {call} {answer:?}");
                 self.trace.absorb((self.now, call));
@@ -640,7 +654,9 @@ impl Cluster {
     }
 
     fn observe(&mut self, from: usize, to: usize, envelope: &Envelope) -> Kind {
-        if let Message::Shard(ToShard::Decide(decide)) = &envelope.message {
+        if let Message::Shard(ToShard::Decide(decide)) = &envelope.message
+            && self.unchecked_answers.is_none()
+        {
             self.history.saw_decide(decide);
         }
         let kind = Kind::of(&envelope.message);

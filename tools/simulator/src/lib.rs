@@ -13,6 +13,7 @@
 //! | `workload`, `sessions`, `statement`, `steps` | what clients send |
 //! | `faults` | the faults that are injected, at random or one at a time |
 //! | `history`, `check`, `budgets`, `promise` | what clients saw, and whether the promises allow it |
+//! | `measure` | how many round trips, messages and packets a request costs |
 //! | `overload`, `disaster`, `restore`, `fuzz`, `scenarios` | overload, a lost majority, backups, bad input and scripted faults |
 
 mod bandwidth;
@@ -28,6 +29,7 @@ mod features;
 mod fuzz;
 mod history;
 mod machine;
+mod measure;
 mod network;
 mod overload;
 mod promise;
@@ -51,6 +53,7 @@ use std::{
 
 pub use campaign::{STUCK_AFTER, run_seeds};
 pub use fuzz::fuzz;
+pub use measure::{FleetLoad, MessageCounts, RoundTripTable, count_messages, count_round_trips};
 pub use overload::{Figures, Scenario, USUAL_SLOWDOWN};
 pub use promise::{Promise, Verdict, Violation};
 use tallyport_model::{

@@ -13,6 +13,7 @@ use tallyport_model::{
 
 use crate::{
     bandwidth::{Capacity, LinkQueue},
+    measure::MeteredNetwork,
     rng::{SeededRng, Time, millis},
 };
 
@@ -135,6 +136,8 @@ pub struct Network {
     pub link_messages: u64,
     /// The lasting faults of the links from one machine to another, apart from any storm.
     pub impairments: BTreeMap<(usize, usize), Impairment>,
+    /// While this is set, it carries every message in place of the rest of the network.
+    pub metered: Option<MeteredNetwork>,
     queues: Vec<Vec<LinkQueue>>,
     /// When the last orderly message on each link arrives.
     busy_until: Vec<Vec<Time>>,
@@ -154,6 +157,7 @@ impl Network {
             bytes_carried: 0,
             link_messages: 0,
             impairments: BTreeMap::new(),
+            metered: None,
             queues: vec![vec![LinkQueue::default(); machines]; machines],
             busy_until: vec![vec![Time::default(); machines]; machines],
             quiet_from: Time::default(),
@@ -172,6 +176,9 @@ impl Network {
         encoded: &[u8],
         now: Time,
     ) -> [Option<Time>; 2] {
+        if let Some(metered) = &mut self.metered {
+            return [Some(metered.carry((from, to), envelope, encoded.len(), now)), None];
+        }
         self.link_messages += u64::from(matches!(envelope.message, Message::Link(_)));
         if self.cuts.contains(&(from, to)) {
             return [None; 2];

@@ -8,15 +8,27 @@
 //!   [appends](Envelope::append_stream) always stay in order.
 //! - A large message is dropped while a copy of it is still queued, and any message is dropped when
 //!   its queue is [full](QueueLimits::admits). None is ever dropped for its own size.
+//! - A busy link's writes are [spaced out](WritePacer), so that each packet carries more messages.
+
+use std::time::Duration;
 
 use crate::{
-    Endpoint, Envelope, GroupId, Message, health,
+    Endpoint, Envelope, GroupId, Instant, Message, health,
     protocol::{ToCoordinator, ToShard},
     replication::Body,
 };
 
 /// Twice the size at which a leader cuts an append.
 const BULK_MESSAGE: usize = 512 << 10;
+
+/// A node's paced links together are written about this often.
+const PACKET_INTERVAL: Duration = Duration::from_micros(100);
+/// In a fleet so large that this is reached, a link has too little traffic to gather anyway.
+const MAX_GAP: Duration = Duration::from_millis(4);
+/// Every commit and read waits for Raft, whose traffic copysets keep to a few links.
+const MAX_GAP_FOR_RAFT: Duration = Duration::from_millis(1);
+/// How many writes a link that has been quiet may make without a gap.
+const BURST: u32 = 3;
 
 /// How much may wait to be sent on one connection. Small and large messages are counted apart, so
 /// a queue that is full of large messages still takes acknowledgements.
@@ -38,6 +50,35 @@ impl QueueLimits {
     /// Whether `message` may be queued behind `backlog` unsent bytes.
     pub fn admits(&self, message: &Message, backlog: usize) -> bool {
         backlog < self.busy_backlog || backlog < self.full_backlog && !message.is_expendable()
+    }
+}
+
+/// Spaces out one link's writes.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct WritePacer {
+    /// When the writes so far would have ended, had each waited for its gap.
+    reserved_until: Instant,
+}
+
+impl WritePacer {
+    /// The time between two writes to a busy link, on a node that paces this many links.
+    pub fn gap(links: usize, carries_raft: bool) -> Duration {
+        let longest = if carries_raft { MAX_GAP_FOR_RAFT } else { MAX_GAP };
+        (PACKET_INTERVAL * links as u32).min(longest)
+    }
+
+    /// When the next write is due.
+    pub fn due(&self, gap: Duration) -> Instant {
+        Instant(self.reserved_until.0.saturating_sub((gap * BURST).as_nanos() as u64))
+    }
+
+    /// Whether to write now. A little early will do, so that one wake-up serves several links.
+    pub fn admit(&mut self, gap: Duration, now: Instant) -> bool {
+        let is_due = self.due(gap) <= now + gap / 2;
+        if is_due {
+            self.reserved_until = self.reserved_until.max(now).min(now + gap * (BURST + 1)) + gap;
+        }
+        is_due
     }
 }
 
@@ -103,5 +144,16 @@ impl Envelope {
         let addresses = crate::codec::encode(&(self.from, self.to));
         let clock = crate::codec::encode(&self.clock);
         xxh3_64_with_seed(&encoded[addresses.len() + clock.len()..], xxh3_64(&addresses))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quiet_link_does_not_wait() {
+        let (mut write_pacer, now) = (WritePacer::default(), Instant(1_000_000_000));
+        assert!((0..BURST).all(|_| write_pacer.admit(MAX_GAP, now)));
     }
 }

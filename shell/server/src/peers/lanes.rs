@@ -12,18 +12,10 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tallyport_model::{Endpoint, Envelope, Instant, Message};
+use tallyport_model::{Endpoint, Envelope, Message, transport::WritePacer};
 
 /// Up to this many peers, every worker has links of its own and writes to them on every turn.
 const FEW_PEERS: usize = 2;
-/// Beyond that, a node's links together are written about this often.
-const PACKET_INTERVAL: Duration = Duration::from_micros(100);
-/// In a fleet so large that this is reached, a link has too little traffic to gather anyway.
-const MAX_GAP: Duration = Duration::from_millis(4);
-/// Every commit and read waits for Raft, whose traffic copysets keep to a few links.
-const MAX_GAP_FOR_RAFT: Duration = Duration::from_millis(1);
-/// How many writes a link that has been quiet may make without a gap.
-const BURST: u32 = 3;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Lane {
@@ -74,37 +66,15 @@ impl Lane {
     /// The time between two writes, while the link is busy.
     pub fn gap(self, peers: usize, carries_raft: bool) -> Duration {
         let links = if peers <= FEW_PEERS { 0 } else { peers * usize::from(self.of) };
-        let longest = if carries_raft { MAX_GAP_FOR_RAFT } else { MAX_GAP };
-        (PACKET_INTERVAL * links as u32).min(longest)
-    }
-}
-
-/// Spaces out one link's writes.
-#[derive(Default)]
-pub struct WritePacer {
-    /// When the writes so far would have ended, had each waited for its gap.
-    reserved_until: Instant,
-}
-
-impl WritePacer {
-    /// When the next write is due.
-    pub fn due(&self, gap: Duration) -> Instant {
-        Instant(self.reserved_until.0.saturating_sub((gap * BURST).as_nanos() as u64))
-    }
-
-    /// Whether to write now. A little early will do, so that one wake-up serves several links.
-    pub fn admit(&mut self, gap: Duration, now: Instant) -> bool {
-        let is_due = self.due(gap) <= now + gap / 2;
-        if is_due {
-            self.reserved_until = self.reserved_until.max(now).min(now + gap * (BURST + 1)) + gap;
-        }
-        is_due
+        WritePacer::gap(links, carries_raft)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tallyport_model::{Address, GroupId, HashSet, NodeId, Timestamp, protocol::ToShard};
+    use tallyport_model::{
+        Address, GroupId, HashSet, Instant, NodeId, Timestamp, protocol::ToShard,
+    };
 
     use super::*;
 
@@ -154,11 +124,5 @@ mod tests {
             }
             assert!((10_000..10_200).contains(&packets), "{packets} to {peers} peers");
         }
-    }
-
-    #[test]
-    fn a_quiet_link_does_not_wait() {
-        let (mut write_pacer, now) = (WritePacer::default(), Instant(1_000_000_000));
-        assert!((0..BURST).all(|_| write_pacer.admit(MAX_GAP, now)));
     }
 }

@@ -5,13 +5,14 @@
 
 use std::time::Duration;
 
-use tallyport_model::{Envelope, Instant, Message, NodeId, codec, health::PacketCount};
+use tallyport_model::{
+    Envelope, Instant, Message, NodeId, codec, health::PacketCount, transport::WritePacer,
+};
 
 use super::{
     AddressBook, Lane, LinkError, Target,
     frame::{Inbound, Kind, MAX_PAYLOAD},
     handshake::AcceptedPeer,
-    lanes::WritePacer,
     receive_budget::{Reassembly, Reservation},
     send_queue::SendQueue,
 };

@@ -3,6 +3,7 @@
 use std::{
     cell::Cell,
     collections::{BTreeMap, BTreeSet},
+    fmt::Display,
     fs,
     io::{self, Write},
     ops::Range,
@@ -15,8 +16,8 @@ use std::{
 
 use clap::Parser;
 use tallyport_simulator::{
-    Narrator, Report, STUCK_AFTER, Scenario, USUAL_SLOWDOWN, run_seeds, simulate,
-    simulate_disaster, simulate_overload,
+    FleetLoad, Narrator, Report, STUCK_AFTER, Scenario, USUAL_SLOWDOWN, Violation, count_messages,
+    count_round_trips, run_seeds, simulate, simulate_disaster, simulate_overload,
 };
 
 /// Runs whole Tallyport clusters under faults, each from one seed, and checks every promise.
@@ -54,6 +55,10 @@ enum Command {
         #[command(flatten)]
         kind: Kind,
     },
+    /// Prints how many round trips each kind of request takes on nine nodes.
+    RoundTrips,
+    /// Runs the `peak` workload on a healthy fleet, and prints its messages and packets by kind.
+    Messages(FleetLoad),
 }
 
 #[derive(clap::Args, Clone, Copy)]
@@ -146,8 +151,18 @@ fn main() -> ExitCode {
             soak(from.unwrap_or(now.as_secs() * 1_000_000), jobs.unwrap_or(cores), &failures, kind)
         }
         Command::Replay { seed, kind } => replay(seed, kind),
+        Command::RoundTrips => print(count_round_trips()),
+        Command::Messages(load) => print(count_messages(load)),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn print(measurement: Result<impl Display, Violation>) -> bool {
+    match &measurement {
+        Ok(figures) => println!("{figures}"),
+        Err(violation) => println!("FAILED: {violation}"),
+    }
+    measurement.is_ok()
 }
 
 fn run(seeds: Range<u64>, jobs: usize, kind: Kind) -> bool {
