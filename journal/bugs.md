@@ -750,7 +750,7 @@ None of these could be caused by a client. The tests are `tools/simulator/tests/
 - **Cause.** Only a leader kept entries for a lagging follower. One follower had discarded its log through entry 71 while the other had only 63. The first was elected, and could commit nothing until it had sent the second a snapshot. A new leader could do the same to itself, by trimming before it had heard where its followers' logs ended.
 - **Fix.** Appends and heartbeats say which entries a live member may lack, and followers keep those too, unless the log has outgrown its budget by more than the size of the rows or the disk is short of space. A new leader, and a replica that has just restarted, keep everything until they know better. A member that has been silent for three heartbeats is still not waited for.
 - **Not chosen.** Followers could have trimmed only as far as the leader had, with no new field. But the leader's disk may have no wish to trim for a long time, and its followers' logs would then grow until their disks overrode it.
-- **Test.** `a_lagging_follower_needs_no_snapshot_when_the_leader_dies`, and the others in `retention.rs`.
+- **Test.** `a_lagging_follower_needs_no_snapshot_when_the_leader_dies`, and the others in `log_retention.rs`.
 
 ## A lifetime ran while the client left its replies untaken
 

@@ -32,7 +32,7 @@ A shard that stops soon stops nearly all reads, since pipelines and snapshots sp
 The transferee **rehearses** while the leader goes on serving ([`leader_transfer.rs`](../core/node/src/replica/leader_transfer.rs)).
 
 - **It follows the log.** It reads the ledger from a view of its engine, and applies each later entry to that ledger and to a cache
-  ([`standby.rs`](../core/shard/src/standby.rs)). A key stays until the engine has it and no load replaces it, which are a leader's own
+  ([`transferee_warm_up.rs`](../core/shard/src/transferee_warm_up.rs)). A key stays until the engine has it and no load replaces it, which are a leader's own
   rules. So once its first entry commits it opens, with nothing to read or wait for.
 - **It loads what the leader has cached,** 32 keys every 4 ms on each worker. It is told names and never values, so a list of warm-up keys cannot make it wrong.
 - **The leader waits** for that up to 4 s, 0.4 s after SIGTERM, and not at all if its disk is stalled or full.

@@ -11,7 +11,7 @@
 Only the second was built.
 
 1. **Each part sends its own messages.** Every message reports the health of the whole replica, which depends on the applier, the writer, recovery and the peers. Each part would need to see the others, or the health would have to be filled in later, which changes what peers are told.
-2. **Each part decides, and `Group` sends.** A part is lent a [`Context`](../core/replication/src/context.rs) with raft-rs, the clock and the effects, and returns what should happen next. [`Recovery::next_step`](../core/replication/src/recovery.rs) is the clearest example. The files under [`group/`](../core/replication/src/group) hold no state.
+2. **Each part decides, and `Group` sends.** A part is lent a [`Context`](../core/replication/src/context.rs) with raft-rs, the clock and the effects, and returns what should happen next. [`Recovery::next_step`](../core/replication/src/disk_verification.rs) is the clearest example. The files under [`group/`](../core/replication/src/group) hold no state.
 
 ## How we know that nothing changed
 

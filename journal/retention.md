@@ -39,4 +39,4 @@ there while the node was idle, presumably because the last deletions were still 
 receipts' files are set to be compacted when they are dense with deletions. That setting was not measured apart.
 
 With a rule taken out, of 200 simulator seeds: a horizon that may fall fails 7, and one that is not logged fails 18. Three finer rules
-(`horizon_committed`, `horizon_paced`, `expired_after_holders`) are caught only by their stories in `core/shard/tests/protocol/retention.rs`.
+(`horizon_committed`, `horizon_paced`, `expired_after_holders`) are caught only by their stories in `core/shard/tests/protocol/receipt_gc.rs`.

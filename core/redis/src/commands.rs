@@ -20,4 +20,4 @@ pub mod table;
 #[cfg(test)]
 mod tests;
 mod transactions;
-mod txn;
+mod txn_clauses;

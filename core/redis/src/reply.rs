@@ -3,9 +3,9 @@
 //! A reply format is data rather than code so that it can be stored with a block's receipt: any
 //! node can then give the same reply again, in either protocol, without seeing the commands.
 
-mod algebra;
 mod lcs;
 pub mod outcome;
+mod set_operations;
 
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
@@ -15,8 +15,8 @@ use tallyport_model::{
 };
 
 pub use self::{
-    algebra::{Algebra, pairs},
     lcs::Lcs,
+    set_operations::{SetOp, pairs},
 };
 use crate::{
     error::{Error, NOT_FLOAT, NOT_INTEGER},
@@ -76,7 +76,7 @@ pub enum ReplyFormat {
     /// A sample's fields, each with its value.
     FieldPairs,
     /// This many sets, combined.
-    Combined(Algebra, usize),
+    Combined(SetOp, usize),
     /// How many members this many sets share.
     Shared {
         sets: usize,
@@ -114,7 +114,7 @@ impl ReplyFormat {
     pub fn can_probe(&self) -> bool {
         matches!(
             self,
-            ReplyFormat::Combined(Algebra::Inter | Algebra::Diff, 2..)
+            ReplyFormat::Combined(SetOp::Inter | SetOp::Diff, 2..)
                 | ReplyFormat::Shared { sets: 2.., .. }
         )
     }
@@ -191,8 +191,8 @@ impl ReplyFormat {
                 replies.array(pairs(&outputs[0]).count());
                 pairs(&outputs[0]).for_each(|(name, value)| list([name, value], replies));
             }
-            ReplyFormat::Combined(algebra, _) => {
-                let members = algebra.of(outputs);
+            ReplyFormat::Combined(operation, _) => {
+                let members = operation.of(outputs);
                 replies.set(members.len());
                 members.iter().for_each(|member| replies.bulk(member));
             }
@@ -201,7 +201,7 @@ impl ReplyFormat {
                 members.iter().for_each(|member| replies.bulk(&**member));
             }
             ReplyFormat::Shared { limit, .. } => {
-                replies.integer((Algebra::Inter.of(outputs).len() as u64).min(*limit) as i64);
+                replies.integer((SetOp::Inter.of(outputs).len() as u64).min(*limit) as i64);
             }
             ReplyFormat::Slice { kind, from, count, pattern } => {
                 let next = end_of_range(*from, *count, integer(&outputs[0]) as u64);

@@ -7,9 +7,9 @@ mod forced_reconfiguration;
 mod leading;
 mod persisting;
 mod receiving;
-mod recovering;
 mod snapshotting;
 mod startup;
+mod verifying_disk;
 
 use std::{time::Duration, vec::Drain};
 
@@ -27,16 +27,16 @@ use crate::{
     apply::Applier,
     context::Context,
     disk_space::{self, DiskSpace},
+    disk_verification::DiskStatus,
     divergence::CommitSource,
     election::ElectionTimer,
     incarnation::Incarnations,
     leader::{Leadership, peer::Peer},
     leader_transfer::LeaderTransfer,
+    log_retention::LogRetention,
     membership::MembershipTarget,
     memory::MemoryLimit,
     quorum,
-    recovery::DiskStatus,
-    retention::LogRetention,
     slow_nodes::SlowNodes,
     snapshot::receiver::SnapshotReceiver,
     write::{LogWriter, WriteId},

@@ -14,9 +14,9 @@
 //! | `leader_transfer`, `warm_up` | when and to whom to give the leadership, and how the transferee prepares |
 //! | `membership`, `quorum` | moving the group to other nodes by joint consensus |
 //! | `snapshot` | copying rows to a replica that the log cannot help |
-//! | `recovery`, `incarnation`, `divergence` | finding out whether a disk is old, cloned or contradicted |
+//! | `disk_verification`, `incarnation`, `divergence` | finding out whether a disk is old, cloned or contradicted |
 //! | `log` | the log as raft-rs sees it: a short tail in memory, and the rest on disk |
-//! | `retention` | which entries to keep for a member that lags |
+//! | `log_retention` | which entries to keep for a member that lags |
 //! | `write` | one synced write a turn, and the messages that wait for it |
 //! | `apply` | committed entries on their way to the engine |
 //! | `memory`, `disk_space`, `slow_nodes` | what to do when memory or space is short, or a node is slow |
@@ -28,6 +28,7 @@ mod api;
 mod apply;
 mod context;
 mod disk_space;
+mod disk_verification;
 mod divergence;
 mod election;
 mod group;
@@ -35,11 +36,10 @@ mod incarnation;
 mod leader;
 mod leader_transfer;
 mod log;
+mod log_retention;
 mod membership;
 mod memory;
 mod quorum;
-mod recovery;
-mod retention;
 mod slow_nodes;
 mod snapshot;
 mod warm_up;

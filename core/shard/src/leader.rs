@@ -34,9 +34,9 @@ use crate::{
         delegation::DelegatedSums,
         job::{Job, Requester},
         read::{ReadRequest, Reader},
+        receipt_gc::ReceiptGc,
         records::TxnRecords,
         resolve::Intent,
-        retention::ReceiptGc,
     },
 };
 

@@ -15,7 +15,7 @@
 //! | `keyspace` | listing and counting keys, and expiring them |
 //! | `backup` | pinned snapshots, export and restore |
 //! | `cost`, `limits` | why no log entry is too large, and no turn too long |
-//! | `standby` | the target of a leader transfer, which follows the log |
+//! | `transferee_warm_up` | the target of a leader transfer, which follows the log |
 //! | `loss_scan` | finding the transactions that a loss-of-quorum recovery affects |
 //! | `context`, `ids` | what the leader lends to its parts, and the numbers that they share |
 //! | `outbox`, `row_keys` | the open log entry, held messages, and the names of rows |
@@ -36,7 +36,7 @@ mod loss_scan;
 mod mvcc;
 mod outbox;
 mod row_keys;
-mod standby;
+mod transferee_warm_up;
 mod txn;
 
 pub use api::{Counters, Effect, Report, Tuning};
@@ -44,5 +44,5 @@ pub use ids::LoadId;
 pub use keyspace::expiry::{expiries_in, expiry_of};
 pub use leader::Leader;
 pub use loss_scan::LogScan;
-pub use standby::Standby;
+pub use transferee_warm_up::Standby;
 pub use txn::records::commits_in;

@@ -7,6 +7,6 @@
 pub mod delegation;
 pub mod job;
 pub mod read;
+pub mod receipt_gc;
 pub mod records;
 pub mod resolve;
-pub mod retention;

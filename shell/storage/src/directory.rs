@@ -111,7 +111,7 @@ impl Directory {
     /// Makes a new directory's name last. Its log and its engine must exist by now.
     pub fn finish_creating(&self) -> io::Result<()> {
         sync_directory(&self.path.join(LOG))?;
-        crate::unused::create_marker(&self.path)?;
+        crate::fresh_marker::create_marker(&self.path)?;
         fs::rename(self.path.join(DRAFT), self.path.join(IDENTITIES[0]))?;
         write_identities(&self.path, self.identity)
     }

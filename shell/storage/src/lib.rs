@@ -21,6 +21,7 @@ mod directory;
 mod engine;
 mod error;
 mod evidence;
+mod fresh_marker;
 mod log;
 mod maintenance;
 mod notifier;
@@ -30,7 +31,6 @@ mod queue;
 mod reader;
 mod salvage;
 mod space;
-mod unused;
 
 use std::{
     iter::repeat_n,
@@ -51,8 +51,8 @@ pub use crate::{
     directory::node_of,
     error::OpenError,
     evidence::default_run_dir,
+    fresh_marker::discard_if_unused,
     salvage::{Salvaged, salvage},
-    unused::discard_if_unused,
 };
 use crate::{
     directory::Directory, engine::Engine, error::DiskError, evidence::EvidenceFile, log::Log,

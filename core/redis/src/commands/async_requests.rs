@@ -9,7 +9,7 @@ use tallyport_model::request::Request;
 
 use super::{
     command::{CommandTable, Keys, Run},
-    txn,
+    txn_clauses,
 };
 use crate::{
     api::{Call, LoadShedder, Response},
@@ -70,7 +70,7 @@ fn would_be_refused(table: &CommandTable, words: Arguments, refuses: &mut LoadSh
     match command.keys {
         Keys::All => keys.extend(arguments.iter()),
         Keys::EveryOther => keys.extend(arguments.iter().step_by(2)),
-        Keys::Clauses if txn::find_keys(arguments, &mut keys).is_some() => {}
+        Keys::Clauses if txn_clauses::find_keys(arguments, &mut keys).is_some() => {}
         _ => return false,
     }
     refuses(&keys, is_read)

@@ -4,7 +4,7 @@ use tallyport_model::HashSet;
 
 use super::{
     command::{Command, CommandTable, Keys, Run, counted, subcommand},
-    syntax, txn,
+    syntax, txn_clauses,
 };
 use crate::{
     client::Client,
@@ -107,7 +107,7 @@ fn getkeys(table: &CommandTable, words: Arguments, replies: &mut Replies) -> Res
         Keys::All => arguments.iter().collect(),
         Keys::EveryOther => arguments.iter().step_by(2).collect(),
         Keys::Clauses => {
-            (steps, _) = txn::compile(arguments)?;
+            (steps, _) = txn_clauses::compile(arguments)?;
             steps.iter().map(|step| &*step.key).collect()
         }
     };

@@ -19,7 +19,7 @@ use crate::{
     error::{Limit, Result, SYNTAX},
     limits::MAX_KEY_BYTES,
     plan::Plan,
-    reply::{self, Algebra, ReplyFormat},
+    reply::{self, ReplyFormat, SetOp},
     resp::{Arguments, integer, is, natural},
 };
 
@@ -55,7 +55,7 @@ pub const COMMANDS: &[Command] = &[
     )
     .doc("key member...", "Says which of several members a set has."),
     Command::new("scard", 2, Keys::First, Read(scard)).doc("key", "Counts a set's members."),
-    Command::new("smembers", 2, Keys::First, Read(|key, plan| combine(Algebra::Union, key, plan)))
+    Command::new("smembers", 2, Keys::First, Read(|key, plan| combine(SetOp::Union, key, plan)))
         .doc("key", "Returns a set's members."),
     Command::new("srandmember", -2, Keys::First, Read(srandmember))
         .doc("key [count]", "Returns random members."),
@@ -70,29 +70,19 @@ pub const COMMANDS: &[Command] = &[
         Read(|words, plan| scans::slice(Kind::Set, words, plan)),
     )
     .doc(scans::SLICE_SYNTAX, "Returns some of a set's members, and where to go on."),
-    Command::new("sunion", -2, Keys::All, Read(|keys, plan| combine(Algebra::Union, keys, plan)))
+    Command::new("sunion", -2, Keys::All, Read(|keys, plan| combine(SetOp::Union, keys, plan)))
         .doc("key...", "Returns what is in any of the sets."),
-    Command::new("sinter", -2, Keys::All, Read(|keys, plan| combine(Algebra::Inter, keys, plan)))
+    Command::new("sinter", -2, Keys::All, Read(|keys, plan| combine(SetOp::Inter, keys, plan)))
         .doc("key...", "Returns what is in all of the sets."),
-    Command::new("sdiff", -2, Keys::All, Read(|keys, plan| combine(Algebra::Diff, keys, plan)))
+    Command::new("sdiff", -2, Keys::All, Read(|keys, plan| combine(SetOp::Diff, keys, plan)))
         .doc("key...", "Returns what is in the first set and no other."),
     Command::new("sintercard", -3, Keys::Counted, Read(sintercard))
         .doc("numkeys key... [LIMIT limit]", "Counts what is in all of the sets."),
-    Command::new(
-        "sunionstore",
-        -3,
-        Keys::All,
-        Write(|keys, plan| store(Algebra::Union, keys, plan)),
-    )
-    .doc(STORE, "Stores what SUNION would return."),
-    Command::new(
-        "sinterstore",
-        -3,
-        Keys::All,
-        Write(|keys, plan| store(Algebra::Inter, keys, plan)),
-    )
-    .doc(STORE, "Stores what SINTER would return."),
-    Command::new("sdiffstore", -3, Keys::All, Write(|keys, plan| store(Algebra::Diff, keys, plan)))
+    Command::new("sunionstore", -3, Keys::All, Write(|keys, plan| store(SetOp::Union, keys, plan)))
+        .doc(STORE, "Stores what SUNION would return."),
+    Command::new("sinterstore", -3, Keys::All, Write(|keys, plan| store(SetOp::Inter, keys, plan)))
+        .doc(STORE, "Stores what SINTER would return."),
+    Command::new("sdiffstore", -3, Keys::All, Write(|keys, plan| store(SetOp::Diff, keys, plan)))
         .doc(STORE, "Stores what SDIFF would return."),
 ];
 
@@ -148,7 +138,7 @@ fn spop(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
         2 => {
             let count =
                 natural(&arguments[1]).ok_or("ERR value is out of range, must be positive")?;
-            (count, ReplyFormat::Combined(Algebra::Union, 1))
+            (count, ReplyFormat::Combined(SetOp::Union, 1))
         }
         _ => return Err(SYNTAX.into()),
     };
@@ -178,15 +168,15 @@ fn smove(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     Ok(ReplyFormat::Integer(is_member.into()))
 }
 
-fn combine(algebra: Algebra, keys: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
+fn combine(operation: SetOp, keys: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     // A session sends this on a read-modify-write only after the sets have turned out to be large.
     if plan.read_phase.is_some()
-        && let Some(members) = member_lookup::combine(algebra, keys, plan)?
+        && let Some(members) = member_lookup::combine(operation, keys, plan)?
     {
         return Ok(ReplyFormat::Members(members));
     }
     keys.iter().try_for_each(|key| plan.ask(key, Op::ReadOp(ReadOp::Members)))?;
-    Ok(ReplyFormat::Combined(algebra, keys.len()))
+    Ok(ReplyFormat::Combined(operation, keys.len()))
 }
 
 fn sintercard(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
@@ -198,7 +188,7 @@ fn sintercard(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
         limit = natural(value).ok_or("ERR LIMIT can't be negative")?;
     }
     let limit = if limit == 0 { u64::MAX } else { limit };
-    Ok(match combine(Algebra::Inter, keys, plan)? {
+    Ok(match combine(SetOp::Inter, keys, plan)? {
         ReplyFormat::Members(members) => {
             ReplyFormat::Integer(limit.min(members.len() as u64) as i64)
         }
@@ -206,7 +196,7 @@ fn sintercard(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     })
 }
 
-fn store(algebra: Algebra, arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
+fn store(operation: SetOp, arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let (destination, sources) = (&arguments[0], arguments.skip(1));
     let sets =
         plan.consult(sources.iter().map(|key| (key, Op::ReadOp(ReadOp::Members))).collect())?;
@@ -214,7 +204,7 @@ fn store(algebra: Algebra, arguments: Arguments, plan: &mut Plan) -> Result<Repl
         // The request will fail. Writes would be seen by a block's later commands, and get them blamed.
         return Ok(ReplyFormat::Integer(0));
     }
-    let members = algebra.of(&sets);
+    let members = operation.of(&sets);
     let bytes = members.iter().map(|member| destination.len() + member.len()).sum();
     plan.afford(members.len(), bytes)?;
     plan.apply(destination, Op::Delete { field: None })?;

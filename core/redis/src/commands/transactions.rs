@@ -9,7 +9,7 @@ use super::{
         Command, Keys,
         Run::{Alone, Control},
     },
-    keys, txn,
+    keys, txn_clauses,
 };
 use crate::{
     client::{Awaited, Client, multi::Block},
@@ -20,8 +20,10 @@ use crate::{
 };
 
 pub const COMMANDS: &[Command] = &[
-    Command::new("txn", -4, Keys::Clauses, Alone(run_txn))
-        .doc(txn::SYNTAX, "Runs guards, writes and reads atomically, and at most once for an ID."),
+    Command::new("txn", -4, Keys::Clauses, Alone(run_txn)).doc(
+        txn_clauses::SYNTAX,
+        "Runs guards, writes and reads atomically, and at most once for an ID.",
+    ),
     Command::new("outcome", 2, Keys::None, Alone(ask_outcome))
         .doc("id", "Returns an ID's final reply, fencing the ID if it has none."),
     Command::new("peek", 2, Keys::None, Alone(peek))
@@ -45,7 +47,7 @@ const UNWATCH: Command =
     Command::new("unwatch", 1, Keys::None, Control(unwatch)).doc("", "Drops all watches.");
 
 fn run_txn(client: &mut Client, arguments: Arguments) -> Result {
-    let (steps, idempotency_key) = txn::compile(arguments)?;
+    let (steps, idempotency_key) = txn_clauses::compile(arguments)?;
     client
         .request(Request::Write { steps, idempotency_key: Some(idempotency_key) }, Awaited::Outcome)
 }

@@ -9,7 +9,7 @@ use raft::eraftpb;
 use tallyport_model::{coverage, disk::Discard, event::Event};
 
 use super::Group;
-use crate::{api::LogState, membership::ConfChange, recovery::DiskStatus};
+use crate::{api::LogState, disk_verification::DiskStatus, membership::ConfChange};
 
 /// Besides proposals, an uncommitted tail may hold this many entries from elections and moves.
 const EMPTY_ENTRIES: u64 = 16;

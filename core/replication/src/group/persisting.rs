@@ -12,9 +12,9 @@ use tallyport_model::{
 use super::Group;
 use crate::{
     api::{Effect, Tuning},
+    disk_verification::DiskStatus,
     leader::flow_control,
     membership::ConfChange,
-    recovery::DiskStatus,
     wire,
 };
 

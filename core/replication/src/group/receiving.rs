@@ -9,8 +9,8 @@ use tallyport_model::{
 
 use super::Group;
 use crate::{
+    disk_verification::{self, DiskStatus},
     divergence, log,
-    recovery::{self, DiskStatus},
     wire::{self, addressed},
 };
 
@@ -56,7 +56,9 @@ impl Group {
                     self.diverge();
                 }
             }
-            Body::Heartbeat { commit, .. } if recovery::has_forgotten(&self.ctx, term, commit) => {
+            Body::Heartbeat { commit, .. }
+                if disk_verification::has_forgotten(&self.ctx, term, commit) =>
+            {
                 self.stop_as_old()
             }
             _ if self.disk_status.is_silent() => self.note_witness(from),

@@ -14,11 +14,11 @@ use crate::{
     api::{Identity, Tuning},
     apply::Applier,
     context::Context,
+    disk_verification::DiskStatus,
     election::ElectionTimer,
     incarnation::Incarnations,
     log::{Log, ORIGIN},
     quorum,
-    recovery::DiskStatus,
     wire::start_raft,
     write::LogWriter,
 };

@@ -10,6 +10,6 @@ mod forced;
 mod full_disks;
 mod harness;
 mod leader_transfer;
-mod retention;
+mod log_retention;
 mod scenarios;
 mod slow;

@@ -25,7 +25,7 @@ use crate::{
     },
     outbox::Outbox,
     row_keys::{self, FieldKey, Space},
-    txn::{records::TxnRecords, retention::ReceiptGc},
+    txn::{receipt_gc::ReceiptGc, records::TxnRecords},
 };
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -124,7 +124,7 @@ impl Writer {
         events: &mut Vec<DiskEvent>,
     ) -> Result<(), DiskError> {
         if self.stamp.sync_seq == 0 {
-            crate::unused::remove_marker(&shared.config.dir)
+            crate::fresh_marker::remove_marker(&shared.config.dir)
                 .map_err(|error| DiskError::Failed(error.to_string()))?;
         }
         self.stamp.sync_seq += 1;

@@ -10,9 +10,7 @@ use tallyport_model::{
     step::{Op, Output, ReadOp},
 };
 
-use crate::{
-    error::Result, limits::MAX_REQUEST_BYTES, plan::Plan, reply::Algebra, resp::Arguments,
-};
+use crate::{error::Result, limits::MAX_REQUEST_BYTES, plan::Plan, reply::SetOp, resp::Arguments};
 
 /// Looking one member up costs about as much as reading this many in a row.
 const MEMBERS_PER_LOOKUP: usize = 8;
@@ -21,14 +19,14 @@ const MAX_LOOKUPS: usize = 20_000;
 const MAX_TRIES: usize = 4;
 
 /// The result's members, unless the sets had better be read whole.
-pub fn combine(algebra: Algebra, keys: Arguments, plan: &mut Plan) -> Result<Option<Vec<Blob>>> {
+pub fn combine(operation: SetOp, keys: Arguments, plan: &mut Plan) -> Result<Option<Vec<Blob>>> {
     let sizes = plan.read(keys.iter().map(|key| (key, Op::ReadOp(ReadOp::Cardinality))))?;
     let size =
         |place: &usize| if let Output::Integer(it) = sizes[*place] { it as usize } else { 0 };
-    let base = match algebra {
-        Algebra::Inter => (0..keys.len()).min_by_key(size).unwrap_or(0),
-        Algebra::Diff => 0,
-        Algebra::Union => return Ok(None),
+    let base = match operation {
+        SetOp::Inter => (0..keys.len()).min_by_key(size).unwrap_or(0),
+        SetOp::Diff => 0,
+        SetOp::Union => return Ok(None),
     };
     let is_large: Vec<_> =
         (0..keys.len()).map(|place| size(&place) > MEMBERS_PER_LOOKUP * size(&base)).collect();
@@ -48,7 +46,7 @@ pub fn combine(algebra: Algebra, keys: Arguments, plan: &mut Plan) -> Result<Opt
         let sets = read_sets(keys, &is_large, &candidates, plan)?;
         let (asked, current) = (HashSet::from_iter(candidates), members(&sets[base]));
         if current.iter().all(|member| asked.contains(member)) {
-            return Ok(Some(algebra.of(&sets).into_iter().map(Blob::new).collect()));
+            return Ok(Some(operation.of(&sets).into_iter().map(Blob::new).collect()));
         }
         candidates = current;
     }
@@ -82,5 +80,5 @@ fn read_sets(
 }
 
 fn members(set: &Output) -> Vec<Blob> {
-    Algebra::Union.of(std::slice::from_ref(set)).into_iter().map(Blob::new).collect()
+    SetOp::Union.of(std::slice::from_ref(set)).into_iter().map(Blob::new).collect()
 }

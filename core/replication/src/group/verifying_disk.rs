@@ -1,4 +1,4 @@
-//! How a [`Group`] exchanges the messages of [`recovery`] and of
+//! How a [`Group`] exchanges the messages of [`disk_verification`] and of
 //! [incarnations](crate::incarnation), and how it stops when its disk is proved wrong.
 
 use tallyport_model::{
@@ -13,8 +13,8 @@ use tallyport_model::{
 use super::Group;
 use crate::{
     api::Effect,
+    disk_verification::{self, DiskStatus, NextStep, Recovery},
     divergence, quorum,
-    recovery::{self, DiskStatus, NextStep, Recovery},
 };
 
 /// The recovering replica's side.
@@ -99,7 +99,7 @@ impl Group {
             if divergence::is_contradicted_by(&self.ctx, term, accepted) {
                 return self.diverge();
             }
-            if recovery::has_forgotten(&self.ctx, term, accepted) {
+            if disk_verification::has_forgotten(&self.ctx, term, accepted) {
                 return self.stop_as_old();
             }
         }

@@ -1,4 +1,4 @@
-//! Recovery: finding out whether our own disk is current, before we vote or accept anything.
+//! Disk verification: finding out whether our own disk is current, before we vote or accept anything.
 //!
 //! Raft is safe only if no replica forgets, and a restored or copied disk looks like any other. So
 //! a replica that starts is silent until it has evidence, which is one of two things.

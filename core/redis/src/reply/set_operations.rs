@@ -4,13 +4,13 @@ use serde::{Deserialize, Serialize};
 use tallyport_model::step::{self, MAX_SORTED_FIELDS, Output};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Algebra {
+pub enum SetOp {
     Union,
     Inter,
     Diff,
 }
 
-impl Algebra {
+impl SetOp {
     /// The members of the result: in byte order if they are few, as a shard would return them.
     pub fn of(self, sets: &[Output]) -> Vec<&[u8]> {
         if let [only] = sets {
@@ -24,9 +24,9 @@ impl Algebra {
         all.sort();
         let by_member = all.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1));
         let wanted = by_member.filter(|copies| match self {
-            Algebra::Union => true,
-            Algebra::Inter => copies.len() == sets.len(),
-            Algebra::Diff => matches!(copies, [(_, _, 0)]),
+            SetOp::Union => true,
+            SetOp::Inter => copies.len() == sets.len(),
+            SetOp::Diff => matches!(copies, [(_, _, 0)]),
         });
         let mut members: Vec<_> = wanted.map(|copies| copies[0].1).collect();
         if members.len() <= MAX_SORTED_FIELDS {

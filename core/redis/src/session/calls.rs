@@ -1,0 +1,197 @@
+//! The calls that a session makes to its node: which call goes next, and where its response belongs.
+
+use tallyport_model::{
+    Instant,
+    request::{Answer, Request},
+};
+
+use super::{Session, pipeline::has_succeeded};
+use crate::{
+    api::{Call, CallId, Caller, Moment, Response},
+    client::{Awaited, read_modify_write::ReadModifyWrite},
+    commands::async_requests,
+    limits::{BUFFER_BYTES, BULK_LOAD_DEPTH},
+};
+
+impl Session {
+    /// Runs commands until one needs the node. After each `receive`, `respond` and `written`, call it
+    /// until it returns nothing. The session has no timers, so it need not be called otherwise.
+    pub fn poll(&mut self, now: Instant) -> Option<(CallId, Call)> {
+        self.note_progress(now);
+        while let Some((id, call)) = self.next_call(now) {
+            // An `ASYNC` command was authorized as it was compiled, and the pipeline acts for no user.
+            let is_authorized = matches!(id, Caller::Async(_) | Caller::Clock);
+            match if is_authorized { Ok(call) } else { self.client.authorize(call) } {
+                Ok(Call::Request(_)) if self.has_waited_too_long(id, now) => {
+                    self.respond(CallId(id), Response::Answer(Answer::Overloaded));
+                }
+                Ok(Call::Request(request)) => {
+                    // With no input left, a lone request is all that there is to do.
+                    self.needs_poll = self.is_pipelining()
+                        || self.parser.backlog() > 0
+                        || self.client.call.is_some();
+                    return Some((CallId(id), Call::Request(self.qualify(id, request, now))));
+                }
+                Ok(call) => return Some((CallId(id), call)),
+                Err(error) => {
+                    self.respond(CallId(id), Response::Refused(error.into_text().into_owned()))
+                }
+            }
+        }
+        self.needs_poll = false;
+        self.limit_unauthenticated_input();
+        None
+    }
+
+    fn note_progress(&mut self, now: Instant) {
+        self.overload.advance(self.pipeline.served, self.parser.backlog() >= BUFFER_BYTES, now);
+        let served = self.pipeline.served
+            - std::mem::replace(&mut self.served_at_poll, self.pipeline.served);
+        if std::mem::take(&mut self.has_served) {
+            // A busy node answers hundreds of a bulk load's commands between two polls.
+            let count = if self.is_bulk_load() { served.max(1) as usize } else { 1 };
+            self.arrivals.note_served(count, self.parser.backlog() > 2 * BUFFER_BYTES, now);
+        }
+        if self.is_client_stalled {
+            self.arrivals.restart(now);
+            self.overload.excuse();
+            self.is_time_fresh = false;
+            self.is_client_stalled = self.is_output_full();
+        }
+    }
+
+    fn next_call(&mut self, now: Instant) -> Option<(Caller, Call)> {
+        // It is spent however this ends, since the next poll may be much later.
+        let is_time_fresh = std::mem::take(&mut self.is_time_fresh);
+        while self.client.awaited.is_none() && self.may_run() && self.run_next().is_some() {}
+        if let Some((place, request)) = self.client.async_requests.uncollected.take() {
+            return Some((Caller::Async(place), Call::Request(request)));
+        }
+        // A command that needs only the time is told it early, so that its keys can be known.
+        let asks_time = matches!(self.client.call, Some(Call::Moment)) && !self.is_current_alone;
+        if self.pipeline.is_empty() || asks_time {
+            let call = self.client.call.take()?;
+            (self.client.command, self.client.read_at) = (self.current.name, self.current.read_at);
+            return Some((Caller::Current, call));
+        }
+        if self.is_output_full() {
+            return None;
+        }
+        if !is_time_fresh && self.pipeline.needs_time(now) {
+            return Some((Caller::Clock, Call::Moment));
+        }
+        if let Some((sequence, request)) = self.pipeline.start_single(&mut self.client) {
+            return Some((Caller::Queued(sequence), Call::Request(request)));
+        }
+        Some((Caller::Batch, Call::Request(self.pipeline.start_batch(&mut self.client)?)))
+    }
+
+    fn has_waited_too_long(&self, caller: Caller, now: Instant) -> bool {
+        matches!(caller, Caller::Batch | Caller::Queued(_))
+            && self.arrivals.begun(self.client.read_at) + self.overload.longest_wait() <= now
+    }
+
+    fn is_bulk_load(&self) -> bool {
+        self.pipeline.len() > BULK_LOAD_DEPTH && !self.overload.is_shared()
+    }
+
+    /// Tells the node how long a request's command has waited already, and whether it is a read that
+    /// had better fail than be large: merged commands can go singly, and an intersection can look
+    /// members up.
+    fn qualify(&self, caller: Caller, request: Request, now: Instant) -> Request {
+        let has_fallback = match caller {
+            Caller::Batch => self.pipeline.batch_len() > 1,
+            Caller::Current => matches!(self.client.awaited, Some(Awaited::WholeSets(..))),
+            Caller::Queued(_) | Caller::Async(_) | Caller::Clock => false,
+        };
+        let begun = self.arrivals.begun(self.client.read_at);
+        let request = match request {
+            Request::Read(steps) if has_fallback => Request::MergedRead(steps),
+            request => request,
+        };
+        let is_pipelined = matches!(caller, Caller::Queued(_) | Caller::Batch)
+            && !self.client.is_unordered
+            && self.is_pipelining();
+        if begun < now || self.is_bulk_load() && is_pipelined && matches!(caller, Caller::Queued(_))
+        {
+            Request::Continuation { begun, is_pipelined, request: Box::new(request) }
+        } else {
+            request
+        }
+    }
+
+    /// Answers a call that [`Session::poll`] has returned.
+    pub fn respond(&mut self, id: CallId, response: Response) {
+        use Answer::{Overloaded, Unavailable, Unknown};
+        let has_failed = matches!(response, Response::Answer(Overloaded | Unavailable | Unknown));
+        if let Response::Answer(Unavailable | Unknown) = response {
+            self.overload.excuse();
+        }
+        let (unsent, client) = (self.client.replies.unsent().len(), &mut self.client);
+        if let Response::Moment(moment) = response {
+            (self.pipeline.moment, self.is_time_fresh) = (Some(moment), true);
+        }
+        match id.0 {
+            Caller::Clock => {}
+            Caller::Current => self.finish_current(response),
+            Caller::Batch => self.pipeline.finish_batch(client, response),
+            Caller::Queued(sequence) => self.pipeline.finish_single(client, sequence, response),
+            Caller::Async(place) => async_requests::finish(client, place, response),
+        }
+        if has_failed {
+            self.arrivals.note_failure();
+        }
+        self.has_served = !has_failed && (self.has_served || self.output().len() > unsent);
+        self.needs_poll = true;
+    }
+
+    fn finish_current(&mut self, response: Response) {
+        let awaited = self.client.awaited.take().expect("a response follows a call");
+        let awaited = match (awaited, &response) {
+            (Awaited::ReadModifyWrite(read_modify_write), &Response::Moment(moment))
+                if !self.is_current_alone =>
+            {
+                let Some(read_modify_write) =
+                    self.enqueue_read_modify_write(read_modify_write, moment)
+                else {
+                    return;
+                };
+                Awaited::ReadModifyWrite(read_modify_write)
+            }
+            (awaited, _) => awaited,
+        };
+        let shows_read_size = matches!(awaited, Awaited::Single(_) | Awaited::WholeSets(..))
+            && matches!(response, Response::Answer(Answer::Snapshot { .. }))
+            && has_succeeded(&response);
+        let unsent = self.output().len();
+        if let Err(error) = self.client.resume(awaited, response) {
+            self.client.replies.error(error);
+        } else if shows_read_size {
+            self.pipeline.adjust_width(false, 1, self.output().len() - unsent);
+        }
+        self.enqueue_current(unsent);
+    }
+
+    /// Queues a command that needed only the time. Any other runs alone, and is given back if it
+    /// may do so now. If it may not, it asks the time again when the pipeline is empty.
+    fn enqueue_read_modify_write(
+        &mut self,
+        mut read_modify_write: Box<ReadModifyWrite>,
+        moment: Moment,
+    ) -> Option<Box<ReadModifyWrite>> {
+        let client = &mut self.client;
+        if let Some((request, ending)) = read_modify_write.compile_at(moment) {
+            (client.call, client.awaited) = (Some(Call::Request(request)), Some(ending.into()));
+            self.pipeline.enqueue(client, self.current);
+            self.pipeline.attach_read_modify_write(read_modify_write);
+            return None;
+        }
+        self.is_current_alone = true;
+        if self.pipeline.is_empty() {
+            return Some(read_modify_write);
+        }
+        (client.call, client.awaited) =
+            (Some(Call::Moment), Some(Awaited::ReadModifyWrite(read_modify_write)));
+        None
+    }
+}

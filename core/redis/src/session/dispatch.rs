@@ -1,0 +1,186 @@
+//! Takes the next command from the parser, and turns it into a reply, a call or a part of a `MULTI` block.
+
+use tallyport_model::{
+    activity,
+    request::{Answer, Request},
+};
+
+use super::{Session, pipeline::Source};
+use crate::{
+    acl::NOT_LOGGED_IN,
+    api::Response,
+    client::{Awaited, Client, multi::Block},
+    commands::{
+        async_requests,
+        command::{Command, Run},
+        connection::BEFORE_LOGIN,
+        table::TABLE,
+    },
+    error::{Error, Limit, Result},
+    limits::LARGE_COMMAND_BYTES,
+    plan::Plan,
+    reply::outcome::OVERLOADED,
+    resp::{Arguments, Frame, is},
+};
+
+/// The commands besides reads, writes and constants that may be compiled while earlier ones are
+/// unanswered. None of them changes how an earlier command is checked, or how its reply is written.
+const COMPILED_AHEAD: [&str; 7] = ["txn", "outcome", "peek", "multi", "txid", "exec", "discard"];
+
+impl Session {
+    /// Runs or queues the next command, unless it has not arrived or must wait for earlier ones.
+    pub(super) fn run_next(&mut self) -> Option<()> {
+        let (client, is_behind_others) = (&mut self.client, !self.pipeline.is_empty());
+        let (frame, unsent) = (self.parser.peek()?, client.replies.unsent().len());
+        let is_async = match frame {
+            Frame::Command(words) => is(&words[0], "async"),
+            Frame::Oversized { name, number: Some(_), limit: Limit::Memory } => is(name, "async"),
+            _ => false,
+        };
+        if client.async_requests.holds_back(is_async) {
+            return None;
+        }
+        let mut bytes = client.block.memory();
+        match frame {
+            Frame::Command(words) => {
+                let command = TABLE.resolve(words);
+                if is_behind_others
+                    && !command.as_ref().is_ok_and(|it| may_compile_ahead(it, words))
+                {
+                    return None;
+                }
+                self.run_bytes += words.size().bytes;
+                bytes += words.size().bytes;
+                if self.overload.refuses(self.pipeline.len())
+                    && !client.block.open
+                    && command.as_ref().is_ok_and(|it| is_one_request(it))
+                {
+                    // This is only a cheaper way to the refusal in `enqueue_current`.
+                    self.overload.note_offered(true);
+                    client.replies.fixed_error(OVERLOADED);
+                } else if let Err(error) = command.and_then(|command| run(client, command, words)) {
+                    refuse(client, &words[0], error);
+                }
+            }
+            _ if is_behind_others => return None,
+            Frame::Oversized { number: Some(number), limit, .. }
+                if is_async && !client.block.open =>
+            {
+                async_requests::refuse(client, number, limit.into());
+            }
+            Frame::Oversized { limit: Limit::Memory, .. } if client.block.open => {
+                client.block.lacked_memory = true;
+                client.replies.error(Error::from(Limit::Memory));
+            }
+            Frame::Oversized { name, limit, .. } => refuse(client, name, limit.into()),
+            Frame::Broken(why) => {
+                client.replies.error(format!("ERR Protocol error: {why}"));
+                client.closing = true;
+            }
+        }
+        self.parser.consume();
+        let end = self.arrivals.received() - self.parser.backlog() as u64;
+        client.read_at = self.arrivals.read_at(end);
+        self.current = Source { name: client.command, bytes, end, read_at: client.read_at };
+        self.is_current_alone = bytes >= LARGE_COMMAND_BYTES.get();
+        self.enqueue_current(unsent);
+        Some(())
+    }
+
+    /// Puts the current command's reply, which begins at `unsent` in the output, or its request
+    /// behind those in the pipeline. A call that is not queued waits until the pipeline is empty.
+    pub(super) fn enqueue_current(&mut self, unsent: usize) {
+        let (client, is_behind_others) = (&mut self.client, !self.pipeline.is_empty());
+        if matches!(client.awaited, Some(Awaited::Single(_) | Awaited::Exec(_))) {
+            let is_refused = self.overload.refuses(self.pipeline.len());
+            self.overload.note_offered(is_refused);
+            if is_refused {
+                client.call = None;
+                let awaited = client.awaited.take().expect("it was matched above");
+                if let Err(error) = client.resume(awaited, Response::Answer(Answer::Overloaded)) {
+                    client.replies.error(error);
+                }
+            }
+        }
+        if is_behind_others && self.output().len() > unsent {
+            self.pipeline.enqueue_reply(&self.client.replies.take_back(unsent));
+        }
+        if !self.is_current_alone {
+            self.pipeline.enqueue(&mut self.client, self.current);
+        }
+    }
+}
+
+fn may_compile_ahead(command: &Command, words: Arguments) -> bool {
+    let is_harmless = matches!(command.run, Run::Read(_) | Run::Write(_) | Run::Constant(_))
+        || COMPILED_AHEAD.contains(&command.name);
+    is_harmless && words.size().bytes < LARGE_COMMAND_BYTES.get()
+}
+
+fn is_one_request(command: &Command) -> bool {
+    matches!(command.run, Run::Read(_) | Run::Write(_)) || command.name == "txn"
+}
+
+/// Writes the command's reply, or leaves its call with the client, or adds it to the open block.
+fn run(client: &mut Client, command: &Command, words: Arguments) -> Result {
+    if client.access.user_name().is_none() && !BEFORE_LOGIN.contains(&command.name) {
+        return Err(NOT_LOGGED_IN.into());
+    }
+    client.command = command.name;
+    let arguments = words.skip(1);
+    let _activity = activity::enter_command(command.name, arguments.len());
+    match (dispatch(client, command, arguments), command.run) {
+        (
+            Err(Error::Deferred),
+            Run::Read(compile) | Run::Write(compile) | Run::Constant(compile),
+        ) => client.start_read_modify_write(Block::of_one(compile, arguments)),
+        (result, _) => result,
+    }
+}
+
+fn dispatch(client: &mut Client, command: &Command, arguments: Arguments) -> Result {
+    let mut plan = Plan { position: 1, ..Plan::default() };
+    match command.run {
+        Run::Control(handle) => handle(client, arguments)?,
+        Run::Read(compile) | Run::Write(compile) | Run::Constant(compile) if client.block.open => {
+            client
+                .block
+                .queue(command.name, compile, arguments, || command.normalize(arguments))?;
+            client.replies.status("QUEUED");
+        }
+        Run::Alone(_) if client.block.open => {
+            let name = command.name.to_uppercase();
+            return Err(format!("ERR {name} inside MULTI is not allowed").into());
+        }
+        Run::Alone(handle) => handle(client, arguments)?,
+        Run::Constant(compile) => compile(arguments, &mut plan)?.reply(&[], &mut client.replies),
+        Run::Write(compile) => {
+            let reply_format = compile(arguments, &mut plan)?;
+            let request = Request::Write { steps: plan.steps, idempotency_key: None };
+            client.request(request, Awaited::Single(reply_format))?;
+        }
+        Run::Read(compile) => {
+            let reply_format = compile(arguments, &mut plan)?;
+            let awaited = match reply_format.can_probe() {
+                true => {
+                    Awaited::WholeSets(reply_format, Box::new(Block::of_one(compile, arguments)))
+                }
+                false => Awaited::Single(reply_format),
+            };
+            client.request(Request::Read(plan.steps), awaited)?;
+        }
+    }
+    Ok(())
+}
+
+/// Answers a command with an error, and sees that no `EXEC` goes ahead without it.
+fn refuse(client: &mut Client, name: &[u8], error: Error) {
+    client.replies.error(error);
+    if is(name, "watch") {
+        client.block.watch_failed = true;
+    } else if client.block.open {
+        client.block.spoiled = true;
+    }
+    // A web page can make a browser post to a local port, with commands for a body.
+    client.closing |= is(name, "post") || is(name, "host:");
+}

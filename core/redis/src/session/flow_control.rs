@@ -1,0 +1,121 @@
+//! Bounds the memory of one connection: when to stop reading, when to stop running commands, and
+//! which commands may be refused before they are compiled.
+
+use super::Session;
+use crate::{
+    api::LoadShedder,
+    client::{Awaited, Client},
+    commands::{async_requests, table::TABLE},
+    error::Limit,
+    limits::{BUFFER_BYTES, MAX_STALLED_INPUT_BYTES, MAX_UNAUTHENTICATED_BYTES},
+    resp::{Frame, is},
+};
+
+impl Session {
+    /// Limits the memory for commands that are compiled ahead. One command always fits.
+    pub fn limit_pipeline(&mut self, bytes: usize) {
+        self.pipeline.allowance = Some(bytes);
+    }
+
+    /// Whether to read from the client. Ask again after each [`Session::poll`].
+    pub fn wants_input(&self) -> bool {
+        let room = match self.is_logged_in() {
+            false => MAX_UNAUTHENTICATED_BYTES,
+            true if self.is_output_full() => MAX_STALLED_INPUT_BYTES,
+            true => BUFFER_BYTES,
+        };
+        // A large command runs when the pipeline is empty, and until then it waits in the socket.
+        let is_early = !self.pipeline.is_empty() && self.parser.large_command().is_some();
+        let is_needed = self.parser.is_starved() && !is_early;
+        !self.client.closing && (is_needed || self.parser.backlog() < room)
+    }
+
+    pub(super) fn may_run(&self) -> bool {
+        !(self.client.closing || self.must_yield() || self.pipeline.is_full())
+    }
+
+    pub(super) fn must_yield(&self) -> bool {
+        self.is_output_full() || self.run_bytes >= BUFFER_BYTES
+    }
+
+    pub(super) fn is_output_full(&self) -> bool {
+        let limit = if self.is_logged_in() { BUFFER_BYTES } else { MAX_UNAUTHENTICATED_BYTES };
+        self.output().len() >= limit
+    }
+
+    pub(super) fn limit_unauthenticated_input(&mut self) {
+        let skipped = self.parser.take_skipped_bytes();
+        if self.is_logged_in() {
+            return;
+        }
+        self.skipped_before_login += skipped;
+        // The length that a command announces counts, so no memory is ever set aside for this one.
+        let announced = if self.parser.is_starved() { self.parser.announced_bytes() } else { 0 };
+        self.client.closing |= announced.max(self.skipped_before_login) > MAX_UNAUTHENTICATED_BYTES;
+    }
+
+    /// The memory held for input, output and the next `EXEC`.
+    pub fn buffered_bytes(&self) -> usize {
+        let read_modify_write = match &self.client.awaited {
+            Some(Awaited::ReadModifyWrite(read_modify_write)) => read_modify_write.memory(),
+            _ => 0,
+        };
+        let Client { replies, block, async_requests, .. } = &self.client;
+        let commands =
+            self.pipeline.memory() + block.memory() + async_requests.memory() + read_modify_write;
+        self.parser.memory() + self.arrivals.memory() + replies.memory() + commands
+    }
+
+    /// If a large command is arriving: how many of its bytes are here, and at least how many are not.
+    pub fn large_command(&self) -> Option<(usize, usize)> {
+        self.parser.large_command().filter(|_| self.pipeline.is_empty() && self.is_logged_in())
+    }
+
+    /// The bytes of the large commands that have been run or queued since this was last asked.
+    pub fn take_large_bytes(&mut self) -> usize {
+        self.parser.take_large_bytes()
+    }
+
+    /// Answers the arriving large command `OVERLOADED` without keeping it, and says whether it could.
+    /// It cannot while the reply would have to wait for those of earlier commands.
+    pub fn shed_large_command(&mut self) -> bool {
+        let can = !self.is_waiting()
+            || self.client.async_requests.len() > 0 && is(self.parser.name(), "async");
+        if can {
+            self.parser.refuse(Limit::Memory);
+            self.needs_poll = true;
+        }
+        can
+    }
+
+    /// Whether the open block has lost a command to [`Session::shed_large_command`].
+    pub fn is_block_refused(&self) -> bool {
+        self.client.block.lacked_memory
+    }
+
+    /// Answers `OVERLOADED` to up to `most` of the next `ASYNC` commands, for as long as `refuses`
+    /// says so, and returns how many. Calling it is optional, and only makes those answers cheaper.
+    pub fn shed_async(&mut self, most: usize, refuses: &mut LoadShedder) -> usize {
+        let client = &self.client;
+        let is_busy = client.awaited.is_some() || !self.pipeline.is_empty();
+        if is_busy || client.closing || client.block.open || client.access.user_name().is_none() {
+            return 0;
+        }
+        let mut refused = 0;
+        while refused < most
+            && !self.is_output_full()
+            && let Some(Frame::Command(words)) = self.parser.peek()
+            && is(&words[0], "async")
+            && async_requests::refuse_if_overloaded(
+                &TABLE,
+                &mut self.client,
+                words.skip(1),
+                refuses,
+            )
+        {
+            self.parser.consume();
+            refused += 1;
+        }
+        refused
+    }
+}

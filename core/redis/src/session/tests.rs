@@ -1,0 +1,127 @@
+use tallyport_model::request::Answer;
+
+use super::*;
+use crate::{
+    api::Response,
+    limits::{BUFFER_BYTES, PIPELINE_WIDTH},
+};
+
+const NOW: Instant = Instant(0);
+
+/// How many reads go in each of a long pipeline's first two requests.
+fn widths(value_bytes: usize) -> [usize; 2] {
+    let mut session = Session::new(1);
+    session.receive("GET k\r\n".repeat(2000).as_bytes(), NOW);
+    [(); 2].map(|()| {
+        let Some((id, Call::Request(Request::Read(steps) | Request::MergedRead(steps)))) =
+            session.poll(NOW)
+        else {
+            panic!()
+        };
+        let value = tallyport_model::step::Output::String("v".repeat(value_bytes)[..].into());
+        let (at, outputs) = (Default::default(), vec![value; steps.len()]);
+        session.respond(id, Response::Answer(Answer::Snapshot { at, outputs }));
+        session.written(session.output().len());
+        steps.len()
+    })
+}
+
+#[test]
+fn a_refusal_is_not_taken_for_a_small_reply() {
+    let mut session = Session::new(1);
+    session.receive("GET k\r\n".repeat(100).as_bytes(), NOW);
+    for _ in 0..2 {
+        let Some((id, Call::Request(Request::Read(steps) | Request::MergedRead(steps)))) =
+            session.poll(NOW)
+        else {
+            panic!()
+        };
+        assert_eq!(steps.len(), 1);
+        session.respond(id, Response::Answer(Answer::Overloaded));
+    }
+}
+
+/// How many of a long run of `ASYNC` reads are in flight, once the first hundreds are answered.
+fn overlapping(value_bytes: usize) -> usize {
+    let (mut session, mut ids) = (Session::new(1), Vec::new());
+    session.receive("ASYNC 1 GET k\r\n".repeat(crate::limits::MAX_ASYNC + 1000).as_bytes(), NOW);
+    for _ in 0..300 {
+        while let Some((id, _)) = session.poll(NOW) {
+            ids.push(id);
+        }
+        let value = tallyport_model::step::Output::String("v".repeat(value_bytes)[..].into());
+        let answer = Answer::Snapshot { at: Default::default(), outputs: vec![value] };
+        session.respond(ids.pop().unwrap(), Response::Answer(answer));
+        session.written(session.output().len());
+    }
+    ids.len() + 1
+}
+
+#[test]
+fn a_long_backlog_with_short_replies_is_run_a_part_at_a_time() {
+    let mut session = Session::new(1);
+    session.receive(format!("CONFIG GET {}\r\n", "z".repeat(4087)).repeat(640).as_bytes(), NOW);
+    for _ in 0..40 {
+        assert_eq!((session.poll(NOW), session.poll(NOW)), (None, None));
+        assert_eq!(session.output(), "*0\r\n".repeat(16).as_bytes());
+        session.written(session.output().len());
+    }
+}
+
+/// Offers `offered(ms)` reads in each millisecond for three seconds, as a socket would pass them on,
+/// to a node that serves 10 in each. Returns how many were refused and how many were unanswered.
+fn offer(offered: impl Fn(u64) -> usize) -> (usize, usize) {
+    let (mut session, mut started) = (Session::new(1), std::collections::VecDeque::new());
+    let (mut socket, mut replies, mut sent) = (b"CLIENT UNORDERED ON\r\n".to_vec(), vec![], 1);
+    for ms in 0..3000 {
+        let now = NOW + std::time::Duration::from_millis(ms);
+        socket.extend("GET k\r\n".repeat(offered(ms)).bytes());
+        sent += offered(ms);
+        if session.wants_input() {
+            let read: Vec<u8> = socket.drain(..socket.len().min(BUFFER_BYTES)).collect();
+            session.receive(&read, now);
+        }
+        for id in started.drain(..started.len().min(10)) {
+            let outputs = vec![tallyport_model::step::Output::String("v".into())];
+            let answer = Answer::Snapshot { at: Default::default(), outputs };
+            session.respond(id, Response::Answer(answer));
+        }
+        started.extend(std::iter::from_fn(|| Some(session.poll(now)?.0)));
+        replies.extend_from_slice(session.output());
+        session.written(session.output().len());
+    }
+    let count = |first| replies.split(|&it| it == b'\n').filter(|it| it.starts_with(first)).count();
+    (count(b"-"), sent - count(b"-") - count(b"+") - count(b"$") - count(b":"))
+}
+
+#[test]
+fn a_shared_connection_past_capacity_keeps_its_goodput_and_a_short_backlog() {
+    let (refused, unanswered) = offer(|_| 20);
+    assert!((28_000..31_000).contains(&refused), "{refused} were refused");
+    assert!(unanswered < 3000, "{unanswered} are unanswered");
+}
+
+#[test]
+fn a_bulk_load_and_a_burst_on_a_shared_connection_are_not_refused() {
+    assert_eq!(offer(|ms| if ms == 0 { 100_000 } else { 0 }).0, 0);
+    assert_eq!(offer(|ms| if ms == 500 { 5000 } else { 5 }).0, 0);
+}
+
+#[test]
+fn refusals_end_with_the_overload() {
+    let surge = |ms| if ms < 1000 { 20 } else { 0 };
+    let (alone, _) = offer(surge);
+    let (refused, unanswered) = offer(|ms| surge(ms).max(8));
+    assert!(refused < alone + 1000 && unanswered < 100, "{alone}, {refused}, {unanswered}");
+}
+
+#[test]
+fn only_small_reads_overlap_widely() {
+    assert_eq!((overlapping(10), overlapping(100 << 10)), (crate::limits::MAX_ASYNC, 41));
+}
+
+#[test]
+fn only_small_reads_are_merged_widely() {
+    assert_eq!(widths(10), [1, PIPELINE_WIDTH.get()]);
+    assert_eq!(widths(1 << 20), [1, 1]);
+}
