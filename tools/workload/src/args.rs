@@ -178,14 +178,24 @@ pub struct Options {
     /// Which generator this is, counted from 0, when several share a load, a run or a check
     #[arg(long, help_heading = "Measuring", value_name = "I/N", default_value = "0/1")]
     pub share: Share,
-    /// The Unix time at which to start, so that generators start together
+    /// A new name that all who share a run or a check give. A run then starts when all are ready,
+    /// and share 0 of a check audits the economy when all have asked about their IDs
+    #[arg(long, help_heading = "Measuring", value_name = "NAME", conflicts_with = "start_at")]
+    pub rendezvous: Option<String>,
+    /// The Unix time at which to start. A generator that is late shortens its warm-up
     #[arg(long, help_heading = "Measuring", value_name = "SECONDS")]
     pub start_at: Option<u64>,
-    /// The budget for transactions' p99
+    /// Time the bare round trip during the run. Allow a transaction 3 times its p99 and a read
+    /// 2 times, if that is more than the budget
+    #[arg(long, help_heading = "Measuring")]
+    pub across_machines: bool,
+    /// The budget for transactions' p99 [with --across-machines: 50]
     #[arg(long, help_heading = "Measuring", value_name = "MS", default_value_t = 25.0)]
+    #[arg(default_value_if("across_machines", "true", "50"))]
     pub budget: f64,
-    /// The budget for reads' p99
+    /// The budget for reads' p99 [with --across-machines: 25]
     #[arg(long, help_heading = "Measuring", value_name = "MS", default_value_t = 5.0)]
+    #[arg(default_value_if("across_machines", "true", "25"))]
     pub read_budget: f64,
     /// check: ask about one acknowledged ID in this many, chosen at random, and say so
     #[arg(long, help_heading = "Measuring", value_name = "N", default_value_t = 1, value_parser = value_parser!(u32).range(1..))]

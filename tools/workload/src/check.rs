@@ -11,11 +11,12 @@ use serde_json::json;
 use tallyport_client::redis::cmd;
 
 use crate::{
-    args::Options,
+    args::{Options, Share},
     dataset::Dataset,
     economy::{Economy, Purse, sum_coins},
     findings::{Finding, Findings, Promises},
     record::{self, Entry, Record, Serials},
+    rendezvous::Rendezvous,
     say,
     wire::{Cluster, Command, Ending, Kind, Reply, Word},
 };
@@ -27,6 +28,9 @@ pub fn check<E: Economy>(cluster: &Cluster, dataset: Dataset, options: &Options)
     let mut ids = IdCounts::default();
     // IDs come first, since asking settles those in doubt: nothing can land while the rest is read.
     findings.add("IDs", ask_outcomes(cluster, &dataset, options, &mut promises, &mut ids));
+    if let Some(rendezvous) = Rendezvous::new(cluster, options, "check") {
+        promises = pool_promises(rendezvous, promises, options.share)?;
+    }
     // Sums cannot be divided, so they fall to the first of those who share a check.
     if options.share.index == 0 {
         findings.add("coins", sum_coins(&economy, cluster).and_then(conserved));
@@ -49,6 +53,19 @@ pub fn check<E: Economy>(cluster: &Cluster, dataset: Dataset, options: &Options)
         Some(Finding { subject, detail, .. }) => bail!("the check failed on {subject}: {detail}"),
         None => Ok(()),
     }
+}
+
+/// Gives share 0 what every generator was promised, once each of them has settled its own IDs.
+fn pool_promises(mut rendezvous: Rendezvous, own: Promises, share: Share) -> Result<Promises> {
+    rendezvous.post(&own)?;
+    let mut all = Promises::default();
+    if share.index == 0 {
+        for promises in rendezvous.collect::<Promises>()? {
+            all.serials.extend(promises.serials);
+            all.sold_out.extend(promises.sold_out);
+        }
+    }
+    Ok(all)
 }
 
 /// Counts every coin with a single `MGET`.
@@ -105,9 +122,15 @@ fn ask_outcomes(
     ids: &mut IdCounts,
 ) -> Result<String> {
     let directory = record::directory(dataset, options);
-    let records = Record::all_in(&directory)?;
+    let runs = dataset.runs(cluster)?;
+    let left_to_others = runs_of_other_shares(&runs, options);
+    let own_records = || -> Result<Vec<Record>> {
+        let records = Record::all_in(&directory)?.into_iter();
+        Ok(records.filter(|record| !left_to_others.contains(&record.run())).collect())
+    };
+    let records = own_records()?;
     let recorded: BTreeSet<u64> = records.iter().map(Record::run).collect();
-    let entries = Record::all_in(&directory)?.into_iter().flatten().count();
+    let entries = own_records()?.into_iter().flatten().count();
 
     let (mut recorded_commits, confirmed) = (0, AtomicU64::new(0));
     let questions = record::interleave(records).take(entries).filter_map(|(series, entry)| {
@@ -139,8 +162,7 @@ fn ask_outcomes(
         Expected::Aborted => confirm_aborted(reply)
             .with_context(|| format!("{} was only ever refused", id.escape_ascii())),
     };
-    let asked =
-        cluster.with_async().sweep("asking for outcomes", Kind::Write, questions, ask, hear);
+    let asked = cluster.sweep("asking for outcomes", Kind::Write, questions, ask, hear);
     *ids = IdCounts { acknowledged: recorded_commits, confirmed: confirmed.into_inner() };
     asked?;
 
@@ -151,13 +173,21 @@ fn ask_outcomes(
             "a SAMPLE of {confirmed} of the {acknowledged} acknowledged are committed; the rest were not asked about"
         ),
     };
-    let elsewhere =
-        dataset.runs(cluster)?.iter().filter(|(run, _)| !recorded.contains(run)).count();
+    let elsewhere = runs
+        .iter()
+        .filter(|(run, _)| !recorded.contains(run) && !left_to_others.contains(run))
+        .count();
     if elsewhere > 0 {
         let directory = directory.display();
         verdict += &format!("; NOT CHECKED: {elsewhere} runs whose records are not in {directory}");
     }
     Ok(verdict)
+}
+
+/// Generators that meet at a rendezvous divide the runs among them, since they may share a directory.
+fn runs_of_other_shares(runs: &[(u64, Share)], options: &Options) -> BTreeSet<u64> {
+    let is_others = |share: &Share| options.rendezvous.is_some() && !options.share.has(share.index);
+    runs.iter().filter(|(_, share)| is_others(share)).map(|&(run, _)| run).collect()
 }
 
 /// A refused request had no effect, so its ID must not have committed.

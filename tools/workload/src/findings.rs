@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::say;
 
 /// What the cluster told buyers during the runs, which its present state must bear out.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Promises {
     /// Products and their serial numbers.
     pub serials: Vec<(u32, u32)>,

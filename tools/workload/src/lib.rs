@@ -15,6 +15,7 @@ mod generator;
 mod load;
 mod measure;
 mod record;
+mod rendezvous;
 mod runner;
 mod tag;
 mod wire;

@@ -14,8 +14,9 @@ use crate::{
     dataset::Dataset,
     economy::{Economy, Lane, Pace},
     generator::{Generator, RetryPolicy, Schedule},
-    measure::{Budget, Run, Second, Usage},
+    measure::{Budget, Run, Second, Usage, time_round_trips},
     record::{self, Recorder},
+    rendezvous::Rendezvous,
     say,
     wire::{Cluster, Kind, Leaders, Pool, progress_bar},
 };
@@ -26,6 +27,8 @@ const WORKERS_PER_THREAD: usize = 32;
 const BYSTANDER_CONNECTIONS: usize = 256;
 const LATE_AFTER: Duration = Duration::from_millis(5);
 const TIME_TO_CONNECT: Duration = Duration::from_millis(500);
+/// The time from when the last generator is ready until all start. The others must hear of it first.
+const RENDEZVOUS_SECONDS: u64 = 2;
 
 pub fn run<E: Economy>(cluster: &Cluster, dataset: Dataset, options: &Options) -> Result<Run> {
     ensure!(options.duration() > 0, "give a --duration of at least one second");
@@ -36,8 +39,6 @@ pub fn run<E: Economy>(cluster: &Cluster, dataset: Dataset, options: &Options) -
     if !checkpoint.read().is_some_and(|bytes| economy.resume(&bytes)) {
         economy.survey(cluster, options.share, checkpoint.follows_a_run())?;
     }
-    let identity = rand::random();
-    dataset.note_run(cluster, identity, options.share)?;
     let leaders = options.to_leaders.then(|| Leaders::follow(cluster)).transpose()?;
 
     let pace = pace(&economy, options)?;
@@ -49,13 +50,19 @@ pub fn run<E: Economy>(cluster: &Cluster, dataset: Dataset, options: &Options) -
     });
     let seed = options.seed();
     let mut seeds = SmallRng::seed_from_u64(seed ^ u64::from(options.share.index).reverse_bits());
-    let (started_at, start) = starting_time(options)?;
+    let planned_start = planned_start(cluster, options)?;
+    // This comes after all that can fail, because it makes the last run's checkpoint unusable.
+    let identity = rand::random();
+    dataset.note_run(cluster, identity, options.share)?;
+    let start = Start::new(planned_start, options.warmup, SystemTime::UNIX_EPOCH.elapsed()?);
+    let Start { at: start, warmup, measured_from, late_seconds } = start;
     let mut setup = format!("seed {seed}, {}", describe(cluster, options, kinds(pace), threads));
     setup.extend(economy.describe().map(|traffic| format!(", {traffic}")));
+    setup.extend((late_seconds > 0).then(|| format!(", started {late_seconds} s late")));
     let mut run = Run {
         workload: dataset.workload,
         setups: vec![setup],
-        started_at: started_at + u64::from(options.warmup),
+        started_at: measured_from,
         offered_per_second: (!pace.closed_loop).then_some(options.rate),
         surge: options.surge,
         workers: pace.closed_loop.then_some(cluster.write_connections),
@@ -63,17 +70,18 @@ pub fn run<E: Economy>(cluster: &Cluster, dataset: Dataset, options: &Options) -
         seconds: Vec::new(),
         stragglers: Second::default(),
         bystanders: None,
+        round_trips: None,
         servers: None,
         generators: None,
     };
     let schedule = Schedule {
         start,
-        seconds: options.warmup + options.duration(),
+        seconds: warmup + options.duration(),
         late_after: late_after(options),
         pace,
         retries: RetryPolicy::new(options),
         rate: options.rate,
-        surge: options.surge.map(|surge| Surge { start: options.warmup + surge.start, ..surge }),
+        surge: options.surge.map(|surge| Surge { start: warmup + surge.start, ..surge }),
         threads,
         workers: 0,
     };
@@ -100,20 +108,21 @@ pub fn run<E: Economy>(cluster: &Cluster, dataset: Dataset, options: &Options) -
         let (tallies, handles): (Vec<_>, Vec<_>) = main.collect::<Result<_>>()?;
         let bystanders = bystanders_schedule(schedule).map(|schedule| spawn(schedule, true));
         let bystanders = bystanders.transpose()?;
+        let second = |nth: u32| start + Duration::from_secs(nth.into());
+        let (from, until) = (second(warmup), second(schedule.seconds));
+        let prober = (options.across_machines)
+            .then(|| scope.spawn(move || time_round_trips(&cluster.addresses(), from, until)));
 
         std::thread::sleep(start - Instant::now());
-        let gathered = gather(&mut run, tallies, options);
+        let gathered = gather(&mut run, tallies, warmup, options);
+        run.round_trips = prober.map(|it| it.join().expect("no prober panics")).transpose()?;
         for handle in handles {
             run.stragglers.absorb(&handle.join().expect("no generator panics")?);
         }
         if let Some((tallies, handle)) = bystanders {
             let mut all = handle.join().expect("no generator panics")?;
             for (nth, second) in (0..).zip(tallies) {
-                if nth < options.warmup {
-                    all.absorb_wrong_answers(&second)
-                } else {
-                    all.absorb(&second)
-                }
+                if nth < warmup { all.absorb_wrong_answers(&second) } else { all.absorb(&second) }
             }
             run.stragglers.absorb_wrong_answers(&all);
             run.bystanders = Some(all);
@@ -155,8 +164,13 @@ fn bystanders_schedule(main: Schedule) -> Option<Schedule> {
     (rate > 0).then_some(Schedule { pace, rate, surge: None, threads: 1, ..main })
 }
 
-fn gather(run: &mut Run, tallies: Vec<Receiver<Second>>, options: &Options) -> Result<()> {
-    let bar = progress_bar("running", (options.warmup + options.duration()).into());
+fn gather(
+    run: &mut Run,
+    tallies: Vec<Receiver<Second>>,
+    warmup: u32,
+    options: &Options,
+) -> Result<()> {
+    let bar = progress_bar("running", (warmup + options.duration()).into());
     let next_second = |label: String| -> Result<Second> {
         let mut second = Second::default();
         for tally in &tallies {
@@ -169,7 +183,7 @@ fn gather(run: &mut Run, tallies: Vec<Receiver<Second>>, options: &Options) -> R
         });
         Ok(second)
     };
-    for _ in 0..options.warmup {
+    for _ in 0..warmup {
         run.stragglers.absorb_wrong_answers(&next_second("warmup".into())?);
     }
     let usage = || (Usage::of(&options.server_pids), Usage::of(&[std::process::id()]));
@@ -184,12 +198,40 @@ fn gather(run: &mut Run, tallies: Vec<Receiver<Second>>, options: &Options) -> R
     Ok(())
 }
 
+/// The Unix time at which this generator and the others are to start, if they have agreed on one.
+fn planned_start(cluster: &Cluster, options: &Options) -> Result<Option<u64>> {
+    let Some(mut rendezvous) = Rendezvous::new(cluster, options, "run") else {
+        return Ok(options.start_at);
+    };
+    rendezvous.post(&SystemTime::UNIX_EPOCH.elapsed()?.as_secs())?;
+    let last_ready = rendezvous.collect::<u64>()?.into_iter().max();
+    Ok(last_ready.map(|time| time + RENDEZVOUS_SECONDS))
+}
+
 /// Runs start on a whole second of the wall clock, so that several generators' seconds line up.
-fn starting_time(options: &Options) -> Result<(u64, Instant)> {
-    let now = SystemTime::UNIX_EPOCH.elapsed()?;
-    let start = options.start_at.unwrap_or((now + TIME_TO_CONNECT).as_secs() + 1);
-    let wait = Duration::from_secs(start).checked_sub(now);
-    Ok((start, Instant::now() + wait.context("--start-at has passed; give a later time")?))
+struct Start {
+    at: Instant,
+    /// What is left of the warm-up. A generator that is late gives that up first.
+    warmup: u32,
+    /// The Unix time of the first measured second, and how much later than planned that is.
+    measured_from: u64,
+    late_seconds: u64,
+}
+
+impl Start {
+    fn new(planned: Option<u64>, warmup: u32, unix_now: Duration) -> Start {
+        let earliest = (unix_now + TIME_TO_CONNECT).as_secs() + 1;
+        let planned = planned.unwrap_or(earliest);
+        let start = if planned > unix_now.as_secs() { planned } else { earliest };
+        let planned_from = planned + u64::from(warmup);
+        let measured_from = planned_from.max(start);
+        Start {
+            at: Instant::now() + (Duration::from_secs(start) - unix_now),
+            warmup: (measured_from - start) as u32,
+            measured_from,
+            late_seconds: measured_from - planned_from,
+        }
+    }
 }
 
 fn describe(cluster: &Cluster, options: &Options, kinds: &[Kind], threads: usize) -> String {
@@ -217,4 +259,20 @@ fn describe(cluster: &Cluster, options: &Options, kinds: &[Kind], threads: usize
     ];
     parts.extend(variants.iter().filter(|(chosen, _)| *chosen).map(|(_, name)| name.to_string()));
     parts.join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_generator_gives_up_its_warm_up_before_it_falls_out_of_step() {
+        let start_at = |unix_now| {
+            let start = Start::new(Some(100), 5, Duration::from_secs(unix_now));
+            (start.warmup, start.measured_from, start.late_seconds)
+        };
+        assert_eq!(start_at(90), (5, 105, 0));
+        assert_eq!(start_at(102), (2, 105, 0));
+        assert_eq!(start_at(110), (0, 111, 6));
+    }
 }

@@ -7,6 +7,7 @@ mod resp;
 mod sweep;
 #[cfg(test)]
 mod tests;
+mod window;
 
 use std::{
     net::{SocketAddr, TcpStream, ToSocketAddrs},
@@ -93,7 +94,7 @@ impl Cluster {
     }
 
     /// The same nodes, with every request sent by `ASYNC`, so that none waits for a connection.
-    pub fn with_async(&self) -> Cluster {
+    fn with_async(&self) -> Cluster {
         let gather = self.gather.or(Some(Duration::from_micros(500)));
         Cluster { gather, is_async: true, ..self.clone() }
     }
@@ -127,6 +128,10 @@ impl Cluster {
             Kind::Read => self.read_connections,
         };
         total.div_ceil(threads * self.hosts()).max(1)
+    }
+
+    pub fn addresses(&self) -> Vec<SocketAddr> {
+        self.destinations.iter().map(|node| node.address).collect()
     }
 
     pub fn hosts(&self) -> usize {

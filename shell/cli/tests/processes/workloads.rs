@@ -96,6 +96,26 @@ fn generators_share_a_run_and_a_later_run_finds_the_items_where_they_left_them()
 }
 
 #[test]
+fn generators_that_meet_at_a_rendezvous_start_together_and_pool_their_serial_numbers() {
+    let cluster = Cluster::start(1);
+    succeeds(cluster.workload("load drop --players 50"));
+    let with_share = |line: &str, share| format!("{line} --rendezvous a --share {share}/2");
+    let [first, second] = [0, 1].map(|share| {
+        with_share("drop --rate 100 --duration 1 --numbered --across-machines", share)
+    });
+    let runs = run_together(&cluster, &[&first, &second]);
+    assert_eq!(runs[0]["run"]["started_at"], runs[1]["run"]["started_at"]);
+    assert!(runs[0]["round_trip_ms"].is_object());
+    assert!(fails(cluster.workload(&format!("run {first}"))).contains("used before"));
+
+    succeeds(cluster.workload(&with_share("check drop", 1)));
+    let check = succeeds(cluster.workload(&with_share("check drop", 0)));
+    assert_eq!(check["confirmed"], runs[0]["committed"]);
+    let sold: u64 = runs.iter().map(|run| count(run, "committed")).sum();
+    assert!(check.to_string().contains(&format!("each of {sold} was given out once")), "{check}");
+}
+
+#[test]
 fn the_check_of_peak_catches_each_kind_of_damage() {
     let cluster = Cluster::start(3);
     succeeds(cluster.workload("load peak --players 20"));

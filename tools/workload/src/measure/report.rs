@@ -22,6 +22,9 @@ const FAILED_SHARE_MAX: f64 = 0.001;
 /// Beyond either of these, it was the generator that set the pace, and the run is void.
 const LATE_SHARE_MAX: f64 = 0.01;
 const BUSY_SHARE_MAX: f32 = 0.9;
+/// How many times the bare round trip's p99 a request may take, across machines.
+const TRANSACTION_ROUND_TRIPS: f64 = 3.0;
+const READ_ROUND_TRIPS: f64 = 2.0;
 const WINDOW_SECONDS: usize = 10;
 
 #[derive(Serialize, Deserialize)]
@@ -41,6 +44,8 @@ pub struct Run {
     pub stragglers: Second,
     /// All that the bystanders saw, if the workload has any. No other figure includes them.
     pub bystanders: Option<Second>,
+    /// The bare network's round trips, if they were timed.
+    pub round_trips: Option<Latencies>,
     pub servers: Option<Usage>,
     pub generators: Option<Usage>,
 }
@@ -51,10 +56,26 @@ pub struct Budget {
     pub read_p99_ms: f64,
 }
 
+impl Budget {
+    /// Where the network's own tail is long, a fixed budget would measure the network.
+    fn allowing_for(self, round_trips: Option<&Latencies>) -> Budget {
+        let bare_p99_ms = round_trips.map_or(0.0, |round_trips| round_trips.ms(0.99));
+        Budget {
+            transaction_p99_ms: self.transaction_p99_ms.max(TRANSACTION_ROUND_TRIPS * bare_p99_ms),
+            read_p99_ms: self.read_p99_ms.max(READ_ROUND_TRIPS * bare_p99_ms),
+        }
+    }
+}
+
 #[derive(Serialize)]
 struct Report<'a> {
     workload: Name,
     within_budget: bool,
+    /// The verdict without any allowance for the network.
+    within_fixed_budget: bool,
+    /// The budget with that allowance.
+    budget: Budget,
+    round_trip_ms: Option<Spread>,
     void: bool,
     verdict: String,
     committed_per_second: f64,
@@ -73,6 +94,7 @@ struct Report<'a> {
     longest_hot_key_gap_ms: u64,
     servers: Option<Cost>,
     generator_cores: Option<f64>,
+    timeline: Vec<TimelinePoint>,
     run: &'a Run,
 }
 
@@ -89,6 +111,15 @@ struct Window {
     committed_per_second: f64,
     transaction_p99_ms: f64,
     read_p99_ms: f64,
+}
+
+/// One second's figures, for plots.
+#[derive(Serialize)]
+struct TimelinePoint {
+    committed: u64,
+    failures: u64,
+    transaction_ms: Spread,
+    read_ms: Spread,
 }
 
 #[derive(Serialize)]
@@ -165,6 +196,9 @@ impl Run {
         if let Some(theirs) = &later.bystanders {
             self.bystanders.get_or_insert_default().absorb(theirs);
         }
+        if let Some(theirs) = &later.round_trips {
+            self.round_trips.get_or_insert_default().absorb(theirs);
+        }
         self.surge = match (self.surge, later.surge) {
             (None, None) => None,
             (Some(a), Some(b)) if (a.start, a.length) == (b.start + offset as u32, b.length) => {
@@ -187,10 +221,14 @@ impl Run {
         let mut all = Second::sum(&self.seconds);
         let (commits, reads) = (all.counts.committed as f64, all.counts.reads as f64);
         all.absorb(&self.stragglers);
-        let (void, excess) = (self.reason_to_void(&all), self.excess(&all));
+        let budget = self.budget.allowing_for(self.round_trips.as_ref());
+        let (void, excess) = (self.reason_to_void(&all), excess_over(budget, &all));
         Report {
             workload: self.workload,
             within_budget: void.is_none() && excess.is_none(),
+            within_fixed_budget: void.is_none() && excess_over(self.budget, &all).is_none(),
+            budget,
+            round_trip_ms: self.round_trips.as_ref().map(Spread::of),
             void: void.is_some(),
             verdict: match (void, excess) {
                 (Some(reason), _) => format!("VOID: {reason}"),
@@ -221,6 +259,7 @@ impl Run {
                 written_bytes_per_commit: usage.written_bytes as f64 / commits,
             }),
             generator_cores: self.generators.map(|usage| usage.cpu_seconds / duration),
+            timeline: self.seconds.iter().map(TimelinePoint::of).collect(),
             run: self,
         }
     }
@@ -238,23 +277,6 @@ impl Run {
         })
     }
 
-    fn excess(&self, all: &Second) -> Option<String> {
-        let limits = [
-            ("transaction p99", all.transactions.ms(0.99), self.budget.transaction_p99_ms, " ms"),
-            ("read p99", all.reads.ms(0.99), self.budget.read_p99_ms, " ms"),
-            (
-                "failures",
-                100.0 * share(all.counts.failures(), all.counts.requests),
-                100.0 * FAILED_SHARE_MAX,
-                "%",
-            ),
-        ];
-        let excesses: Vec<String> = (limits.iter().filter(|(_, figure, limit, _)| figure > limit))
-            .map(|(what, figure, limit, unit)| format!("{what} {figure:.1}{unit} > {limit}{unit}"))
-            .collect();
-        (!excesses.is_empty()).then(|| excesses.join(", "))
-    }
-
     fn worst_window(&self) -> Window {
         let length = WINDOW_SECONDS.min(self.seconds.len());
         let mut worst =
@@ -269,8 +291,36 @@ impl Run {
     }
 }
 
+fn excess_over(budget: Budget, all: &Second) -> Option<String> {
+    let limits = [
+        ("transaction p99", all.transactions.ms(0.99), budget.transaction_p99_ms, " ms"),
+        ("read p99", all.reads.ms(0.99), budget.read_p99_ms, " ms"),
+        (
+            "failures",
+            100.0 * share(all.counts.failures(), all.counts.requests),
+            100.0 * FAILED_SHARE_MAX,
+            "%",
+        ),
+    ];
+    let excesses: Vec<String> = (limits.iter().filter(|(_, figure, limit, _)| figure > limit))
+        .map(|(what, figure, limit, unit)| format!("{what} {figure:.1}{unit} > {limit:.1}{unit}"))
+        .collect();
+    (!excesses.is_empty()).then(|| excesses.join(", "))
+}
+
 fn share(part: u64, whole: u64) -> f64 {
     part as f64 / whole.max(1) as f64
+}
+
+impl TimelinePoint {
+    fn of(second: &Second) -> TimelinePoint {
+        TimelinePoint {
+            committed: second.counts.committed,
+            failures: second.counts.failures(),
+            transaction_ms: Spread::of(&second.transactions),
+            read_ms: Spread::of(&second.reads),
+        }
+    }
 }
 
 impl Spread {
@@ -308,6 +358,7 @@ mod tests {
             budget: Budget { transaction_p99_ms: 25.0, read_p99_ms: 5.0 },
             seconds: latencies_ms.iter().map(second).collect(),
             stragglers: Second::default(),
+            round_trips: None,
             servers: None,
             generators: None,
         }
@@ -354,6 +405,19 @@ mod tests {
             second.counts.requests = 100;
         }
         assert_eq!(recovery(&mut silent), None);
+    }
+
+    #[test]
+    fn a_slow_network_widens_the_budget_and_a_quick_one_never_narrows_it() {
+        let verdicts = |latency_ms, bare_ms| {
+            let (mut run, mut round_trips) = (run(0, &[latency_ms], 0), Latencies::default());
+            round_trips.record(Duration::from_millis(bare_ms));
+            run.round_trips = Some(round_trips);
+            (run.report().within_budget, run.report().within_fixed_budget)
+        };
+        assert_eq!(verdicts(20, 1), (true, true));
+        assert_eq!(verdicts(58, 20), (true, false));
+        assert_eq!(verdicts(62, 20), (false, false));
     }
 
     #[test]

@@ -191,11 +191,11 @@ impl Latencies {
         self.0.len()
     }
 
-    fn record(&mut self, latency: Duration) {
+    pub fn record(&mut self, latency: Duration) {
         self.0.record(latency.as_micros() as u64).expect("the histogram grows");
     }
 
-    fn absorb(&mut self, other: &Latencies) {
+    pub fn absorb(&mut self, other: &Latencies) {
         self.0.add(&other.0).expect("the histogram grows");
     }
 }

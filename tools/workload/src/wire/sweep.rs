@@ -8,14 +8,13 @@ use std::{
 use anyhow::{Error, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 
-use super::{Cluster, Command, Kind, Pool, Reply, Request};
+use super::{Cluster, Command, Kind, Pool, Reply, Request, window::Window};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// A sweep has a thread for each host, and at least this many.
 const THREADS: usize = 4;
-/// The most requests under way for each host. That keeps a node busy from 20 ms away. More would
-/// only be refused, and refusals take the time in which the node could have answered.
-const WINDOW_PER_HOST: usize = 1024;
+/// The most requests under way for each host, however promptly it answers.
+const WINDOW_MAX_PER_HOST: usize = 4096;
 
 /// A bar on standard error, if that is a terminal.
 pub fn progress_bar(title: &str, length: u64) -> ProgressBar {
@@ -39,17 +38,19 @@ impl Cluster {
         let count = subjects.size_hint().1.unwrap_or(usize::MAX);
         let bar = progress_bar(title, count as u64);
         let threads = self.threads(THREADS.max(self.hosts()).min(count / 1000));
-        let window = (WINDOW_PER_HOST * self.hosts()).max(self.write_connections).div_ceil(threads);
+        let (cluster, window_max) =
+            (self.with_async(), WINDOW_MAX_PER_HOST * self.hosts() / threads);
         let subjects = Mutex::new(subjects.fuse());
         let failure = OnceLock::<Error>::new();
         let work = || -> Result<()> {
-            let mut pool = Pool::new(self, &[kind], threads)?;
+            let mut pool = Pool::new(&cluster, &[kind], threads)?;
+            let mut window = Window::new(window_max);
             while failure.get().is_none() {
                 let now = Instant::now();
-                while pool.has_room(kind) && pool.len() < window {
-                    let Some(purpose) = subjects.lock().expect("no holder panics").next() else {
-                        break;
-                    };
+                let room = window.size().saturating_sub(pool.len());
+                let batch: Vec<S> =
+                    subjects.lock().expect("no holder panics").by_ref().take(room).collect();
+                for purpose in batch {
                     let (command, deadline) = (ask(&purpose), now + TIMEOUT);
                     pool.submit(Request::new(kind, command, deadline, purpose), None, now);
                 }
@@ -57,8 +58,9 @@ impl Cluster {
                     break;
                 }
                 let (mut heard, mut verdict, mut timed_out) = (0, Ok(()), false);
-                pool.turn(None, |request, reply, _| {
+                pool.turn(None, |request, reply, now| {
                     heard += 1;
+                    window.note_answer(request.deadline - TIMEOUT, request.resends > 0, now);
                     match reply {
                         Some(reply) if verdict.is_ok() => verdict = hear(request.purpose, reply),
                         Some(_) => {}

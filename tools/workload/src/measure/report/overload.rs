@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::Serialize;
 
-use super::{Run, Second, Spread, Surge, share};
+use super::{Run, Second, Spread, Surge, excess_over, share};
 
 /// The cluster has recovered when this many seconds in a row are within budget.
 const RECOVERED_SECONDS: usize = 2;
@@ -61,7 +61,8 @@ impl SurgeReport {
         let goodput = |second: &Second| second.counts.committed + second.counts.aborted;
         let is_good = |second: &Second| {
             let answered = share(second.counts.answered(), second.counts.requests);
-            run.excess(second).is_none() && answered >= ANSWERED_SHARE_MIN
+            excess_over(run.budget.allowing_for(run.round_trips.as_ref()), second).is_none()
+                && answered >= ANSWERED_SHARE_MIN
         };
         SurgeReport {
             offered_per_second: surge.rate,

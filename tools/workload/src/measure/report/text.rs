@@ -4,7 +4,7 @@ use std::fmt;
 
 use indicatif::HumanBytes;
 
-use super::{Cost, Counts, Report, Spread, Window};
+use super::{Budget, Cost, Counts, Report, Spread, Window};
 
 impl fmt::Display for Spread {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
@@ -30,6 +30,15 @@ impl fmt::Display for Report<'_> {
         )?;
         if counts.reads > 0 {
             writeln!(f, "reads         {:.0} a second; {}", self.reads_per_second, self.read_ms)?;
+        }
+        if let Some(round_trip) = &self.round_trip_ms {
+            let Budget { transaction_p99_ms, read_p99_ms } = self.budget;
+            let fixed = if self.within_fixed_budget { "met" } else { "missed" };
+            writeln!(f, "round trip    {round_trip}")?;
+            writeln!(
+                f,
+                "budget        p99 {transaction_p99_ms:.1} ms, read p99 {read_p99_ms:.1} ms; the fixed budget was {fixed}"
+            )?;
         }
         let Counts { errors, gave_up, refused, unsent, slow, resends, conflicts, .. } = counts;
         write!(f, "failures      {errors} errors, {gave_up} given up, {slow} over 2 s")?;
