@@ -4,13 +4,22 @@ use std::path::PathBuf;
 
 pub(crate) const MIB: u64 = 1 << 20;
 
-const MEMORY_FOR_A_FETCHER: usize = 96 << 20;
-const USUAL_RESERVE: u64 = 1024 * MIB;
+const MEMORY_PER_FETCHER: usize = 96 << 20;
+const DEFAULT_RESERVE: u64 = 1024 * MIB;
 /// The reserve holds this many write buffers: what has yet to be flushed, and one compaction.
 const BUFFERS_IN_RESERVE: u64 = 8;
 
+/// Whether the files may be changed. Recovery checks them read-only first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Access {
+    ReadOnly,
+    ReadWrite,
+}
+
+/// Where a disk keeps its files, and how much memory and space it may use.
 #[derive(Debug, Clone)]
 pub struct Config {
+    /// The data directory.
     pub dir: PathBuf,
     /// Where the evidence that `dir` is current is kept, outside it. See `evidence.rs`.
     pub run_dir: Option<PathBuf>,
@@ -19,12 +28,12 @@ pub struct Config {
     pub memory: usize,
     /// How many workers events are shared among.
     pub workers: u16,
-    /// Threads for loads that must wait for the device. Up to half as many more fetch log entries.
+    /// How many threads serve loads that must wait for the device. Up to half as many more fetch log entries.
     pub readers: usize,
-    /// About the most that the log's files take. Half of it holds recent entries, from which a
+    /// The approximate limit on the size of the log's files. Half of it holds recent entries, from which a
     /// replica that was away catches up without a snapshot, and a restart replays no more.
     pub log_budget: u64,
-    /// What the engine gathers in memory before it flushes.
+    /// How many bytes the engine gathers in memory before it flushes.
     pub write_buffer: usize,
     /// The disk counts as full below this much free space. By default it is what a flush and a
     /// compaction need, or a tenth of a small file system.
@@ -35,6 +44,7 @@ pub struct Config {
 }
 
 impl Config {
+    /// Derives every budget from `memory` and the number of workers.
     pub fn new(dir: impl Into<PathBuf>, memory: usize, workers: u16) -> Config {
         Config {
             dir: dir.into(),
@@ -49,7 +59,7 @@ impl Config {
         }
     }
 
-    /// The same, with budgets that suit a file system of this size. On a small one the reserve is
+    /// Returns this configuration with budgets that suit a file system of this size. On a small one the reserve is
     /// small, so everything that may have to fit in the reserve must be small too.
     pub(crate) fn fitted_to(&self, capacity: u64) -> Config {
         if self.reserve.is_some() {
@@ -64,21 +74,21 @@ impl Config {
         }
     }
 
-    /// Threads that read old log entries. Each keeps two copies of the last write that it read.
+    /// How many threads read old log entries. Each keeps two copies of the last write that it read.
     pub(crate) fn fetchers(&self) -> usize {
-        self.readers.div_ceil(2).min(self.memory / MEMORY_FOR_A_FETCHER).max(1)
+        self.readers.div_ceil(2).min(self.memory / MEMORY_PER_FETCHER).max(1)
     }
 
     pub(crate) fn reserve(&self) -> u64 {
         self.reserve.unwrap_or(self.ample_reserve())
     }
 
-    /// What the engine may take for a moment, to merge its files.
+    /// The temporary space that a compaction may take.
     pub(crate) fn compaction_space(&self) -> u64 {
         self.reserve().clamp(BUFFERS_IN_RESERVE * MIB, self.ample_reserve()) / 2
     }
 
     fn ample_reserve(&self) -> u64 {
-        USUAL_RESERVE.max(BUFFERS_IN_RESERVE * self.write_buffer as u64)
+        DEFAULT_RESERVE.max(BUFFERS_IN_RESERVE * self.write_buffer as u64)
     }
 }

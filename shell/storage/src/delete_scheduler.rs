@@ -1,8 +1,9 @@
-//! Frees the engine's dead files a little at a time.
+//! Rate-limited deletion of the engine's obsolete files, like RocksDB's own `DeleteScheduler`, which
+//! its Rust library does not expose.
 //!
 //! Freeing a large file at once can hold up every sync on the device for tens of milliseconds. So
 //! the files are kept open here, which makes RocksDB's deletion take away only the name, and are
-//! then cut down in steps. A file that still has any name is never changed.
+//! then truncated in steps. A file that still has any name is never changed.
 
 use std::{
     collections::BTreeMap,
@@ -17,35 +18,35 @@ use rustix::process::{Resource, getrlimit};
 
 use crate::{config::MIB, space::Space};
 
-/// A file that comes and goes between two looks is freed at once.
-const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A file that comes and goes between two scans is freed at once.
+const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 const STEP_BYTES: u64 = 2 * MIB;
-const BETWEEN_STEPS: Duration = Duration::from_millis(5);
-/// Steps grow if need be, so that all that has died is freed in about this many.
-const MOST_STEPS: u64 = 512;
+const STEP_DELAY: Duration = Duration::from_millis(5);
+/// Steps grow if need be, so that all obsolete files are freed in about this many.
+const MAX_STEPS: u64 = 512;
 /// Files take at most this fraction of the process's descriptors. The oldest do without.
 const DESCRIPTORS_DIVISOR: u64 = 16;
 
 /// Runs until `stop`'s sender is dropped.
 pub(crate) fn run(dir: &Path, space: &Space, stop: &Receiver<()>) {
-    let rest = |time| stop.recv_timeout(time) == Err(RecvTimeoutError::Timeout);
-    let mut held = Held::default();
-    while rest(LOOK_EVERY) {
+    let sleep = |time| stop.recv_timeout(time) == Err(RecvTimeoutError::Timeout);
+    let mut held = OpenFiles::default();
+    while sleep(SCAN_INTERVAL) {
         if space.is_scarce() {
-            // Dead files that are held here take space that the next compaction may need.
-            held = Held::default();
+            // Obsolete files that are held here take space that the next compaction may need.
+            held = OpenFiles::default();
             continue;
         }
-        let dead = held.update(dir);
-        shred(dead, || !space.is_scarce() && rest(BETWEEN_STEPS));
+        let obsolete = held.update(dir);
+        truncate_gradually(obsolete, || !space.is_scarce() && sleep(STEP_DELAY));
     }
 }
 
 #[derive(Default)]
-struct Held(BTreeMap<PathBuf, File>);
+struct OpenFiles(BTreeMap<PathBuf, File>);
 
-impl Held {
-    /// Takes hold of the newest tables and blob files, and returns those that have died.
+impl OpenFiles {
+    /// Opens the newest tables and blob files, and returns those that RocksDB has deleted.
     fn update(&mut self, dir: &Path) -> Vec<File> {
         let most = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / DESCRIPTORS_DIVISOR;
         let entries = fs::read_dir(dir).into_iter().flatten().flatten();
@@ -68,10 +69,10 @@ impl Held {
 }
 
 /// Once `pause` says not to go on, or a step fails, the rest is freed at once.
-fn shred(dead: Vec<File>, mut pause: impl FnMut() -> bool) {
+fn truncate_gradually(obsolete: Vec<File>, mut pause: impl FnMut() -> bool) {
     let length = |file: &File| file.metadata().map_or(0, |it| it.len());
-    let step = STEP_BYTES.max(dead.iter().map(length).sum::<u64>() / MOST_STEPS);
-    for file in dead {
+    let step = STEP_BYTES.max(obsolete.iter().map(length).sum::<u64>() / MAX_STEPS);
+    for file in obsolete {
         for steps_left in (0..length(&file).div_ceil(step)).rev() {
             if file.set_len(steps_left * step).is_err() || !pause() {
                 return;
@@ -90,13 +91,13 @@ mod tests {
         let path = |name| dir.path().join(name);
         let files = ["1.sst", "2.sst", "3.blob"].map(|name| File::create(path(name)).unwrap());
         files.iter().for_each(|file| file.set_len(3 * STEP_BYTES).unwrap());
-        let mut held = Held::default();
+        let mut held = OpenFiles::default();
         assert!(held.update(dir.path()).is_empty());
 
         fs::rename(path("2.sst"), path("someone's backup")).unwrap();
         fs::remove_file(path("3.blob")).unwrap();
         let mut seen = Vec::new();
-        shred(held.update(dir.path()), || {
+        truncate_gradually(held.update(dir.path()), || {
             seen.push(files.each_ref().map(|file| file.metadata().unwrap().len() / STEP_BYTES));
             true
         });

@@ -1,4 +1,5 @@
-//! Every replica's rows, in one RocksDB with no write-ahead log of its own and a [`stage`] before it.
+//! The storage engine keeps every replica's rows in one RocksDB, behind a write-back buffer, the
+//! [`stage`]. RocksDB's own write-ahead log is off, since the Raft log serves as one.
 //!
 //! Each write carries its group's [`Applied`], and a flush takes whole writes. So a crash leaves a
 //! group at the end of some write, and the Raft log supplies the rest.
@@ -16,7 +17,6 @@ mod writer;
 
 use std::{
     collections::BTreeMap,
-    fs,
     path::Path,
     sync::{Arc, Mutex},
     thread,
@@ -35,11 +35,8 @@ use tallyport_model::{
 pub(crate) use self::writer::{Job, write};
 use self::{activity::Activity, keys::Family, stage::Stages};
 use crate::{
-    Config, OpenError,
-    directory::{self, Directory, ENGINE},
-    error::DiskError,
-    open::Access,
-    space::Space,
+    Config, OpenError, config::Access, directory::Directory, error::DiskError, fs_util,
+    layout::ENGINE, space::Space,
 };
 
 const BOTTOM_LEVEL: i32 = 6;
@@ -48,7 +45,7 @@ const BOTTOM_LEVEL: i32 = 6;
 const FLUSH_RETRY_DELAY: Duration = Duration::from_millis(2500);
 const STALL_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// A stalled write is tried again this often, since only a write learns that a flush has failed.
-const LONGEST_STALL_WAIT: Duration = Duration::from_millis(200);
+const STALL_TIMEOUT: Duration = Duration::from_millis(200);
 
 pub(crate) struct Engine {
     db: DB,
@@ -97,7 +94,7 @@ impl Engine {
             activity: Default::default(),
             flushing: Mutex::default(),
         };
-        let (newest, synced) = (engine.newest_table()?, directory.witnessed().table);
+        let (newest, synced) = (engine.newest_table()?, directory.watermarks().table);
         if newest < synced {
             let detail = format!("the engine ends at table {newest}, but {synced} was synced");
             return Err(OpenError::Damaged(detail));
@@ -160,7 +157,7 @@ impl Engine {
         self.stages.groups().into_iter().try_for_each(|group| self.spill(group))?;
         let _alone = self.flushing.lock().expect("not poisoned");
         let mut retry_at = Instant::now();
-        self.patiently(|| {
+        self.with_retries(|| {
             while Instant::now() < retry_at && self.space.wait_for_room() {}
             self.try_flush().inspect_err(|_| retry_at = Instant::now() + FLUSH_RETRY_DELAY)
         })
@@ -178,13 +175,13 @@ impl Engine {
 
     /// Returns once RocksDB is neither stalled nor out of space, which only a write can find out.
     fn wait_until_writable(&self) -> Result<(), DiskError> {
-        self.patiently(|| self.try_write(WriteBatch::default()))
+        self.with_retries(|| self.try_write(WriteBatch::default()))
     }
 
     /// Waits a while for RocksDB to take writes again. Returns whether to try again.
     fn wait_out_stall(&self) -> bool {
         let is_stalled = || self.db.property_int_value(properties::IS_WRITE_STOPPED) == Ok(Some(1));
-        let give_up_at = Instant::now() + LONGEST_STALL_WAIT;
+        let give_up_at = Instant::now() + STALL_TIMEOUT;
         thread::sleep(STALL_POLL_INTERVAL);
         while is_stalled() && Instant::now() < give_up_at {
             thread::sleep(STALL_POLL_INTERVAL);
@@ -243,7 +240,7 @@ impl Engine {
 
     /// Repeats a write while RocksDB is stalled or out of space. It resumes by itself when there is room, and
     /// writes the files that failed afresh.
-    fn patiently(
+    fn with_retries(
         &self,
         mut write: impl FnMut() -> Result<(), rocksdb::Error>,
     ) -> Result<(), DiskError> {
@@ -268,13 +265,13 @@ fn is_out_of_space(error: &rocksdb::Error) -> bool {
 /// `CURRENT` only names the manifest. If it names none that exists, it is pointed at the oldest: a
 /// newer one may be unfinished. The checks that follow show whether that was right.
 fn restore_current(path: &Path) -> Result<(), OpenError> {
-    let manifests = directory::list(path, |name| name.starts_with("MANIFEST-"))?;
+    let manifests = fs_util::list(path, |name| name.starts_with("MANIFEST-"))?;
     let lines = manifests.iter().filter_map(|it| Some(format!("{}\n", it.file_name()?.display())));
     let lines: Vec<_> = lines.map(String::into_bytes).collect();
     let oldest = lines.first().ok_or(OpenError::Damaged("the engine has no manifest".into()))?;
-    let current = directory::if_found(fs::read(path.join("CURRENT")))?;
+    let current = fs_util::read_if_found(&path.join("CURRENT"))?;
     if !lines.contains(&current.unwrap_or_default()) {
-        directory::write_durably(&path.join("CURRENT"), oldest)?;
+        fs_util::write_durably(&path.join("CURRENT"), oldest)?;
     }
     Ok(())
 }

@@ -7,14 +7,23 @@ use std::{io, path::PathBuf};
 
 use tallyport_model::codec::Malformed;
 
+/// Why a data directory could not be opened.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
+    /// Another process holds the directory's lock.
     #[error("another process is using this data directory")]
     Locked,
+    /// The directory holds this file, which Tallyport did not make.
     #[error("{0} is not Tallyport's: a new node needs an empty data directory")]
     NotOurs(PathBuf),
+    /// The directory was written in another version of the disk format.
     #[error("the data is in format {found}, and this version reads only format {supported}")]
-    Format { found: u32, supported: u32 },
+    Format {
+        /// The directory's format.
+        found: u32,
+        /// The format that this build reads.
+        supported: u32,
+    },
     /// A record passed its checksum, so it is as it was written, but by a version unlike this one.
     #[error(
         "the data has records that this version cannot read ({0}); run the version that wrote them"

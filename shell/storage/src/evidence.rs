@@ -1,4 +1,4 @@
-//! A small file outside the data directory that says where the log was left.
+//! Rollback detection: a small file outside the data directory records where the log ended.
 //!
 //! It is rewritten after each sync of the log and before that write is acknowledged. It belongs in
 //! memory-backed storage, where that costs about a microsecond, and is never synced. So it outlives
@@ -25,7 +25,10 @@ use tallyport_model::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::directory::{checksummed, if_found, list, node_of, random, verified};
+use crate::{
+    directory::node_of,
+    fs_util::{checksummed, if_found, list, random, verified},
+};
 
 const EXTENSION: &str = ".mark";
 /// The kernel draws this at each boot. An unsynced file from an earlier boot may be out of date.
@@ -38,7 +41,7 @@ const HEADER_BYTES: usize = 32;
 /// may be on a volume which is not mounted at the moment, or in another container.
 const ORPHAN_TTL: Duration = Duration::from_secs(3600);
 
-/// Whose file it is.
+/// The boot, the node and the directory for which a file was written.
 #[derive(PartialEq, Serialize, Deserialize)]
 struct Owner {
     boot: String,
@@ -54,7 +57,7 @@ pub(crate) struct EvidenceFile {
 }
 
 impl EvidenceFile {
-    /// Weighs the file for the node in `dir`, whose log is at `sync_seq`, and brings it up to date.
+    /// Checks the file for the node in `dir`, whose log is at `sync_seq`, and brings it up to date.
     pub fn open(
         run_dir: &Path,
         dir: &Path,
@@ -84,7 +87,7 @@ impl EvidenceFile {
         Ok(EvidenceFile { file, path, evidence })
     }
 
-    /// The log has synced the write with this mark. A file that fell behind would vouch for a copy
+    /// The log has synced the write with this number. A file that fell behind would certify a copy
     /// that lacks the write, so one that cannot be written is removed.
     pub fn advance(&self, sync_seq: u64) -> io::Result<()> {
         let header = encode_header(LastSyncSeq { evidence: self.evidence, sync_seq });

@@ -8,7 +8,9 @@ use std::{fs, io, path::Path};
 
 use crate::{
     OpenError,
-    directory::{self, CONTENTS, if_found, sync_directory, write_durably},
+    fs_util::{if_found, sync_directory, write_durably},
+    layout::{self, CONTENTS},
+    watermarks::Watermarks,
 };
 
 const UNUSED: &str = "UNUSED";
@@ -25,11 +27,11 @@ pub(crate) fn remove_marker(dir: &Path) -> io::Result<()> {
 /// Empties a directory that has never been written to, so that it next opens as a new node's.
 /// Returns whether it did. The marker stays, so that a crash halfway leads here again.
 pub fn discard_if_unused(dir: &Path) -> Result<bool, OpenError> {
-    // A restore from a copy could bring the marker back, so the witness must not contradict it.
-    if !fs::exists(dir.join(UNUSED))? || directory::witnessed_mark(dir)? > 0 {
+    // A restore from a copy could bring the marker back, so the watermarks must not contradict it.
+    if !fs::exists(dir.join(UNUSED))? || Watermarks::read(dir)?.is_some_and(|it| it.sync_seq > 0) {
         return Ok(false);
     }
-    let _lock = directory::lock(dir)?;
+    let _lock = layout::lock(dir)?;
     for path in CONTENTS.map(|name| dir.join(name)) {
         if_found(if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) })?;
     }

@@ -1,19 +1,22 @@
-//! A node's real disk: the contract of [`tallyport_model::disk`], kept with one raft-engine log and
-//! one RocksDB.
+//! A node's durable storage. It implements the contract of [`tallyport_model::disk`] with one raft-engine
+//! write-ahead log and one RocksDB, which all of the node's replicas share.
 //!
-//! ```text
-//! submit ─┬─ log writer      all that is queued, in one write and one fsync
-//!         ├─ engine writer   checkpoints, staged and then spilled ── copier: reads snapshots
-//!         ├─ readers         loads that missed the cache
-//!         └─ fetchers        old log entries
-//!            maintenance         flushes, trims the log, watches free space
-//!            reclaimer       compacts deleted rows away
-//!            delete scheduler        frees dead files gently
-//! ```
+//! [`Disk::submit`] only queues requests, so no caller ever waits for I/O. These threads do the work:
 //!
-//! No caller ever waits for I/O. A disk that cannot prove that it still holds all that it
-//! acknowledged refuses to open, and is left as it was found. Nothing here decides to delete data:
-//! [`quarantine`] sets files aside, and deletes them, when the cluster has said that it may.
+//! | thread | module | what it does |
+//! |---|---|---|
+//! | log writer | `log` | writes all that is queued with one write and one fsync (group commit) |
+//! | engine writer | `engine` | applies checkpoints, and has a second thread that reads snapshots |
+//! | readers, fetchers | `reader` | load the rows that missed the cache, and old log entries |
+//! | maintenance | `maintenance` | flushes the engine, trims the log and watches free space |
+//! | reclaimer | `engine::reclaim` | compacts deleted rows away |
+//! | delete scheduler | `delete_scheduler` | frees obsolete files in small steps |
+//!
+//! A disk that cannot prove that it still holds all that it acknowledged refuses to open, and is left
+//! as it was found. Nothing here decides to delete data: [`quarantine`] sets files aside, and deletes
+//! them, when the cluster has said that it may.
+
+#![warn(missing_docs)]
 
 mod config;
 mod delete_scheduler;
@@ -22,6 +25,8 @@ mod engine;
 mod error;
 mod evidence;
 mod fresh_marker;
+mod fs_util;
+mod layout;
 mod log;
 mod maintenance;
 mod notifier;
@@ -31,6 +36,7 @@ mod queue;
 mod reader;
 mod salvage;
 mod space;
+mod watermarks;
 
 use std::{
     iter::repeat_n,
@@ -56,12 +62,12 @@ pub use crate::{
 };
 use crate::{
     directory::Directory, engine::Engine, error::DiskError, evidence::EvidenceFile, log::Log,
-    notifier::Notifier, queue::Inlet, space::Space,
+    notifier::Notifier, queue::Producer, space::Space,
 };
 
-/// How the names start of the threads that no request is waiting for, in the ordinary course.
+/// The name prefixes of the threads that no request normally waits for.
 pub const BACKGROUND_THREADS: [&str; 6] =
-    ["rocksdb:", "disk-engine", "disk-janitor", "disk-reclaimer", "disk-shredder", "disk-fetcher"];
+    ["rocksdb:", "disk-engine", "disk-maint", "disk-reclaimer", "disk-deleter", "disk-fetcher"];
 
 /// The name of the thread that writes the log, for which every commit waits.
 pub const LOG_THREAD: &str = "disk-log";
@@ -72,12 +78,12 @@ pub const READER_THREAD: &str = "disk-reader";
 /// An open data directory. Dropping it finishes the queued writes and flushes the engine.
 pub struct Disk {
     // Fields drop in order: the queues close, so the threads end, and then the files close.
-    log_jobs: Inlet<Vec<log::Job>>,
-    engine_jobs: Sender<(Asker, engine::Job)>,
-    reads: Inlet<(Asker, reader::Job)>,
-    /// Apart from the loads, since raft-engine keeps a whole write in memory for each thread.
-    fetches: Inlet<(Asker, reader::Job)>,
-    _shredding: Sender<()>,
+    log_jobs: Producer<Vec<log::Job>>,
+    engine_jobs: Sender<(Requester, engine::Job)>,
+    reads: Producer<(Requester, reader::Job)>,
+    /// Fetches have their own threads, since raft-engine keeps a whole write in memory for each thread.
+    fetches: Producer<(Requester, reader::Job)>,
+    _stop_background: Sender<()>,
     _threads: Threads,
     shared: Arc<Shared>,
 }
@@ -85,17 +91,21 @@ pub struct Disk {
 /// What the disk holds and has done, for operators.
 #[derive(Debug, Clone, Copy)]
 pub struct Usage {
+    /// The size of the log's files.
     pub log_bytes: u64,
+    /// The size of the engine's files.
     pub engine_bytes: u64,
+    /// The memory that the engine's buffers and cache take.
     pub memory_bytes: u64,
+    /// The free space on the file system.
     pub free_bytes: u64,
-    /// Log syncs in this disk's whole life.
+    /// How many times the log has been synced since the directory was made.
     pub syncs: u64,
 }
 
-/// What all the disk's threads use.
+/// The state that all of the disk's threads share.
 struct Shared {
-    /// As fitted to the file system.
+    /// The configuration, as fitted to the file system.
     config: Config,
     log: Log,
     engine: Engine,
@@ -105,7 +115,7 @@ struct Shared {
     notifier: Arc<Notifier>,
     /// An error says why there is none.
     evidence: std::io::Result<EvidenceFile>,
-    /// Last, so that the lock is held until all else is closed.
+    /// This field is last, so that the lock is held until all else is closed.
     directory: Directory,
 }
 
@@ -116,23 +126,23 @@ impl Shared {
     }
 
     /// Reports how a read went. Damage that a read meets stops only the replica that asked.
-    fn answer_read(&self, asker: Asker, result: Result<DiskCompletion, DiskError>) {
+    fn answer_read(&self, requester: Requester, result: Result<DiskCompletion, DiskError>) {
         match result {
-            Ok(done) => self.notifier.notify([asker.answer(done)]),
+            Ok(done) => self.notifier.notify([requester.answer(done)]),
             Err(error @ DiskError::Failed(_)) => self.fail(error),
-            Err(damage) => self.notifier.notify([damage.to(asker.group)]),
+            Err(damage) => self.notifier.notify([damage.into_event(requester.group)]),
         }
     }
 }
 
 /// The replica that an answer goes to.
 #[derive(Debug, Clone, Copy)]
-struct Asker {
+struct Requester {
     group: GroupId,
     replica: ReplicaId,
 }
 
-impl Asker {
+impl Requester {
     fn answer(self, done: DiskCompletion) -> DiskEvent {
         DiskEvent::Replica { group: self.group, replica: self.replica, done }
     }
@@ -157,8 +167,8 @@ impl Disk {
         let (engine_jobs, engine_queue) = unbounded();
         let (reads, read_queue) = queue::new();
         let (fetches, fetch_queue) = queue::new();
-        let (_shredding, stop) = unbounded();
-        let (maintenance_tasks, maintenance_task_queue) = unbounded();
+        let (_stop_background, stop) = unbounded();
+        let (maintenance_tasks, maintenance_queue) = unbounded();
         let log_maintenance_tasks = maintenance_tasks.clone();
         threads.spawn("log", move |shared| {
             log_writer.run(shared, &log_queue, &log_maintenance_tasks)
@@ -166,8 +176,7 @@ impl Disk {
         threads.spawn("engine", move |shared| {
             engine::write(shared, &engine_queue, &maintenance_tasks)
         })?;
-        threads
-            .spawn("janitor", move |shared| maintenance::run(shared, &maintenance_task_queue))?;
+        threads.spawn("maint", move |shared| maintenance::run(shared, &maintenance_queue))?;
         if !config.is_damaged {
             let stop = stop.clone();
             threads.spawn("reclaimer", move |shared| {
@@ -175,20 +184,28 @@ impl Disk {
                 result.unwrap_or_else(|error| shared.fail(error));
             })?;
         }
-        let dir = config.dir.join(directory::ENGINE);
+        let dir = config.dir.join(layout::ENGINE);
         threads
-            .spawn("shredder", move |shared| delete_scheduler::run(&dir, &shared.space, &stop))?;
+            .spawn("deleter", move |shared| delete_scheduler::run(&dir, &shared.space, &stop))?;
         let readers = repeat_n(("reader", read_queue), config.readers.max(1));
         for (name, queue) in readers.chain(repeat_n(("fetcher", fetch_queue), config.fetchers())) {
             threads.spawn(name, move |shared| reader::run(shared, &queue))?;
         }
         Ok((
-            Disk { log_jobs, engine_jobs, reads, fetches, _shredding, _threads: threads, shared },
+            Disk {
+                log_jobs,
+                engine_jobs,
+                reads,
+                fetches,
+                _stop_background,
+                _threads: threads,
+                shared,
+            },
             recovered,
         ))
     }
 
-    /// The name that belongs to this disk.
+    /// The ID of the node that owns this disk.
     pub fn node(&self) -> NodeId {
         self.shared.directory.node()
     }
@@ -202,7 +219,7 @@ impl Disk {
                     writes.push(log::Job::SaveNode { save, record });
                 }
                 DiskRequest::Replica { group, replica, work } => {
-                    self.route(Asker { group, replica }, work, &mut writes);
+                    self.route(Requester { group, replica }, work, &mut writes);
                 }
             }
         }
@@ -211,16 +228,16 @@ impl Disk {
         }
     }
 
-    fn route(&self, asker: Asker, work: DiskOp, writes: &mut Vec<log::Job>) {
+    fn route(&self, requester: Requester, work: DiskOp, writes: &mut Vec<log::Job>) {
         use engine::Job;
         let job = match work {
-            DiskOp::Append(append) => return writes.push(log::Job::Append(asker, append)),
+            DiskOp::Append(append) => return writes.push(log::Job::Append(requester, append)),
             DiskOp::Load { load, query } => {
-                return self.reads.push((asker, reader::Job::Load { load, query }));
+                return self.reads.push((requester, reader::Job::Load { load, query }));
             }
             DiskOp::Fetch { fetch, first, last, max_bytes } => {
                 let job = reader::Job::Fetch { fetch, range: first..=last, max_bytes };
-                return self.fetches.push((asker, job));
+                return self.fetches.push((requester, job));
             }
             DiskOp::Checkpoint { bodies, applied } => {
                 Job::Checkpoint { bodies, applied, queued_at: Instant::now() }
@@ -237,11 +254,11 @@ impl Disk {
             DiskOp::Ingest { chunk, rows } => Job::Ingest { chunk, rows },
             DiskOp::Install { applied } => Job::Install { applied },
             DiskOp::Drop => {
-                writes.push(log::Job::Drop(asker.group));
+                writes.push(log::Job::Drop(requester.group));
                 Job::Drop
             }
         };
-        send(&self.engine_jobs, (asker, job));
+        send(&self.engine_jobs, (requester, job));
     }
 
     /// Answers a query on the caller's thread, if that is quick and takes no I/O. Otherwise the
@@ -266,7 +283,7 @@ impl Disk {
         self.shared.evidence.as_ref().map_or(Ok(()), EvidenceFile::remove)
     }
 
-    /// What placement needs to know. The log's budget counts as used, since it soon will be.
+    /// Measures the disk for placement. The log's budget counts as used, since it soon will be.
     pub fn space_usage(&self) -> DiskUsage {
         let Shared { config, log, engine, space, .. } = &*self.shared;
         let room = space.room().saturating_sub(config.log_budget.saturating_sub(log.size()));
@@ -274,6 +291,7 @@ impl Disk {
         DiskUsage { room: rounded(room), sizes: sizes.collect() }
     }
 
+    /// Measures the disk for the metrics.
     pub fn usage(&self) -> Usage {
         let Shared { log, engine, space, directory, .. } = &*self.shared;
         Usage {
@@ -286,13 +304,13 @@ impl Disk {
     }
 }
 
-/// Drops all but the first six binary digits, so that a small change is not news.
+/// Drops all but the first six binary digits, so that a small change causes no new report.
 fn rounded(bytes: u64) -> u64 {
     let step = 1 << bytes.max(1).ilog2().saturating_sub(5).max(16);
     bytes - bytes % step
 }
 
-/// Queues work for a thread. One that has met damage has said so and gone, and its work is never
+/// Queues work for a thread. A thread that has met damage has reported it and ended, and its work is never
 /// answered.
 fn send<T>(queue: &Sender<T>, job: T) {
     let _ = queue.send(job);

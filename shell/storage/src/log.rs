@@ -1,6 +1,6 @@
-//! Every replica's Raft log, in one sequence of files.
+//! The write-ahead log holds every replica's Raft log in one sequence of raft-engine's files.
 //!
-//! Beside its entries each group has a [`Header`], and every write ends with a [`Stamp`] that
+//! Beside its entries each group has a [`Header`], and every write ends with a [`Trailer`] that
 //! counts it and sums up all the headers. Recovery uses them to prove that nothing is missing.
 
 mod files;
@@ -36,6 +36,7 @@ pub(crate) struct Log {
     purging: RwLock<()>,
 }
 
+/// A replica's hard state, and the range of entries that its log must hold.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Header {
     pub record: ReplicaRecord,
@@ -44,15 +45,15 @@ pub(crate) struct Header {
     pub trimmed: u64,
 }
 
-/// Stored under the disk's secret, by which it can be found in a file that does not parse.
+/// The last record of each write. Its key is the disk's secret, by which it can be found in a file that does not parse.
 #[derive(Debug, Clone, Copy, Default)]
-struct Stamp {
+struct Trailer {
     sync_seq: u64,
     /// The sum of [`digest`] over every header and the node's record.
     digest: u64,
 }
 
-impl Stamp {
+impl Trailer {
     const SIZE: usize = 24;
 
     fn encode(self) -> Vec<u8> {
@@ -60,11 +61,13 @@ impl Stamp {
         [self.sync_seq, self.digest, check].map(u64::to_le_bytes).concat()
     }
 
-    fn decode(bytes: &[u8]) -> Option<Stamp> {
+    fn decode(bytes: &[u8]) -> Option<Trailer> {
         let [sync_seq, digest, _] = bytes.as_chunks().0 else { return None };
-        let stamp =
-            Stamp { sync_seq: u64::from_le_bytes(*sync_seq), digest: u64::from_le_bytes(*digest) };
-        (stamp.encode() == bytes).then_some(stamp)
+        let trailer = Trailer {
+            sync_seq: u64::from_le_bytes(*sync_seq),
+            digest: u64::from_le_bytes(*digest),
+        };
+        (trailer.encode() == bytes).then_some(trailer)
     }
 }
 

@@ -1,4 +1,8 @@
-//! The slow work that neither writer may wait for: flushes, deleting log files, watching space.
+//! The maintenance thread does the slow work that neither writer may wait for. It flushes the engine,
+//! truncates the log and watches free space.
+//!
+//! A log entry may be discarded only once the engine has flushed its effects, so this thread flushes
+//! before it asks replicas to trim their logs.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -11,20 +15,20 @@ use tallyport_model::{
     disk::{Applied, DiskCompletion, DiskEvent, LogPressure},
 };
 
-use crate::{Asker, Shared, directory::Witness, error::DiskError};
+use crate::{Requester, Shared, error::DiskError, watermarks::Watermarks};
 
-const ROUND: Duration = Duration::from_millis(500);
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A discard makes the log's thread copy that group's whole index of entries. For all groups at once
 /// that takes tens of milliseconds, so they are asked in turn, over at most this long.
-const LONGEST_TRIMMING: Duration = Duration::from_secs(2);
+const MAX_TRIM_SPREAD: Duration = Duration::from_secs(2);
 /// A node whose log is smaller than this has had no real work, and keeps no ballast.
-const IN_USE: u64 = 1 << 20;
+const MIN_LOG_BYTES_FOR_BALLAST: u64 = 1 << 20;
 
 pub(crate) enum MaintenanceTask {
-    /// Flush, and say that the copy which ends at this index is installed.
-    Install(Asker, u64),
-    /// The log has grown by a stride. Ask these replicas to discard through these indexes.
-    Trim(Vec<(Asker, u64)>),
+    /// Flush, and report that the snapshot which ends at this index is installed.
+    Install(Requester, u64),
+    /// A trim period has ended. Ask these replicas to discard through these indexes.
+    Trim(Vec<(Requester, u64)>),
 }
 
 struct Maintenance<'a> {
@@ -33,10 +37,10 @@ struct Maintenance<'a> {
     flushed: BTreeMap<GroupId, (ReplicaId, u64)>,
     /// The engine's files when that was last brought up to date.
     engine_version: u64,
-    witness_synced: Witness,
+    synced_watermarks: Watermarks,
     /// Requests to discard, and when each is to go.
     trims: VecDeque<(Instant, DiskEvent)>,
-    last_stride: Instant,
+    last_trim: Instant,
     /// Whether the log has been purged since the replicas had time to answer the last requests.
     is_purged: bool,
 }
@@ -46,9 +50,9 @@ pub(crate) fn run(shared: &Shared, maintenance_tasks: &Receiver<MaintenanceTask>
         shared,
         flushed: BTreeMap::new(),
         engine_version: 0,
-        witness_synced: Witness::default(),
+        synced_watermarks: Watermarks::default(),
         trims: VecDeque::new(),
-        last_stride: Instant::now(),
+        last_trim: Instant::now(),
         is_purged: true,
     };
     if let Err(error) = maintenance.work(maintenance_tasks) {
@@ -58,17 +62,17 @@ pub(crate) fn run(shared: &Shared, maintenance_tasks: &Receiver<MaintenanceTask>
 
 impl Maintenance<'_> {
     fn work(&mut self, maintenance_tasks: &Receiver<MaintenanceTask>) -> Result<(), DiskError> {
-        let mut next_round = Instant::now() + ROUND;
+        let mut next_check = Instant::now() + CHECK_INTERVAL;
         loop {
-            let next_trim = self.trims.front().map_or(next_round, |(due, _)| *due);
-            match maintenance_tasks.recv_deadline(next_round.min(next_trim)) {
-                Ok(MaintenanceTask::Install(asker, index)) => {
+            let next_trim = self.trims.front().map_or(next_check, |(due, _)| *due);
+            match maintenance_tasks.recv_deadline(next_check.min(next_trim)) {
+                Ok(MaintenanceTask::Install(requester, index)) => {
                     self.flush()?;
                     self.shared
                         .notifier
-                        .notify([asker.answer(DiskCompletion::Installed { index })]);
+                        .notify([requester.answer(DiskCompletion::Installed { index })]);
                 }
-                Ok(MaintenanceTask::Trim(wishes)) => self.trim(wishes)?,
+                Ok(MaintenanceTask::Trim(requests)) => self.trim(requests)?,
                 Err(RecvTimeoutError::Timeout) => {}
                 // Both writers have finished. A flush now spares the next start a replay.
                 Err(RecvTimeoutError::Disconnected) => return self.flush(),
@@ -76,63 +80,64 @@ impl Maintenance<'_> {
             let now = Instant::now();
             let due = std::iter::from_fn(|| self.trims.pop_front_if(|(due, _)| *due <= now));
             self.shared.notifier.notify(due.map(|(_, trim)| trim));
-            if now >= next_round {
-                self.round()?;
-                next_round = Instant::now() + ROUND;
+            if now >= next_check {
+                self.check()?;
+                next_check = Instant::now() + CHECK_INTERVAL;
             }
         }
     }
 
-    fn round(&mut self) -> Result<(), DiskError> {
+    fn check(&mut self) -> Result<(), DiskError> {
         let Shared { space, directory, log, engine, .. } = self.shared;
         space.set_engine_needs(engine.space_needed());
         space.check();
-        if log.size() > IN_USE {
-            space.lay_ballast(log.size());
+        if log.size() > MIN_LOG_BYTES_FOR_BALLAST {
+            space.grow_ballast(log.size());
         }
-        // A burst may end with the log over its budget, and no next stride to purge it.
-        if self.last_stride.elapsed() > LONGEST_TRIMMING + ROUND
+        // A burst may end with the log over its budget, and no next trim period to purge it.
+        if self.last_trim.elapsed() > MAX_TRIM_SPREAD + CHECK_INTERVAL
             && log.size() > self.shared.config.log_budget
             && !std::mem::replace(&mut self.is_purged, true)
         {
             log.purge()?;
         }
-        let witnessed = directory.witnessed();
-        if std::mem::replace(&mut self.witness_synced, witnessed) != witnessed {
+        let watermarks = directory.watermarks();
+        if std::mem::replace(&mut self.synced_watermarks, watermarks) != watermarks {
             let failed = |error| DiskError::Failed(format!("a sync of WITNESS failed: {error}"));
-            directory.sync_witness().map_err(failed)?;
+            directory.sync_watermarks().map_err(failed)?;
         }
         self.report_flushes()
     }
 
-    fn trim(&mut self, wishes: Vec<(Asker, u64)>) -> Result<(), DiskError> {
-        // Half a stride, so that all have answered before the next purge.
-        let span = LONGEST_TRIMMING.min(self.last_stride.elapsed() / 2);
+    fn trim(&mut self, requests: Vec<(Requester, u64)>) -> Result<(), DiskError> {
+        // The requests take half a period, so that all are answered before the next purge.
+        let span = MAX_TRIM_SPREAD.min(self.last_trim.elapsed() / 2);
         self.shared.notifier.notify(self.trims.drain(..).map(|(_, trim)| trim));
         self.shared.space.set_engine_needs(self.shared.engine.space_needed());
         self.shared.space.check();
         // This frees what was discarded after the last time of asking.
         self.shared.log.purge()?;
         self.report_flushes()?;
-        let is_flushed = |&(asker, through): &(Asker, u64)| {
-            let flushed = self.flushed.get(&asker.group);
-            flushed.is_some_and(|&(replica, index)| replica == asker.replica && index >= through)
+        let is_flushed = |&(requester, through): &(Requester, u64)| {
+            let flushed = self.flushed.get(&requester.group);
+            flushed
+                .is_some_and(|&(replica, index)| replica == requester.replica && index >= through)
         };
-        if !wishes.iter().all(is_flushed) {
+        if !requests.iter().all(is_flushed) {
             self.flush()?;
             self.report_flushes()?;
         }
-        (self.last_stride, self.is_purged) = (Instant::now(), false);
-        let gap = span / wishes.len().max(1) as u32;
+        (self.last_trim, self.is_purged) = (Instant::now(), false);
+        let gap = span / requests.len().max(1) as u32;
         let pressure = self.log_pressure();
-        for (turn, (asker, through)) in (0..).zip(wishes) {
-            let trim = asker.answer(DiskCompletion::Trim { through, pressure });
-            self.trims.push_back((self.last_stride + gap * turn, trim));
+        for (turn, (requester, through)) in (0..).zip(requests) {
+            let trim = requester.answer(DiskCompletion::Trim { through, pressure });
+            self.trims.push_back((self.last_trim + gap * turn, trim));
         }
         Ok(())
     }
 
-    /// Judged by how far the log has outgrown its budget, for followers that are catching up.
+    /// Says how far the log has outgrown its budget by keeping entries for lagging followers.
     fn log_pressure(&self) -> LogPressure {
         let Shared { config, log, engine, space, .. } = self.shared;
         match log.size().saturating_sub(config.log_budget) {
@@ -144,13 +149,13 @@ impl Maintenance<'_> {
 
     fn flush(&self) -> Result<(), DiskError> {
         self.shared.engine.flush()?;
-        self.witness_engine()
+        self.record_newest_table()
     }
 
-    fn witness_engine(&self) -> Result<(), DiskError> {
+    fn record_newest_table(&self) -> Result<(), DiskError> {
         let table = self.shared.engine.newest_table()?;
-        // Failing costs only evidence.
-        let _ = self.shared.directory.witness(|witness| witness.table = table);
+        // If this fails, the watermark merely lags.
+        let _ = self.shared.directory.update_watermarks(|watermarks| watermarks.table = table);
         Ok(())
     }
 
@@ -159,14 +164,14 @@ impl Maintenance<'_> {
         if std::mem::replace(&mut self.engine_version, version) == version {
             return Ok(());
         }
-        self.witness_engine()?;
+        self.record_newest_table()?;
         let mut events = Vec::new();
         let told = std::mem::take(&mut self.flushed);
         for (group, Applied { replica, position, .. }) in self.shared.engine.flushed()? {
             let index = position.index;
             self.flushed.insert(group, (replica, index));
             if index > 0 && told.get(&group) != Some(&(replica, index)) {
-                events.push(Asker { group, replica }.answer(DiskCompletion::Flushed { index }));
+                events.push(Requester { group, replica }.answer(DiskCompletion::Flushed { index }));
             }
         }
         self.shared.notifier.notify(events);

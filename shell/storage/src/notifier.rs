@@ -1,4 +1,4 @@
-//! Gets events to the workers that they are for, one call for each worker and batch.
+//! Delivers the disk's events to their workers in batches, and remembers the error that stopped the disk.
 
 use std::sync::OnceLock;
 
@@ -23,7 +23,7 @@ impl Notifier {
     pub fn notify(&self, events: impl IntoIterator<Item = DiskEvent>) {
         let mut batches = vec![Vec::new(); self.workers.into()];
         for event in events {
-            let place = match event {
+            let endpoint = match event {
                 DiskEvent::Replica { group, .. }
                 | DiskEvent::Damaged { group: Some(group), .. } => Endpoint::Group(group),
                 DiskEvent::NodeSaved { .. } => Endpoint::Agent,
@@ -35,7 +35,7 @@ impl Notifier {
                     continue;
                 }
             };
-            batches[usize::from(place.worker(self.workers))].push(event);
+            batches[usize::from(endpoint.worker(self.workers))].push(event);
         }
         for (worker, batch) in batches.into_iter().enumerate() {
             if !batch.is_empty() {
@@ -65,7 +65,7 @@ impl Notifier {
 
 impl DiskError {
     /// The event for damage that only this group has met.
-    pub fn to(self, group: GroupId) -> DiskEvent {
+    pub fn into_event(self, group: GroupId) -> DiskEvent {
         DiskEvent::Damaged { group: Some(group), detail: self.to_string() }
     }
 }

@@ -1,4 +1,5 @@
-//! Opening a disk: each half is checked against itself, the witness and the other half.
+//! Crash recovery. The log and the engine are each checked against themselves, against the
+//! [watermarks](crate::watermarks) and against each other.
 //!
 //! Both libraries tidy up as they open: raft-engine cuts its log at the first bad write, and RocksDB
 //! deletes the tables that its manifest does not list. After damage that would destroy good data.
@@ -13,21 +14,18 @@ use tallyport_model::{
 
 use crate::{
     Config, OpenError, Shared,
-    directory::{Directory, random},
+    config::Access,
+    directory::Directory,
     engine::Engine,
     evidence::EvidenceFile,
+    fs_util::random,
     log::{self, Files},
     notifier::Notifier,
     quarantine,
     space::{self, Space},
 };
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Access {
-    ReadOnly,
-    ReadWrite,
-}
-
+/// Opens the log and the engine, and returns what they hold.
 pub(crate) fn recover(
     config: &Config,
     notifier: Arc<Notifier>,
@@ -59,7 +57,7 @@ pub(crate) fn recover(
         Some(run_dir) => {
             EvidenceFile::open(run_dir, &config.dir, directory.node(), writer.sync_seq())
         }
-        None => Err(std::io::Error::other("no place was given for it")),
+        None => Err(std::io::Error::other("no run directory was given")),
     };
     let unrecorded = Evidence { id: random(), is_rolled_back: false };
     let recovered = Recovered {
@@ -94,7 +92,7 @@ fn replicas(
     let mut replicas = Vec::new();
     for (&group, header) in writer.headers() {
         let applied = stored.remove(&group);
-        // An unfinished copy, or the rows of an earlier stay, are replication's to sort out.
+        // Replication deals with an unfinished snapshot, and with the rows of an earlier replica.
         let behind = applied.as_ref().is_some_and(|applied| {
             applied.replica == header.record.replica
                 && (1..header.trimmed).contains(&applied.position.index)

@@ -1,4 +1,4 @@
-//! Damaged or old files that were set aside to make room for a new node.
+//! The quarantine holds damaged or old files that were set aside to make room for a new node.
 //!
 //! Each set is a whole data directory under `quarantine/`, named for the cluster that it belonged
 //! to. Only that cluster can say that it is no longer needed. A set in which a replica had diverged is
@@ -13,7 +13,8 @@ use tallyport_model::ClusterId;
 
 use crate::{
     OpenError,
-    directory::{self, BALLAST, CONTENTS, create_durably, if_found, random, sync_directory},
+    fs_util::{self, create_durably, if_found, random, sync_directory},
+    layout::{self, BALLAST, CONTENTS},
 };
 
 const QUARANTINE: &str = "quarantine";
@@ -23,15 +24,15 @@ const DIVERGED: &str = "DIVERGED";
 
 /// Marks the node's files as ones that must not be deleted. The mark is a file of its own, since
 /// it matters only when the log can no longer be read.
-pub(crate) fn keep_for_good(dir: &Path) -> io::Result<()> {
-    directory::write_durably(&dir.join(DIVERGED), &[])?;
+pub(crate) fn mark_diverged(dir: &Path) -> io::Result<()> {
+    fs_util::write_durably(&dir.join(DIVERGED), &[])?;
     sync_directory(dir)
 }
 
 /// Moves the node's files out of the way, so that the directory next opens as a new node. Returns
 /// where they are now. If a crash interrupts this, the next opening finishes it.
 pub fn set_aside(dir: &Path, cluster: ClusterId) -> Result<PathBuf, OpenError> {
-    let _lock = directory::lock(dir)?;
+    let _lock = layout::lock(dir)?;
     if_found(fs::remove_file(dir.join(BALLAST)))?;
     let set = dir.join(QUARANTINE).join(format!("{:016x}-{:08x}", cluster.0, random() as u32));
     create_durably(&set.with_extension(MOVING))?;
@@ -40,7 +41,7 @@ pub fn set_aside(dir: &Path, cluster: ClusterId) -> Result<PathBuf, OpenError> {
 }
 
 pub(crate) fn finish_moves(dir: &Path) -> io::Result<()> {
-    for set in directory::list(&dir.join(QUARANTINE), |name| name.ends_with(MOVING))? {
+    for set in fs_util::list(&dir.join(QUARANTINE), |name| name.ends_with(MOVING))? {
         for name in CONTENTS.into_iter().chain([DIVERGED]) {
             if_found(fs::rename(dir.join(name), set.join(name)))?;
         }
@@ -48,17 +49,17 @@ pub(crate) fn finish_moves(dir: &Path) -> io::Result<()> {
         sync_directory(dir)?;
         fs::rename(&set, set.with_extension(""))?;
     }
-    // Also if there was nothing to finish, since the last process may have failed at just this step.
+    // This runs even with nothing to finish, since the last process may have failed at this step.
     if_found(sync_directory(&dir.join(QUARANTINE))).map(drop)
 }
 
-/// Every set of files that has been set aside, with its cluster.
+/// Lists every set of files that has been set aside, with its cluster.
 pub fn list(dir: &Path) -> io::Result<Vec<(ClusterId, PathBuf)>> {
     let with_cluster = |set: PathBuf| {
         let (cluster, _) = set.file_name()?.to_str()?.split_once('-')?;
         Some((ClusterId(u64::from_str_radix(cluster, 16).ok()?), set))
     };
-    let sets = directory::list(&dir.join(QUARANTINE), |name| !name.contains('.'))?;
+    let sets = fs_util::list(&dir.join(QUARANTINE), |name| !name.contains('.'))?;
     Ok(sets.into_iter().filter_map(with_cluster).collect())
 }
 
@@ -76,7 +77,7 @@ mod tests {
     #[test]
     fn the_files_of_a_diverged_node_are_never_deleted_but_its_successors_are() {
         let (dir, cluster) = (tempfile::tempdir().unwrap(), ClusterId(7));
-        keep_for_good(dir.path()).unwrap();
+        mark_diverged(dir.path()).unwrap();
         let diverged = set_aside(dir.path(), cluster).unwrap();
         let ordinary = set_aside(dir.path(), cluster).unwrap();
         assert_eq!(delete(dir.path(), cluster).unwrap(), [ordinary]);

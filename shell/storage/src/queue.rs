@@ -1,4 +1,4 @@
-//! A queue for threads that somebody is waiting on. It needs no cap: see [`tallyport_model::disk`].
+//! A blocking queue for the threads that requests wait for. It needs no limit: see [`tallyport_model::disk`].
 //!
 //! The usual channels yield the processor a few times before they sleep. A thread that has yielded
 //! cannot be woken, and so sits out another's whole time slice while its work waits.
@@ -20,15 +20,15 @@ struct State<T> {
 }
 
 /// The end at which jobs are added. Dropping it closes the queue.
-pub(crate) struct Inlet<T>(Arc<Queue<T>>);
+pub(crate) struct Producer<T>(Arc<Queue<T>>);
 
-pub(crate) fn new<T>() -> (Inlet<T>, Arc<Queue<T>>) {
+pub(crate) fn new<T>() -> (Producer<T>, Arc<Queue<T>>) {
     let state = State { jobs: VecDeque::new(), sleepers: 0, closed: false };
     let queue = Arc::new(Queue { state: Mutex::new(state), ready: Condvar::new() });
-    (Inlet(queue.clone()), queue)
+    (Producer(queue.clone()), queue)
 }
 
-impl<T> Inlet<T> {
+impl<T> Producer<T> {
     pub fn push(&self, job: T) {
         let mut state = self.0.lock();
         state.jobs.push_back(job);
@@ -40,7 +40,7 @@ impl<T> Inlet<T> {
     }
 }
 
-impl<T> Drop for Inlet<T> {
+impl<T> Drop for Producer<T> {
     fn drop(&mut self) {
         self.0.lock().closed = true;
         self.0.ready.notify_all();

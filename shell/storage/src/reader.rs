@@ -1,10 +1,10 @@
-//! Threads that wait for the device, so that nothing else has to.
+//! The reader threads do blocking reads of rows and log entries, so that no worker has to.
 
 use std::ops::RangeInclusive;
 
 use tallyport_model::{disk::DiskCompletion, rows::Query};
 
-use crate::{Asker, Shared, queue::Queue};
+use crate::{Requester, Shared, queue::Queue};
 
 pub(crate) enum Job {
     Load { load: u64, query: Query },
@@ -12,9 +12,9 @@ pub(crate) enum Job {
 }
 
 /// Takes one job at a time and answers at once, so that a slow read holds up no other.
-pub(crate) fn run(shared: &Shared, jobs: &Queue<(Asker, Job)>) {
-    while let Some((asker, job)) = jobs.pop() {
-        let group = asker.group;
+pub(crate) fn run(shared: &Shared, jobs: &Queue<(Requester, Job)>) {
+    while let Some((requester, job)) = jobs.pop() {
+        let group = requester.group;
         let done = match job {
             Job::Load { load, query } => {
                 shared.engine.load(group, &query).map(|rows| DiskCompletion::Loaded { load, rows })
@@ -24,6 +24,6 @@ pub(crate) fn run(shared: &Shared, jobs: &Queue<(Asker, Job)>) {
                 entries.map(|entries| DiskCompletion::Fetched { fetch, entries })
             }
         };
-        shared.answer_read(asker, done);
+        shared.answer_read(requester, done);
     }
 }

@@ -18,16 +18,19 @@ use tallyport_model::{
 
 use crate::{
     Config, OpenError,
-    directory::{self, CONTENTS, Directory, ENGINE, LOG},
+    config::Access,
+    directory::{self, Directory},
     engine::Engine,
+    fs_util,
+    layout::{CONTENTS, ENGINE, LOG},
     log::{self, Files, SurvivingState},
     notifier::Notifier,
-    open::Access,
     space::Space,
 };
 
 const NEW_LOG: &str = "log.salvaged";
 
+/// What [`salvage`] kept and what it lost.
 #[derive(Debug)]
 pub struct Salvaged {
     /// The directory as it was before. Nothing ever deletes it.
@@ -36,6 +39,7 @@ pub struct Salvaged {
     pub replicas: Vec<(GroupId, u64)>,
 }
 
+/// Replaces the directory's log with one that holds all that is intact, and keeps the original.
 pub fn salvage(config: &Config) -> Result<Salvaged, OpenError> {
     let config = &Config { is_damaged: true, ..config.clone() };
     if directory::node_of(&config.dir).is_none() {
@@ -59,11 +63,11 @@ pub fn salvage(config: &Config) -> Result<Salvaged, OpenError> {
     replicas.extend(stored.into_iter().map(|(group, rows)| Replica::from_rows(group, rows)));
     let losses = replicas.iter().map(|replica| (replica.group, replica.lost)).collect();
 
-    // The mark does not go back. The planner would take the whole disk for old, while the replicas
-    // that have lost entries are found out one by one.
-    let sync_seq = surviving.sync_seq.max(directory.witnessed().sync_seq);
+    // The sequence number must not go back. The planner would take the whole disk for old, while the replicas
+    // that have lost entries are detected one by one.
+    let sync_seq = surviving.sync_seq.max(directory.watermarks().sync_seq);
     let (path, new_path) = (config.dir.join(LOG), config.dir.join(NEW_LOG));
-    directory::if_found(fs::remove_dir_all(&new_path))?;
+    fs_util::if_found(fs::remove_dir_all(&new_path))?;
     let files = Files { space, notifier, access: Access::ReadWrite };
     let logs = replicas.into_iter().map(|it| (it.group, it.record, it.entries));
     log::create(config, &new_path, files, (directory.secret(), sync_seq), node, logs)?;
@@ -71,7 +75,7 @@ pub fn salvage(config: &Config) -> Result<Salvaged, OpenError> {
     let original = keep_original(&config.dir)?;
     renameat_with(CWD, &new_path, CWD, &path, RenameFlags::EXCHANGE)
         .map_err(std::io::Error::from)?;
-    directory::sync_directory(&config.dir)?;
+    fs_util::sync_directory(&config.dir)?;
     fs::remove_dir_all(new_path)?;
     Ok(Salvaged { original, replicas: losses })
 }
@@ -118,7 +122,7 @@ impl Replica {
         Replica { group, record, entries, lost: last.saturating_sub(end) }
     }
 
-    /// For rows whose every record in the log is lost.
+    /// Makes a replica from rows whose every record in the log is lost.
     fn from_rows(group: GroupId, Applied { replica, position, .. }: Applied) -> Replica {
         let (Position { term, index: commit }, terms) = (position, vec![position]);
         let record = ReplicaRecord {
@@ -136,20 +140,20 @@ impl Replica {
 
 /// Makes a copy of the directory inside it. The large files are linked, so it takes no more space.
 fn keep_original(dir: &Path) -> std::io::Result<PathBuf> {
-    let copy = dir.join(format!("before-salvage.{:08x}", directory::random() as u32));
-    directory::create_durably(&copy)?;
+    let copy = dir.join(format!("before-salvage.{:08x}", fs_util::random() as u32));
+    fs_util::create_durably(&copy)?;
     for name in CONTENTS {
         let (from, to) = (dir.join(name), copy.join(name));
         if ![LOG, ENGINE].contains(&name) {
-            directory::write_durably(&to, &fs::read(from)?)?;
+            fs_util::write_durably(&to, &fs::read(from)?)?;
             continue;
         }
         fs::create_dir(&to)?;
-        for file in directory::list(&from, |name| name != "LOCK")? {
+        for file in fs_util::list(&from, |name| name != "LOCK")? {
             fs::hard_link(&file, to.join(file.file_name().expect("it was listed")))?;
         }
-        directory::sync_directory(&to)?;
+        fs_util::sync_directory(&to)?;
     }
-    directory::sync_directory(&copy)?;
+    fs_util::sync_directory(&copy)?;
     Ok(copy)
 }

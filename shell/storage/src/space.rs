@@ -1,5 +1,5 @@
-//! Free space. The disk says that it is full while a reserve is still left, so that writes are
-//! refused above rather than failing here, and so that deletes can be logged and compacted.
+//! Free-space accounting. The disk says that it is full while a reserve is still left, so that writes are
+//! refused by the shards rather than failing here, and so that deletes can be logged and compacted.
 //!
 //! Part of the reserve is held as a ballast file, which no other program can take. It is deleted
 //! when space runs out. If even that is not enough, writers wait for room and nothing is lost.
@@ -20,9 +20,9 @@ use std::{
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 use tallyport_model::disk::DiskEvent;
 
-use crate::{Config, config::MIB, directory::BALLAST, notifier::Notifier};
+use crate::{Config, config::MIB, layout::BALLAST, notifier::Notifier};
 
-const RETRY: Duration = Duration::from_millis(200);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The ballast grows in steps of this size.
 const BALLAST_STEP: u64 = 64 * MIB;
 /// However fast the disk is written, it is checked each time that this fraction of the reserve is.
@@ -41,7 +41,7 @@ enum Level {
 pub(crate) struct Space {
     dir: PathBuf,
     reserve: u64,
-    /// Enough to flush all that the engine can hold in memory.
+    /// The ballast's largest size, which is enough to flush all that the engine can hold in memory.
     max_ballast: u64,
     free: AtomicU64,
     /// What is free or in the ballast, less what the engine is about to need.
@@ -142,7 +142,7 @@ impl Space {
 
     /// Grows the ballast, if there is room. All that the engine has not flushed is in the log, so a
     /// node with a small log needs little, and an idle node never asks.
-    pub fn lay_ballast(&self, log_size: u64) {
+    pub fn grow_ballast(&self, log_size: u64) {
         let wanted = (2 * log_size).next_multiple_of(BALLAST_STEP).min(self.max_ballast);
         if self.is_full() || self.ballast() >= wanted {
             return;
@@ -154,7 +154,7 @@ impl Space {
     }
 
     /// Runs `write` until it does not fail for want of space. Never pass it a sync.
-    pub fn patiently<T>(&self, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    pub fn with_retries<T>(&self, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
         loop {
             match write() {
                 Err(error)
@@ -175,7 +175,7 @@ impl Space {
         self.announce(&mut self.level.lock().expect("not poisoned"), Level::Critical);
         if !self.drop_ballast() {
             self.waiting.fetch_add(1, Relaxed);
-            thread::sleep(RETRY);
+            thread::sleep(RETRY_DELAY);
             self.check();
             self.waiting.fetch_sub(1, Relaxed);
         }

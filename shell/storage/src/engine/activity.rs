@@ -1,5 +1,5 @@
-//! What has been written to the engine, as far as that bears on space: which groups may have
-//! garbage, and how the engine's bytes are divided among the groups.
+//! Write statistics for each group. They show which groups may have garbage to compact, and how the
+//! engine's bytes are divided among the groups.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

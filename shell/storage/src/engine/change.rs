@@ -1,4 +1,5 @@
-//! Changing rows: checkpoints by way of the stage, and all else straight into RocksDB behind them.
+//! The engine's write path. Checkpoints go into the stage, and other changes go straight to RocksDB
+//! after them.
 
 use std::sync::Arc;
 
@@ -132,7 +133,7 @@ impl Engine {
         applied: Option<&Applied>,
         batch: impl Fn() -> (WriteBatch, WriteCounts),
     ) -> Result<(), DiskError> {
-        self.patiently(|| {
+        self.with_retries(|| {
             let (mut batch, counts) = batch();
             if let Some(applied) = applied {
                 let ledger = self.family(Family::Ledger);

@@ -1,4 +1,4 @@
-//! Walks over a group's rows in order: RocksDB's, with what is staged laid over them.
+//! A merging iterator over a group's rows, in which staged changes override RocksDB's rows.
 
 use std::{iter::Peekable, sync::Arc};
 

@@ -1,4 +1,4 @@
-//! Where things are in RocksDB.
+//! The encoding of keys in RocksDB, and the column family of each.
 //!
 //! ```text
 //! ROW      group  name    a row, in the column family that its name picks

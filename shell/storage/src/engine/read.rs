@@ -1,4 +1,5 @@
-//! Reading rows: at once from memory, patiently from files, or in chunks from a frozen view.
+//! The engine's read path. A worker reads what is in memory, a reader thread reads from files, and a
+//! snapshot is read in chunks.
 
 use std::sync::{
     RwLockReadGuard,

@@ -1,4 +1,4 @@
-//! A run: what some checkpoints did to each row in the end, packed in the order of the rows' names.
+//! A sorted run holds the net change that some checkpoints made to each row, in the order of the rows' names.
 //!
 //! Runs never change. They are built and merged front to back, which the processor's caches make
 //! many times cheaper than finding each row's place in a tree.

@@ -1,5 +1,5 @@
-//! Recent checkpoints wait here, so that RocksDB hears of a row once however often it changes,
-//! never hears of one that lived for a second, and gets the rest in order.
+//! The stage is a write-back buffer of recent checkpoints. Because of it, RocksDB is given a row once
+//! however often it changes, is never given a short-lived row, and is given the rest in key order.
 //!
 //! A group's rows are RocksDB's with its stage's runs laid over them. A stage is *spilled* in one
 //! atomic write, so RocksDB is always at the end of some checkpoint. A crash loses the stages, as

@@ -1,4 +1,4 @@
-//! The one thread that changes a group's rows, and so puts its writes and views in order.
+//! The engine's writer is the only thread that changes rows, so it orders each group's writes and snapshots.
 
 use std::{sync::Arc, thread, time::Instant};
 
@@ -12,7 +12,7 @@ use tallyport_model::{
 };
 
 use super::run::Net;
-use crate::{Asker, Shared, error::DiskError, maintenance::MaintenanceTask, send};
+use crate::{Requester, Shared, error::DiskError, maintenance::MaintenanceTask, send};
 
 /// Answers are held back for at most this many jobs, to share a worker's wake-up.
 const JOBS_PER_BATCH: usize = 16;
@@ -32,7 +32,7 @@ pub(crate) enum Job {
 
 /// A read of a view. These have their own thread, so that copying a shard delays no one.
 struct Chunk<'a> {
-    asker: Asker,
+    requester: Requester,
     view: Arc<Snapshot<'a>>,
     wanted: Wanted,
 }
@@ -54,7 +54,7 @@ struct Writer<'a> {
 
 pub(crate) fn write(
     shared: &Shared,
-    jobs: &Receiver<(Asker, Job)>,
+    jobs: &Receiver<(Requester, Job)>,
     maintenance_tasks: &Sender<MaintenanceTask>,
 ) {
     thread::scope(|scope| {
@@ -64,8 +64,10 @@ pub(crate) fn write(
         let (views, broken, events) = Default::default();
         let mut writer = Writer { shared, maintenance_tasks, chunks, views, broken, events };
         for first in jobs {
-            for (asker, job) in std::iter::once(first).chain(jobs.try_iter()).take(JOBS_PER_BATCH) {
-                if let Err(damage) = writer.perform(asker, job) {
+            for (requester, job) in
+                std::iter::once(first).chain(jobs.try_iter()).take(JOBS_PER_BATCH)
+            {
+                if let Err(damage) = writer.perform(requester, job) {
                     return shared.fail(damage);
                 }
             }
@@ -78,8 +80,8 @@ pub(crate) fn write(
 }
 
 fn copy(shared: &Shared, chunks: &Receiver<Chunk>) {
-    for Chunk { asker, view, wanted } in chunks {
-        let (engine, group) = (&shared.engine, asker.group);
+    for Chunk { requester, view, wanted } in chunks {
+        let (engine, group) = (&shared.engine, requester.group);
         let done = match wanted {
             Wanted::Rows { snapshot, after, max_bytes } => {
                 let read = engine.read_view(&view, group, after.as_deref(), max_bytes);
@@ -89,13 +91,13 @@ fn copy(shared: &Shared, chunks: &Receiver<Chunk>) {
                 .load_view(&view, group, &query)
                 .map(|rows| DiskCompletion::Loaded { load, rows }),
         };
-        shared.answer_read(asker, done);
+        shared.answer_read(requester, done);
     }
 }
 
 impl Writer<'_> {
-    fn perform(&mut self, asker: Asker, job: Job) -> Result<(), DiskError> {
-        let (engine, group) = (&self.shared.engine, asker.group);
+    fn perform(&mut self, requester: Requester, job: Job) -> Result<(), DiskError> {
+        let (engine, group) = (&self.shared.engine, requester.group);
         let _activity = match &job {
             Job::Checkpoint { applied, queued_at, .. } => {
                 *self.shared.checkpoint_queued_at.lock().expect("not poisoned") = Some(*queued_at);
@@ -109,30 +111,30 @@ impl Writer<'_> {
                 Ok(net) => {
                     let index = applied.position.index;
                     engine.checkpoint(group, net, applied)?;
-                    self.events.push(asker.answer(DiskCompletion::Stored { index }));
+                    self.events.push(requester.answer(DiskCompletion::Stored { index }));
                 }
                 Err(malformed) => {
                     self.broken.insert(group);
-                    self.events.push(DiskError::from(malformed).to(group));
+                    self.events.push(DiskError::from(malformed).into_event(group));
                 }
             },
             Job::OpenSnapshot { snapshot } => {
                 self.views.insert((group, snapshot), Arc::new(engine.view(group)?));
                 let applied = engine.applied(group)?;
                 self.events
-                    .push(asker.answer(DiskCompletion::SnapshotOpened { snapshot, applied }));
+                    .push(requester.answer(DiskCompletion::SnapshotOpened { snapshot, applied }));
             }
             Job::ReadSnapshot { snapshot, after, max_bytes } => {
-                self.read_view(asker, snapshot, Wanted::Rows { snapshot, after, max_bytes });
+                self.read_view(requester, snapshot, Wanted::Rows { snapshot, after, max_bytes });
             }
             Job::LoadSnapshot { snapshot, load, query } => {
-                self.read_view(asker, snapshot, Wanted::Load { load, query });
+                self.read_view(requester, snapshot, Wanted::Load { load, query });
             }
             Job::CloseSnapshot { snapshot } => drop(self.views.remove(&(group, snapshot))),
             Job::Wipe { applied } => self.clear(group, Some(&applied))?,
             Job::Ingest { chunk, rows } => {
                 engine.put(group, &rows, None)?;
-                self.events.push(asker.answer(DiskCompletion::Ingested { chunk }));
+                self.events.push(requester.answer(DiskCompletion::Ingested { chunk }));
             }
             Job::Install { applied } => {
                 engine.put(group, &[], Some(&applied))?;
@@ -140,7 +142,7 @@ impl Writer<'_> {
                 self.shared.notifier.notify(self.events.drain(..));
                 send(
                     self.maintenance_tasks,
-                    MaintenanceTask::Install(asker, applied.position.index),
+                    MaintenanceTask::Install(requester, applied.position.index),
                 );
             }
             Job::Drop => {
@@ -151,9 +153,9 @@ impl Writer<'_> {
         Ok(())
     }
 
-    fn read_view(&self, asker: Asker, snapshot: u64, wanted: Wanted) {
-        if let Some(view) = self.views.get(&(asker.group, snapshot)).cloned() {
-            send(&self.chunks, Chunk { asker, view, wanted });
+    fn read_view(&self, requester: Requester, snapshot: u64, wanted: Wanted) {
+        if let Some(view) = self.views.get(&(requester.group, snapshot)).cloned() {
+            send(&self.chunks, Chunk { requester, view, wanted });
         }
     }
 

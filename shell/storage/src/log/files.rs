@@ -1,6 +1,6 @@
-//! The files under raft-engine, made to fail in the ways that we want.
+//! The file system that raft-engine is given, which decides how I/O errors are handled.
 //!
-//! Left alone, it panics when a sync fails and gives up when space runs out. Here a write without
+//! With its own, raft-engine panics when a sync fails and gives up when space runs out. Here a write without
 //! room waits for some. A failed sync or read stops the disk, and after that no file is changed, so
 //! that nothing is built on what may be missing and nothing is deleted because of it.
 
@@ -17,7 +17,7 @@ use std::{
 
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
-use crate::{error::DiskError, notifier::Notifier, open::Access, space::Space};
+use crate::{config::Access, error::DiskError, notifier::Notifier, space::Space};
 
 /// A sync that must also record a file's growth costs about twice as much, so a file grows ahead
 /// of its contents, by its own length up to this much. An idle node's files thus stay small.
@@ -41,7 +41,7 @@ pub(crate) struct LogFile {
     is_finished: bool,
 }
 
-/// A place in a file that others are reading too.
+/// One reader's or writer's position in a shared file.
 pub(crate) struct Cursor {
     log: Arc<LogFile>,
     offset: u64,
@@ -69,7 +69,7 @@ impl FileSystem for Files {
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
         let create = || File::create_new(&path).map(drop);
-        self.change(|| self.space.patiently(create))?;
+        self.change(|| self.space.with_retries(create))?;
         let path =
             if self.access == Access::ReadOnly { "/dev/null".as_ref() } else { path.as_ref() };
         self.open(path, Permission::ReadWrite)
@@ -127,7 +127,8 @@ impl Handle for LogFile {
 
 impl LogFile {
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.files.change(|| self.files.space.patiently(|| self.file.write_all_at(bytes, offset)))
+        self.files
+            .change(|| self.files.space.with_retries(|| self.file.write_all_at(bytes, offset)))
     }
 }
 

@@ -3,9 +3,9 @@
 //! raft-engine cuts its newest file at the first write that does not parse, whatever follows, and
 //! skips files before a missing one. Three checks make that safe:
 //!
-//! - The log must reach the witness's mark, which trails the last sync by moments.
-//! - If any stamp in the newest file has mark *n*, write *n* − 1 was synced, so it must reach that.
-//! - The headers must add up to the last stamp's digest, and their entries must all be there.
+//! - The log must reach its watermark, which trails the last sync by moments.
+//! - If any trailer in the newest file has the number *n*, write *n* − 1 was synced, so it must reach that.
+//! - The headers must add up to the last trailer's digest, and their entries must all be there.
 //!
 //! After a failed sync Linux keeps the pages that it could not write, and marks them clean. They read
 //! back well, no later sync writes them, and a power cut would leave a hole where they are. So the
@@ -31,12 +31,10 @@ use tallyport_model::{
     disk::{Append, Discard, Entry, ReplicaRecord},
 };
 
-use super::{Header, Job, Log, NODE, RECORD, Stamp, Writer, files::Files, writer::STRIDES};
+use super::{Header, Job, Log, NODE, RECORD, Trailer, Writer, files::Files, writer::TRIM_PERIODS};
 use crate::{
-    Asker, Config, OpenError,
-    directory::{self, Directory, LOG},
-    error::DiskError,
-    open::Access,
+    Config, OpenError, Requester, config::Access, directory::Directory, error::DiskError, fs_util,
+    layout::LOG,
 };
 
 /// The extensions of raft-engine's two sequences of files.
@@ -53,7 +51,7 @@ pub(crate) fn recover(
 ) -> Result<(Log, Writer, Option<Bytes>), OpenError> {
     let (path, secret) = (config.dir.join(LOG), directory.secret());
     let synced =
-        directory.witnessed().sync_seq.max(highest_mark(&path, &secret)?.saturating_sub(1));
+        directory.watermarks().sync_seq.max(highest_sync_seq(&path, &secret)?.saturating_sub(1));
     let (notifier, access) = (files.notifier.clone(), files.access);
     if access == Access::ReadWrite {
         rewrite_ends(&path)?;
@@ -65,30 +63,30 @@ pub(crate) fn recover(
     let store = store.map_err(OpenError::from_library)?;
     let log = Log { store, purging: Default::default() };
 
-    let stamp = match log.store.get(NODE, &secret).and_then(|stamp| Stamp::decode(&stamp)) {
-        Some(stamp) => stamp,
-        None if directory.is_new() => Stamp::default(),
+    let trailer = match log.store.get(NODE, &secret).and_then(|trailer| Trailer::decode(&trailer)) {
+        Some(trailer) => trailer,
+        None if directory.is_new() => Trailer::default(),
         None => return Err(OpenError::Damaged("the log is empty or another node's".into())),
     };
-    if stamp.sync_seq < synced {
-        let detail = format!("the log ends at write {}, but {synced} was synced", stamp.sync_seq);
+    if trailer.sync_seq < synced {
+        let detail = format!("the log ends at write {}, but {synced} was synced", trailer.sync_seq);
         return Err(OpenError::Damaged(detail));
     }
 
-    let mut writer = Writer::new(secret, stamp.sync_seq, config.log_budget);
+    let mut writer = Writer::new(secret, trailer.sync_seq, config.log_budget);
     let node = log.store.get(NODE, RECORD);
     writer.account(NODE, node.as_deref());
     for group in log.store.raft_groups().into_iter().filter_map(|owner| owner.try_into().ok()) {
         recover_group(&log, GroupId(group), &mut writer)?;
     }
-    if writer.digest() != stamp.digest {
+    if writer.digest() != trailer.digest {
         return Err(OpenError::Damaged("the log has lost a record".into()));
     }
     if access == Access::ReadWrite {
-        // The mark stays as it is, so that an old disk cannot restart its way up to the mark that
+        // The number stays as it is, so that restarts cannot bring an old disk up to the number that
         // its peers remember.
         writer.commit(&log, &notifier)?;
-        directory.witness(|witness| witness.sync_seq = stamp.sync_seq)?;
+        directory.update_watermarks(|watermarks| watermarks.sync_seq = trailer.sync_seq)?;
     }
     Ok((log, writer, node.map(Bytes::from)))
 }
@@ -110,17 +108,17 @@ pub(crate) fn create(
     let mut write = |job| writer.stage(job).and_then(|_| writer.commit(&log, &notifier));
     write(Job::SaveNode { save: 0, record: node })?;
     for (group, record, entries) in replicas {
-        let asker = Asker { group, replica: record.replica };
+        let requester = Requester { group, replica: record.replica };
         let append =
             |record, entries| Append { write: 0, discard: Discard::Nothing, record, entries };
-        write(Job::Append(asker, append(Some(record), Vec::new())))?;
+        write(Job::Append(requester, append(Some(record), Vec::new())))?;
         for page in entries.chunks(ENTRIES_PER_WRITE) {
-            write(Job::Append(asker, append(None, page.to_vec())))?;
+            write(Job::Append(requester, append(None, page.to_vec())))?;
         }
     }
     drop(log);
     notifier.check()?;
-    Ok(directory::sync_directory(path)?)
+    Ok(fs_util::sync_directory(path)?)
 }
 
 fn recover_group(log: &Log, group: GroupId, writer: &mut Writer) -> Result<(), DiskError> {
@@ -152,17 +150,18 @@ fn recover_group(log: &Log, group: GroupId, writer: &mut Writer) -> Result<(), D
 fn rewrite_ends(path: &Path) -> io::Result<()> {
     for queue in QUEUES {
         let Some(newest) = newest_file(path, queue)? else { continue };
-        let (bytes, copy) = (fs::read(&newest)?, path.join("copy.tmp"));
-        match directory::write_durably(&copy, &bytes) {
+        let (bytes, copy) =
+            (fs::read(&newest).map_err(fs_util::at(&newest))?, path.join("copy.tmp"));
+        match fs_util::write_durably(&copy, &bytes) {
             Ok(()) => fs::rename(copy, newest)?,
             Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
-                directory::if_found(fs::remove_file(copy))?;
+                fs_util::if_found(fs::remove_file(copy))?;
                 rewrite_in_place(&newest, &bytes)?;
             }
             Err(error) => return Err(error),
         }
     }
-    directory::sync_directory(path)
+    fs_util::sync_directory(path)
 }
 
 /// For a disk without room for a copy. The kernel forgets what it wrongly believes about the file's
@@ -176,18 +175,18 @@ fn rewrite_in_place(path: &Path, bytes: &[u8]) -> io::Result<()> {
 }
 
 fn newest_file(path: &Path, queue: &str) -> io::Result<Option<PathBuf>> {
-    Ok(directory::list(path, |name| name.ends_with(queue))?.pop())
+    Ok(fs_util::list(path, |name| name.ends_with(queue))?.pop())
 }
 
-/// The highest mark anywhere in the newest file. A recycled file's leftovers have only lower ones.
-fn highest_mark(path: &Path, secret: &[u8]) -> io::Result<u64> {
+/// The highest sequence number in the newest file. A recycled file's leftovers have only lower ones.
+fn highest_sync_seq(path: &Path, secret: &[u8]) -> io::Result<u64> {
     let Some(newest) = newest_file(path, QUEUES[0])? else { return Ok(0) };
-    let bytes = fs::read(newest)?;
-    let stamps = memchr::memmem::find_iter(&bytes, secret).filter_map(|key| {
+    let bytes = fs::read(&newest).map_err(fs_util::at(&newest))?;
+    let trailers = memchr::memmem::find_iter(&bytes, secret).filter_map(|key| {
         // A value follows its key and one byte of length.
-        Stamp::decode(bytes.get(key + secret.len() + 1..)?.get(..Stamp::SIZE)?)
+        Trailer::decode(bytes.get(key + secret.len() + 1..)?.get(..Trailer::SIZE)?)
     });
-    Ok(stamps.map(|stamp| stamp.sync_seq).max().unwrap_or(0))
+    Ok(trailers.map(|trailer| trailer.sync_seq).max().unwrap_or(0))
 }
 
 fn settings(config: &Config, path: &Path) -> io::Result<raft_engine::Config> {
@@ -196,8 +195,8 @@ fn settings(config: &Config, path: &Path) -> io::Result<raft_engine::Config> {
         dir: dir.map_err(|_| io::Error::other("the data directory's name is not UTF-8"))?,
         // Zero turns compression off.
         batch_compression_threshold: ReadableSize(0),
-        target_file_size: ReadableSize(config.log_budget / STRIDES / 4),
-        // Five strides are in use at a purge, or six if a flush is slow. If ten purges running find
+        target_file_size: ReadableSize(config.log_budget / TRIM_PERIODS / 4),
+        // Five trim periods are in use at a purge, or six if a flush is slow. If ten purges running find
         // a busy group in the oldest fifth of the files, raft-engine copies most of its entries.
         purge_threshold: ReadableSize(config.log_budget / 16 * 15),
         recovery_threads: 2,

@@ -18,12 +18,12 @@ use tallyport_model::{
     disk::{Entry, Position},
 };
 
-use super::{Header, NODE, RECORD, Stamp, Stored};
-use crate::directory;
+use super::{Header, NODE, RECORD, Stored, Trailer};
+use crate::fs_util;
 
 const PREFIX_BYTES: usize = 16;
 
-/// The newest of all that could be read.
+/// The newest version of each record and entry that could be read.
 #[derive(Default)]
 pub(crate) struct SurvivingState {
     pub headers: BTreeMap<GroupId, Header>,
@@ -43,9 +43,12 @@ pub(crate) fn scan(path: &Path, secret: &[u8]) -> io::Result<SurvivingState> {
     let mut surviving = SurvivingState::default();
     // What raft-engine has copied aside is older than anything in its main sequence of files.
     for extension in [".rewrite", ".raftlog"] {
-        for file in directory::list(path, |name| name.ends_with(extension))? {
+        for file in fs_util::list(path, |name| name.ends_with(extension))? {
             let number = file.file_stem().and_then(|stem| stem.to_str()?.parse::<u64>().ok());
-            let (Some(number), bytes) = (number, fs::read(&file)?) else { continue };
+            let (Some(number), bytes) = (number, fs::read(&file).map_err(fs_util::at(&file))?)
+            else {
+                continue;
+            };
             // A client's value may look like a write, but only our own writes hold the secret.
             let is_ours = |write: &Write| {
                 extension == ".rewrite" || memchr::memmem::find(write.items, secret).is_some()
@@ -75,15 +78,15 @@ impl SurvivingState {
     /// Returns `None` at an item that makes no sense, which an intact write does not have.
     fn absorb(&mut self, Write { entries, mut items, .. }: Write, secret: &[u8]) -> Option<()> {
         let (items, mut entries_read) = (&mut items, 0);
-        for _ in 0..number(items)? {
-            let owner = number(items)?;
+        for _ in 0..take_varint(items)? {
+            let owner = take_varint(items)?;
             let group = owner.try_into().ok().map(GroupId);
             match items.split_off_first()? {
                 1 => {
-                    let count = number(items)?;
-                    let _first_index = if count > 0 { number(items)? } else { 0 };
+                    let count = take_varint(items)?;
+                    let _first_index = if count > 0 { take_varint(items)? } else { 0 };
                     for _ in 0..count {
-                        let end = number(items)? as usize;
+                        let end = take_varint(items)? as usize;
                         let bytes = entries.and_then(|all| all.get(entries_read..end));
                         entries_read = end;
                         group.zip(bytes).and_then(|(group, bytes)| self.add_entry(group, bytes));
@@ -91,12 +94,13 @@ impl SurvivingState {
                 }
                 2 => match items.split_off_first()? {
                     1 => drop(group.map(|group| self.headers.remove(&group))),
-                    _ => drop(number(items)?),
+                    _ => drop(take_varint(items)?),
                 },
                 _ => {
-                    let (is_put, key) = (*items.split_off_first()? == 1, counted(items)?);
+                    let (is_put, key) =
+                        (*items.split_off_first()? == 1, take_length_prefixed(items)?);
                     if is_put {
-                        self.add_record(owner, key, counted(items)?, secret);
+                        self.add_record(owner, key, take_length_prefixed(items)?, secret);
                     }
                 }
             }
@@ -111,7 +115,7 @@ impl SurvivingState {
 
     fn add_record(&mut self, owner: u64, key: &[u8], value: &[u8], secret: &[u8]) {
         if owner == NODE && key == secret {
-            self.sync_seq = self.sync_seq.max(Stamp::decode(value).unwrap_or_default().sync_seq);
+            self.sync_seq = self.sync_seq.max(Trailer::decode(value).unwrap_or_default().sync_seq);
         } else if owner == NODE && key == RECORD {
             self.node = Some(Bytes::copy_from_slice(value));
         } else if let (RECORD, Ok(group), Ok(header)) =
@@ -128,7 +132,7 @@ fn verified(bytes: &[u8], signature: u32) -> Option<&[u8]> {
 }
 
 /// Takes a number that is stored seven bits to a byte, the lowest first.
-fn number(bytes: &mut &[u8]) -> Option<u64> {
+fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
     let length = bytes.iter().take(10).position(|byte| byte & 0x80 == 0)? + 1;
     Some(
         bytes.split_off(..length)?.iter().rfold(0, |high, byte| high << 7 | u64::from(byte & 0x7f)),
@@ -136,7 +140,7 @@ fn number(bytes: &mut &[u8]) -> Option<u64> {
 }
 
 /// Takes a length, and that many bytes.
-fn counted<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let length = number(bytes)? as usize;
+fn take_length_prefixed<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = take_varint(bytes)? as usize;
     bytes.split_off(..length)
 }

@@ -12,22 +12,22 @@ use tallyport_model::{
     disk::{Append, Discard, DiskCompletion, DiskEvent},
 };
 
-use super::{Header, Log, NODE, RECORD, Stamp, Stored, digest};
+use super::{Header, Log, NODE, RECORD, Stored, Trailer, digest};
 use crate::{
-    Asker, Shared, error::DiskError, maintenance::MaintenanceTask, notifier::Notifier,
-    queue::Queue, send,
+    Requester, Shared, error::DiskError, fresh_marker, maintenance::MaintenanceTask,
+    notifier::Notifier, quarantine, queue::Queue, send,
 };
 
 /// A write takes no more turns once it is this fraction of the log's budget, and the rest wait for
 /// the next. The writer and each reader keep a buffer of the size of a write.
 const WRITE_DIVISOR: u64 = 128;
-/// The log's budget is spent in this many strides.
-pub(super) const STRIDES: u64 = 8;
-/// How many of the latest strides keep their entries.
-const STRIDES_KEPT: usize = 4;
+/// A trim period lasts until this fraction of the log's budget has been written.
+pub(super) const TRIM_PERIODS: u64 = 8;
+/// How many of the latest trim periods keep their entries.
+const TRIM_PERIODS_KEPT: usize = 4;
 
 pub(crate) enum Job {
-    Append(Asker, Append),
+    Append(Requester, Append),
     SaveNode { save: u64, record: Bytes },
     Drop(GroupId),
 }
@@ -35,14 +35,14 @@ pub(crate) enum Job {
 pub(crate) struct Writer {
     batch: LogBatch,
     secret: [u8; 16],
-    stamp: Stamp,
+    trailer: Trailer,
     headers: BTreeMap<GroupId, Header>,
-    /// Each owner's part of the stamp's digest.
+    /// Each owner's part of the trailer's digest.
     digests: HashMap<u64, u64>,
     budget: u64,
-    written_this_stride: u64,
-    /// Where each replica's log ended at the end of each recent stride.
-    milestones: VecDeque<Vec<(Asker, u64)>>,
+    written_this_period: u64,
+    /// Where each replica's log ended at the end of each recent trim period.
+    period_ends: VecDeque<Vec<(Requester, u64)>>,
     /// A replica has diverged, and the directory may not yet say so.
     must_mark_diverged: bool,
 }
@@ -52,12 +52,12 @@ impl Writer {
         Writer {
             batch: LogBatch::default(),
             secret,
-            stamp: Stamp { sync_seq, digest: 0 },
+            trailer: Trailer { sync_seq, digest: 0 },
             headers: BTreeMap::new(),
             digests: HashMap::default(),
             budget,
-            written_this_stride: 0,
-            milestones: VecDeque::new(),
+            written_this_period: 0,
+            period_ends: VecDeque::new(),
             must_mark_diverged: false,
         }
     }
@@ -67,11 +67,11 @@ impl Writer {
     }
 
     pub fn sync_seq(&self) -> u64 {
-        self.stamp.sync_seq
+        self.trailer.sync_seq
     }
 
     pub(super) fn digest(&self) -> u64 {
-        self.stamp.digest
+        self.trailer.digest
     }
 
     /// Takes over a header that recovery found.
@@ -87,7 +87,7 @@ impl Writer {
     pub(super) fn account(&mut self, owner: u64, record: Option<&[u8]>) {
         let new = record.map_or(0, |record| digest(owner, record));
         let old = self.digests.insert(owner, new).unwrap_or(0);
-        self.stamp.digest = self.stamp.digest.wrapping_sub(old).wrapping_add(new);
+        self.trailer.digest = self.trailer.digest.wrapping_sub(old).wrapping_add(new);
     }
 
     pub fn run(
@@ -98,20 +98,25 @@ impl Writer {
     ) {
         // What was recovered counts as written, or frequent restarts would put off trimming.
         if shared.log.size() > self.budget / 2 {
-            self.written_this_stride = self.budget / STRIDES;
+            self.written_this_period = self.budget / TRIM_PERIODS;
         }
         let mut events = Vec::new();
         while let Some(first) = turns.pop() {
-            let written_before = self.written_this_stride;
-            if let Err(damage) = self.write(shared, first, turns, &mut events) {
-                return shared.fail(damage);
+            let written_before = self.written_this_period;
+            if let Err(error) = self.write(shared, first, turns, &mut events) {
+                return shared.fail(error);
             }
             shared.notifier.notify(events.drain(..));
-            // Only after the answers, which need not wait for it. Failing costs only evidence.
-            let _ = shared.directory.witness(|witness| witness.sync_seq = self.stamp.sync_seq);
-            shared.space.note_written(self.written_this_stride - written_before);
-            if self.written_this_stride >= self.budget / STRIDES {
-                send(maintenance_tasks, MaintenanceTask::Trim(self.end_stride(shared.log.size())));
+            // The answers need not wait for this. If it fails, the watermark merely lags.
+            let _ = shared
+                .directory
+                .update_watermarks(|watermarks| watermarks.sync_seq = self.trailer.sync_seq);
+            shared.space.note_written(self.written_this_period - written_before);
+            if self.written_this_period >= self.budget / TRIM_PERIODS {
+                send(
+                    maintenance_tasks,
+                    MaintenanceTask::Trim(self.end_trim_period(shared.log.size())),
+                );
             }
         }
     }
@@ -123,11 +128,11 @@ impl Writer {
         more: &Queue<Vec<Job>>,
         events: &mut Vec<DiskEvent>,
     ) -> Result<(), DiskError> {
-        if self.stamp.sync_seq == 0 {
-            crate::fresh_marker::remove_marker(&shared.config.dir)
+        if self.trailer.sync_seq == 0 {
+            fresh_marker::remove_marker(&shared.config.dir)
                 .map_err(|error| DiskError::Failed(error.to_string()))?;
         }
-        self.stamp.sync_seq += 1;
+        self.trailer.sync_seq += 1;
         for turn in std::iter::once(first).chain(std::iter::from_fn(|| more.try_pop())) {
             for job in turn {
                 events.extend(self.stage(job)?);
@@ -138,30 +143,30 @@ impl Writer {
         }
         if self.must_mark_diverged {
             // If this fails, the next write tries again.
-            self.must_mark_diverged = crate::quarantine::keep_for_good(&shared.config.dir).is_err();
+            self.must_mark_diverged = quarantine::mark_diverged(&shared.config.dir).is_err();
         }
         self.commit(&shared.log, &shared.notifier)?;
-        // Before the answers, so that the evidence never vouches for a copy that lacks this write.
+        // This precedes the answers, so that the evidence never certifies a copy that lacks this write.
         let Ok(evidence) = &shared.evidence else { return Ok(()) };
         let failed = |error| DiskError::Failed(format!("cannot write to --run-dir: {error}"));
-        evidence.advance(self.stamp.sync_seq).map_err(failed)
+        evidence.advance(self.trailer.sync_seq).map_err(failed)
     }
 
-    /// Stamps what is staged, writes it and syncs it.
+    /// Adds the trailer to the batch, and writes and syncs it.
     pub(super) fn commit(&mut self, log: &Log, notifier: &Notifier) -> Result<(), DiskError> {
-        self.batch.put(NODE, self.secret.into(), self.stamp.encode())?;
-        self.written_this_stride += log.store.write(&mut self.batch, true)? as u64;
+        self.batch.put(NODE, self.secret.into(), self.trailer.encode())?;
+        self.written_this_period += log.store.write(&mut self.batch, true)? as u64;
         notifier.check()
     }
 
     /// Adds a job to the batch, and returns the answer to give once that is synced.
     pub(super) fn stage(&mut self, job: Job) -> Result<Option<DiskEvent>, DiskError> {
-        let sync_seq = self.stamp.sync_seq;
+        let sync_seq = self.trailer.sync_seq;
         Ok(match job {
-            Job::Append(asker, append) => {
+            Job::Append(requester, append) => {
                 let done = DiskCompletion::Appended { write: append.write, sync_seq };
-                self.stage_append(asker.group, append)?;
-                Some(asker.answer(done))
+                self.stage_append(requester.group, append)?;
+                Some(requester.answer(done))
             }
             Job::SaveNode { save, record } => {
                 self.stage_record(NODE, record.into())?;
@@ -220,24 +225,27 @@ impl Writer {
         Ok(self.batch.put(owner, RECORD.into(), record)?)
     }
 
-    /// Returns the replicas that still hold entries from before the strides that are kept, each
+    /// Returns the replicas that still hold entries from before the trim periods that are kept, each
     /// with the last such entry. A quiet group is among them like any other.
-    fn end_stride(&mut self, log_size: u64) -> Vec<(Asker, u64)> {
-        self.written_this_stride = 0;
+    fn end_trim_period(&mut self, log_size: u64) -> Vec<(Requester, u64)> {
+        self.written_this_period = 0;
         let ends = self.headers.iter().filter_map(|(&group, header)| {
-            Some((Asker { group, replica: header.record.replica }, *header.entries.as_ref()?.end()))
+            Some((
+                Requester { group, replica: header.record.replica },
+                *header.entries.as_ref()?.end(),
+            ))
         });
-        self.milestones.push_back(ends.collect());
-        let mut old = if self.milestones.len() > STRIDES_KEPT {
-            self.milestones.pop_front().expect("not empty")
+        self.period_ends.push_back(ends.collect());
+        let mut old = if self.period_ends.len() > TRIM_PERIODS_KEPT {
+            self.period_ends.pop_front().expect("not empty")
         } else if log_size > self.budget * 3 / 2 {
-            self.milestones[0].clone()
+            self.period_ends[0].clone()
         } else {
             Vec::new()
         };
-        old.retain(|(asker, through)| {
-            self.headers.get(&asker.group).is_some_and(|header| {
-                header.record.replica == asker.replica
+        old.retain(|(requester, through)| {
+            self.headers.get(&requester.group).is_some_and(|header| {
+                header.record.replica == requester.replica
                     && header.entries.as_ref().is_some_and(|entries| entries.start() <= through)
             })
         });

@@ -1,0 +1,76 @@
+//! File operations that survive a power cut, and the checksum that small files end with.
+//!
+//! An error from these functions names its file, and keeps its [`ErrorKind`].
+
+use std::{
+    fs::{self, File},
+    hash::{BuildHasher, RandomState},
+    io::{self, ErrorKind, Write},
+    path::{Path, PathBuf},
+};
+
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Adds a file's name to an error, as in `result.map_err(at(path))`.
+pub(crate) fn at(path: &Path) -> impl Fn(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+/// Reads a whole file, or returns `None` if it does not exist.
+pub(crate) fn read_if_found(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    if_found(fs::read(path)).map_err(at(path))
+}
+
+pub(crate) fn random() -> u64 {
+    // The standard library keys its hasher from the system's entropy.
+    RandomState::new().hash_one(0)
+}
+
+pub(crate) fn checksummed(body: &[u8]) -> Vec<u8> {
+    [body, &xxh3_64(body).to_le_bytes()].concat()
+}
+
+/// Returns what was given to [`checksummed`], or `None` if the checksum fails.
+pub(crate) fn verified(bytes: &[u8]) -> Option<&[u8]> {
+    let (body, checksum) = bytes.split_last_chunk()?;
+    (xxh3_64(body) == u64::from_le_bytes(*checksum)).then_some(body)
+}
+
+pub(crate) fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+/// Lists the entries of a directory whose names pass `is_wanted`, in order. A missing directory has none.
+pub(crate) fn list(path: &Path, is_wanted: impl Fn(&str) -> bool) -> io::Result<Vec<PathBuf>> {
+    let mut found = Vec::new();
+    for entry in if_found(fs::read_dir(path)).map_err(at(path))?.into_iter().flatten() {
+        let entry = entry?;
+        if entry.file_name().to_str().is_some_and(&is_wanted) {
+            found.push(entry.path());
+        }
+    }
+    found.sort();
+    Ok(found)
+}
+
+/// Replaces a file's contents and syncs them. The caller syncs the directory of a new file.
+pub(crate) fn write_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut file = File::create(path).map_err(at(path))?;
+    file.write_all(bytes).and_then(|()| file.sync_all()).map_err(at(path))
+}
+
+/// Makes a directory and any missing parents, so that a power cut cannot unmake them.
+pub(crate) fn create_durably(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    create_durably(parent)?;
+    fs::create_dir_all(&path).map_err(at(&path))?;
+    sync_directory(parent)
+}
+
+pub(crate) fn sync_directory(path: &Path) -> io::Result<()> {
+    File::open(path).and_then(|directory| directory.sync_all()).map_err(at(path))
+}

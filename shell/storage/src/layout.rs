@@ -1,0 +1,53 @@
+//! The names of the files in a data directory, and the lock that keeps a second process out of it.
+//!
+//! ```text
+//! IDENTITY, IDENTITY.copy   the format and the node's name, twice; either one restores the other
+//! IDENTITY.draft            the same, while the directory is being made and so holds nothing yet
+//! WITNESS                   how far the log and the engine have synced: see `watermarks.rs`
+//! UNUSED                    present until the first write: see `fresh_marker.rs`
+//! DIVERGED                  present once a replica holds writes that its group has lost
+//! quarantine/               earlier nodes' files: see `quarantine.rs`
+//! LOCK  BALLAST  log/  engine/
+//! ```
+//!
+//! The log and the engine hold the data. The loss of any one of the other files loses none of it.
+
+use std::{
+    fs::{File, TryLockError},
+    path::Path,
+};
+
+use crate::{
+    OpenError,
+    fs_util::{at, sync_directory},
+};
+
+pub(crate) const IDENTITIES: [&str; 2] = ["IDENTITY", "IDENTITY.copy"];
+pub(crate) const DRAFT: &str = "IDENTITY.draft";
+pub(crate) const WATERMARKS: &str = "WITNESS";
+const LOCK: &str = "LOCK";
+pub(crate) const BALLAST: &str = "BALLAST";
+pub(crate) const LOG: &str = "log";
+pub(crate) const ENGINE: &str = "engine";
+/// The files that belong to one node, apart from its ballast.
+pub(crate) const CONTENTS: [&str; 5] = [LOG, ENGINE, WATERMARKS, IDENTITIES[0], IDENTITIES[1]];
+
+/// Locks the directory for as long as the returned file is open. A directory that holds another
+/// program's files under our names is refused.
+pub(crate) fn lock(path: &Path) -> Result<File, OpenError> {
+    // The lock file is the first thing that we make, so without it or a name nothing here is ours.
+    let is_ours = [LOCK, IDENTITIES[0], IDENTITIES[1]].map(|name| path.join(name).exists());
+    if !is_ours.contains(&true) {
+        let mut contents = CONTENTS.iter().chain(&[BALLAST]).map(|name| path.join(name));
+        if let Some(entry) = contents.find(|entry| entry.exists()) {
+            return Err(OpenError::NotOurs(entry));
+        }
+    }
+    let file = File::options().append(true).create(true).open(path.join(LOCK)).map_err(at(path))?;
+    match file.try_lock() {
+        Ok(()) => sync_directory(path)?,
+        Err(TryLockError::WouldBlock) => return Err(OpenError::Locked),
+        Err(TryLockError::Error(error)) => return Err(error.into()),
+    }
+    Ok(file)
+}
