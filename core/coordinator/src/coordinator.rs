@@ -353,6 +353,16 @@ impl Coordinator {
         self.context.reach_recently_heard(shard, now).then(|| self.context.routes.leader(shard))?
     }
 
+    /// The shard's leader, if it was heard from within `recently`. It asks nobody.
+    pub fn recent_leader(
+        &self,
+        shard: GroupId,
+        recently: Duration,
+        now: Instant,
+    ) -> Option<NodeId> {
+        self.context.routes.heard_within(shard, recently, now)
+    }
+
     /// Takes the messages, answers and events that have been produced since the last call.
     pub fn effects(&mut self) -> std::vec::Drain<'_, Effect> {
         self.context.effects.drain(..)

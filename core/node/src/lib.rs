@@ -29,6 +29,7 @@
 
 mod admission;
 mod api;
+mod client_routes;
 mod context;
 mod coordinator_host;
 mod event_limiter;

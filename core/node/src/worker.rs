@@ -6,18 +6,19 @@
 use std::{time::Duration, vec::Drain};
 
 use tallyport_model::{
-    Endpoint, Envelope, GroupId, Instant, Message, NodeId, Timestamp,
+    Endpoint, Envelope, GroupId, Instant, Message, NodeId, Slot, Timestamp,
     codec::Malformed,
     consistency::Consistency,
     disk::{DiskCompletion, DiskEvent, Recovered},
     health::PacketCount,
-    placement,
+    placement::{self, Redirect, Topology},
     protocol::ToCoordinator,
 };
 
 use crate::{
     Config, Counters, Effect, Input, QuickLoad, Report, Stop, WorkerMessage,
     admission::pressure::PressureMeter,
+    client_routes::ClientRoutes,
     context::WorkerContext,
     coordinator_host::CoordinatorHost,
     fence::Fence,
@@ -53,6 +54,7 @@ pub struct Worker {
     ctx: WorkerContext,
     status_reporter: StatusReporter,
     fence: Fence,
+    client_routes: ClientRoutes,
     pressure_meter: PressureMeter,
     /// See [`Config::memory`].
     memory: usize,
@@ -80,11 +82,13 @@ impl Worker {
             .owns(Endpoint::Agent)
             .then(|| Supervisor::new(&config, recovered, seeds.u64(..), now))
             .transpose()?;
+        let client_routes = ClientRoutes::new(&config);
         let Config { tuning, memory, .. } = config;
         Ok(Worker {
             replica_set: ReplicaSet::new(recovered, &router),
             status_reporter: StatusReporter::new(&tuning, recovered.sync_seq, now),
             fence: Fence::default(),
+            client_routes,
             pressure_meter: PressureMeter::new(tuning.delay_target),
             ctx: WorkerContext {
                 router,
@@ -199,6 +203,17 @@ impl Worker {
         {
             *leader_ack = self.replica_set.get(shard).and_then(|replica| replica.raft.leader_ack());
         }
+    }
+
+    /// Where cluster-mode clients should send each shard's commands. It is `None` until the node
+    /// belongs to a cluster.
+    pub fn topology(&self, now: Instant) -> Option<Topology> {
+        self.client_routes.topology(&self.ctx.coordinator_host.coordinator, now)
+    }
+
+    /// Where a cluster-mode client should send a slot's commands, if that is surely another node.
+    pub fn redirect(&self, slot: Slot, now: Instant) -> Option<Redirect> {
+        self.client_routes.redirect(slot, &self.ctx.coordinator_host.coordinator, now)
     }
 
     /// Asks for an [`Effect::Slow`] about each request that takes at least this long.
@@ -325,6 +340,7 @@ impl Worker {
             Input::Unreachable(peer) => ctx.router.tell_supervisor(WorkerReport::Silent(peer)),
             Input::PeerExited(peer) => {
                 self.replica_set.note_exit(peer);
+                self.client_routes.note_exit(peer, now);
                 ctx.coordinator_host.coordinator.note_exit(peer, now);
             }
             Input::Disk(event) => self.handle_disk_event(event),
@@ -481,6 +497,7 @@ impl Worker {
         match command {
             SupervisorCommand::Adopt(view) => {
                 self.fence.adopt(&view.map);
+                self.client_routes.set_map(&view.map);
                 self.ctx.coordinator_host.set_map(&view.map);
                 self.replica_set.adopt(&view, &mut self.ctx);
                 let budget = (self.memory / IN_FLIGHT_DIVISOR).max(MIN_LOG_BYTES);

@@ -92,9 +92,9 @@ impl Agent {
         if relocation.is_some() {
             record = Record::default();
         }
-        let Identity { client, peer, zone, join, .. } = identity;
         let mut rng = Rng::with_seed(seed);
-        let mut out = Outbox::new(Profile { id: node, client, peer, zone, workers });
+        let mut out = Outbox::new(identity.profile(node, workers));
+        let join = identity.join;
         let mut heartbeater =
             Heartbeater::new(rng.u64(..), workers, disk.sync_seq, tuning.report_interval, now);
         heartbeater.disk_damaged = disk.condition == DiskCondition::Damaged;

@@ -7,7 +7,7 @@ use tallyport_model::{
     ClusterId, GroupId, NodeId, ReplicaId,
     disk::Stop,
     event::Event,
-    placement::{AdminAnswer, Message, ShardMap},
+    placement::{AdminAnswer, Message, Profile, ShardMap},
     request::Ticket,
 };
 
@@ -16,6 +16,8 @@ use tallyport_model::{
 pub struct Identity {
     /// The advertised client address.
     pub client: String,
+    /// The advertised address of the cluster-mode port, or empty if there is none.
+    pub cluster_mode: String,
     /// The advertised peer address.
     pub peer: String,
     /// The node's zone, or empty if none was given.
@@ -25,6 +27,14 @@ pub struct Identity {
     /// If the node has moved and finds no member that has not, it and the other nodes that were
     /// given this name become a cluster of their own, without waiting for the rest.
     pub new_cluster: Option<String>,
+}
+
+impl Identity {
+    /// What the node says about itself.
+    pub fn profile(&self, id: NodeId, workers: u16) -> Profile {
+        let Identity { client, cluster_mode, peer, zone, .. } = self.clone();
+        Profile { id, client, cluster_mode, peer, zone, workers }
+    }
 }
 
 /// Something that the node must do for its agent.

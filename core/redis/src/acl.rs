@@ -146,6 +146,7 @@ impl Access {
         match call {
             Call::Verify { .. } | Call::Request(Request::Unpin(_)) => Ok(()),
             Call::InfoFields | Call::Moment | Call::Locate(_) => Ok(login().map(drop)?),
+            Call::Topology | Call::Redirect(_) => Ok(login().map(drop)?),
             Call::SlowLog(SlowLogCall::Settings) => Ok(login().map(drop)?),
             Call::Admin { .. } | Call::EditUsers(_) | Call::SlowLog(_) => self.require_admin(),
             Call::Request(_) if self.policy.provisional => Err(NOT_JOINED.into()),

@@ -41,6 +41,9 @@ pub struct Client {
     pub pin: Option<Pin>,
     /// After `CLIENT UNORDERED ON`.
     pub is_unordered: bool,
+    /// Whether the connection came to the cluster-mode port, and whether it has sent `READONLY`.
+    pub is_cluster_mode: bool,
+    pub is_read_only: bool,
     /// No more commands will run.
     pub closing: bool,
     /// A call that the node has yet to collect.
@@ -62,6 +65,7 @@ pub enum Awaited {
     Exec(Vec<ReplyFormat>),
     ReadModifyWrite(Box<ReadModifyWrite>),
     Locate,
+    Topology(TopologyFormat),
     Admin,
     /// `INFO`, with the sections asked for.
     Info(Vec<Blob>),
@@ -78,6 +82,15 @@ pub enum Awaited {
     NewRetention(u32),
     /// The shards' retention, which should be this if it was set.
     Retention(Option<u32>),
+}
+
+/// The subcommands of `CLUSTER` that describe the topology.
+pub enum TopologyFormat {
+    Slots,
+    Shards,
+    Nodes,
+    Info,
+    MyId,
 }
 
 impl From<Ending> for Awaited {

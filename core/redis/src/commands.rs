@@ -3,6 +3,7 @@
 
 mod acl;
 pub mod async_requests;
+pub mod cluster;
 pub mod command;
 pub mod connection;
 mod expiry;

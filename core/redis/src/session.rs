@@ -13,6 +13,7 @@ mod dispatch;
 mod flow_control;
 mod overload;
 mod pipeline;
+mod redirects;
 mod resume;
 #[cfg(test)]
 mod tests;
@@ -30,6 +31,7 @@ use crate::{
         arrivals::Arrivals,
         overload::Overload,
         pipeline::{Pipeline, Source},
+        redirects::Redirects,
     },
 };
 
@@ -62,6 +64,7 @@ pub struct Session {
     is_time_fresh: bool,
     arrivals: Arrivals,
     overload: Overload,
+    redirects: Redirects,
     /// Whether something has happened since a poll last found nothing to do.
     needs_poll: bool,
     /// Whether the oldest command has been served since the last poll.
@@ -88,6 +91,7 @@ impl Session {
             is_time_fresh: false,
             arrivals: Arrivals::default(),
             overload: Overload::default(),
+            redirects: Redirects::default(),
             has_served: false,
             served_at_poll: 0,
             needs_poll: false,
@@ -99,6 +103,12 @@ impl Session {
     /// Subjects a new session to a policy. Without one, anyone may do anything.
     pub fn under(mut self, policy: Arc<Policy>) -> Session {
         self.client.access = Access::new(policy);
+        self
+    }
+
+    /// Says whether a new session is on the cluster-mode port, where it looks like a Redis Cluster.
+    pub fn in_cluster_mode(mut self, is_cluster_mode: bool) -> Session {
+        self.client.is_cluster_mode = is_cluster_mode;
         self
     }
 
@@ -117,6 +127,7 @@ impl Session {
         }
         self.arrivals.note_read(bytes.len(), now);
         self.overload.note_read(bytes, !self.pipeline.is_empty(), now);
+        self.redirects.is_read_fresh = self.client.is_cluster_mode && self.parser.backlog() == 0;
         self.parser.receive(bytes);
         self.needs_poll = true;
     }
@@ -156,7 +167,7 @@ impl Session {
     pub fn commands_of(&self, id: CallId) -> Vec<u64> {
         match id.0 {
             Caller::Current | Caller::Async(_) => vec![self.current.end],
-            Caller::Clock => Vec::new(),
+            Caller::Clock | Caller::Redirects => Vec::new(),
             Caller::Queued(sequence) => vec![self.pipeline.source(sequence).end],
             Caller::Batch => self.pipeline.batch_sources().map(|source| source.end).collect(),
         }
@@ -171,6 +182,7 @@ impl Session {
     pub fn is_waiting(&self) -> bool {
         self.client.awaited.is_some()
             || self.client.async_requests.len() > 0
+            || self.redirects.asked.is_some()
             || !self.pipeline.is_empty()
     }
 

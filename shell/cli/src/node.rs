@@ -46,6 +46,12 @@ pub struct Args {
     /// The client address that names this node [default: --listen]
     #[arg(long, value_name = "HOST:PORT", value_parser = address)]
     advertise: Option<String>,
+    /// Where Redis Cluster clients connect, which send each command to its shard's leader
+    #[arg(long, value_name = "HOST:PORT", value_parser = address)]
+    cluster_listen: Option<String>,
+    /// The address at which those clients reach this node [default: --cluster-listen]
+    #[arg(long, value_name = "HOST:PORT", value_parser = address)]
+    cluster_advertise: Option<String>,
     /// The address at which other nodes reach this one [default: --peer-listen]
     #[arg(long, value_name = "HOST:PORT", value_parser = address)]
     peer_advertise: Option<String>,
@@ -113,6 +119,10 @@ pub fn run(args: Args) -> Result<()> {
         args.certs.is_some() || !args.require_client_certs,
         "--require-client-certs needs --certs"
     );
+    ensure!(
+        args.cluster_listen.is_some() || args.cluster_advertise.is_none(),
+        "--cluster-advertise needs --cluster-listen"
+    );
     let security =
         args.certs.map(|own| certs::load(&own, args.require_client_certs)).transpose()?;
     exit_with_parent();
@@ -123,6 +133,8 @@ pub fn run(args: Args) -> Result<()> {
         advertise: args.advertise.unwrap_or_else(|| args.listen.clone()),
         peer_advertise: args.peer_advertise.unwrap_or_else(|| args.peer_listen.clone()),
         listen: args.listen,
+        cluster_advertise: args.cluster_advertise.or_else(|| args.cluster_listen.clone()),
+        cluster_listen: args.cluster_listen,
         peer_listen: args.peer_listen,
         http: args.http,
         join: args.join,

@@ -16,7 +16,8 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 /// that says `OVERLOADED` until it has said so this many times in a row.
 const REFUSALS_PER_HOST: u32 = 4;
 /// The prefixes of temporary errors, which describe one node at one moment and not the request.
-const NOT_FINAL: [&str; 4] = ["UNAVAILABLE", "OVERLOADED", "UNKNOWN", "ERR max number of clients"];
+const NOT_FINAL: [&str; 5] =
+    ["MOVED", "UNAVAILABLE", "OVERLOADED", "UNKNOWN", "ERR max number of clients"];
 
 /// A blocking client for one cluster. It connects when it is first used.
 pub struct Client {
@@ -77,6 +78,35 @@ pub struct Location {
     pub replicas: Vec<String>,
 }
 
+/// Some slots, and the nodes that hold them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SlotRange {
+    /// The slots of one shard.
+    pub slots: std::ops::RangeInclusive<u16>,
+    /// The addresses of its nodes' cluster-mode ports, with the leader's first.
+    pub nodes: Vec<String>,
+}
+
+impl FromRedisValue for SlotRange {
+    fn from_redis_value(value: Value) -> Result<SlotRange, redis::ParsingError> {
+        let mut parts = Vec::<Value>::from_redis_value(value)?.into_iter();
+        let mut slot = || u16::from_redis_value(parts.next().unwrap_or(Value::Nil));
+        let slots = slot()?..=slot()?;
+        let address = |node| {
+            let (host, port, _, _) = <(String, u16, Value, Value)>::from_redis_value(node)?;
+            Ok(if host.contains(':') {
+                format!("[{host}]:{port}")
+            } else {
+                format!("{host}:{port}")
+            })
+        };
+        Ok(SlotRange {
+            slots,
+            nodes: parts.map(address).collect::<Result<_, redis::ParsingError>>()?,
+        })
+    }
+}
+
 impl Client {
     /// `hosts` are the `HOST:PORT` client addresses of any of the cluster's nodes: at least one.
     pub fn new(hosts: impl IntoIterator<Item = impl Into<String>>) -> Client {
@@ -133,6 +163,11 @@ impl Client {
     pub fn locate(&mut self, key: &str) -> Result<Location, Error> {
         let (shard, leader, replicas) = self.insist(redis::cmd("LOCATE").arg(key))?;
         Ok(Location { shard, leader, replicas })
+    }
+
+    /// Asks a cluster-mode port which nodes hold each slot.
+    pub fn slots(&mut self) -> Result<Vec<SlotRange>, Error> {
+        self.insist(redis::cmd("CLUSTER").arg("SLOTS"))
     }
 
     /// Sends any command, at most once, to the first node that accepts a connection.

@@ -29,7 +29,7 @@ mod credentials;
 mod retry;
 mod transaction;
 
-pub use client::{Client, Error, Location};
+pub use client::{Client, Error, Location, SlotRange};
 #[cfg(feature = "clap")]
 pub use credentials::CredentialOptions;
 pub use credentials::Credentials;

@@ -28,7 +28,7 @@ use tallyport_tls::NodeTls;
 
 use crate::{
     config::{Config, Security},
-    mail::{Mail, Notice, PendingClient},
+    mail::{Mail, NewClient, Notice, PendingClient},
     mailbox::{Mailbox, MailboxReceiver},
     net::socket::Socket,
     peers::PendingPeer,
@@ -40,6 +40,7 @@ use crate::{
 /// Tokens below these belong to pending peers.
 const CLIENT_PORT: Token = Token(usize::MAX - 1);
 const PEER_PORT: Token = Token(usize::MAX - 2);
+const CLUSTER_MODE_PORT: Token = Token(usize::MAX - 3);
 
 /// With this many connections yet to greet, a new one displaces the oldest.
 const MAX_PENDING_PEERS: usize = 1024;
@@ -53,7 +54,8 @@ const ACCEPTS_PER_PASS: usize = 32;
 pub struct Acceptor {
     receiver: MailboxReceiver<Notice>,
     notices: VecDeque<Notice>,
-    client_port: BatchListener,
+    /// The ordinary port, and the cluster-mode port if there is one.
+    client_ports: Vec<BatchListener>,
     takes_clients: bool,
     peer_port: BatchListener,
     /// Through which the pages of `--http` see the node.
@@ -79,10 +81,15 @@ impl Acceptor {
         let http =
             config.http.as_ref().map(|address| ports::listen("--http", address)).transpose()?;
         let client_port = nonblocking(ports::bind("--listen", &config.listen)?)?;
+        let mut client_ports = vec![BatchListener::new(client_port, CLIENT_PORT)];
+        if let Some(address) = &config.cluster_listen {
+            let port = nonblocking(ports::bind("--cluster-listen", address)?)?;
+            client_ports.push(BatchListener::new(port, CLUSTER_MODE_PORT));
+        }
         let mut peer_port = nonblocking(ports::listen("--peer-listen", &config.peer_listen)?)?;
         receiver.registry().register(&mut peer_port, PEER_PORT, Interest::READABLE)?;
         Ok(Acceptor {
-            client_port: BatchListener::new(client_port, CLIENT_PORT),
+            client_ports,
             takes_clients: false,
             peer_port: BatchListener::new(peer_port, PEER_PORT),
             node_handle: http
@@ -100,11 +107,16 @@ impl Acceptor {
     /// Clients are refused until this is called. One that connected while the node was still reading
     /// its log would wait for that, on top of its request's deadline, when it could use another node.
     pub fn take_clients(&mut self) -> Result<()> {
-        if !std::mem::replace(&mut self.takes_clients, true) {
-            ports::start_listening(&self.client_port.listener)
-                .context("choose another --listen")?;
-            let registry = self.receiver.registry();
-            registry.register(&mut self.client_port.listener, CLIENT_PORT, Interest::READABLE)?;
+        if std::mem::replace(&mut self.takes_clients, true) {
+            return Ok(());
+        }
+        for (port, option) in self.client_ports.iter_mut().zip(["--listen", "--cluster-listen"]) {
+            ports::start_listening(&port.listener).context(format!("choose another {option}"))?;
+            self.receiver.registry().register(
+                &mut port.listener,
+                port.token,
+                Interest::READABLE,
+            )?;
         }
         Ok(())
     }
@@ -131,8 +143,9 @@ impl Acceptor {
         let (mut events, mut mail) = (Events::with_capacity(256), Vec::new());
         while self.notices.is_empty() && Instant::now() < deadline {
             let next_timeout = (!self.pending_peers.is_empty()).then_some(ACCEPT_RETRY_DELAY);
-            let timers = [self.peer_port.retry_delay, self.client_port.retry_delay, next_timeout];
-            let limit = timers.into_iter().flatten().fold(deadline - Instant::now(), Ord::min);
+            let ports = self.client_ports.iter().chain([&self.peer_port]);
+            let timers = ports.map(|port| port.retry_delay).chain([next_timeout]);
+            let limit = timers.flatten().fold(deadline - Instant::now(), Ord::min);
             self.receiver.sleep(limit, &mut events, &mut mail);
             self.notices.extend(mail.drain(..));
 
@@ -146,15 +159,18 @@ impl Acceptor {
             for stream in self.peer_port.accept_batch(&events) {
                 self.admit_peer(stream, node);
             }
-            for stream in self.client_port.accept_batch(&events) {
-                self.admit_client(stream, node);
+            for index in 0..self.client_ports.len() {
+                let is_cluster_mode = self.client_ports[index].token == CLUSTER_MODE_PORT;
+                for stream in self.client_ports[index].accept_batch(&events) {
+                    self.admit_client(stream, is_cluster_mode, node);
+                }
             }
         }
         self.notices.pop_front()
     }
 
     /// Gives the client to the worker that has fewest.
-    fn admit_client(&mut self, mut stream: TcpStream, node: &Shared) {
+    fn admit_client(&mut self, mut stream: TcpStream, is_cluster_mode: bool, node: &Shared) {
         if node.clients.total_connections() >= self.max_clients {
             _ = stream.write(b"-ERR max number of clients reached\r\n");
             return;
@@ -167,15 +183,15 @@ impl Acceptor {
             counts.min_by_key(|(_, count)| count.load(Relaxed)).expect("a worker");
         count.fetch_add(1, Relaxed);
         self.last_client_id += 1;
-        let (socket, id) = (Socket::new(stream).with_tls(tunnel), self.last_client_id);
+        let socket = Socket::new(stream).with_tls(tunnel);
+        let client = NewClient { socket, id: self.last_client_id, is_cluster_mode };
         match node.config.security {
             Some(_) => node.tls_handshaker.send(Some(PendingClient {
-                socket,
-                id,
+                client,
                 worker,
                 since: Instant::now(),
             })),
-            None => node.mailbox(worker).send(Mail::Client(socket, id)),
+            None => node.mailbox(worker).send(Mail::Client(client)),
         }
     }
 

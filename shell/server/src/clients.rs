@@ -34,7 +34,7 @@ use tallyport_redis::{Call, CallId, LoadShedder, Policy, Response, Session, limi
 
 use self::large_requests::{Arriving, LargeRequests};
 use self::timing::RequestTimes;
-use crate::{net::socket::Socket, observe::slowlog::SlowLog};
+use crate::{mail::NewClient, net::socket::Socket, observe::slowlog::SlowLog};
 
 /// A connection goes to the back of the rotation after this many calls. While it has this many in
 /// flight, more replies will soon be ready, and are worth waiting for.
@@ -195,11 +195,11 @@ impl Clients {
         }
     }
 
-    pub fn accept(&mut self, socket: Socket, client_id: u64) {
+    pub fn accept(&mut self, NewClient { socket, id, is_cluster_mode }: NewClient) {
         let key = self.connections.insert(Connection {
             address: socket.peer_address(),
             socket,
-            session: Session::new(client_id).under(self.policy.clone()),
+            session: Session::new(id).under(self.policy.clone()).in_cluster_mode(is_cluster_mode),
             calls: HashMap::default(),
             write_at: Instant(0),
             coalescing: false,

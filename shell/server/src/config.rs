@@ -18,6 +18,10 @@ pub struct Config {
     pub listen: String,
     /// The client address by which the cluster names this node.
     pub advertise: String,
+    /// Where the node listens for cluster-mode clients, if anywhere.
+    pub cluster_listen: Option<String>,
+    /// The address at which those clients are told to reach this node.
+    pub cluster_advertise: Option<String>,
     /// Where the node listens for other nodes.
     pub peer_listen: String,
     /// The address at which other nodes dial this one.

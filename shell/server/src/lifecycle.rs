@@ -268,6 +268,7 @@ fn worker_config(shared: &Shared, index: u16, memory: usize, is_separating: bool
         node: shared.address_book.node,
         identity: Identity {
             client: config.advertise.clone(),
+            cluster_mode: config.cluster_advertise.clone().unwrap_or_default(),
             peer: config.peer_advertise.clone(),
             zone: config.zone.clone(),
             join: config.join.clone(),

@@ -19,8 +19,8 @@ pub enum Mail {
     Outgoing(Lane, Envelope),
     /// A response from worker 0 or the authenticator, for a client of this worker.
     Response(Ticket, Box<Response>),
-    /// A new connection, and its `CLIENT ID`.
-    Client(Socket, u64),
+    /// A new connection.
+    Client(NewClient),
     /// The users have changed.
     PolicyChanged,
     /// The bytes that this worker's caches may now hold.
@@ -55,10 +55,18 @@ pub enum Notice {
     Dispose(Box<dyn std::any::Any + Send>),
 }
 
+/// A connection that the acceptor has admitted.
+pub struct NewClient {
+    pub socket: Socket,
+    /// What `CLIENT ID` answers.
+    pub id: u64,
+    /// Whether it came to the cluster-mode port.
+    pub is_cluster_mode: bool,
+}
+
 /// A client whose TLS handshake is unfinished. It already counts as a connection of `worker`.
 pub struct PendingClient {
-    pub socket: Socket,
-    pub id: u64,
+    pub client: NewClient,
     pub worker: u16,
     pub since: Instant,
 }

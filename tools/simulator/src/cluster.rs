@@ -215,6 +215,7 @@ impl Cluster {
         }
         let identity = Identity {
             client: client_address(address),
+            cluster_mode: client_address(address),
             peer: peer_address(address),
             zone: self.setup.zone(index),
             join: join.iter().copied().map(peer_address).collect(),

@@ -3,6 +3,7 @@
 
 mod admin;
 mod map;
+mod topology;
 
 use std::{sync::Arc, time::Duration};
 
@@ -13,6 +14,7 @@ pub use admin::{
 use bytes::Bytes;
 pub use map::{Assignment, Delta, Member, Profile, Role, ShardMap};
 use serde::{Deserialize, Serialize};
+pub use topology::{Redirect, Topology};
 
 use crate::{
     ClusterId, GroupId, NodeId, ReplicaId,

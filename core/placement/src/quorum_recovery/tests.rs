@@ -28,7 +28,14 @@ struct Script {
 
 fn profile(node: u64) -> Profile {
     let (client, peer) = (format!("m{node}:1"), format!("m{node}:2"));
-    Profile { id: NodeId(node), client, peer, zone: String::new(), workers: 1 }
+    Profile {
+        id: NodeId(node),
+        client,
+        cluster_mode: String::new(),
+        peer,
+        zone: String::new(),
+        workers: 1,
+    }
 }
 
 fn replica(node: u64) -> ReplicaId {

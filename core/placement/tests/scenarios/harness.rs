@@ -156,7 +156,7 @@ impl Harness {
             (format!("m{machine}:{}", 6000 + index), format!("m{machine}:{}", 8000 + index));
         let join = vec![self.nodes.first().map_or(&peer, |first| &first.identity.peer).clone()];
         self.by_address.insert(peer.clone(), index);
-        let identity = Identity { client, peer, zone: zone.into(), join, new_cluster: None };
+        let identity = Identity { client, peer, zone: zone.into(), join, ..Identity::default() };
         let disk = self.empty_disk();
         self.nodes.push(Node {
             identity,

@@ -65,6 +65,11 @@ impl Block {
         single
     }
 
+    /// Whether there is an open block, or a `WATCH` on which the next one will depend.
+    pub fn is_in_use(&self) -> bool {
+        self.open || self.watch_failed || !self.plan.steps.is_empty()
+    }
+
     /// Makes room for a command, or for the keys of a `WATCH`.
     pub fn admit(&mut self, arguments: Arguments) -> Result {
         self.size = self.size.plus(arguments.size())?;

@@ -63,6 +63,17 @@ impl Command {
         Command { syntax, summary, ..self }
     }
 
+    /// Whether it is a whole request whose first argument is an ID, by which clients route it.
+    pub fn starts_with_id(&self) -> bool {
+        matches!(self.name, "txn" | "outcome" | "peek")
+    }
+
+    /// Its keys as the cluster-mode port reports them. An ID stands for all of a transaction's keys,
+    /// so that a client lets the transaction cross slots.
+    pub fn routing_keys(&self) -> Keys {
+        if self.starts_with_id() || self.name == "txid" { Keys::First } else { self.keys }
+    }
+
     /// The arguments of a command that has compiled, with each keyword spelt as in the usage line.
     /// A key, value or pattern is left alone, even if it looks like a keyword.
     pub fn normalize<'a>(&self, arguments: Arguments<'a>) -> impl Iterator<Item = &'a [u8]> {

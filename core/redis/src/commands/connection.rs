@@ -98,7 +98,7 @@ fn greet(client: &mut Client, Greeting { protocol, name }: Greeting) -> Result {
     replies.integer(protocol as i64);
     replies.bulk("id");
     replies.integer(client.id as i64);
-    replies.entry("mode", "standalone");
+    replies.entry("mode", if client.is_cluster_mode { "cluster" } else { "standalone" });
     replies.entry("role", "master");
     replies.bulk("modules");
     replies.array(0);
@@ -202,6 +202,7 @@ fn reset(client: &mut Client, _: Arguments) -> Result {
     client.access = Access::new(client.access.policy().clone());
     client.name = Blob::default();
     client.is_unordered = false;
+    client.is_read_only = false;
     client.replies.protocol = Protocol::Resp2;
     client.replies.status("RESET");
     snapshots::release(client)

@@ -12,10 +12,14 @@ use crate::{
     resp::{Arguments, Replies},
 };
 
+/// Which of a command's arguments this port reports as keys.
+type KeysOf = fn(&Command) -> Keys;
+
 pub fn command(table: &CommandTable, client: &mut Client, arguments: Arguments) -> Result {
     let replies = &mut client.replies;
+    let keys_of: KeysOf = if client.is_cluster_mode { Command::routing_keys } else { |it| it.keys };
     if arguments.is_empty() {
-        info(table, arguments, replies);
+        info(table, arguments, keys_of, replies);
         return Ok(());
     }
     let (verb, rest) = subcommand(arguments);
@@ -25,9 +29,9 @@ pub fn command(table: &CommandTable, client: &mut Client, arguments: Arguments) 
             replies.array(table.all().count());
             table.all().for_each(|(_, command)| replies.bulk(command.name));
         }
-        (b"info", _) => info(table, rest, replies),
+        (b"info", _) => info(table, rest, keys_of, replies),
         (b"docs", _) => docs(table, rest, replies),
-        (b"getkeys", 1..) => getkeys(table, rest, replies)?,
+        (b"getkeys", 1..) => getkeys(table, rest, keys_of, replies)?,
         (b"count" | b"list" | b"getkeys", _) => {
             return Err(Error::arity(&format!("command|{}", verb.escape_ascii())));
         }
@@ -36,7 +40,7 @@ pub fn command(table: &CommandTable, client: &mut Client, arguments: Arguments) 
     Ok(())
 }
 
-fn info(table: &CommandTable, names: Arguments, replies: &mut Replies) {
+fn info(table: &CommandTable, names: Arguments, keys_of: KeysOf, replies: &mut Replies) {
     let commands: Vec<_> = match names.len() {
         0 => table.all().map(Some).collect(),
         _ => names.iter().map(|name| table.find(name)).collect(),
@@ -44,25 +48,26 @@ fn info(table: &CommandTable, names: Arguments, replies: &mut Replies) {
     replies.array(commands.len());
     for found in commands {
         match found {
-            Some((_, command)) => describe(command, replies),
+            Some((_, command)) => describe(command, keys_of(command), replies),
             None => replies.nil(),
         }
     }
 }
 
-fn describe(command: &Command, replies: &mut Replies) {
+fn describe(command: &Command, keys: Keys, replies: &mut Replies) {
     replies.array(10);
     replies.bulk(command.name);
     replies.integer(command.arity);
     replies.statuses(match command.run {
-        _ if command.keys == Keys::Clauses => &["write", "movablekeys", "no_multi"],
-        _ if command.keys == Keys::Counted => &["readonly", "movablekeys"],
+        _ if keys == Keys::Clauses => &["write", "movablekeys", "no_multi"],
+        _ if command.keys == Keys::Clauses => &["write", "no_multi"],
+        _ if keys == Keys::Counted => &["readonly", "movablekeys"],
         Run::Read(_) => &["readonly"],
         Run::Write(_) => &["write"],
         Run::Alone(_) => &["no_multi"],
         Run::Constant(_) | Run::Control(_) => &["fast"],
     });
-    let first_last_and_step = match command.keys {
+    let first_last_and_step = match keys {
         Keys::None | Keys::Clauses | Keys::Counted => [0, 0, 0],
         Keys::Second => [2, 2, 1],
         Keys::FirstTwo => [1, 2, 1],
@@ -91,14 +96,19 @@ fn docs(table: &CommandTable, names: Arguments, replies: &mut Replies) {
     }
 }
 
-fn getkeys(table: &CommandTable, words: Arguments, replies: &mut Replies) -> Result {
+fn getkeys(
+    table: &CommandTable,
+    words: Arguments,
+    keys_of: KeysOf,
+    replies: &mut Replies,
+) -> Result {
     table.find(&words[0]).ok_or("ERR Invalid command specified")?;
     let command = table
         .resolve(words)
         .map_err(|_| "ERR Invalid number of arguments specified for command")?;
     let arguments = words.skip(1);
     let steps;
-    let keys: Vec<&[u8]> = match command.keys {
+    let keys: Vec<&[u8]> = match keys_of(command) {
         Keys::None => return Err("ERR The command has no key arguments".into()),
         Keys::First => vec![&arguments[0]],
         Keys::Second => arguments.get(1).into_iter().collect(),

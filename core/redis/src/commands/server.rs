@@ -43,15 +43,17 @@ pub const ADMIN_COMMANDS: &[Command] = &[Command::new("tallyport", -2, Keys::Non
 pub const REDIS_VERSION: &str = "7.0.15";
 
 /// The lines of `INFO` that are true of every node.
-const CONSTANT_INFO_FIELDS: [(&str, &str, &str); 7] = [
-    ("Server", "redis_version", REDIS_VERSION),
-    ("Server", "tallyport_version", env!("CARGO_PKG_VERSION")),
-    ("Server", "redis_mode", "standalone"),
-    ("Persistence", "loading", "0"),
-    ("Replication", "role", "master"),
-    ("Replication", "connected_slaves", "0"),
-    ("Cluster", "cluster_enabled", "0"),
-];
+fn constant_info_fields(is_cluster_mode: bool) -> [(&'static str, &'static str, &'static str); 7] {
+    [
+        ("Server", "redis_version", REDIS_VERSION),
+        ("Server", "tallyport_version", env!("CARGO_PKG_VERSION")),
+        ("Server", "redis_mode", if is_cluster_mode { "cluster" } else { "standalone" }),
+        ("Persistence", "loading", "0"),
+        ("Replication", "role", "master"),
+        ("Replication", "connected_slaves", "0"),
+        ("Cluster", "cluster_enabled", if is_cluster_mode { "1" } else { "0" }),
+    ]
+}
 
 /// The Redis settings that come nearest to what Tallyport does.
 const SETTINGS: [(&str, &str); 6] = [
@@ -112,14 +114,16 @@ fn info(client: &mut Client, sections: Arguments) -> Result {
     client.call(Call::InfoFields, Awaited::Info(sections.iter().map(Blob::new).collect()))
 }
 
-pub fn reply_to_info(wanted: &[Blob], info_fields: Vec<InfoField>, replies: &mut Replies) {
+pub fn reply_to_info(wanted: &[Blob], info_fields: Vec<InfoField>, client: &mut Client) {
     let is_named = |section| wanted.iter().any(|name| is(name, section));
     let everything =
         wanted.is_empty() || ["all", "default", "everything"].map(is_named).contains(&true);
     let given = info_fields.iter().map(|fact| (fact.section, fact.name, &*fact.value));
 
     let mut sections: Vec<(&str, String)> = Vec::new();
-    for (section, name, value) in CONSTANT_INFO_FIELDS.into_iter().chain(given) {
+    for (section, name, value) in
+        constant_info_fields(client.is_cluster_mode).into_iter().chain(given)
+    {
         let index = sections.iter().position(|(known, _)| *known == section).unwrap_or_else(|| {
             sections.push((section, format!("# {section}\r\n")));
             sections.len() - 1
@@ -128,7 +132,7 @@ pub fn reply_to_info(wanted: &[Blob], info_fields: Vec<InfoField>, replies: &mut
     }
     sections.retain(|(section, _)| everything || is_named(section));
     let texts: Vec<_> = sections.into_iter().map(|(_, text)| text).collect();
-    replies.verbatim(&texts.join("\r\n"));
+    client.replies.verbatim(&texts.join("\r\n"));
 }
 
 fn config(client: &mut Client, arguments: Arguments) -> Result {

@@ -6,7 +6,7 @@
 use std::sync::LazyLock;
 
 use super::{
-    acl, async_requests,
+    acl, async_requests, cluster,
     command::{Command, CommandTable, Family, Keys, Run::Alone},
     connection, expiry, hashes, introspection, keys, scans, server, sets, slowlog, snapshots,
     strings, transactions,
@@ -26,6 +26,7 @@ const FAMILIES: &[Family] = &[
     ("generic", expiry::COMMANDS),
     ("generic", scans::COMMANDS),
     ("connection", connection::COMMANDS),
+    ("cluster", cluster::COMMANDS),
     ("server", server::COMMANDS),
     ("server", COMMAND),
     ("server", server::ADMIN_COMMANDS),

@@ -20,7 +20,7 @@ impl Session {
         self.note_progress(now);
         while let Some((id, call)) = self.next_call(now) {
             // An `ASYNC` command was authorized as it was compiled, and the pipeline acts for no user.
-            let is_authorized = matches!(id, Caller::Async(_) | Caller::Clock);
+            let is_authorized = matches!(id, Caller::Async(_) | Caller::Clock | Caller::Redirects);
             match if is_authorized { Ok(call) } else { self.client.authorize(call) } {
                 Ok(Call::Request(_)) if self.has_waited_too_long(id, now) => {
                     self.respond(CallId(id), Response::Answer(Answer::Overloaded));
@@ -63,7 +63,15 @@ impl Session {
     fn next_call(&mut self, now: Instant) -> Option<(Caller, Call)> {
         // It is spent however this ends, since the next poll may be much later.
         let is_time_fresh = std::mem::take(&mut self.is_time_fresh);
-        while self.client.awaited.is_none() && self.may_run() && self.run_next().is_some() {}
+        if let Some(slot) = self.sample_route(now) {
+            return Some((Caller::Redirects, Call::Redirect(slot)));
+        }
+        let is_held = self.redirects.asked.is_some();
+        while !is_held
+            && self.client.awaited.is_none()
+            && self.may_run()
+            && self.run_next().is_some()
+        {}
         if let Some((place, request)) = self.client.async_requests.uncollected.take() {
             return Some((Caller::Async(place), Call::Request(request)));
         }
@@ -102,7 +110,7 @@ impl Session {
         let has_fallback = match caller {
             Caller::Batch => self.pipeline.batch_len() > 1,
             Caller::Current => matches!(self.client.awaited, Some(Awaited::WholeSets(..))),
-            Caller::Queued(_) | Caller::Async(_) | Caller::Clock => false,
+            Caller::Queued(_) | Caller::Async(_) | Caller::Clock | Caller::Redirects => false,
         };
         let begun = self.arrivals.begun(self.client.read_at);
         let request = match request {
@@ -133,6 +141,7 @@ impl Session {
         }
         match id.0 {
             Caller::Clock => {}
+            Caller::Redirects => self.finish_sample(response),
             Caller::Current => self.finish_current(response),
             Caller::Batch => self.pipeline.finish_batch(client, response),
             Caller::Queued(sequence) => self.pipeline.finish_single(client, sequence, response),

@@ -8,7 +8,7 @@ use tallyport_model::{
 use crate::{
     api::{Call, Response, SlowLogResponse},
     client::{Awaited, Client, read_modify_write::Next},
-    commands::{connection, server, slowlog, snapshots},
+    commands::{cluster, connection, server, slowlog, snapshots},
     error::Result,
     reply::{
         ReplyFormat,
@@ -79,11 +79,14 @@ impl Client {
             (Awaited::Locate, Response::Location(location)) => {
                 server::reply_to_locate(location, replies)?;
             }
+            (Awaited::Topology(format), Response::Topology(topology)) => {
+                cluster::reply(format, topology.as_deref(), replies)?;
+            }
             (Awaited::Admin, Response::Admin(result)) => {
                 replies.bulk(result.map_err(|complaint| format!("ERR {complaint}"))?);
             }
             (Awaited::Info(sections), Response::InfoFields(info_fields)) => {
-                server::reply_to_info(&sections, info_fields, replies);
+                server::reply_to_info(&sections, info_fields, self);
             }
             (Awaited::SlowLog, Response::SlowLog(response)) => slowlog::reply(self, response),
             (

@@ -46,6 +46,9 @@ pub struct Args {
     /// The first node's client port; the others follow it
     #[arg(long, default_value_t = 6379, value_parser = value_parser!(u16).range(1..))]
     port: u16,
+    /// The first node's port for Redis Cluster clients; the others follow it [default: none]
+    #[arg(long, value_parser = value_parser!(u16).range(1..))]
+    cluster_port: Option<u16>,
     /// The first node's port for its console and metrics [default: its client port, on 127.0.0.3]
     #[arg(long, value_parser = value_parser!(u16).range(1..))]
     http_port: Option<u16>,
@@ -90,6 +93,14 @@ impl Topology {
             args.http_port.is_none_or(|port| port.checked_add(nodes - 1).is_some()),
             "choose a lower --http-port for {nodes} nodes"
         );
+        ensure!(
+            args.cluster_port.is_none_or(|port| port.checked_add(nodes - 1).is_some()),
+            "choose a lower --cluster-port for {nodes} nodes"
+        );
+        ensure!(
+            args.cluster_port.is_none_or(|port| port.abs_diff(args.port) >= nodes),
+            "choose a --cluster-port that is at least {nodes} away from --port"
+        );
         let has_peer_host = TcpListener::bind((PEER_HOST, 0)).is_ok();
         let security =
             args.secure.then(|| certs::for_loopback(&args.dir.join(CERTS))).transpose()?;
@@ -131,6 +142,10 @@ impl Topology {
         format!("{}:{}", Ipv4Addr::LOCALHOST, self.args.port + index)
     }
 
+    fn cluster_mode_address(&self, index: u16) -> Option<String> {
+        self.args.cluster_port.map(|port| format!("{}:{}", Ipv4Addr::LOCALHOST, port + index))
+    }
+
     fn peer_address(&self, index: u16) -> String {
         self.beside_client_address(index, PEER_HOST, PEER_PORT_OFFSET)
     }
@@ -161,6 +176,7 @@ impl Topology {
             (0..self.nodes.min(SEEDS)).map(|seed| self.peer_address(seed)).collect();
         let options = [
             ("--listen", Some(self.client_address(index))),
+            ("--cluster-listen", self.cluster_mode_address(index)),
             ("--peer-listen", Some(self.peer_address(index))),
             ("--http", Some(self.http_address(index))),
             ("--join", Some(seeds.join(","))),

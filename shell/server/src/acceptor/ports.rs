@@ -16,6 +16,10 @@ pub fn check(config: &Config) -> Result<()> {
     check_exposure(config)?;
     check_advertised("--advertise", &config.advertise)?;
     check_advertised("--peer-advertise", &config.peer_advertise)?;
+    config
+        .cluster_advertise
+        .iter()
+        .try_for_each(|it| check_advertised("--cluster-advertise", it))?;
     check_not_taken(config)
 }
 
@@ -68,7 +72,9 @@ fn open(option: &str, address: &str, listens: bool) -> Result<std::net::TcpListe
 
 fn check_exposure(config: &Config) -> Result<()> {
     let ports = [("--listen", &config.listen), ("--peer-listen", &config.peer_listen)];
-    let ports = ports.into_iter().chain(config.http.iter().map(|address| ("--http", address)));
+    let optional = [("--cluster-listen", &config.cluster_listen), ("--http", &config.http)];
+    let optional = optional.into_iter().filter_map(|(option, it)| Some((option, it.as_ref()?)));
+    let ports = ports.into_iter().chain(optional);
     for (option, address) in ports.filter(|_| !config.insecure && config.security.is_none()) {
         let found = peers::resolve(address).with_context(|| format!("check {option} {address}"))?;
         ensure!(

@@ -39,30 +39,32 @@ pub fn run(node: &Shared, mut receiver: MailboxReceiver<Option<PendingClient>>) 
         let limit = if pending.is_empty() { MAX_SLEEP } else { CHECK_INTERVAL };
         receiver.sleep(limit, &mut events, &mut mail);
         for event in &events {
-            let Some(client) = pending.get_mut(event.token().0) else { continue };
+            let Some(PendingClient { client, .. }) = pending.get_mut(event.token().0) else {
+                continue;
+            };
             client.socket.handle_event(event);
             let progress = client.socket.advance_handshake();
             if let Ok(false) = progress {
                 continue;
             }
-            let mut client = pending.remove(event.token().0);
-            match progress.and_then(|_| client.socket.deregister(receiver.registry())) {
-                Ok(()) => node.mailbox(client.worker).send(Mail::Client(client.socket, client.id)),
+            let mut done = pending.remove(event.token().0);
+            match progress.and_then(|_| done.client.socket.deregister(receiver.registry())) {
+                Ok(()) => node.mailbox(done.worker).send(Mail::Client(done.client)),
                 Err(error) => {
                     tracing::debug!("a client's handshake failed: {error}");
-                    reject(&client);
+                    reject(&done);
                 }
             }
         }
-        for client in mail.drain(..) {
-            let Some(mut client) = client else { return };
+        for new in mail.drain(..) {
+            let Some(mut new) = new else { return };
             if pending.len() >= MAX_PENDING {
                 let oldest = pending.iter().min_by_key(|(_, client)| client.since);
                 reject(&pending.remove(oldest.expect("there are many").0));
             }
-            match client.socket.register(receiver.registry(), Token(pending.vacant_key())) {
-                Ok(()) => drop(pending.insert(client)),
-                Err(_) => reject(&client),
+            match new.client.socket.register(receiver.registry(), Token(pending.vacant_key())) {
+                Ok(()) => drop(pending.insert(new)),
+                Err(_) => reject(&new),
             }
         }
         let now = Instant::now();

@@ -42,7 +42,8 @@ impl Node {
         let (ours, _) = listener.accept().unwrap();
         ours.set_nonblocking(true).unwrap();
         self.clients.load.connections[0].fetch_add(1, Relaxed);
-        self.clients.accept(Socket::new(mio::net::TcpStream::from_std(ours)), 1);
+        let socket = Socket::new(mio::net::TcpStream::from_std(ours));
+        self.clients.accept(NewClient { socket, id: 1, is_cluster_mode: false });
         client
     }
 

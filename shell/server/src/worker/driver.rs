@@ -257,7 +257,7 @@ impl Driver {
                 Mail::Input(input) => self.worker.handle(now, input),
                 Mail::Outgoing(lane, envelope) => self.dispatcher.for_peers.push((lane, envelope)),
                 Mail::Response(ticket, response) => self.clients.respond(ticket, *response),
-                Mail::Client(socket, id) => self.clients.accept(socket, id),
+                Mail::Client(client) => self.clients.accept(client),
                 Mail::PolicyChanged => {
                     self.clients.enforce(self.dispatcher.node.authenticator.policy())
                 }
@@ -338,6 +338,8 @@ impl Driver {
                 Call::Moment => {
                     Response::Moment(Moment { now, wall: system::wall_time(), serial: ticket.0 })
                 }
+                Call::Topology => Response::Topology(self.worker.topology(now).map(Box::new)),
+                Call::Redirect(slot) => Response::Redirect(self.worker.redirect(slot, now)),
                 Call::SlowLog(call) => Response::SlowLog(self.dispatcher.node.slow_log.serve(call)),
                 Call::InfoFields => Response::InfoFields(web::info_fields(&self.dispatcher.node)),
             };

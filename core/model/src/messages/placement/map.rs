@@ -15,6 +15,8 @@ pub struct Profile {
     pub id: NodeId,
     /// Where clients reach it, which is also its name.
     pub client: String,
+    /// Where cluster-mode clients reach it. Empty if it has no such port.
+    pub cluster_mode: String,
     /// Where other nodes reach it. Empty if its cluster has moved without it.
     pub peer: String,
     /// Empty if none was given.
@@ -172,6 +174,13 @@ impl ShardMap {
     /// A member's addresses, if the node is one.
     pub fn profile(&self, node: NodeId) -> Option<&Profile> {
         self.members.get(&node).map(|member| &member.profile)
+    }
+
+    /// The address of a node's cluster-mode port, unless it has none or has given that address up.
+    pub fn cluster_mode_address(&self, node: NodeId) -> Option<&str> {
+        let Member { profile, role } = &**self.members.get(&node)?;
+        let is_present = matches!(role, Role::Active | Role::Leaving) && !profile.peer.is_empty();
+        (is_present && !profile.cluster_mode.is_empty()).then_some(&profile.cluster_mode)
     }
 
     /// The nodes that hold `group`, the likeliest leader first.

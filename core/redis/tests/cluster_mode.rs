@@ -1,0 +1,185 @@
+//! What a session says on the cluster-mode port, and which commands it may answer `MOVED`.
+
+use std::{sync::Arc, time::Duration};
+
+use tallyport_model::{
+    ClusterId, GroupId, Instant, NodeId, ReplicaId, Timestamp,
+    placement::{Assignment, Member, Profile, Redirect, Role, ShardMap, Topology},
+    request::{Answer, Outcome, Request},
+    step::Output,
+};
+use tallyport_redis::{Call, CallId, Response, Session};
+
+/// A connection to node 1, which believes that node 2 leads every slot that it is asked about.
+struct Connection {
+    session: Session,
+    now: Instant,
+    map_version: u64,
+    /// How many requests have reached the node.
+    requests: usize,
+}
+
+impl Connection {
+    fn new(is_cluster_mode: bool) -> Connection {
+        let session = Session::new(1).in_cluster_mode(is_cluster_mode);
+        Connection { session, now: Instant(0), map_version: 1, requests: 0 }
+    }
+
+    /// Sends lines in one write, a second after the last, and returns the requests that they become.
+    fn start(&mut self, lines: &str) -> Vec<(CallId, Request)> {
+        self.now = self.now + Duration::from_secs(1);
+        self.session.receive(format!("{}\r\n", lines.replace("; ", "\r\n")).as_bytes(), self.now);
+        self.poll()
+    }
+
+    fn poll(&mut self) -> Vec<(CallId, Request)> {
+        let mut requests = Vec::new();
+        while let Some((id, call)) = self.session.poll(self.now) {
+            let redirect = Redirect { address: "[::1]:2".into(), map_version: self.map_version };
+            match call {
+                Call::Redirect(_) => self.session.respond(id, Response::Redirect(Some(redirect))),
+                Call::Topology => self.session.respond(id, Response::Topology(Some(topology()))),
+                Call::InfoFields => self.session.respond(id, Response::InfoFields(Vec::new())),
+                Call::Request(request) => requests.push((id, request)),
+                other => panic!("{other:?}"),
+            }
+        }
+        requests
+    }
+
+    /// Answers these requests and any that follow, and returns the output with a space for each CRLF.
+    fn finish(&mut self, mut requests: Vec<(CallId, Request)>) -> String {
+        while let Some((id, request)) = requests.pop() {
+            self.requests += 1;
+            self.session.respond(id, Response::Answer(answer(request)));
+            requests.extend(self.poll());
+        }
+        let output = String::from_utf8_lossy(self.session.output()).replace("\r\n", " ");
+        self.session.written(self.session.output().len());
+        output.trim_end().to_owned()
+    }
+
+    fn send(&mut self, lines: &str) -> String {
+        let requests = self.start(lines);
+        self.finish(requests)
+    }
+
+    /// Which of so many tries, counted from 1, are answered `MOVED`.
+    fn moved(&mut self, lines: &str, tries: usize) -> Vec<usize> {
+        (1..=tries).filter(|_| self.send(lines).contains("MOVED")).collect()
+    }
+}
+
+fn answer(request: Request) -> Answer {
+    match request {
+        Request::Read(steps) | Request::MergedRead(steps) => {
+            Answer::Snapshot { at: Timestamp(1), outputs: vec![Output::Nil; steps.len()] }
+        }
+        Request::Continuation { request, .. } => answer(*request),
+        _ => Answer::Final(Outcome::Committed { outputs: Vec::new(), memo: Default::default() }),
+    }
+}
+
+/// Two shards on three nodes, of which the third has no cluster-mode port.
+fn topology() -> Box<Topology> {
+    let profile = |node: u64| Profile {
+        id: NodeId(node),
+        client: format!("client:{node}"),
+        cluster_mode: if node < 3 { format!("host:{node}") } else { String::new() },
+        peer: format!("peer:{node}"),
+        zone: String::new(),
+        workers: 1,
+    };
+    let member =
+        |node| (NodeId(node), Arc::new(Member { profile: profile(node), role: Role::Active }));
+    let assignment = Arc::new(Assignment {
+        target: [1, 2, 3].map(|node| ReplicaId::new(NodeId(node), 0)).into(),
+        leaving: Vec::new(),
+        initial_voters: Vec::new(),
+        generation: 0,
+        rebuild: None,
+        replicas_before_recovery: 0,
+        defers_promotion: false,
+    });
+    let map = ShardMap {
+        cluster: ClusterId(1),
+        version: 7,
+        shards: 2,
+        members: [1, 2, 3].map(member).into(),
+        groups: [0, 1].map(|shard| (GroupId(shard), assignment.clone())).into(),
+        users: Default::default(),
+    };
+    Box::new(Topology { map: Arc::new(map), me: profile(1), leaders: vec![NodeId(2), NodeId(1)] })
+}
+
+#[test]
+fn cluster_describes_each_shard_with_its_leader_first() {
+    let mut connection = Connection::new(true);
+    let mut send = |line| connection.send(line).replace(&"0".repeat(39), "n");
+    let (first, second) = ("*4 $4 host :1 $40 n1 *0", "*4 $4 host :2 $40 n2 *0");
+    assert_eq!(
+        send("CLUSTER SLOTS"),
+        format!("*2 *4 :0 :8191 {second} {first} *4 :8192 :16383 {first} {second}")
+    );
+    assert!(send("CLUSTER NODES").contains(
+        " n1 host:1@0 myself,master - 0 0 7 connected 8192-16383\nn2 host:2@0 master - 0 0 7 connected 0-8191"
+    ));
+    assert!(send("CLUSTER SHARDS").starts_with(
+        "*2 *4 $5 slots *2 :0 :8191 $5 nodes *2 *14 $2 id $40 n2 $4 port :2 $2 ip $4 host \
+         $8 endpoint $4 host $4 role $6 master"
+    ));
+    assert!(send("CLUSTER INFO").contains("cluster_known_nodes:2 cluster_size:2"));
+    assert_eq!(send("CLUSTER MYID"), "$40 n1");
+    assert_eq!(send("CLUSTER KEYSLOT x{foo}"), ":12182");
+    assert!(send("INFO cluster").contains("cluster_enabled:1"));
+}
+
+#[test]
+fn an_id_is_the_only_key_of_a_transaction_on_this_port_alone() {
+    let getkeys = "COMMAND GETKEYS TXN id DEL a DEL b";
+    assert_eq!(Connection::new(true).send(getkeys), "*1 $2 id");
+    assert_eq!(Connection::new(false).send(getkeys), "*2 $1 a $1 b");
+    for name in ["txn", "outcome", "peek", "txid"] {
+        let info = Connection::new(true).send(&format!("COMMAND INFO {name}"));
+        assert!(info.contains(":1 :1 :1") && !info.contains("movablekeys"), "{info}");
+    }
+}
+
+#[test]
+fn moved_has_no_effect_and_grows_rarer_until_the_map_changes() {
+    for command in ["GET foo", "TXN {foo}1 DEL a", "OUTCOME {foo}1"] {
+        let mut connection = Connection::new(true);
+        assert_eq!(connection.moved(command, 100), [8, 24, 56]);
+        assert_eq!(connection.requests, 97);
+        connection.map_version += 1;
+        assert_eq!(connection.send(command), "-MOVED 12182 ::1:2");
+        assert_eq!(Connection::new(false).moved(command, 100), []);
+    }
+}
+
+#[test]
+fn writes_without_ids_pipelines_and_blocks_are_never_moved() {
+    for lines in [
+        "MSET a 1",
+        "GET a; GET b",
+        "TXN 1 DEL a; TXN 2 DEL a",
+        "MULTI; GET a; EXEC",
+        "ASYNC 1 GET a",
+    ] {
+        assert_eq!(Connection::new(true).moved(lines, 30), [], "{lines}");
+    }
+    for before in ["MULTI", "WATCH a", "READONLY", "GET a; MSET a 1"] {
+        let mut connection = Connection::new(true);
+        connection.send(before);
+        assert_eq!(connection.moved("GET a", 30), [], "after {before}");
+    }
+}
+
+#[test]
+fn moved_waits_for_the_replies_before_it() {
+    let mut connection = Connection::new(true);
+    assert_eq!(connection.moved("GET foo", 7), []);
+    let write = connection.start("MSET foo 1");
+    assert!(connection.start("GET foo").is_empty());
+    assert_eq!(connection.finish(write), "+OK -MOVED 12182 ::1:2");
+}
