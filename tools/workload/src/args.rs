@@ -168,9 +168,17 @@ pub struct Options {
     /// Use random IDs without a hash tag, so that a receipt may involve one more shard
     #[arg(long, help_heading = "Connections")]
     pub plain_ids: bool,
-    /// Send each request to the node that leads its first player, if that node is in --host
+    /// Send each request to the leader of its ID or first key, as a Redis Cluster client does. --host
+    /// then names any node's cluster-mode port, from which the other nodes are learnt
     #[arg(long, help_heading = "Connections")]
-    pub to_leaders: bool,
+    pub routed: bool,
+    /// With --routed, and --async or --multiplex: the threads share their connections, so that each
+    /// packet carries more. It is for a cluster with several times as many nodes as there are threads
+    #[arg(long, help_heading = "Connections", requires = "routed")]
+    pub shared_connections: bool,
+    /// With --multiplex: give reads connections of their own, so that none waits behind a trade
+    #[arg(long, help_heading = "Connections", requires = "multiplex")]
+    pub separate_reads: bool,
     /// Threads that generate load [default: as the rate needs, up to the cores available]
     #[arg(long, help_heading = "Connections", value_parser = value_parser!(u32).range(1..))]
     pub threads: Option<u32>,

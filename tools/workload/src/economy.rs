@@ -26,7 +26,7 @@ const STARTING_COINS: i64 = 1_000_000;
 /// What a workload stores, what it asks, and what must stay true.
 pub trait Economy: Sized + Sync {
     /// What must be remembered about a request to judge its reply.
-    type Job;
+    type Job: Send;
     const PLAYERS: u32;
     const PACE: Pace;
 
@@ -107,7 +107,7 @@ pub struct Lane {
 /// A request about to be sent.
 pub struct Call<J> {
     pub command: Command,
-    /// The account whose leader is the best node to ask.
+    /// The account that the request is chiefly about.
     pub home: Tag,
     /// Reads have none.
     pub id: Option<Id>,

@@ -16,14 +16,13 @@ use std::{
 use anyhow::Result;
 use rand::{Rng, rngs::SmallRng};
 use rand_distr::Exp1;
-use tallyport_model::Slot;
 
 use crate::{
     args::{Options, Surge},
     economy::{Call, Economy, Lane, Pace, Verdict},
     measure::Second,
     record::{Entry, Id},
-    wire::{Kind, Leaders, Pool, Reply, Request},
+    wire::{Kind, Pool, Reply, Request},
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -97,7 +96,6 @@ pub struct Errand<J> {
 
 pub struct Generator<'a, E: Economy> {
     economy: &'a E,
-    leaders: Option<&'a Leaders>,
     lane: Lane,
     schedule: Schedule,
     next_arrival: Instant,
@@ -111,15 +109,9 @@ pub struct Generator<'a, E: Economy> {
 }
 
 impl<'a, E: Economy> Generator<'a, E> {
-    pub fn new(
-        economy: &'a E,
-        leaders: Option<&'a Leaders>,
-        lane: Lane,
-        schedule: Schedule,
-    ) -> Self {
+    pub fn new(economy: &'a E, lane: Lane, schedule: Schedule) -> Self {
         Generator {
             economy,
-            leaders,
             lane,
             schedule,
             next_arrival: schedule.start,
@@ -156,7 +148,7 @@ impl<'a, E: Economy> Generator<'a, E> {
             }
             self.admit_arrivals(now);
             self.feed(&mut pool, now);
-            if now >= self.end() && pool.is_empty() {
+            if now >= self.end() && pool.is_finished() {
                 self.lane.recorder.flush()?;
                 return Ok(self.second);
             }
@@ -249,15 +241,14 @@ impl<'a, E: Economy> Generator<'a, E> {
         call: Call<E::Job>,
         now: Instant,
     ) {
-        let Call { command, home, id, job } = call;
+        let Call { command, id, job, .. } = call;
         let kind = if id.is_some() { Kind::Write } else { Kind::Read };
-        let host = self.leaders.and_then(|leaders| leaders.host(Slot::of(&home.braced())));
         let purpose = Errand { arrival, id, job };
         let mut request = Request::new(kind, command, self.deadline(arrival), purpose);
         if let Some(refusals) = self.schedule.retries.refusals.filter(|_| !arrival.persistent) {
             request.refusals_left = refusals;
         }
-        pool.submit(request, host, now);
+        pool.submit(request, now);
     }
 
     fn deadline(&self, arrival: Arrival) -> Instant {
@@ -276,9 +267,6 @@ impl<'a, E: Economy> Generator<'a, E> {
     ) -> Result<()> {
         let Errand { arrival, id, job } = request.purpose;
         self.second.counts.resends += u64::from(request.resends);
-        if let Some(leaders) = self.leaders.filter(|_| request.resends > 0) {
-            leaders.doubt();
-        }
         let Some(reply) = reply else {
             let entry = self.abandon(id, job, request.in_doubt);
             if request.refusals_left == 0 {

@@ -29,7 +29,7 @@ pub struct Id {
     nth: u64,
 }
 
-/// The IDs of one generator thread.
+/// The IDs of one generator. Its threads share them, so one may record an ID that another made.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Series {
     run: u64,
@@ -54,6 +54,12 @@ pub enum Entry {
 }
 
 impl Series {
+    pub fn draw(run: u64, plain: bool) -> Result<Series> {
+        let began_unix_millis = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+        // Not from the seed: a run that repeats another's traffic must not repeat its IDs.
+        Ok(Series { run, salt: rand::random(), began_unix_millis, plain })
+    }
+
     /// `{tag}` and a UUIDv7, or else a plain UUIDv4.
     pub fn spell(&self, id: Id) -> Word {
         let noise = xxh3_128_with_seed(&id.nth.to_le_bytes(), self.salt).to_le_bytes();
@@ -78,28 +84,38 @@ pub fn directory(dataset: &Dataset, options: &Options) -> PathBuf {
 pub struct Recorder {
     series: Series,
     began: Instant,
-    made: u64,
+    last: u64,
+    step: u64,
     file: BufWriter<File>,
 }
 
 impl Recorder {
-    pub fn create(directory: &Path, run: u64, plain: bool) -> Result<Recorder> {
-        let began_unix_millis = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-        // Not from the seed: a run that repeats another's traffic must not repeat its IDs.
-        let series = Series { run, salt: rand::random(), began_unix_millis, plain };
-        let path = directory.join(format!("{run:016x}-{:016x}", series.salt));
+    /// The record of one of `threads`, which makes every `threads`-th ID of the series.
+    pub fn create(
+        directory: &Path,
+        series: Series,
+        thread: usize,
+        threads: usize,
+    ) -> Result<Recorder> {
+        let path = directory.join(format!("{:016x}-{:016x}-{thread}", series.run, series.salt));
         let file =
             fs::create_dir_all(directory).and_then(|()| File::create_new(&path)).with_context(
                 || format!("cannot create {}; choose another --record", path.display()),
             )?;
         let mut file = BufWriter::with_capacity(256 << 10, file);
         postcard::to_io(&series, &mut file)?;
-        Ok(Recorder { series, began: Instant::now(), made: 0, file })
+        Ok(Recorder {
+            series,
+            began: Instant::now(),
+            last: thread as u64,
+            step: threads as u64,
+            file,
+        })
     }
 
     pub fn new_id(&mut self, near: Tag) -> (Id, Word) {
-        self.made += 1;
-        let id = Id { near, millis: self.began.elapsed().as_millis() as u64, nth: self.made };
+        self.last += self.step;
+        let id = Id { near, millis: self.began.elapsed().as_millis() as u64, nth: self.last };
         (id, self.series.spell(id))
     }
 
@@ -172,7 +188,8 @@ mod tests {
     #[test]
     fn a_record_cut_short_still_spells_the_ids_before_the_cut() {
         let directory = tempfile::tempdir().unwrap();
-        let mut recorder = Recorder::create(directory.path(), 7, false).unwrap();
+        let mut recorder =
+            Recorder::create(directory.path(), Series::draw(7, false).unwrap(), 0, 1).unwrap();
         let (first, word) = recorder.new_id(Tag::new(b'p', 12));
         let (second, _) = recorder.new_id(Tag::new(b'p', 13));
         let entry = Entry::Committed(first, Serials::from_slice(&[(199, u32::MAX); 8]));

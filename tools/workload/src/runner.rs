@@ -15,10 +15,10 @@ use crate::{
     economy::{Economy, Lane, Pace},
     generator::{Generator, RetryPolicy, Schedule},
     measure::{Budget, Run, Second, Usage, time_round_trips},
-    record::{self, Recorder},
+    record::{self, Recorder, Series},
     rendezvous::Rendezvous,
     say,
-    wire::{Cluster, Kind, Leaders, Pool, progress_bar},
+    wire::{Cluster, Exchange, Kind, Pool, progress_bar},
 };
 
 /// What one thread is given by default: well under what it can do.
@@ -39,7 +39,6 @@ pub fn run<E: Economy>(cluster: &Cluster, dataset: Dataset, options: &Options) -
     if !checkpoint.read().is_some_and(|bytes| economy.resume(&bytes)) {
         economy.survey(cluster, options.share, checkpoint.follows_a_run())?;
     }
-    let leaders = options.to_leaders.then(|| Leaders::follow(cluster)).transpose()?;
 
     let pace = pace(&economy, options)?;
     let highest_rate = options.rate.max(options.surge.map_or(0, |surge| surge.rate));
@@ -86,27 +85,32 @@ pub fn run<E: Economy>(cluster: &Cluster, dataset: Dataset, options: &Options) -
         workers: 0,
     };
     let bystanders_cluster = cluster.with_connections(BYSTANDER_CONNECTIONS);
+    let shares_connections = options.shared_connections && threads <= cluster.hosts();
+    let mut exchanges = Exchange::among(if shares_connections { threads } else { 0 });
+    let series = Series::draw(identity, options.plain_ids)?;
 
     std::thread::scope(|scope| {
-        let mut spawn = |schedule: Schedule, bystander| -> Result<_> {
+        let mut spawn = |schedule: Schedule, thread| -> Result<_> {
+            let bystander = thread == threads;
             let directory = record::directory(&dataset, options);
-            let recorder = Recorder::create(&directory, identity, options.plain_ids)?;
+            let recorder = Recorder::create(&directory, series, thread, threads + 1)?;
             let lane = Lane { rng: SmallRng::from_rng(&mut seeds), recorder, bystander };
             let cluster = if bystander { &bystanders_cluster } else { cluster };
-            let (economy, leaders, (sender, receiver)) =
-                (&economy, leaders.as_deref(), mpsc::channel());
+            let (economy, (sender, receiver)) = (&economy, mpsc::channel());
+            let exchange = exchanges.next();
             let handle = scope.spawn(move || {
-                let pool = Pool::new(cluster, kinds(schedule.pace), schedule.threads)?;
-                Generator::new(economy, leaders, lane, schedule).run(pool, sender)
+                let mut pool = Pool::new(cluster, kinds(schedule.pace), schedule.threads)?;
+                exchange.into_iter().for_each(|exchange| pool.share_connections(exchange));
+                Generator::new(economy, lane, schedule).run(pool, sender)
             });
             Ok((receiver, handle))
         };
         let main = (0..threads).map(|thread| {
             let workers = (thread..cluster.write_connections).step_by(threads).count();
-            spawn(Schedule { workers, ..schedule }, false)
+            spawn(Schedule { workers, ..schedule }, thread)
         });
         let (tallies, handles): (Vec<_>, Vec<_>) = main.collect::<Result<_>>()?;
-        let bystanders = bystanders_schedule(schedule).map(|schedule| spawn(schedule, true));
+        let bystanders = bystanders_schedule(schedule).map(|schedule| spawn(schedule, threads));
         let bystanders = bystanders.transpose()?;
         let second = |nth: u32| start + Duration::from_secs(nth.into());
         let (from, until) = (second(warmup), second(schedule.seconds));
@@ -235,7 +239,8 @@ impl Start {
 }
 
 fn describe(cluster: &Cluster, options: &Options, kinds: &[Kind], threads: usize) -> String {
-    let count = |kind| cluster.connections_per_host(kind, threads) * cluster.hosts() * threads;
+    let owners = if options.shared_connections && threads <= cluster.hosts() { 1 } else { threads };
+    let count = |kind| cluster.connections_per_host(kind, threads) * cluster.hosts() * owners;
     let mut parts = vec![
         format!("{threads} threads"),
         format!("{} connections for one transaction at a time", count(Kind::Write)),
@@ -246,12 +251,13 @@ fn describe(cluster: &Cluster, options: &Options, kinds: &[Kind], threads: usize
     } else if kinds.contains(&Kind::Read) {
         parts.push(format!("{} for up to {} pipelined reads", count(Kind::Read), cluster.pipeline));
     }
-    let target = if options.to_leaders { "the leader among" } else { "any of" };
+    let target = if options.routed { "the leader among" } else { "any of" };
     parts.push(format!("to {target} {} nodes", cluster.hosts()));
     parts.push(if options.plain_ids { "plain IDs" } else { "tagged IDs" }.into());
     parts.extend(options.resend_after.map(|ms| format!("resending after {ms} ms of silence")));
     let variants = [
         (options.unordered, "unordered"),
+        (options.separate_reads, "as many again for reads"),
         (options.even, "even"),
         (options.numbered, "numbered"),
         (options.fee, "fee"),

@@ -1,5 +1,6 @@
 //! Carries requests to the cluster until their answers are final.
 
+mod exchange;
 mod leaders;
 mod link;
 mod pool;
@@ -11,15 +12,17 @@ mod window;
 
 use std::{
     net::{SocketAddr, TcpStream, ToSocketAddrs},
+    sync::Arc,
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tallyport_client::{Client, Credentials};
 use tallyport_tls::{ClientTls, Pem};
 
 use crate::args::{Name, Options};
-pub use leaders::Leaders;
+pub use exchange::Exchange;
+use leaders::Leaders;
 use link::Destination;
 pub use pool::{Pool, Request};
 pub use resp::{Command, Ending, Reply, Word, number, parse};
@@ -38,6 +41,8 @@ pub enum Kind {
 pub struct Cluster {
     names: Vec<String>,
     destinations: Vec<Destination>,
+    /// With `--routed`.
+    leaders: Option<Arc<Leaders>>,
     credentials: Credentials,
     pub write_connections: usize,
     pub read_connections: usize,
@@ -46,6 +51,8 @@ pub struct Cluster {
     pub gather: Option<Duration>,
     /// Whether they are then sent with `ASYNC`.
     pub is_async: bool,
+    /// Whether reads have shared connections of their own.
+    pub separates_reads: bool,
     async_connections: usize,
     /// How much silence makes a client send its request again.
     resend_after: Option<Duration>,
@@ -62,6 +69,14 @@ impl Cluster {
         let tls =
             credentials.authority.as_ref().map(|trusted| ClientTls::new(trusted, own.as_ref()));
         let tls = tls.transpose().context("check --tls-ca, --tls-cert and --tls-key")?;
+        ensure!(
+            !options.shared_connections || options.overlap || options.multiplex,
+            "--shared-connections needs --async or --multiplex"
+        );
+        let connect = |hosts: &[String]| Client::new(hosts).with_credentials(credentials.clone());
+        let leaders =
+            options.routed.then(|| Leaders::follow(&options.host, connect)).transpose()?;
+        let names = leaders.as_ref().map_or(&options.host, |leaders| &leaders.hosts).clone();
         let destination = |name: &String| {
             let (tls, login) = (tls.clone(), credentials.login.clone());
             Ok(Destination {
@@ -73,15 +88,17 @@ impl Cluster {
             })
         };
         Ok(Cluster {
-            destinations: options.host.iter().map(destination).collect::<Result<_>>()?,
+            destinations: names.iter().map(destination).collect::<Result<_>>()?,
             credentials,
-            names: options.host.clone(),
+            names,
+            leaders,
             write_connections: writes as usize,
             read_connections: reads as usize,
             pipeline: options.pipeline as usize,
             gather: (options.overlap || options.multiplex)
                 .then(|| Duration::from_micros(options.gather)),
             is_async: options.overlap,
+            separates_reads: options.separate_reads,
             async_connections: options.async_connections as usize,
             resend_after: options.resend_after.map(Duration::from_millis),
             threads: options.threads.map(|threads| threads as usize),

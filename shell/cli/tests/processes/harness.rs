@@ -17,6 +17,8 @@ use tempfile::TempDir;
 /// Far longer than anything should take, even on a busy machine.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 const SECURE: &str = "--secure";
+/// As the last of `dev`'s flags, it is given the second half of the test's ports.
+const CLUSTER_PORT: &str = "--cluster-port";
 
 pub struct Cluster {
     dev: Child,
@@ -60,6 +62,11 @@ impl Cluster {
         self.nodes.iter().map(|node| node.host.as_str()).collect()
     }
 
+    /// The node's cluster-mode port, if the cluster was started with `--cluster-port`.
+    pub fn cluster_mode_host(&self, node: usize) -> String {
+        format!("127.0.0.1:{}", self.ports.first + Ports::BLOCK / 2 + node as u16)
+    }
+
     /// An address that no node has, numbered from 0 to 4.
     pub fn spare_address(&self, number: u16) -> String {
         format!("127.0.0.1:{}", self.ports.first + Ports::BLOCK - 1 - number)
@@ -68,7 +75,7 @@ impl Cluster {
     /// `tallyport ARGUMENTS`, as the first admin if the cluster is secure.
     pub fn as_admin(&self, arguments: &str) -> Command {
         let mut command = tallyport(arguments);
-        if self.flags == SECURE {
+        if self.flags.contains(SECURE) {
             command.env("TALLYPORT_TLS_CA", self.path("certs/ca.crt"));
             command.env("TALLYPORT_PASSWORD_FILE", self.path("certs/admin.password"));
         }
@@ -242,6 +249,7 @@ fn start_dev(count: usize, dir: &Path, port: u16, flags: &str) -> (Child, Vec<No
     let mut dev =
         tallyport(&format!("dev --nodes {count} --port {port} --threads 2 --memory 256MiB"));
     dev.args(flags.split_whitespace());
+    dev.args(flags.ends_with(CLUSTER_PORT).then(|| (port + Ports::BLOCK / 2).to_string()));
     let mut dev = dev.arg("--dir").arg(dir).stderr(Stdio::inherit()).spawn().unwrap();
     let (stdout, (sender, lines)) =
         (BufReader::new(dev.stdout.take().unwrap()), std::sync::mpsc::channel());

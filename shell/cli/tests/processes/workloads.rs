@@ -46,7 +46,7 @@ fn all_three_workloads_share_a_cluster_and_check_clean() {
         succeeds(cluster.workload(&format!("load {load}")));
     }
     let runs = [
-        "peak --rate 300 --duration 4 --to-leaders",
+        "peak --rate 300 --duration 4",
         "drop --rate 300 --duration 4 --numbered --fee --bundle",
         "swap --duration 4 --pipeline 1 --plain-ids",
     ];

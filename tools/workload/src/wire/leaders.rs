@@ -1,75 +1,82 @@
-//! Which host leads each slot, as far as `LOCATE` last knew. A stale entry costs only a hop.
+//! Which host leads each slot, as `CLUSTER SLOTS` last said. A stale entry costs only a hop.
 
 use std::{
+    collections::BTreeSet,
+    ops::RangeInclusive,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU16, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
 
-use anyhow::Result;
-use tallyport_client::Client;
+use anyhow::{Context, Result};
+use tallyport_client::{Client, SlotRange};
 use tallyport_model::Slot;
 
-use super::{Cluster, resolve};
-
-const REFRESH_EVERY: Duration = Duration::from_secs(2);
-const REFRESH_AFTER_TROUBLE: Duration = Duration::from_millis(100);
-const NO_HOST: usize = usize::MAX;
+const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+/// A request that had to be sent again brings the next refresh forward to this.
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
+const NO_HOST: u16 = u16::MAX;
 
 pub struct Leaders {
-    host_of_shard: Vec<AtomicUsize>,
-    doubted: AtomicBool,
+    /// Every node that the first answer named, in order. One that joins later is not used.
+    pub hosts: Vec<String>,
+    host_of_slot: Vec<AtomicU16>,
+    is_stale: AtomicBool,
 }
 
 impl Leaders {
-    /// Starts a thread that keeps the table fresh for as long as anyone holds it.
-    pub fn follow(cluster: &Cluster) -> Result<Arc<Leaders>> {
-        let mut client = cluster.client().with_reply_timeout(Duration::from_secs(1));
-        let shards =
-            u16::try_from(client.locate(&key_in(|slot| slot.0 == Slot::COUNT - 1))?.shard + 1)?;
-        let keys: Vec<String> =
-            (0..shards).map(|shard| key_in(|slot| slot.shard(shards).0 == shard)).collect();
+    /// Asks for the map, and starts a thread that keeps it fresh for as long as anyone holds it.
+    /// `connect` makes a client for some hosts.
+    pub fn follow(seeds: &[String], connect: impl Fn(&[String]) -> Client) -> Result<Arc<Leaders>> {
+        let ranges =
+            connect(seeds).slots().context("--routed needs --host to be a cluster-mode port")?;
+        let hosts: BTreeSet<_> = ranges.iter().flat_map(|range| range.nodes.clone()).collect();
         let leaders = Arc::new(Leaders {
-            host_of_shard: keys.iter().map(|_| AtomicUsize::new(NO_HOST)).collect(),
-            doubted: AtomicBool::new(true),
+            hosts: hosts.into_iter().collect(),
+            host_of_slot: (0..Slot::COUNT).map(|_| AtomicU16::new(NO_HOST)).collect(),
+            is_stale: AtomicBool::new(false),
         });
-        let addresses: Vec<_> = cluster.destinations.iter().map(|node| node.address).collect();
+        leaders.adopt(&ranges);
+
+        // Generators that share a run each ask a different node.
+        let mut hosts = leaders.hosts.clone();
+        hosts.rotate_left(rand::random_range(0..leaders.hosts.len()));
+        let mut client = connect(&hosts).with_reply_timeout(REFRESH_INTERVAL);
         let weak = Arc::downgrade(&leaders);
         std::thread::spawn(move || {
             let mut refreshed = Instant::now();
             while let Some(leaders) = weak.upgrade() {
-                if leaders.doubted.swap(false, Relaxed) || refreshed.elapsed() > REFRESH_EVERY {
-                    for (key, host) in keys.iter().zip(&leaders.host_of_shard) {
-                        let leader = leader_of(&mut client, key);
-                        let known = addresses.iter().position(|&address| Some(address) == leader);
-                        host.store(known.unwrap_or(NO_HOST), Relaxed);
-                    }
+                let is_due = leaders.is_stale.swap(false, Relaxed)
+                    || refreshed.elapsed() >= REFRESH_INTERVAL;
+                if is_due && let Ok(ranges) = client.slots() {
+                    leaders.adopt(&ranges);
                     refreshed = Instant::now();
                 }
-                std::thread::sleep(REFRESH_AFTER_TROUBLE);
+                std::thread::sleep(MIN_REFRESH_INTERVAL);
             }
         });
         Ok(leaders)
     }
 
+    fn adopt(&self, ranges: &[SlotRange]) {
+        for SlotRange { slots, nodes } in ranges {
+            let host = nodes.first().and_then(|leader| self.hosts.binary_search(leader).ok());
+            let slots = RangeInclusive::new(usize::from(*slots.start()), usize::from(*slots.end()));
+            for entry in self.host_of_slot.get(slots).unwrap_or_default() {
+                entry.store(host.map_or(NO_HOST, |host| host as u16), Relaxed);
+            }
+        }
+    }
+
     pub fn host(&self, slot: Slot) -> Option<usize> {
-        let shard = slot.shard(self.host_of_shard.len() as u16);
-        Some(self.host_of_shard[usize::from(shard.0)].load(Relaxed)).filter(|&host| host != NO_HOST)
+        let host = self.host_of_slot[usize::from(slot.0)].load(Relaxed);
+        (host != NO_HOST).then_some(host.into())
     }
 
-    /// Asks for an early refresh, because a request had to be sent again.
-    pub fn doubt(&self) {
-        self.doubted.store(true, Relaxed);
+    /// Asks for an early refresh.
+    pub fn mark_stale(&self) {
+        self.is_stale.store(true, Relaxed);
     }
-}
-
-fn leader_of(client: &mut Client, key: &str) -> Option<std::net::SocketAddr> {
-    resolve(&client.locate(key).ok()?.leader?).ok()
-}
-
-fn key_in(wanted: impl Fn(Slot) -> bool) -> String {
-    let mut keys = (0..u32::MAX).map(|number| number.to_string());
-    keys.find(|key| wanted(Slot::of(key.as_bytes()))).expect("some number falls in every slot")
 }

@@ -10,6 +10,9 @@
 //! With `--async` or `--multiplex` there are few connections to each host, and all that has gathered
 //! is dealt among them.
 //!
+//! With `--routed`, a request goes to the leader of its slot, unless that host has had no connection
+//! for it for a moment.
+//!
 //! With `--resend-after`, silence is treated as stock clients treat it. A plain connection is closed
 //! and dialled again, and its requests are resent. An `ASYNC` request is sent again on the next
 //! connection while the first copy stays in flight, and the first final reply to any copy ends it.
@@ -17,6 +20,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     io,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -24,7 +28,7 @@ use mio::{Events, Poll, Token};
 use slab::Slab;
 
 use super::{
-    Cluster, Command, Kind, Reply,
+    Cluster, Command, Exchange, Kind, Leaders, Reply,
     link::{ASYNC_MAX, Destination, Link, SILENCE_MAX, Sent},
 };
 
@@ -59,6 +63,7 @@ impl<T> Request<T> {
 enum Setback {
     Overloaded,
     Unavailable,
+    Moved,
     /// The reply was `UNKNOWN`, or the connection was lost.
     Unknown,
 }
@@ -68,6 +73,7 @@ impl Setback {
         match reply.error()?.split(|&byte| byte == b' ').next()? {
             b"OVERLOADED" => Some(Setback::Overloaded),
             b"UNAVAILABLE" => Some(Setback::Unavailable),
+            b"MOVED" => Some(Setback::Moved),
             b"UNKNOWN" => Some(Setback::Unknown),
             _ => None,
         }
@@ -112,6 +118,9 @@ pub struct Pool<T> {
     poll: Poll,
     events: Events,
     destinations: Vec<Destination>,
+    leaders: Option<Arc<Leaders>>,
+    /// With `--shared-connections`. It then has links only to the hosts that it owns.
+    exchange: Option<Exchange<T>>,
     links: Vec<Link>,
     in_flight: InFlight<T>,
     lines: [Line<T>; 2],
@@ -119,6 +128,7 @@ pub struct Pool<T> {
     gather: Option<Duration>,
     send_at: Instant,
     is_async: bool,
+    separates_reads: bool,
     resend_after: Option<Duration>,
     /// With `ASYNC` and `resend_after`: the newest copy of each request and its link, oldest first.
     resend_timers: VecDeque<(Sent, usize)>,
@@ -152,7 +162,9 @@ impl<T> Pool<T> {
     pub fn new(cluster: &Cluster, kinds: &[Kind], threads: usize) -> io::Result<Pool<T>> {
         let (hosts, now) = (cluster.hosts(), Instant::now());
         let count = |kind| cluster.connections_per_host(kind, threads) * hosts;
-        let kinds = if cluster.gather.is_some() { &[Kind::Write] } else { kinds };
+        let separates_reads = cluster.separates_reads && kinds.len() > 1;
+        let kinds =
+            if cluster.gather.is_some() && !separates_reads { &[Kind::Write] } else { kinds };
         let links = kinds
             .iter()
             .flat_map(|&kind| (0..count(kind)).map(move |nth| Link::new(nth % hosts, kind, now)));
@@ -169,12 +181,15 @@ impl<T> Pool<T> {
             poll: Poll::new()?,
             events: Events::with_capacity(1024),
             destinations: cluster.destinations.clone(),
+            leaders: cluster.leaders.clone(),
+            exchange: None,
             links: links.collect(),
             in_flight: InFlight { table: Slab::new(), serials: 0 },
             lines: [line(Kind::Write, 1), line(Kind::Read, cluster.pipeline)],
             gather: cluster.gather,
             send_at: now,
             is_async: cluster.is_async,
+            separates_reads,
             resend_after: cluster.resend_after,
             resend_timers: VecDeque::new(),
             refusal_latencies: Vec::new(),
@@ -186,6 +201,17 @@ impl<T> Pool<T> {
             waited: Duration::ZERO,
             scratch: vec![0; 256 << 10],
         })
+    }
+
+    /// Makes a new pool pass the requests for other threads' hosts to those threads' pools.
+    pub fn share_connections(&mut self, exchange: Exchange<T>) {
+        self.links.retain(|link| exchange.owns(link.host));
+        self.exchange = Some(exchange);
+    }
+
+    /// Whether a thread that will submit nothing more of its own may stop.
+    pub fn is_finished(&mut self) -> bool {
+        self.is_empty() && self.exchange.as_mut().is_none_or(Exchange::finish)
     }
 
     /// Whether too few requests wait to fill the connections that could take them.
@@ -222,11 +248,17 @@ impl<T> Pool<T> {
         std::mem::take(&mut self.waited)
     }
 
-    pub fn submit(&mut self, request: Request<T>, preferred_host: Option<usize>, now: Instant) {
+    pub fn submit(&mut self, request: Request<T>, now: Instant) {
+        let host = self.leaders.as_ref().and_then(|leaders| leaders.host(request.command.slot()?));
+        if let Some((exchange, host)) = self.exchange.as_mut().zip(host)
+            && !exchange.owns(host)
+        {
+            return exchange.pass(request, host);
+        }
         let line = &mut self.lines[request.kind as usize];
         self.unfinished += 1;
         line.waiting += 1;
-        match preferred_host {
+        match host {
             Some(host) => line.for_host[host].push_back((now + LOYALTY, request)),
             None => line.for_any.push_back(request),
         }
@@ -245,6 +277,7 @@ impl<T> Pool<T> {
         };
         let now = Instant::now();
         self.wake_rested(now, &mut ended);
+        self.exchange_requests(now);
         if now >= self.tend_at {
             self.tend(now, &mut ended);
             self.resend_unanswered(now, &mut ended);
@@ -255,7 +288,7 @@ impl<T> Pool<T> {
         }
 
         let rested_at = self.resting.first_key_value().map(|(&(due, _), _)| due);
-        let waiting = self.lines.iter().any(|line| line.waiting > 0);
+        let waiting = self.exchange.is_some() || self.lines.iter().any(|line| line.waiting > 0);
         let send_at = self.gather.filter(|_| waiting).map(|_| self.send_at);
         let wake_at =
             [wake_at, rested_at, send_at].into_iter().flatten().fold(self.tend_at, Instant::min);
@@ -269,6 +302,15 @@ impl<T> Pool<T> {
         Ok(())
     }
 
+    /// Other threads' requests are taken only when it is time to send, so nobody need wake this one.
+    fn exchange_requests(&mut self, now: Instant) {
+        let Some(exchange) = &mut self.exchange else { return };
+        exchange.flush();
+        if now >= self.send_at {
+            exchange.collect().into_iter().for_each(|request| self.submit(request, now));
+        }
+    }
+
     fn wake_rested(
         &mut self,
         now: Instant,
@@ -279,9 +321,8 @@ impl<T> Pool<T> {
             if request.deadline <= now || request.refusals_left == 0 {
                 ended(request, None, now);
             } else {
-                let line = &mut self.lines[request.kind as usize];
-                line.waiting += 1;
-                line.for_any.push_back(request);
+                self.unfinished -= 1;
+                self.submit(request, now);
             }
         }
     }
@@ -340,14 +381,19 @@ impl<T> Pool<T> {
     }
 
     fn dispatch_async(&mut self, gather: Duration, now: Instant) {
-        if now < self.send_at || self.lines.iter().all(|line| line.waiting == 0) {
+        let is_idle = self.exchange.is_none() && self.lines.iter().all(|line| line.waiting == 0);
+        if now < self.send_at || is_idle {
             return;
         }
         self.send_at = now + gather;
         // Clients that resend are limited only by what the node will read from their sockets.
         let window = if self.resend_after.is_some() { usize::MAX } else { ASYNC_MAX };
         let count = self.links.len();
-        let mut open = self.links.iter().filter(|link| link.room(window) > 0).count();
+        let separates_reads = self.separates_reads;
+        let carries = |link: &Link, kind| !separates_reads || link.kind == kind;
+        let mut open = [Kind::Write, Kind::Read].map(|kind| {
+            self.links.iter().filter(|link| carries(link, kind) && link.room(window) > 0).count()
+        });
         let first = rand::random_range(0..count);
         for index in (first..count).chain(0..first) {
             let link = &mut self.links[index];
@@ -355,9 +401,14 @@ impl<T> Pool<T> {
             if room == 0 {
                 continue;
             }
-            for line in &mut self.lines {
+            for kind in [Kind::Write, Kind::Read] {
+                if !carries(link, kind) {
+                    continue;
+                }
+                let (line, open) = (&mut self.lines[kind as usize], &mut open[kind as usize]);
                 let loyal = line.for_host[host].len().min(room);
-                let others = line.for_any.len().div_ceil(open).min(room - loyal);
+                let others = line.for_any.len().div_ceil(*open).min(room - loyal);
+                *open -= 1;
                 room -= loyal + others;
                 line.waiting -= loyal + others;
                 let loyal = line.for_host[host].drain(..loyal).map(|(_, request)| request);
@@ -369,7 +420,6 @@ impl<T> Pool<T> {
             if link.flush().is_err() {
                 self.close(index, now);
             }
-            open -= 1;
         }
     }
 
@@ -455,6 +505,7 @@ impl<T> Pool<T> {
     fn end_copy(&mut self, sent: Sent, setback: Setback, now: Instant) -> Option<Request<T>> {
         let refused = setback == Setback::Overloaded;
         self.refusal_latencies.extend(refused.then(|| now - sent.at));
+        self.leaders.iter().filter(|_| !refused).for_each(|leaders| leaders.mark_stale());
         let Flight { request, copies, .. } = self.in_flight.get(sent)?;
         request.refusals_left = request.refusals_left.saturating_sub(refused.into());
         request.in_doubt |= setback == Setback::Unknown;

@@ -7,6 +7,7 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
 use smallvec::SmallVec;
+use tallyport_model::Slot;
 
 /// A key, ID or number, built on the stack.
 pub type Word = SmallVec<[u8; 64]>;
@@ -41,6 +42,14 @@ impl Command {
     pub fn push(&mut self, words: &[&[u8]]) {
         self.words += words.len();
         words.iter().for_each(|word| write_word(word, &mut self.body));
+    }
+
+    /// The slot of its first argument, which is an ID or a key.
+    pub fn slot(&self) -> Option<Slot> {
+        let mut words = Reply(&self.body);
+        words.token()?;
+        let Token::Text(key) = words.token()? else { return None };
+        Some(Slot::of(key))
     }
 
     pub fn write_to(&self, output: &mut Vec<u8>) {

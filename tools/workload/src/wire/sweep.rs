@@ -52,7 +52,7 @@ impl Cluster {
                     subjects.lock().expect("no holder panics").by_ref().take(room).collect();
                 for purpose in batch {
                     let (command, deadline) = (ask(&purpose), now + TIMEOUT);
-                    pool.submit(Request::new(kind, command, deadline, purpose), None, now);
+                    pool.submit(Request::new(kind, command, deadline, purpose), now);
                 }
                 if pool.is_empty() {
                     break;

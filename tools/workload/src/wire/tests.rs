@@ -59,7 +59,7 @@ fn send(
 
     let deadline = Instant::now() + Duration::from_secs(60);
     let request = Request::new(Kind::Write, Command::new(&[b"TXN", b"id"]), deadline, ());
-    pool.submit(Request { refusals_left: refusals, ..request }, None, Instant::now());
+    pool.submit(Request { refusals_left: refusals, ..request }, Instant::now());
     let mut ended = Vec::new();
     while !pool.is_empty() {
         pool.turn(None, |request, reply, _| ended.push((request, reply.is_some()))).unwrap();

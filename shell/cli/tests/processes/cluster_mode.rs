@@ -1,0 +1,76 @@
+//! The cluster-mode port, and the clients of this project that route by it.
+
+use tallyport_client::{Client, SlotRange};
+use tallyport_model::Slot;
+
+use crate::{
+    harness::{Cluster, Traffic, eventually, fails, succeeds},
+    session::Session,
+};
+
+fn slots(cluster: &Cluster, node: usize) -> Vec<SlotRange> {
+    Client::new([cluster.cluster_mode_host(node)]).slots().unwrap()
+}
+
+fn leader_of(ranges: &[SlotRange], key: &str) -> String {
+    let slot = Slot::of(key.as_bytes()).0;
+    ranges.iter().find(|range| range.slots.contains(&slot)).unwrap().nodes[0].clone()
+}
+
+#[test]
+fn the_port_names_the_leaders_serves_any_key_and_seldom_redirects() {
+    let mut cluster = Cluster::start_with(3, "--cluster-port");
+    let hosts = [0, 1, 2].map(|node| cluster.cluster_mode_host(node));
+    Session::open(cluster.host(0)).expect("CLUSTER SLOTS", "-ERR This instance has cluster");
+
+    // Every slot is in one range, whose leader is the one that `LOCATE` finds.
+    let ranges = slots(&cluster, 0);
+    assert!(ranges.iter().flat_map(|range| range.slots.clone()).eq(0..Slot::COUNT));
+    assert!(ranges.iter().all(|range| hosts.iter().all(|host| range.nodes.contains(host))));
+    let leader = eventually("the two to agree", || {
+        let located = Client::new([cluster.host(0)]).locate("k").unwrap().leader?;
+        let leader = (0..3).find(|&node| cluster.host(node) == located)?;
+        (leader_of(&slots(&cluster, 0), "k") == hosts[leader]).then_some(leader)
+    });
+
+    // Another node serves the key, and other slots with it, until it says where the key lives.
+    let other = (leader + 1) % 3;
+    let mut session = Session::open(&hosts[other]);
+    session.expect("MSET k 1 a 2 b 3 c 4", "OK");
+    let moved = eventually("MOVED", || Some(session.ask("GET k")).filter(|reply| reply != "1"));
+    assert!(moved.starts_with(&format!("-MOVED {} 127.0.0.1:", Slot::of(b"k").0)), "{moved}");
+    session.expect("GET k", "1");
+
+    // A node that has died leads nothing, and one that has come back leads again.
+    let leads =
+        |cluster: &Cluster| slots(cluster, other).iter().any(|it| it.nodes[0] == hosts[leader]);
+    cluster.kill(&[leader]);
+    eventually("the dead node to be passed over", || (!leads(&cluster)).then_some(()));
+    cluster.restart(leader);
+    eventually("the node to lead again", || leads(&cluster).then_some(()));
+}
+
+#[test]
+fn routed_generators_outlive_their_only_host_with_tls_and_users() {
+    let mut cluster = Cluster::start_with(3, "--secure --cluster-port");
+    let routed =
+        |cluster: &Cluster, node| format!("--routed --host {}", cluster.cluster_mode_host(node));
+    succeeds(cluster.workload(&format!("load peak --players 300 {}", routed(&cluster, 0))));
+    assert!(fails(cluster.workload("run peak --routed")).contains("cluster-mode port"));
+
+    let styles = ["", "--async", "--multiplex --separate-reads --shared-connections --threads 2"];
+    let start = |(index, style)| {
+        let run = format!("peak --rate 100 --duration 5 --give-up 60 --share {index}/3 {style}");
+        Traffic::start(&cluster, &format!("{run} {}", routed(&cluster, 0)))
+    };
+    let mut runs: Vec<_> = styles.into_iter().enumerate().map(start).collect();
+    runs.iter_mut().for_each(|run| run.await_second(1));
+    cluster.kill(&[0]);
+    let mut committed = 0;
+    for result in runs.into_iter().map(Traffic::finish) {
+        assert!(result["errors"] == 0 && result["gave_up"] == 0, "{result}");
+        committed += result["committed"].as_u64().unwrap();
+    }
+    let check = succeeds(cluster.workload(&format!("check peak {}", routed(&cluster, 1))));
+    assert!(committed > 0 && check["acknowledged"] == committed, "{committed}: {check}");
+}
