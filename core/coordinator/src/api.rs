@@ -62,7 +62,7 @@ pub struct Tuning {
     pub ping_delay: Duration,
     /// How long a leader ping may go unanswered before that leader is given up.
     pub leader_timeout: Duration,
-    /// A write goes only to shards that were heard from as recently as this.
+    /// A Decide goes only to a shard that was heard from as recently as this.
     pub leader_ttl: Duration,
     /// A Decide goes only to an anchor that has shown a majority since this long before the Prepares.
     pub majority_ttl: Duration,

@@ -60,6 +60,11 @@ impl TaskContext {
         self.routes.reach(shard, self.tuning.leader_ttl, now, &mut self.effects)
     }
 
+    /// Whether nothing suggests that the shard has lost its leader. If something does, it is pinged.
+    pub fn reach_unless_suspected(&mut self, shard: GroupId, now: Instant) -> bool {
+        self.routes.reach_unless_suspected(shard, &self.tuning, now, &mut self.effects)
+    }
+
     /// Whether the shard has shown, at `since` or later, that it has a majority. If not, it is pinged.
     pub fn confirm_majority(&mut self, shard: GroupId, since: Instant, now: Instant) -> bool {
         self.routes.confirm_majority(shard, since, now, &mut self.effects)

@@ -215,6 +215,11 @@ impl Coordinator {
         }
     }
 
+    /// This node's replica of the shard has no leader, so the next write asks before it starts.
+    pub fn note_leaderless(&mut self, shard: GroupId) {
+        self.context.routes.note_leaderless(shard);
+    }
+
     /// Takes a message from a shard, and the pressure of the workers through which it came.
     pub fn receive(
         &mut self,

@@ -38,7 +38,7 @@ struct Route {
     leader: Option<NodeId>,
     /// Rises whenever messages sent so far may have gone to the wrong node.
     epoch: u32,
-    heard: Instant,
+    heard: Option<Instant>,
     /// When it last said something that it could not have said without a majority.
     had_majority: Option<Instant>,
     /// When a request last needed it.
@@ -48,6 +48,8 @@ struct Route {
     /// When it was first and last pinged.
     pinged: Option<(Instant, Instant)>,
     watched: bool,
+    /// Whether this node's own replica has been without a leader since the shard was last heard.
+    was_leaderless: bool,
     /// The leader that was last given up for its silence.
     suspect: Option<NodeId>,
     slow_until: Instant,
@@ -77,7 +79,9 @@ impl Routes {
     }
 
     pub fn heard_within(&self, shard: GroupId, recently: Duration, now: Instant) -> Option<NodeId> {
-        self.leader(shard).filter(|_| now - self.routes[usize::from(shard.0)].heard <= recently)
+        let heard = self.routes.get(usize::from(shard.0))?.heard;
+        let silence = heard.map_or(Duration::MAX, |heard| now - heard);
+        self.leader(shard).filter(|_| silence <= recently)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -99,6 +103,36 @@ impl Routes {
             self.leader_ping(shard, now, effects);
         }
         ready
+    }
+
+    /// Whether there is no reason to doubt that the shard has a leader. If there is, it is pinged.
+    ///
+    /// In a large fleet a coordinator seldom hears from any one shard, so silence alone is no reason.
+    /// A shard that has never been tried is taken to be led where the map says.
+    pub fn reach_unless_suspected(
+        &mut self,
+        shard: GroupId,
+        tuning: &Tuning,
+        now: Instant,
+        effects: &mut Vec<Effect>,
+    ) -> bool {
+        let route = &self.routes[usize::from(shard.0)];
+        let is_silent = route.unanswered_since.is_some_and(|it| now - it >= tuning.ping_delay);
+        if is_silent || route.was_leaderless {
+            let recently = if route.was_leaderless { Duration::ZERO } else { tuning.leader_ttl };
+            return self.reach(shard, recently, now, effects);
+        }
+        if route.is_untried() && route.leader.is_none() {
+            self.routes[usize::from(shard.0)].leader = self.replicas(shard).first().copied();
+        }
+        self.reach(shard, Duration::MAX, now, effects)
+    }
+
+    /// This node's own replica of the shard knows of no leader.
+    pub fn note_leaderless(&mut self, shard: GroupId) {
+        if let Some(route) = self.routes.get_mut(usize::from(shard.0)) {
+            route.was_leaderless = true;
+        }
     }
 
     /// Where to send, noting that an answer is now owed. Without a leader, it is the map's guess.
@@ -151,7 +185,8 @@ impl Routes {
             route.epoch = route.epoch.wrapping_add(1);
         }
         if route.leader == Some(node) {
-            (route.heard, route.unanswered_since, route.pinged) = (now, None, None);
+            (route.heard, route.unanswered_since, route.pinged) = (Some(now), None, None);
+            route.was_leaderless = false;
         }
     }
 

@@ -36,7 +36,7 @@ use crate::{
 
 /// One of a worker's replicas.
 pub(crate) struct Replica {
-    group: GroupId,
+    pub group: GroupId,
     pub raft: Group,
     leader_state: LeaderState,
     /// Where the shard map wants the group to be.

@@ -75,7 +75,9 @@ impl StatusReporter {
             let ReplicaState { group, replica, leading, participation, .. } = replica.state(now);
             ReplicaReport { group, replica, leading, participation }
         };
+        let leaderless = replica_set.iter().filter(|replica| replica.leader().is_none());
         let status = WorkerStatus {
+            leaderless: leaderless.map(|replica| replica.group).collect(),
             replicas: replica_set.iter().map(report).collect(),
             sync_seq: self.sync_seq,
             drained,

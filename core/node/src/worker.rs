@@ -520,6 +520,10 @@ impl Worker {
                 let is_slow = self.replica_set.is_slow(self.ctx.router.node);
                 self.ctx.coordinator_host.coordinator.set_slow(is_slow);
             }
+            SupervisorCommand::Leaderless(groups) => {
+                let coordinator = &mut self.ctx.coordinator_host.coordinator;
+                groups.into_iter().for_each(|group| coordinator.note_leaderless(group));
+            }
             SupervisorCommand::Drain => {
                 self.ctx.coordinator_host.begin_drain();
                 self.replica_set.touch_all().for_each(|replica| replica.raft.resign());

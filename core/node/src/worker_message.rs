@@ -30,6 +30,8 @@ pub(crate) enum SupervisorCommand {
     Reroute(NodeId, Vec<NodeId>),
     /// These nodes, perhaps this one among them, should not lead.
     SlowNodes(Vec<NodeId>),
+    /// This node's replicas of these groups know of no leader.
+    Leaderless(Vec<GroupId>),
 }
 
 /// From a worker to the supervisor.
@@ -49,6 +51,8 @@ pub(crate) enum WorkerReport {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) struct WorkerStatus {
     pub replicas: Vec<ReplicaReport>,
+    /// The groups whose replicas here know of no leader.
+    pub leaderless: Vec<GroupId>,
     /// The highest sync sequence number that the disk has reported.
     pub sync_seq: u64,
     /// The worker was told to drain, and has nothing left to transfer.

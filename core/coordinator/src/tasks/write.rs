@@ -205,11 +205,7 @@ impl Write {
             if self.adds_to_full_shard(context, now) {
                 return self.give_up(Answer::DiskFull, context);
             }
-            // Hearing from each shard first also keeps the attempt's start above their GC thresholds.
-            let shards = self.shard_batches.batches.iter().map(|batch| batch.shard);
-            if let Some(shard) =
-                shards.filter(|&shard| !context.reach_recently_heard(shard, now)).min()
-            {
+            if let Some(shard) = self.shard_to_hear_from(context, now) {
                 return Progress::AwaitingLeader(shard);
             }
             // A large write needs more than `reply_timeout` to be logged, so it must start sooner.
@@ -268,6 +264,22 @@ impl Write {
             }
         }
         Progress::Waiting
+    }
+
+    /// A shard whose leader must answer a ping before an attempt starts. Usually there is none.
+    ///
+    /// An attempt on several shards finds out for itself whether they answer, and can be abandoned if
+    /// one does not. A Decide that goes out at once cannot, so its shard is asked first. So are the
+    /// shards of a transaction without an ID, which could not be tried again if a lagging clock made
+    /// its attempt too old for its anchor.
+    fn shard_to_hear_from(&self, context: &mut TaskContext, now: Instant) -> Option<GroupId> {
+        let batches = &self.shard_batches.batches;
+        let must_ask = batches.len() == 1 || self.idempotency_key.is_none();
+        let mut is_ready = |shard| match must_ask {
+            true => context.reach_recently_heard(shard, now),
+            false => context.reach_unless_suspected(shard, now),
+        };
+        batches.iter().map(|batch| batch.shard).filter(|&shard| !is_ready(shard)).min()
     }
 
     /// A full shard still takes deletes, since they are how it is cured. It takes a receipt only for

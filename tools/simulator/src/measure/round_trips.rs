@@ -145,7 +145,7 @@ mod tests {
 
     #[test]
     fn round_trips_of_a_trade_after_silence() {
-        assert_at_most(TRADE_AFTER_SILENCE, [6.6, 7.9]);
+        assert_at_most(TRADE_AFTER_SILENCE, [4.3, 5.3]);
     }
 
     #[test]
