@@ -112,6 +112,7 @@ impl TaskContext {
             | Answer::KeyScan(_)
             | Answer::NoOutcome
             | Answer::Pinned(_)
+            | Answer::History(_)
             | Answer::Control(_) => &mut counters.snapshots,
             Answer::Outdated | Answer::Outages(_) => &mut counters.retries,
             Answer::Final(Outcome::Committed { .. }) => &mut counters.committed,

@@ -10,9 +10,11 @@
 //! | `finalize_outcome` | making an abort final, and `OUTCOME` |
 //! | `key_scan` | listing and counting keys |
 //! | `broadcast` | pinned snapshots, and control requests for every shard |
+//! | `history` | the change feed and a key's history, as rounds of a broadcast |
 
 mod broadcast;
 mod finalize_outcome;
+mod history;
 mod key_scan;
 mod read;
 pub mod write;
@@ -78,6 +80,9 @@ impl Task {
             }
             Request::Control { shard, control } => {
                 Task::Broadcast(Broadcast::relay(control, shard, shards).into())
+            }
+            Request::History(request) => {
+                Task::Broadcast(Broadcast::history(*request, shards).into())
             }
             Request::Unpin(_) | Request::Outages | Request::Continuation { .. } => {
                 unreachable!("the coordinator answers these without a task")

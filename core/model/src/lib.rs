@@ -12,6 +12,7 @@
 pub mod codec;
 mod diagnostics;
 pub mod disk;
+pub mod history;
 mod messages;
 pub mod rows;
 mod simulation;

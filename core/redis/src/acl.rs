@@ -12,6 +12,7 @@ use std::{
 };
 
 use tallyport_model::{
+    history::HistoryRequest,
     request::Request,
     step::{Op, Step, WriteOp},
     users::{DEFAULT_USER, KeyPattern, User, Users},
@@ -185,6 +186,12 @@ impl Access {
             Request::Pin => Err(login.lacks("pin a snapshot of all keys")),
             Request::Unpin(_) | Request::Outages => Ok(()),
             Request::Control { .. } | Request::PinPartial { .. } => self.require_admin(),
+            // The reply leaves out the keys that the user may not read.
+            Request::History(request) => match &**request {
+                HistoryRequest::Configure(_) => self.require_admin(),
+                HistoryRequest::Key(query) => login.may(Right::Read, &query.key),
+                HistoryRequest::Status | HistoryRequest::Changes(..) => Ok(()),
+            },
             Request::Continuation { request, .. } => self.examine_request(login, request),
             Request::Outcome { id } => login.may_settle(id),
             Request::Peek { id } => login.may(Right::Read, id),

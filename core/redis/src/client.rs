@@ -17,6 +17,7 @@ use crate::{
         multi::{Block, Exec},
         read_modify_write::{Ending, ReadModifyWrite},
     },
+    commands::history::HistoryReply,
     error::Result,
     limits::{MAX_ASYNC, MAX_IN_FLIGHT_BYTES},
     reply::{ReplyFormat, outcome},
@@ -82,6 +83,7 @@ pub enum Awaited {
     NewRetention(u32),
     /// The shards' retention, which should be this if it was set.
     Retention(Option<u32>),
+    History(HistoryReply),
 }
 
 /// The subcommands of `CLUSTER` that describe the topology.

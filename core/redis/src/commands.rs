@@ -8,6 +8,7 @@ pub mod command;
 pub mod connection;
 mod expiry;
 mod hashes;
+pub mod history;
 mod introspection;
 mod keys;
 mod scans;

@@ -106,6 +106,7 @@ impl Harness {
             | Request::Unpin(_)
             | Request::ReadPinned(..)
             | Request::KeyScanPinned(..)
+            | Request::History(_)
             | Request::Control { .. } => Answer::Unavailable,
             Request::Outages => return Answer::Unavailable,
             Request::Peek { .. } => Answer::NoOutcome,

@@ -49,6 +49,9 @@ pub enum LoadFor {
     ReceiptGc,
     /// The check that a shard is empty before a restore.
     RestoreInspection,
+    /// The query about history at this index.
+    HistoryQuery(u32),
+    HistoryGc,
 }
 
 /// The index of a load among those that one cache has in flight.

@@ -23,6 +23,7 @@ use crate::{
     Counters, Effect, Report, Standby, Tuning,
     backup::{pin::Pins, pinned_read::PinnedReads, restore::Restoration},
     context::Caller,
+    history::History,
     ids::{BatchId, LoadId, RoundId},
     keyspace::scan::Scans,
     limits::{large_edits::LargeEdit, turn_budget::TurnBudget},
@@ -60,6 +61,7 @@ pub struct Leader {
     pinned_reads: PinnedReads,
     pub(crate) restoration: Restoration,
     pub(crate) receipt_gc: ReceiptGc,
+    pub(crate) history: History,
     pub(crate) locks: LockTable,
     pub(crate) rank: ShardRank,
     pub(crate) large_edits: Vec<LargeEdit>,
@@ -134,6 +136,7 @@ impl Leader {
             pinned_reads: PinnedReads::default(),
             restoration,
             receipt_gc: ReceiptGc::new(now),
+            history: History::new(seed),
             large_edits: Vec::new(),
             turn_budget: TurnBudget::default(),
             unlogged_intents: VecDeque::new(),
@@ -152,6 +155,7 @@ impl Leader {
         for (name, row) in &rows {
             let recovered = match RecordRow::parse(name)? {
                 RecordRow::Retention => leader.receipt_gc.recover(row),
+                RecordRow::History => leader.history.recover(row),
                 RecordRow::Intent(attempt) => leader.recover_intent(attempt, row, now),
                 RecordRow::Emptied(attempt) => match leader.intents.get_mut(&attempt) {
                     Some(intent) => codec::decode(row).map(|keys| intent.emptied = Some(keys)),
@@ -161,6 +165,7 @@ impl Leader {
             };
             recovered.map_err(|error| error.in_row(name))?;
         }
+        leader.cache.records_history = leader.history.is_on();
         if followed > BatchId::NONE {
             // Once its first batch is stored, so is all that it inherited. The first reads would
             // need one anyway, for the read-timestamp bound.
@@ -269,6 +274,7 @@ impl Leader {
         self.resume_deferred(clock);
         self.poll_expiry_index(clock);
         self.receipt_gc.tick(clock, &mut self.outbox);
+        self.tick_history(clock);
         if self.next_sweep <= now {
             self.next_sweep = now + self.tuning.sweep;
             self.sweep_intents(clock);
@@ -308,6 +314,7 @@ impl Leader {
             self.turn_budget.deadline(),
             expiry_index,
             self.receipt_gc.deadline(),
+            self.history.deadline(),
             self.batch_due,
             self.locks.next_wound_due(),
             self.wait_notices_due.front().map(|(due, _)| *due),
@@ -328,6 +335,7 @@ impl Leader {
     pub fn take_batch(&mut self, now: Instant) -> Option<Bytes> {
         if self.outbox.is_urgent() {
             self.batch_due = None;
+            self.history.pages.close(&mut self.outbox);
             self.txn_records.note_key_count(self.cache.key_count);
             self.txn_records.close_page(now, &self.tuning, &mut self.outbox);
             let batch = self.outbox.take_batch();
@@ -354,6 +362,12 @@ impl Leader {
     /// Every batch up to this one can be read from the engine.
     pub fn stored(&mut self, batch: u64) {
         self.cache.note_stored(BatchId(self.inherited + batch));
+        self.history.pages.note_stored(self.cache.stored());
+    }
+
+    /// Whether the engine has all that earlier leaders logged. After a transfer it may not, at first.
+    pub(crate) fn has_stored_inherited(&self) -> bool {
+        self.cache.stored() >= BatchId(self.inherited)
     }
 
     /// A majority has confirmed every round up to this one.
@@ -422,6 +436,6 @@ impl Leader {
     }
 
     pub(crate) fn unlogged_bytes(&self) -> usize {
-        self.outbox.size() + self.txn_records.unlogged_bytes()
+        self.outbox.size() + self.txn_records.unlogged_bytes() + self.history.pages.unlogged_bytes()
     }
 }

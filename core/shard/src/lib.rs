@@ -14,6 +14,7 @@
 //! | `eval` | what steps need in memory, and what they do |
 //! | `keyspace` | listing and counting keys, and expiring them |
 //! | `backup` | pinned snapshots, export and restore |
+//! | `history` | the change log, from which come the change feed and each key's history |
 //! | `cost`, `limits` | why no log entry is too large, and no turn too long |
 //! | `transferee_warm_up` | the target of a leader transfer, which follows the log |
 //! | `loss_scan` | finding the transactions that a loss-of-quorum recovery affects |
@@ -27,6 +28,7 @@ mod backup;
 mod context;
 mod cost;
 mod eval;
+mod history;
 mod ids;
 mod keyspace;
 mod leader;

@@ -386,8 +386,8 @@ fn bare_finding(attempt: Attempt, rebuilt: Vec<GroupId>, state: PartState) -> Fi
 impl<'a> Written<'a> {
     /// Every write of a key or a receipt ends with its header row, so other rows are passed over.
     fn parse(row: &'a [u8], value: Option<&[u8]>) -> Option<Written<'a>> {
-        let (_, key) =
-            row_keys::parse_head(row).ok().filter(|_| !row.starts_with(row_keys::EXPIRIES))?;
+        let is_index = row.starts_with(row_keys::EXPIRIES) || row_keys::is_history(row);
+        let (_, key) = row_keys::parse_head(row).ok().filter(|_| !is_index)?;
         let version = value.and_then(|mut value| codec::take(&mut value).ok());
         Some(Written { space: Space::of(row), key, version, is_anchored: false })
     }

@@ -7,6 +7,7 @@
 //! 0 2 number                   a page of the record table
 //! 0 3                          the retention of outcomes, and its retention cutoff
 //! 0 4                          how far a restore has come
+//! 0 9                          the settings of history, and how far back it goes
 //! 1 cursor length key          a key's head: its version, its string or its size, and its
 //!                              metadata if it has any
 //! 1 cursor length key 0        a string that is too long for its head
@@ -15,6 +16,8 @@
 //! 2 0 cursor length id         a receipt
 //! 2 1 time cursor length id    a receipt whose ID ends in a UUIDv7, which was made then
 //! 3 time head                  the key with that head expires then
+//! 4 bucket time number         a page of the change log
+//! 5 cursor length key !bucket  that bucket of the change log has a record of the key
 //! ```
 //!
 //! Everything under 0 is read once, on election. The rest is read when it is wanted.
@@ -28,6 +31,7 @@ use tallyport_model::{
     Blob, Slot, Timestamp,
     codec::Malformed,
     control::{ControlRequest, RestorePhase},
+    history::{ShardQuery, TimeBucket},
     key_scan::Cursor,
     protocol::{Attempt, ToShard},
     step::{self, UnixMillis},
@@ -39,7 +43,12 @@ pub const TXN_RECORDS: &[u8] = &[0];
 pub const MARKS: &[u8] = &[0, 0];
 pub const RETENTION: &[u8] = &[0, 3];
 pub const RESTORATION: &[u8] = &[0, 4];
+pub const HISTORY: &[u8] = &[0, 9];
 pub const EXPIRIES: &[u8] = &[3];
+pub const HISTORY_PAGES: &[u8] = &[4];
+const HISTORY_INDEX: &[u8] = &[5];
+/// At least what a page of history takes in the log, besides its items.
+pub const HISTORY_PAGE_OVERHEAD: usize = 32;
 /// What the names of all receipts that have a time start with.
 pub const TIMED_RECEIPTS: &[u8] = &[Space::Receipts as u8, 1];
 const UNTIMED_RECEIPTS: &[u8] = &[Space::Receipts as u8, 0];
@@ -70,6 +79,7 @@ pub enum RecordRow {
     Marks,
     Retention,
     Restoration,
+    History,
     Intent(Attempt),
     Emptied(Attempt),
     Page(u64),
@@ -91,6 +101,7 @@ impl RecordRow {
             MARKS => Ok(RecordRow::Marks),
             RETENTION => Ok(RecordRow::Retention),
             RESTORATION => Ok(RecordRow::Restoration),
+            HISTORY => Ok(RecordRow::History),
             [0, PAGE, rest @ ..] => Ok(RecordRow::Page(number(rest)?)),
             [0, INTENT, rest @ .., 0] if rest.len() == 16 => attempt(rest).map(RecordRow::Emptied),
             [0, INTENT, rest @ ..] => attempt(rest).map(RecordRow::Intent),
@@ -131,6 +142,7 @@ pub fn can_name_keys_of(message: &ToShard) -> bool {
             ControlRequest::Restore(_, RestorePhase::Fill(entries)) => {
                 return entries.iter().all(|it| can_name(&it.name));
             }
+            ControlRequest::History(ShardQuery::Key(query)) => return can_name(&query.key),
             _ => return true,
         },
         _ => return true,
@@ -210,6 +222,41 @@ pub fn parse_expiry(name: &[u8]) -> Result<(UnixMillis, &[u8]), Malformed> {
     let rest = name.strip_prefix(EXPIRIES).and_then(|rest| rest.split_first_chunk());
     let (at, head) = rest.ok_or_else(|| bad_name(name))?;
     Ok((UnixMillis::from_be_bytes(*at), parse_head(head)?.1))
+}
+
+/// Whether a row belongs to the change log, and so to no key.
+pub fn is_history(name: &[u8]) -> bool {
+    name.starts_with(HISTORY_PAGES) || name.starts_with(HISTORY_INDEX)
+}
+
+/// What the names of a bucket's pages start with.
+pub fn history_bucket(bucket: TimeBucket) -> RowName {
+    join(&[HISTORY_PAGES, &bucket.0.to_be_bytes()])
+}
+
+pub fn history_page(bucket: TimeBucket, time: UnixMillis, number: u64) -> RowName {
+    join(&[&history_bucket(bucket), &time.to_be_bytes(), &number.to_be_bytes()])
+}
+
+/// The bucket of any name that starts as [`history_bucket`] makes it.
+pub fn history_bucket_of(name: &[u8]) -> Option<TimeBucket> {
+    Some(TimeBucket(u64::from_be_bytes(*name.strip_prefix(HISTORY_PAGES)?.first_chunk()?)))
+}
+
+/// A page's bucket and wall time.
+pub fn parse_history_page(name: &[u8]) -> Result<(TimeBucket, UnixMillis), Malformed> {
+    let time = || name.get(HISTORY_PAGES.len() + size_of::<TimeBucket>()..)?.first_chunk();
+    let (bucket, time) = history_bucket_of(name).zip(time()).ok_or_else(|| bad_name(name))?;
+    Ok((bucket, UnixMillis::from_be_bytes(*time)))
+}
+
+/// The bucket is inverted, so that a key's newest index row comes first.
+pub fn history_index(head: &[u8], bucket: TimeBucket) -> RowName {
+    join(&[HISTORY_INDEX, &head[1..], &(!bucket.0).to_be_bytes()])
+}
+
+pub fn parse_history_index(name: &[u8]) -> Result<TimeBucket, Malformed> {
+    Ok(TimeBucket(!u64::from_be_bytes(*name.last_chunk().ok_or_else(|| bad_name(name))?)))
 }
 
 /// The row of a long string, and also what the rows of all of a hash's fields start with.

@@ -95,7 +95,10 @@ impl Standby {
             RecordRow::Marks => self.txn_records.recover_marks(&value).map_err(in_row)?,
             RecordRow::Restoration => self.restoration.recover(&value).map_err(in_row)?,
             RecordRow::Page(number) => drop(self.unread.insert(number, value)),
-            RecordRow::Retention | RecordRow::Intent(_) | RecordRow::Emptied(_) => {
+            RecordRow::Retention
+            | RecordRow::History
+            | RecordRow::Intent(_)
+            | RecordRow::Emptied(_) => {
                 self.rows.insert(row.into(), value);
             }
         }

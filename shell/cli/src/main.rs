@@ -6,6 +6,7 @@ mod backup;
 mod certs;
 mod decommission;
 mod dev;
+mod history;
 mod init;
 mod node;
 mod options;
@@ -47,6 +48,11 @@ enum Command {
     Backup(backup::BackupArgs),
     /// Put a backup into an empty cluster of any size
     Restore(backup::RestoreArgs),
+    /// Turn the record of committed transactions on or off, or list those that changed a key
+    #[command(subcommand)]
+    History(history::HistoryCommand),
+    /// Print committed transactions as lines of JSON, whole and in commit order
+    Changes(history::ChangesArgs),
     /// Load, run and check a game economy's trades
     Workload(Box<tallyport_workload::Args>),
     /// Make a secure cluster's certificates, and its first admin's password
@@ -87,6 +93,8 @@ fn run(command: Command) -> Result<()> {
         Command::Salvage(args) => salvage::run(args),
         Command::Backup(args) => backup::backup(args),
         Command::Restore(args) => backup::restore(args),
+        Command::History(command) => history::history(command),
+        Command::Changes(args) => history::changes(args),
         Command::Workload(args) => tallyport_workload::run(*args),
         Command::Certs(args) => certs::run(args),
         Command::Completions { shell } => {

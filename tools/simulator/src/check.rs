@@ -6,6 +6,7 @@
 
 mod commands;
 mod extras;
+mod feed;
 mod pins;
 mod pipeline_order;
 mod replies;
@@ -61,6 +62,7 @@ pub fn check(history: &History) -> Verdict {
         }
     }
     replay.check_pipeline_order()?;
+    replay.check_feed()?;
     strict::check(&history.calls, replay.events)
 }
 
@@ -224,7 +226,7 @@ impl<'a> Replay<'a> {
             }
             (Answer::Unknown, _) => Ok(()),
             (Answer::IdReused, _) => self.check_reuse(number, call),
-            (Answer::Outages(_), _) => Ok(()),
+            (Answer::Outages(_) | Answer::History(_), _) => Ok(()),
             (Answer::Final(outcome), _) => self.check_final(number, call, *heard, outcome),
         }
     }

@@ -57,6 +57,9 @@ impl Run {
         }
         self.form()?;
         self.recover()?;
+        if self.has_history_in_disaster() {
+            self.enable_history()?;
+        }
         self.commit_on_every_shard()?;
 
         let (trades, lost, reports) = Default::default();
@@ -65,6 +68,12 @@ impl Run {
         disaster.operate()?;
         disaster.bring_back_the_lost()?;
         disaster.judge()
+    }
+
+    /// Enabling history is a read, so the next election makes the clocks leap. Only a seed that has
+    /// the feature of faults may see them do that.
+    fn has_history_in_disaster(&self) -> bool {
+        self.cluster.setup.features.history && self.cluster.setup.features.faults
     }
 }
 
@@ -220,6 +229,7 @@ impl Disaster<'_> {
     fn judge(&mut self) -> Verdict {
         self.run.recover()?;
         self.run.await_cleanup()?;
+        self.judge_feed()?;
         for (number, trade) in std::mem::take(&mut self.trades).iter().enumerate() {
             let present =
                 self.count_present(&trade.keys)? + usize::from(self.has_receipt(&trade.id)?);
@@ -230,6 +240,18 @@ impl Disaster<'_> {
             let left = map.groups.values().find(|assignment| assignment.rebuild.is_some());
             Ok(left.map(|assignment| format!("{assignment:?} is never withdrawn")))
         })
+    }
+
+    /// The feed must stop if a shard was rebuilt, and go on once history is enabled again.
+    fn judge_feed(&mut self) -> Verdict {
+        if !self.run.has_history_in_disaster() {
+            return Ok(());
+        }
+        let is_rebuilt = self.reports.iter().any(|report| !report.shards.is_empty());
+        let refusal = self.run.read_whole_feed()?;
+        ensure!(refusal.is_some() == is_rebuilt, WholeFeed, "the feed ends with {refusal:?}");
+        self.run.enable_history()?;
+        self.run.audit_feed()
     }
 
     fn judge_trade(&self, trade: &Trade, present: usize, was_replicated: bool) -> Verdict {

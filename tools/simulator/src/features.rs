@@ -30,6 +30,10 @@ pub struct Features {
     pub large_values: bool,
     /// Now and then, far more clients turn up than the cluster can serve at once.
     pub overload: bool,
+    /// History is on from the start, and clients read it. Otherwise it is enabled only for the audit.
+    pub history: bool,
+    /// Operators also turn it off and on, and set a retention period of a second.
+    pub history_changes: bool,
     /// Which [thresholds](tallyport_model::Threshold) are small.
     pub small_thresholds: u64,
 }
@@ -39,6 +43,7 @@ impl Features {
         let (faults, large_values) = (rng.chance(0.75), rng.chance(0.08));
         let hot_counters = rng.chance(0.5);
         let some = rng.bits();
+        let history = !some.is_multiple_of(5);
         Features {
             faults,
             moves: rng.chance(0.5),
@@ -51,6 +56,8 @@ impl Features {
             large_requests: rng.chance(0.4),
             large_values,
             overload: !large_values && rng.chance(0.15),
+            history,
+            history_changes: history && some.is_multiple_of(3),
             small_thresholds: if large_values { 0 } else { rng.pick(&[0, some, some, u64::MAX]) },
         }
     }
@@ -82,6 +89,8 @@ impl Features {
             (self.large_requests, "feature: large requests"),
             (self.large_values, "feature: large values"),
             (self.overload, "feature: overload"),
+            (self.history, "feature: history"),
+            (self.history_changes, "feature: history changes"),
             (self.small_thresholds != 0, "feature: small thresholds"),
         ];
         features

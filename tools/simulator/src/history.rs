@@ -111,6 +111,8 @@ pub struct History {
     pub exchanges: Vec<Exchange>,
     /// This many calls went to a cluster that has since been replaced, and were judged then.
     pub judged: usize,
+    /// When the last reading of the whole change feed began.
+    pub feed_audited: Time,
     attempts: HashMap<Attempt, usize>,
     commits: BTreeMap<(Timestamp, Attempt), Time>,
     /// The most that any worker's clock has shown, and what that was at each answer.

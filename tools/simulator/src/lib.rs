@@ -12,7 +12,7 @@
 //! | `cluster`, `machine`, `network`, `bandwidth`, `disk`, `cost` | the simulated shell and hardware |
 //! | `workload`, `sessions`, `statement`, `steps` | what clients send |
 //! | `faults` | the faults that are injected, at random or one at a time |
-//! | `history`, `check`, `budgets`, `promise` | what clients saw, and whether the promises allow it |
+//! | `history`, `check`, `feed_audit`, `budgets`, `promise` | what clients saw, and whether the promises allow it |
 //! | `measure` | how many round trips, messages and packets a request costs |
 //! | `overload`, `disaster`, `restore`, `fuzz`, `scenarios` | overload, a lost majority, backups, bad input and scripted faults |
 
@@ -26,6 +26,7 @@ mod disaster;
 mod disk;
 mod faults;
 mod features;
+mod feed_audit;
 mod fuzz;
 mod history;
 mod machine;
@@ -140,6 +141,7 @@ fn kind_of_answer(call: &Call) -> &'static str {
         Some(Answer::Control(_)) => "reports",
         Some(Answer::IdReused) => "ID reused",
         Some(Answer::NoOutcome) => "no outcome",
+        Some(Answer::History(_)) => "history",
         Some(Answer::Outages(_)) => "outages",
         Some(Answer::Unavailable) => "unavailable",
         Some(Answer::DiskFull) => "disk full",

@@ -24,6 +24,8 @@ pub enum Promise {
     StrictOrder,
     /// The statements of one connection take effect in the order that the interface promises.
     PipelineOrder,
+    /// The change feed and each key's history hold the true commits, whole, in order and with no gap.
+    WholeFeed,
     /// The reason given for an abort was true while the request ran: no false "sold out".
     TrueReasons,
     /// `UNAVAILABLE` and `OVERLOADED` mean that nothing happened.

@@ -130,6 +130,9 @@ impl Run {
         self.cluster.setup.features.note();
         self.form()?;
         self.recover()?;
+        if self.cluster.setup.features.history {
+            self.enable_history()?;
+        }
         self.workload
             .opening()
             .into_iter()
@@ -330,7 +333,9 @@ impl Run {
         requests.into_iter().try_for_each(|request| self.retry_until_final(request))?;
         // The retention cutoff must stand still for the replicas' rows to be compared.
         self.retry_until_final(self.workload.retain(0))?;
-        self.commit_on_every_shard()
+        self.enable_history()?;
+        self.commit_on_every_shard()?;
+        self.audit_feed()
     }
 
     /// No intents, no transaction records, and the same rows on every replica.

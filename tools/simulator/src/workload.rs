@@ -6,6 +6,7 @@
 mod commands;
 mod counters;
 mod extras;
+pub mod feed;
 mod large;
 mod pins;
 
@@ -140,6 +141,9 @@ impl Workload {
         if self.rng.chance(self.operator_share) {
             return vec![self.operate()];
         }
+        if self.features.history && self.rng.chance(0.03) {
+            return vec![self.ask_about_history()];
+        }
         if self.rng.chance(self.extra_share) {
             return vec![self.extra()];
         }
@@ -172,7 +176,7 @@ impl Workload {
 
     /// What a client does next, having heard the call's answer or lost its connection.
     pub fn follow_up(&mut self, call: &Call) -> Option<Request> {
-        if let Some(request) = self.use_pin(call) {
+        if let Some(request) = self.use_pin(call).or_else(|| self.read_on(call)) {
             return Some(request);
         }
         let renamed = call.steps().iter().find(|step| step.op == Op::ReadOp(ReadOp::Contents));

@@ -11,11 +11,13 @@ use tallyport_model::{
     Clock, GroupId, Instant,
     control::{ControlRequest, ControlResponse, Pin, PinId},
     coverage,
+    history::HistoryRequest,
     protocol::{RequestId, ToCoordinator, ToShard},
     request::Answer,
     step::{Output, Reason, Step},
 };
 
+use super::history::{HistoryTask, Next, Queries};
 use crate::{
     admission::Resource, context::TaskContext, deadline::Deadline, progress::Progress,
     routes::Sent, shard_batches::ShardBatches,
@@ -43,6 +45,8 @@ enum Purpose {
     Read { pin: Pin, shard_batches: ShardBatches, large_bytes: Option<usize> },
     /// An operator's request, whose responses are passed back unread.
     Relay(ControlRequest),
+    /// A request about history, and what this round asks each shard.
+    History(HistoryTask, Queries),
 }
 
 impl Broadcast {
@@ -65,6 +69,12 @@ impl Broadcast {
     pub fn relay(control: ControlRequest, only: Option<GroupId>, shards: u16) -> Broadcast {
         let asked = all(shards).filter(|&shard| only.is_none_or(|only| only == shard));
         Broadcast::new(Purpose::Relay(control), asked)
+    }
+
+    pub fn history(request: HistoryRequest, shards: u16) -> Broadcast {
+        let (task, queries) = HistoryTask::start(request, shards);
+        let asked: Vec<_> = queries.keys().copied().collect();
+        Broadcast::new(Purpose::History(task, queries), asked.into_iter())
     }
 
     fn new(purpose: Purpose, shards: impl Iterator<Item = GroupId>) -> Broadcast {
@@ -144,7 +154,11 @@ impl Broadcast {
 
     /// `error` says "no effect", which is not known of an order that has been sent.
     pub fn give_up(&self, error: Answer) -> Progress {
-        let in_doubt = matches!(self.purpose, Purpose::Relay(_)) && self.request_id.is_some();
+        let in_doubt = match &self.purpose {
+            Purpose::Relay(_) => self.request_id.is_some(),
+            Purpose::History(task, _) => task.may_have_effect,
+            _ => false,
+        };
         Progress::Done(if in_doubt { Answer::Unknown } else { error })
     }
 
@@ -159,6 +173,15 @@ impl Broadcast {
         let next = match &mut self.purpose {
             Purpose::Relay(_) => {
                 return Progress::Done(Answer::Control(responses.map(|(_, it)| it).collect()));
+            }
+            Purpose::History(task, queries) => {
+                match task.advance(responses.map(|(_, response)| response), clock) {
+                    Next::Answer(answer) => return Progress::Done(Answer::History(answer.into())),
+                    Next::Ask(next) => *queries = next,
+                }
+                self.awaited = queries.keys().map(|&shard| (shard, None)).collect();
+                self.request_id = None;
+                return self.poll(deadline, false, context, clock);
             }
             Purpose::Read { pin, shard_batches, large_bytes } => {
                 let mut measured = 0;
@@ -248,6 +271,7 @@ impl Purpose {
                 control(*pin, shard_batches.batches[index].steps.clone())
             }
             Purpose::Relay(control) => control.clone(),
+            Purpose::History(_, queries) => ControlRequest::History(queries[&shard].clone()),
         }
     }
 }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Blob, GroupId, Slot, Timestamp,
+    history::{ShardQuery, ShardReport},
     key_scan::Scope,
     step::{Output, Step, UnixMillis},
     txn::attempt::RequestId,
@@ -60,6 +61,8 @@ pub enum ControlRequest {
         /// The shards that are left out.
         without: Vec<GroupId>,
     },
+    /// A question about the shard's change log.
+    History(ShardQuery),
 }
 
 /// The phases of a restore on one shard, in the order in which they happen.
@@ -120,6 +123,8 @@ pub enum ControlResponse {
         /// The size of the reply.
         bytes: u32,
     },
+    /// The answer to a `History`.
+    History(Box<ShardReport>),
 }
 
 /// A part of one shard's contents at a pinned snapshot.

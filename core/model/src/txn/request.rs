@@ -6,6 +6,7 @@ pub use crate::txn::receipt::{
 use crate::{
     Blob, GroupId, Instant, Slot, Timestamp,
     control::{ControlRequest, ControlResponse, Pin},
+    history::{HistoryAnswer, HistoryRequest},
     key_scan::{KeyScan, Scope},
     step::{Output, Step, StepError},
 };
@@ -67,6 +68,8 @@ pub enum Request {
         /// What to ask.
         control: ControlRequest,
     },
+    /// A request about the change feed, a key's history or their settings.
+    History(Box<HistoryRequest>),
     /// A read that fails if it is large, because it can then be made in another way. Several merged
     /// commands can go one by one, and an intersection can look members up.
     MergedRead(Vec<Step>),
@@ -122,6 +125,8 @@ pub enum Answer {
     Control(Vec<ControlResponse>),
     /// Only to a [`Request::Outages`].
     Outages(Outages),
+    /// Only to a [`Request::History`].
+    History(Box<HistoryAnswer>),
 }
 
 /// The shards that have been silent for so long that requests for them are refused without a wait.

@@ -113,6 +113,13 @@ impl Clock {
         ((wall + (self.now - told)).0 / 1_000_000) as UnixMillis
     }
 
+    /// The wall time at which this clock read a recent timestamp, supposing that it has not leapt since.
+    pub fn wall_at(&self, at: Timestamp) -> UnixMillis {
+        let (wall, told) = self.wall;
+        let wall = wall + (self.base.1 - told);
+        (wall.0.saturating_add(at.0).saturating_sub(self.reading.0) / 1_000_000) as UnixMillis
+    }
+
     /// Lets time pass.
     pub fn advance(&mut self, now: Instant) {
         self.catch_up(now);

@@ -52,6 +52,7 @@ impl Replica {
     pub(super) fn replay_recovered_commits(&mut self, ctx: &mut WorkerContext) {
         let Some(rebuild) = &self.assignment.rebuild else { return };
         let Some(leader) = self.leader_state.leader_mut() else { return };
+        leader.note_rebuilt(rebuild.term);
         let from = Address { node: ctx.router.node, endpoint: Endpoint::Agent };
         for (attempt, commit) in rebuild.commits.iter().cloned() {
             let message = ToShard::Status { attempt, status: Status::Committed(commit) };

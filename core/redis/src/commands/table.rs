@@ -8,8 +8,8 @@ use std::sync::LazyLock;
 use super::{
     acl, async_requests, cluster,
     command::{Command, CommandTable, Family, Keys, Run::Alone},
-    connection, expiry, hashes, introspection, keys, scans, server, sets, slowlog, snapshots,
-    strings, transactions,
+    connection, expiry, hashes, history, introspection, keys, scans, server, sets, slowlog,
+    snapshots, strings, transactions,
 };
 
 pub static TABLE: LazyLock<CommandTable> = LazyLock::new(|| CommandTable::new(FAMILIES));
@@ -31,6 +31,7 @@ const FAMILIES: &[Family] = &[
     ("server", COMMAND),
     ("server", server::ADMIN_COMMANDS),
     ("server", snapshots::COMMANDS),
+    ("server", history::COMMANDS),
     ("server", slowlog::COMMANDS),
     ("server", acl::COMMANDS),
 ];

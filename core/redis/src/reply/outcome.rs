@@ -43,7 +43,11 @@ pub fn settled(answer: Answer) -> Result<Outcome> {
         Answer::SnapshotLost => {
             "SNAPSHOTLOST a shard no longer holds this snapshot; send SNAPSHOT END and begin again"
         }
-        Answer::KeyScan(_) | Answer::Pinned(_) | Answer::Control(_) | Answer::Outages(_) => {
+        Answer::KeyScan(_)
+        | Answer::Pinned(_)
+        | Answer::Control(_)
+        | Answer::Outages(_)
+        | Answer::History(_) => {
             panic!("{answer:?} is no outcome")
         }
         Answer::Overloaded | Answer::Outdated => OVERLOADED,

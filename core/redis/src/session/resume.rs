@@ -8,7 +8,7 @@ use tallyport_model::{
 use crate::{
     api::{Call, Response, SlowLogResponse},
     client::{Awaited, Client, read_modify_write::Next},
-    commands::{cluster, connection, server, slowlog, snapshots},
+    commands::{cluster, connection, history, server, slowlog, snapshots},
     error::Result,
     reply::{
         ReplyFormat,
@@ -75,6 +75,9 @@ impl Client {
             }
             (Awaited::Retention(set), Response::Answer(answer)) => {
                 snapshots::reply_to_retention(self, set, answer)?;
+            }
+            (Awaited::History(reply), Response::Answer(answer)) => {
+                history::reply(self, reply, answer)?
             }
             (Awaited::Locate, Response::Location(location)) => {
                 server::reply_to_locate(location, replies)?;

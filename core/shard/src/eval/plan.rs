@@ -26,6 +26,7 @@ pub use self::{
 use crate::{
     cost::{Cost, MAX_CHANGE_BYTES, MAX_OUTPUT_BYTES},
     eval::sample::Draws,
+    history::{self, MAX_OLD_VALUE_BYTES},
     ids::{BatchId, KeyId},
     locks::{LockId, LockRequest, LockTable, Mode, escrow::Escrow},
     mvcc::{
@@ -248,19 +249,34 @@ impl Plan {
         }
         let (mut evaluation, outputs) = self.run(cache, |_, _| true)?;
         evaluation.outputs = Order::restore(self.order(), outputs);
-        let overlays =
-            self.keys.iter().zip(&evaluation.overlays).filter(|(_, overlay)| overlay.written);
-        let changed: usize =
-            overlays.map(|(&key, overlay)| overlay.logged_bytes(&cache[key])).sum();
-        if changed > MAX_CHANGE_BYTES { Err(too_large) } else { Ok(evaluation) }
+        if self.is_too_large_to_log(&evaluation, cache) { Err(too_large) } else { Ok(evaluation) }
+    }
+
+    /// Each key that the evaluation writes, with what it becomes.
+    #[inline]
+    pub fn written<'a>(
+        &'a self,
+        evaluation: &'a Evaluation,
+    ) -> impl Iterator<Item = (KeyId, &'a Overlay)> {
+        self.keys.iter().copied().zip(&evaluation.overlays).filter(|(_, overlay)| overlay.written)
+    }
+
+    /// Whether its rows, and its record if history is on, could be too much for one log entry.
+    #[inline]
+    pub fn is_too_large_to_log(&self, evaluation: &Evaluation, cache: &Cache) -> bool {
+        let written = || self.written(evaluation).map(|(key, overlay)| (&cache[key], overlay));
+        let mut bytes: usize = written().map(|(key, overlay)| overlay.logged_bytes(key)).sum();
+        if cache.records_history {
+            bytes += MAX_OLD_VALUE_BYTES.get();
+            bytes += written().map(|(key, new)| history::recorded_bytes(key, new)).sum::<usize>();
+        }
+        bytes > MAX_CHANGE_BYTES
     }
 
     /// By how much the evaluation would shrink the keys' values.
     pub fn freed_bytes(&self, evaluation: &Evaluation, cache: &Cache) -> usize {
-        let overlays =
-            self.keys.iter().zip(&evaluation.overlays).filter(|(_, overlay)| overlay.written);
-        overlays
-            .map(|(&key, overlay)| cache[key].value.bytes().saturating_sub(overlay.value.bytes()))
+        self.written(evaluation)
+            .map(|(key, overlay)| cache[key].value.bytes().saturating_sub(overlay.value.bytes()))
             .sum()
     }
 
@@ -370,14 +386,18 @@ impl Plan {
         for (&key, overlay) in
             self.keys.iter().zip(evaluation.overlays).filter(|(_, overlay)| overlay.written)
         {
-            let on_data = &requests[..requests.len() - usize::from(self.receipt.is_some())];
-            let on_key = &on_data[on_data.partition_point(|it| it.lock.key < key)..];
-            let shared = |field: Option<&Blob>| {
-                let mut on_key = on_key.iter().take_while(|it| it.lock.key == key);
-                on_key.any(|it| it.escrow.is_some() && it.lock.field.as_ref() == field)
-            };
+            let shared = |field: Option<&Blob>| self.only_adds(requests, key, field);
             cache.commit(key, overlay, stamp, shared, outbox);
         }
+    }
+
+    /// Whether the steps use this key or field only as a counter, which others may then share.
+    #[inline]
+    pub fn only_adds(&self, requests: &[LockRequest], key: KeyId, field: Option<&Blob>) -> bool {
+        let on_data = &requests[..requests.len() - usize::from(self.receipt.is_some())];
+        let from_key = &on_data[on_data.partition_point(|it| it.lock.key < key)..];
+        let mut on_key = from_key.iter().take_while(|it| it.lock.key == key);
+        on_key.any(|it| it.escrow.is_some() && it.lock.field.as_ref() == field)
     }
 
     pub fn store_receipt(

@@ -24,6 +24,7 @@ use tallyport_model::{
 use crate::{
     Leader,
     eval::plan::{Evaluation, Limits, Plan},
+    history::Origin,
     locks::{LockId, LockRequest},
     mvcc::{cache::BlockedRequest, header},
     row_keys::{self, Space},
@@ -117,7 +118,10 @@ impl Leader {
             coverage::reached("a key expires");
             let stamp = self.stamp(clock);
             self.txn_records.note_commit(stamp.at);
-            plan.commit(evaluation, requests, stamp, &mut self.cache, &mut self.outbox);
+            // Every shard's expiries have one incarnation, so in the feed the slot tells them apart.
+            let incarnation = u64::from(Slot::of(&plan.steps[0].key).0) << 48;
+            let origin = Origin { attempt: Attempt { incarnation, ..attempt }, peers: &[] };
+            self.apply_writes(origin, &plan, evaluation, requests, stamp, clock);
             // Like every commit it leaves a record, so the log says what was deleted, and when.
             let outputs = vec![Output::String(plan.steps[0].key.clone())];
             let (result, unresolved) =

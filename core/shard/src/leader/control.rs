@@ -29,7 +29,7 @@ macro_rules! context {
 }
 
 impl Leader {
-    /// Serves a request about a pin, a restore or the retention of outcomes.
+    /// Serves a request about a pin, a restore, history or the retention of outcomes.
     pub(super) fn handle_control(
         &mut self,
         caller: Caller,
@@ -82,7 +82,11 @@ impl Leader {
                     batch_is_full,
                 };
                 self.restoration.handle(caller, backup, phase, target, ctx);
+                if self.restoration.is_under_way() {
+                    self.history.restart(clock, &mut self.outbox);
+                }
             }
+            ControlRequest::History(query) => self.query_history(caller, query, clock),
             ControlRequest::Retain(retention) => {
                 self.receipt_gc.configure(caller, retention, clock, ctx.outbox)
             }
@@ -170,6 +174,8 @@ impl Leader {
             LoadFor::ReceiptGc => {
                 self.receipt_gc.loaded(&rows, clock.now(), &self.tuning, &mut self.outbox)
             }
+            LoadFor::HistoryQuery(index) => self.history_loaded(index, rows, clock),
+            LoadFor::HistoryGc => self.history_gc_loaded(rows, clock),
             LoadFor::RestoreInspection => {
                 let is_idle = self.intents.is_empty()
                     && self.jobs.is_empty()

@@ -94,6 +94,8 @@ pub struct Cache {
     pub expiry_index: ExpiryIndex,
     /// While a pin is being made: nothing written from this moment and batch on is forgotten.
     pub held_since: Option<(Instant, BatchId)>,
+    /// Whether commits are recorded in the change log, together with the values that they replace.
+    pub records_history: bool,
     stored: BatchId,
     key_bytes: usize,
     pub budget: usize,
@@ -123,6 +125,7 @@ impl Cache {
             created: VecDeque::new(),
             expiry_index: ExpiryIndex::unknown(),
             held_since: None,
+            records_history: false,
             stored: BatchId::NONE,
             key_bytes: 0,
             budget: 16 << 20,
@@ -154,6 +157,12 @@ impl Cache {
         id
     }
 
+    /// A key's version, if its head is in memory. Otherwise the engine's copy is current.
+    pub fn version_of(&self, name: &Blob) -> Option<Timestamp> {
+        let id = self.data.find(NameHash::of(name), |id| self[id].name == *name)?;
+        self[id].has(&Part::Head).then_some(self[id].version)
+    }
+
     /// For an ID that may have outlived its pin.
     pub fn get(&self, id: KeyId) -> Option<&Key> {
         self.keys.get(id.0 as usize)
@@ -171,11 +180,14 @@ impl Cache {
     }
 
     /// What must be in memory, besides its head, before the key is deleted or replaced. A read that
-    /// misses an old string just starts again, so that is loaded only for a pin that is being made.
+    /// misses an old string just starts again, so that is loaded only for history, or for a pin that is
+    /// being made.
     pub fn part_to_delete(&self, id: KeyId) -> Part {
         match self[id].value {
             Value::Hash { .. } if !self.is_huge(id) => Part::AllFields,
-            Value::LongString { .. } if self.held_since.is_some() => Part::LongString,
+            Value::LongString { .. } if self.held_since.is_some() || self.records_history => {
+                Part::LongString
+            }
             _ => Part::Head,
         }
     }
@@ -370,6 +382,7 @@ impl Cache {
                 self.keys.iter().map(|(_, key)| key.version).fold(self.latest_deletion, Ord::max);
             *self = Cache {
                 stored: self.stored,
+                records_history: self.records_history,
                 budget: self.budget,
                 huge: self.huge,
                 max_request_memory: self.max_request_memory,

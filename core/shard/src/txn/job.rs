@@ -19,6 +19,7 @@ use tallyport_model::{
 use crate::{
     Effect, Leader,
     eval::plan::{Evaluation, Limits, Plan},
+    history::Origin,
     locks::{EXPIRY_PRIORITY, Lock, LockRequest, LockWaiter, Mode, Owner},
     mvcc::cache::{BlockedRequest, Cache, Stamp},
     txn::{
@@ -397,7 +398,7 @@ impl Leader {
             Task::Expire => return self.finish_expiry(attempt, plan, evaluation, &requests, clock),
             Task::FinalizeOutcome(Some(receipt)) => {
                 let stamp = self.stamp(clock);
-                plan.store_receipt(&receipt, stamp, &mut self.cache, &mut self.outbox);
+                self.store_receipt(attempt, &plan, &receipt, stamp, clock);
                 plan.finish(&mut self.cache);
                 ToCoordinator::OutcomeFinalized {
                     request_id: attempt.into(),
@@ -448,7 +449,8 @@ impl Leader {
         self.txn_records.note_commit(stamp.at);
         self.counters.commits += 1;
         self.delegated_sums.add(delegated, clock.now());
-        plan.commit(evaluation, requests, stamp, &mut self.cache, &mut self.outbox);
+        let origin = Origin { attempt: decide.txn_meta.attempt, peers: &decide.participants };
+        self.apply_writes(origin, plan, evaluation, requests, stamp, clock);
         self.note_emptied(plan);
         let receipt = match (decide.idempotency_key, decide.receipt_at) {
             (Some(idempotency_key), Some(to)) => Some(OwedReceipt {
@@ -460,7 +462,7 @@ impl Leader {
                 let outcome =
                     Outcome::Committed { outputs: outputs.clone(), memo: idempotency_key.memo };
                 let receipt = Receipt { fingerprint: idempotency_key.fingerprint, outcome };
-                plan.store_receipt(&receipt, stamp, &mut self.cache, &mut self.outbox);
+                self.store_receipt(decide.txn_meta.attempt, plan, &receipt, stamp, clock);
                 None
             }
             (None, _) => None,
@@ -554,7 +556,7 @@ impl Leader {
                 outcome: Outcome::Aborted(*fault),
             };
             let stamp = self.stamp(clock);
-            plan.store_receipt(&receipt, stamp, &mut self.cache, &mut self.outbox);
+            self.store_receipt(decide.txn_meta.attempt, plan, &receipt, stamp, clock);
             refusal = Refusal::Settled(Box::new(receipt));
         }
         let record = Record::refused(&refusal);

@@ -20,6 +20,7 @@ use tallyport_model::{
 use crate::{
     Effect, Leader,
     eval::plan::{Limits, Plan},
+    history::Origin,
     ids::BatchId,
     locks::{HolderStatus, LockHolder, LockId, LockRequest, Owner},
     mvcc::{
@@ -53,6 +54,13 @@ pub struct Intent {
     /// Its outcome, while it waits for its keys to be loaded or for room in the log.
     commit: Option<Commit>,
     loads: usize,
+}
+
+impl Intent {
+    /// Whether it may change this key.
+    pub fn writes(&self, key: &Blob) -> bool {
+        self.plan.steps.iter().any(|step| step.op.writes() && step.key == *key)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -238,11 +246,12 @@ impl Leader {
         let (plan, stamp) =
             (&intent.plan, Stamp { at: commit.at, now: clock.now(), certain_after: BatchId::NONE });
         let evaluation = plan.replay(&self.cache);
-        plan.commit(evaluation, &intent.requests, stamp, &mut self.cache, &mut self.outbox);
+        let origin = Origin { attempt, peers: &[intent.anchor] };
+        self.apply_writes(origin, plan, evaluation, &intent.requests, stamp, clock);
         self.locks.note_resolved(&intent.requests);
         self.note_emptied(plan);
         if let (Some(receipt), Some(_)) = (&commit.receipt, plan.receipt) {
-            plan.store_receipt(receipt, stamp, &mut self.cache, &mut self.outbox);
+            self.store_receipt(attempt, plan, receipt, stamp, clock);
         }
         self.acknowledge(attempt, intent.anchor, intent.participant, true);
         self.release_intent(attempt, intent);

@@ -55,6 +55,16 @@ impl Timeline {
         self.after(self.count_at(at))
     }
 
+    /// The values just before and just after the call that committed at `at`.
+    pub fn around(&self, at: Timestamp, call: usize) -> (&Value, &Value) {
+        let end = self.count_at(at);
+        let mut tied = (0..end).rev().take_while(|&place| self.versions[place].at == at);
+        match tied.find(|&place| self.versions[place].call == call) {
+            Some(place) => (self.after(place), self.after(place + 1)),
+            None => (self.after(end), self.after(end)),
+        }
+    }
+
     pub fn later_than(&self, at: Timestamp) -> &[Version] {
         &self.versions[self.count_at(at)..]
     }

@@ -65,6 +65,9 @@ impl Cache {
             Change::Put { row, value } | Change::Create { row, value } => (row, Some(value)),
             Change::Delete { row } | Change::DeleteAll { prefix: row } => (row, None),
         };
+        if row_keys::is_history(row) {
+            return Ok(None);
+        }
         if row.starts_with(row_keys::EXPIRIES) {
             self.expiry_index.add(row_keys::parse_expiry(row)?.0, batch);
             return Ok(None);

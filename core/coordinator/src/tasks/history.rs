@@ -1,0 +1,299 @@
+//! Requests about history, each as a few rounds of a [broadcast](super::broadcast).
+//!
+//! | request | rounds |
+//! |---|---|
+//! | `Configure` | Learn every clock, change the setting, and raise every clock above its start. |
+//! | `Changes` | Find the start, unless a cursor gives it. Then scan every shard, and merge. |
+//! | `Key` | Walk the key's records. Then follow their peers to the rest of each transaction. |
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tallyport_model::{
+    Clock, GroupId, Slot, Threshold, Timestamp,
+    control::ControlResponse,
+    coverage,
+    history::{
+        self, ChangeRecord, Cursor, FeedPage, HistoryAnswer, HistoryRequest, HistoryStatus,
+        KeyCursor, KeyQuery, Partition, Position, QueryResult, Selection, ShardQuery, ShardReport,
+        Start, Transaction,
+    },
+};
+
+/// About how many bytes of records one page of the feed has. Trades wait while a worker merges it.
+const FEED_BYTES: Threshold = Threshold::new(256 << 10, 600);
+/// However many shards there are, each may return this much.
+const LEAST_SHARD_BYTES: Threshold = Threshold::new(2 << 10, 150);
+/// A page of a key's history is halved until its records on any one shard are no larger than this.
+const KEY_BYTES: Threshold = Threshold::new(1 << 20, 500);
+
+pub type Queries = BTreeMap<GroupId, ShardQuery>;
+
+/// What a task does after a round.
+pub enum Next {
+    Ask(Queries),
+    Answer(HistoryAnswer),
+}
+
+pub struct HistoryTask {
+    shards: u16,
+    round: Round,
+    /// Whether it may have changed a shard's settings.
+    pub may_have_effect: bool,
+}
+
+/// The round that is in flight.
+enum Round {
+    /// The clocks, before this retention period is set.
+    Clocks(u32),
+    Configure,
+    Status,
+    Seek(Start, Partition),
+    Scan(Cursor, Partition, Start),
+    Walk(KeyQuery),
+    Gather(Box<Gather>),
+}
+
+/// The transactions on one page of a key's history, while their records are being collected.
+struct Gather {
+    /// Newest first. Each has the position of its transaction.
+    cursors: Vec<KeyCursor>,
+    has_more: bool,
+    /// The shards that are known to have records of each transaction, and whether they were asked.
+    sources: BTreeMap<(GroupId, Position), bool>,
+    parts: Vec<Transaction>,
+}
+
+impl HistoryTask {
+    pub fn start(request: HistoryRequest, shards: u16) -> (HistoryTask, Queries) {
+        let mut task = HistoryTask { shards, round: Round::Status, may_have_effect: false };
+        let queries = match request {
+            HistoryRequest::Configure(it) => task.ask_all(Round::Clocks(it), ShardQuery::Status),
+            HistoryRequest::Status => task.ask_all(Round::Status, ShardQuery::Status),
+            HistoryRequest::Changes(start, partition) => task.seek(start, partition),
+            HistoryRequest::Key(query) => {
+                let shard = Slot::of(&query.key).shard(shards);
+                task.round = Round::Walk(query.clone());
+                Queries::from([(shard, ShardQuery::Key(query))])
+            }
+        };
+        (task, queries)
+    }
+
+    /// Takes the reports of all the shards that were asked.
+    pub fn advance(
+        &mut self,
+        responses: impl Iterator<Item = ControlResponse>,
+        clock: &mut Clock,
+    ) -> Next {
+        let report = |response| match response {
+            ControlResponse::History(report) => *report,
+            _ => ShardReport { status: HistoryStatus::default(), result: QueryResult::None },
+        };
+        let reports: Vec<_> = responses.map(report).collect();
+        let status = reports.iter().map(|it| it.status).reduce(combine).unwrap_or_default();
+        // The ID of the next round then raises every shard's clock to the highest.
+        clock.observe(status.clock);
+        let results = reports.into_iter().map(|report| report.result);
+        match std::mem::replace(&mut self.round, Round::Status) {
+            Round::Clocks(seconds) => {
+                self.may_have_effect = true;
+                Next::Ask(self.ask_all(Round::Configure, ShardQuery::Configure(seconds)))
+            }
+            Round::Configure => Next::Ask(self.ask_all(Round::Status, ShardQuery::Status)),
+            Round::Status => Next::Answer(HistoryAnswer::Status(status)),
+            _ if status.retain_seconds == 0 => Next::Answer(HistoryAnswer::Off),
+            Round::Seek(..) | Round::Scan(..) if status.is_interrupted => {
+                Next::Answer(HistoryAnswer::Interrupted)
+            }
+            Round::Seek(start, partition) => match first_cursor(start, status, results) {
+                Some(cursor) => Next::Ask(self.scan(cursor, partition, start)),
+                None => Next::Answer(HistoryAnswer::TooOld),
+            },
+            Round::Scan(cursor, ..) if cursor.after.at > status.clock => {
+                Next::Answer(HistoryAnswer::Foreign)
+            }
+            Round::Scan(cursor, ..) if cursor.after >= Position::end_of(status.complete_after) => {
+                Next::Answer(HistoryAnswer::Changes(feed_page(cursor, status.clock, results)))
+            }
+            Round::Scan(_, _, Start::After(_)) => Next::Answer(HistoryAnswer::TooOld),
+            // The oldest records were deleted between the rounds.
+            Round::Scan(_, partition, start) => Next::Ask(self.seek(start, partition)),
+            Round::Walk(query) => {
+                let gather = Gather::new(&query, results, self.shards);
+                self.gather(Box::new(gather))
+            }
+            Round::Gather(mut gather) => {
+                gather.receive(results, status.kept_after, self.shards);
+                self.gather(gather)
+            }
+        }
+    }
+
+    fn ask_all(&mut self, round: Round, query: ShardQuery) -> Queries {
+        self.round = round;
+        (0..self.shards).map(|shard| (GroupId(shard), query.clone())).collect()
+    }
+
+    fn seek(&mut self, start: Start, partition: Partition) -> Queries {
+        let query = match start {
+            Start::After(cursor) => return self.scan(cursor, partition, start),
+            Start::Since(time) => ShardQuery::Seek(time),
+            Start::Oldest | Start::Now => ShardQuery::Status,
+        };
+        self.ask_all(Round::Seek(start, partition), query)
+    }
+
+    fn scan(&mut self, cursor: Cursor, partition: Partition, start: Start) -> Queries {
+        let share = FEED_BYTES.get() / usize::from(self.shards.max(1));
+        let max_bytes = share.max(LEAST_SHARD_BYTES.get()) as u32;
+        let selection = Selection::Partition(partition);
+        let query = ShardQuery::Scan { after: cursor.after, selection, max_bytes };
+        self.ask_all(Round::Scan(cursor, partition, start), query)
+    }
+
+    fn gather(&mut self, gather: Box<Gather>) -> Next {
+        let queries = gather.queries();
+        if queries.is_empty() {
+            return Next::Answer(gather.finish());
+        }
+        self.round = Round::Gather(gather);
+        Next::Ask(queries)
+    }
+}
+
+/// History reaches only as far back as it does on every shard.
+fn combine(a: HistoryStatus, b: HistoryStatus) -> HistoryStatus {
+    HistoryStatus {
+        retain_seconds: a.retain_seconds.min(b.retain_seconds),
+        kept_after: a.kept_after.max(b.kept_after),
+        complete_after: a.complete_after.max(b.complete_after),
+        complete_since: a.complete_since.max(b.complete_since),
+        is_interrupted: a.is_interrupted || b.is_interrupted,
+        clock: a.clock.max(b.clock),
+    }
+}
+
+/// The cursor for a start, unless history does not go back that far.
+fn first_cursor(
+    start: Start,
+    status: HistoryStatus,
+    results: impl Iterator<Item = QueryResult>,
+) -> Option<Cursor> {
+    let (at, not_before) = match start {
+        Start::After(cursor) => return Some(cursor),
+        Start::Oldest => (status.complete_after, None),
+        Start::Now => (status.clock, None),
+        Start::Since(time) if time < status.complete_since => return None,
+        Start::Since(time) => {
+            let start = |it| if let QueryResult::Start(at) = it { at } else { Timestamp(0) };
+            (results.map(start).min()?, Some(time))
+        }
+    };
+    Some(Cursor { after: Position::end_of(at.max(status.complete_after)), not_before })
+}
+
+/// Merges the shards' records, as far as all of the shards have given theirs.
+fn feed_page(
+    cursor: Cursor,
+    clock: Timestamp,
+    results: impl Iterator<Item = QueryResult>,
+) -> FeedPage {
+    let (mut parts, mut end) = (Vec::new(), Position::end_of(clock));
+    for result in results {
+        let (records, through) = records_of(result);
+        parts.extend(records.into_iter().map(|record| record.part));
+        end = end.min(through);
+    }
+    parts.retain(|part| part.position <= end);
+    let mut transactions = history::merge(parts);
+    if let Some(time) = cursor.not_before {
+        transactions.drain(..transactions.iter().take_while(|it| it.time < time).count());
+    }
+    let not_before = cursor.not_before.filter(|_| transactions.is_empty());
+    let next = Cursor { after: end.max(cursor.after), not_before };
+    FeedPage { transactions, next, head: Position::end_of(clock) }
+}
+
+fn records_of(result: QueryResult) -> (Vec<ChangeRecord>, Position) {
+    match result {
+        QueryResult::Records { records, through } => (records, through),
+        _ => Default::default(),
+    }
+}
+
+impl Gather {
+    fn new(
+        query: &KeyQuery,
+        mut results: impl Iterator<Item = QueryResult>,
+        shards: u16,
+    ) -> Gather {
+        let found = if let Some(QueryResult::Key(found)) = results.next() { found } else { vec![] };
+        let mut sources = BTreeMap::new();
+        for (cursor, peers) in &found {
+            let slots = peers.iter().copied().chain([Slot::of(&query.key)]);
+            sources.extend(slots.map(|slot| ((slot.shard(shards), cursor.before), false)));
+        }
+        let has_more = found.len() >= query.count.into();
+        let cursors = found.into_iter().map(|(cursor, _)| cursor).collect();
+        Gather { cursors, has_more, sources, parts: Vec::new() }
+    }
+
+    /// Asks each shard for the records that it has not been asked for yet.
+    fn queries(&self) -> Queries {
+        let mut wanted: BTreeMap<GroupId, Vec<Position>> = BTreeMap::new();
+        for (&(shard, position), _) in self.sources.iter().filter(|(_, was_asked)| !**was_asked) {
+            wanted.entry(shard).or_default().push(position);
+        }
+        let scan = |positions: Vec<Position>| ShardQuery::Scan {
+            after: positions[0].previous(),
+            selection: Selection::Only(positions),
+            max_bytes: KEY_BYTES.get() as u32,
+        };
+        wanted.into_iter().map(|(shard, positions)| (shard, scan(positions))).collect()
+    }
+
+    fn receive(
+        &mut self,
+        results: impl Iterator<Item = QueryResult>,
+        kept_after: Timestamp,
+        shards: u16,
+    ) {
+        let (mut peers, mut is_cut_short) = (BTreeSet::new(), false);
+        for (shard, result) in self.queries().into_keys().zip(results) {
+            let (records, through) = records_of(result);
+            let own = self.sources.iter_mut().filter(|((source, _), _)| *source == shard);
+            for ((_, position), was_asked) in own.filter(|(_, was_asked)| !**was_asked) {
+                *was_asked = *position <= through;
+                is_cut_short |= !*was_asked;
+            }
+            for ChangeRecord { part, peers: slots } in records {
+                peers.extend(slots.into_iter().map(|slot| (slot.shard(shards), part.position)));
+                self.parts.push(part);
+            }
+        }
+        peers.into_iter().for_each(|source| _ = self.sources.entry(source).or_insert(false));
+
+        // History ends at the first transaction of which some shard may no longer have its part.
+        let whole = self.cursors.iter().take_while(|it| it.before.at > kept_after).count();
+        if whole < self.cursors.len() {
+            self.keep_newest(whole, false);
+        } else if is_cut_short && whole > 1 {
+            coverage::reached("history: a page of a key's history is halved");
+            self.keep_newest(whole / 2, true);
+        }
+    }
+
+    fn keep_newest(&mut self, count: usize, has_more: bool) {
+        let dropped = self.cursors[count].before;
+        self.cursors.truncate(count);
+        self.has_more = has_more;
+        self.sources.retain(|(_, position), _| *position > dropped);
+        self.parts.retain(|part| part.position > dropped);
+    }
+
+    fn finish(mut self) -> HistoryAnswer {
+        let mut transactions = history::merge(self.parts);
+        transactions.reverse();
+        HistoryAnswer::Key(transactions, self.cursors.pop().filter(|_| self.has_more))
+    }
+}

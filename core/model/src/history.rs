@@ -1,0 +1,127 @@
+//! History: what each committed transaction changed, as a feed in commit order and for each key.
+//!
+//! Every shard keeps a [`ChangeRecord`] of its own part of each transaction. A coordinator reads
+//! those records from all shards, up to the lowest of their *resolved timestamps*, and [merges](merge)
+//! them into whole [`Transaction`]s. Nobody remembers a consumer: its [`Cursor`] is all of its state.
+
+mod cursor;
+mod messages;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::{
+    cursor::{Cursor, KeyCursor, Partition, Position, TimeBucket},
+    messages::*,
+};
+use crate::{
+    Blob, Slot,
+    request::{Outcome, Receipt},
+    step::UnixMillis,
+};
+
+/// What one transaction did on one shard. A shard may keep several records for one transaction.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeRecord {
+    /// The part of the transaction that this record holds. So a record begins with its position.
+    pub part: Transaction,
+    /// Where the other records are. The anchor names the participants, and they name the anchor.
+    pub peers: Vec<Slot>,
+}
+
+/// A transaction that committed, or an ID that was given another final outcome.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transaction {
+    /// Its place in the feed.
+    pub position: Position,
+    /// The wall time of its commit, by the latest of its shards' clocks. It orders nothing.
+    pub time: UnixMillis,
+    /// Its ID and the outcome that was stored under it, if it had an ID.
+    pub receipt: Option<(Blob, Receipt)>,
+    /// The keys that it wrote, each once.
+    pub keys: Vec<KeyChanges>,
+}
+
+/// All that one transaction did to one key.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyChanges {
+    /// The key's name.
+    pub key: Blob,
+    /// To be applied in order. Deletions come first, so the key never holds two kinds of value.
+    pub changes: Vec<Change>,
+    /// When the key was to expire before and after the transaction, if those differ.
+    pub expiry: Option<(Option<UnixMillis>, Option<UnixMillis>)>,
+    /// How many [buckets](TimeBucket) earlier the key's previous change is, or 0. Only shards use it.
+    pub previous: u64,
+}
+
+/// The net change to one string, field or member.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    /// What was changed.
+    pub target: Target,
+    /// How it was changed.
+    pub edit: Edit,
+}
+
+/// The part of a key that a [`Change`] is about.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Target {
+    /// The key's string. Deleting this deletes the key, whatever it holds.
+    Key,
+    /// A field of a hash.
+    Field(Blob),
+    /// A member of a set. While it exists, its value is empty.
+    Member(Blob),
+}
+
+/// How a value changed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Edit {
+    /// This was added to a counter, which is 0 if it is missing. Adds commute, so a shard may apply
+    /// them out of commit order, and does not know the counter's value at this transaction.
+    Add(i128),
+    /// The value was set or deleted.
+    Replace {
+        /// The old value.
+        before: OldValue,
+        /// The new value, or `None` if there is none.
+        after: Option<Blob>,
+    },
+}
+
+/// What a change replaced.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OldValue {
+    /// There was nothing.
+    Absent,
+    /// There was this.
+    Value(Blob),
+    /// There was something that was too large to keep, or the disk was full.
+    Omitted,
+}
+
+impl Transaction {
+    /// Whether it is a commit that had an ID or changed something. The rest only store outcomes.
+    pub fn is_visible(&self) -> bool {
+        match &self.receipt {
+            Some((_, receipt)) => matches!(receipt.outcome, Outcome::Committed { .. }),
+            None => self.keys.iter().any(|key| !key.changes.is_empty() || key.expiry.is_some()),
+        }
+    }
+}
+
+/// Joins records into transactions, in the order of the feed. A transaction is whole only if every
+/// shard has given all of its records up to that position.
+pub fn merge(mut parts: Vec<Transaction>) -> Vec<Transaction> {
+    parts.sort_by_key(|part| part.position);
+    parts.dedup_by(|part, whole| {
+        let is_same = part.position == whole.position;
+        if is_same {
+            whole.time = whole.time.max(part.time);
+            whole.receipt = whole.receipt.take().or(part.receipt.take());
+            whole.keys.append(&mut part.keys);
+        }
+        is_same
+    });
+    parts
+}

@@ -1,0 +1,149 @@
+//! What a client asks a coordinator about history, and what that coordinator asks the shards.
+
+use serde::{Deserialize, Serialize};
+
+use super::{ChangeRecord, Cursor, KeyCursor, Partition, Position, Transaction};
+use crate::{Blob, Slot, Timestamp, step::UnixMillis};
+
+/// A client's request to a coordinator.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum HistoryRequest {
+    /// Keep history for this many seconds. Zero turns it off, and deletes it.
+    Configure(u32),
+    /// Is history on, and how far back does it go?
+    Status,
+    /// The next transactions of the feed.
+    Changes(Start, Partition),
+    /// The transactions that wrote a key, newest first.
+    Key(KeyQuery),
+}
+
+/// Where to start reading the feed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Start {
+    /// At the oldest transaction that is kept.
+    Oldest,
+    /// After every transaction that has been acknowledged.
+    Now,
+    /// At the first transaction that committed at this wall time or later.
+    Since(UnixMillis),
+    /// Where an earlier answer left off.
+    After(Cursor),
+}
+
+/// A request for one page of a key's history.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyQuery {
+    /// The key.
+    pub key: Blob,
+    /// Where the last page left off, unless this is the first.
+    pub cursor: Option<KeyCursor>,
+    /// The most transactions to return.
+    pub count: u16,
+}
+
+/// A coordinator's answer to a [`HistoryRequest`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum HistoryAnswer {
+    /// What all of the shards' statuses come to.
+    Status(HistoryStatus),
+    /// A page of the feed.
+    Changes(FeedPage),
+    /// A page of a key's history, and where the next one begins unless this is the last.
+    Key(Vec<Transaction>, Option<KeyCursor>),
+    /// History is off, on some shard at least.
+    Off,
+    /// Some transactions after the start are no longer kept, or never were.
+    TooOld,
+    /// The cursor is ahead of every clock, so it comes from another cluster.
+    Foreign,
+    /// A shard was rebuilt and may have lost transactions. History must be enabled again.
+    Interrupted,
+}
+
+/// Whole transactions, in commit order. There may be none, even though more are to come.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedPage {
+    /// They include those that are not [visible](Transaction::is_visible).
+    pub transactions: Vec<Transaction>,
+    /// Where to go on.
+    pub next: Cursor,
+    /// Every transaction that was acknowledged before the request is at or before this.
+    pub head: Position,
+}
+
+/// The state of one shard's history, or of all of them together.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryStatus {
+    /// How long records are kept, or 0 if history is off.
+    pub retain_seconds: u32,
+    /// Records at or below this timestamp may be missing.
+    pub kept_after: Timestamp,
+    /// The feed cannot start before this. It is later than `kept_after` after a loss of data.
+    pub complete_after: Timestamp,
+    /// The earliest wall time at which the feed can start.
+    pub complete_since: UnixMillis,
+    /// Whether a shard has been rebuilt since history was last enabled.
+    pub is_interrupted: bool,
+    /// The leader's clock, or the highest of all.
+    pub clock: Timestamp,
+}
+
+/// A coordinator's question for a shard. The answer is a [`ShardReport`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ShardQuery {
+    /// See [`HistoryRequest::Configure`].
+    Configure(u32),
+    /// Only the status is wanted.
+    Status,
+    /// Find a timestamp a little before this wall time.
+    Seek(UnixMillis),
+    /// Return the first of the selected records that come after a position.
+    Scan {
+        /// Only later records are wanted.
+        after: Position,
+        /// Which of them.
+        selection: Selection,
+        /// They may be larger only if they are all at the very next position.
+        max_bytes: u32,
+    },
+    /// Find the transactions that wrote a key.
+    Key(KeyQuery),
+}
+
+/// The records that a scan is for.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Selection {
+    /// One share of the feed, up to the shard's resolved timestamp.
+    Partition(Partition),
+    /// Those of transactions that are known to have committed. The positions are in order.
+    Only(Vec<Position>),
+}
+
+/// A shard's answer to a [`ShardQuery`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardReport {
+    /// As it was after the result had been read, so it says whether anything was deleted meanwhile.
+    pub status: HistoryStatus,
+    /// What was found.
+    pub result: QueryResult,
+}
+
+/// What a shard found.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum QueryResult {
+    /// Nothing was to be read, or history is off.
+    None,
+    /// The answer to a `Seek`.
+    Start(Timestamp),
+    /// The answer to a `Scan`.
+    Records {
+        /// All of the selected records up to `through`.
+        records: Vec<ChangeRecord>,
+        /// No more will ever appear at or before this position.
+        through: Position,
+    },
+    /// The answer to a `Key`, newest first. Each has the cursor that follows it, whose position is
+    /// the transaction's own, and the [peers](ChangeRecord::peers) of its record.
+    Key(Vec<(KeyCursor, Vec<Slot>)>),
+}

@@ -1,0 +1,174 @@
+//! `HISTORY` and `CHANGES`: a key's past, and the feed of all committed transactions.
+
+mod json;
+
+use tallyport_model::{
+    codec,
+    history::{
+        Cursor, FeedPage, HistoryAnswer, HistoryRequest, HistoryStatus, KeyCursor, KeyQuery,
+        Partition, Start, Transaction,
+    },
+    request::{Answer, Request},
+    step::UnixMillis,
+};
+
+use super::command::{Command, Keys, Run::Alone, subcommand};
+use crate::{
+    client::{Awaited, Client},
+    error::{Error, Limit, Result, SYNTAX},
+    limits::MAX_KEY_BYTES,
+    reply::outcome::settled,
+    resp::{Arguments, integer},
+};
+
+pub const COMMANDS: &[Command] = &[
+    Command::new("history", -2, Keys::None, Alone(history)).doc(
+        "(KEY key [BEFORE cursor] [COUNT count] | ENABLE seconds | DISABLE | STATUS)",
+        "Returns the transactions that changed a key, or turns history on or off.",
+    ),
+    Command::new("changes", -1, Keys::None, Alone(changes)).doc(
+        "[AFTER cursor | SINCE time | NOW] [PART index count] [RAW]",
+        "Returns the next committed transactions, whole and in order.",
+    ),
+];
+
+/// How many transactions a page of a key's history has, unless the client says, and at most.
+const DEFAULT_COUNT: u16 = 20;
+const MAX_COUNT: u16 = 200;
+
+const BAD_CURSOR: &str = "ERR invalid cursor: give one that this command returned, unchanged";
+const FOREIGN_CURSOR: &str = "ERR invalid cursor: it was not made by this cluster";
+const OFF: &str = "NOHISTORY history is off; turn it on with `tallyport history enable`";
+const TOO_OLD: &str = "TOOOLD history does not go back that far, so transactions would be missed; \
+    start again from a backup or a later time";
+const INTERRUPTED: &str = "NOHISTORY a shard was recovered and may have lost transactions; \
+    run `tallyport history enable` to start a new feed";
+
+/// How the answer is to be shown.
+pub enum HistoryReply {
+    /// `OK`, if every shard now has this retention period.
+    Configured(u32),
+    Json,
+    /// The page as [`codec`] encodes it, for `tallyport backup`.
+    Raw,
+}
+
+fn history(client: &mut Client, arguments: Arguments) -> Result {
+    let (verb, rest) = subcommand(arguments);
+    let configure =
+        |seconds| (HistoryRequest::Configure(seconds), HistoryReply::Configured(seconds));
+    let (request, reply) = match (&verb[..], rest.len()) {
+        (b"key", 1..) => (HistoryRequest::Key(key_query(rest)?), HistoryReply::Json),
+        (b"status", 0) => (HistoryRequest::Status, HistoryReply::Json),
+        (b"disable", 0) => configure(0),
+        (b"enable", 1) => {
+            let seconds = integer(&rest[0])?.try_into().ok().filter(|&seconds| seconds > 0);
+            configure(seconds.ok_or("ERR the period is out of range")?)
+        }
+        (b"key" | b"status" | b"disable" | b"enable", _) => return Err(Error::arity("history")),
+        _ => return Err(Error::unknown_subcommand("HISTORY", &arguments[0])),
+    };
+    client.request(Request::History(Box::new(request)), Awaited::History(reply))
+}
+
+fn key_query(arguments: Arguments) -> Result<KeyQuery> {
+    if arguments[0].len() > MAX_KEY_BYTES {
+        return Err(Limit::Key.into());
+    }
+    let mut query = KeyQuery { key: arguments[0].into(), cursor: None, count: DEFAULT_COUNT };
+    for (name, value) in arguments.skip(1).pairs().ok_or(SYNTAX)? {
+        match &name.to_ascii_lowercase()[..] {
+            b"before" => query.cursor = Some(KeyCursor::parse(value).ok_or(BAD_CURSOR)?),
+            b"count" if integer(value)? > 0 => {
+                query.count = integer(value)?.min(MAX_COUNT.into()) as u16;
+            }
+            _ => return Err(SYNTAX.into()),
+        }
+    }
+    Ok(query)
+}
+
+fn changes(client: &mut Client, arguments: Arguments) -> Result {
+    let (mut start, mut partition, mut reply) = (None, Partition::WHOLE, HistoryReply::Json);
+    let mut words = arguments.iter();
+    while let Some(option) = words.next() {
+        let mut operand = || words.next().ok_or(SYNTAX);
+        match (&option.to_ascii_lowercase()[..], start) {
+            (b"after", None) => {
+                start = Some(Start::After(Cursor::parse(operand()?).ok_or(BAD_CURSOR)?));
+            }
+            (b"since", None) => start = Some(Start::Since(parse_time(operand()?)?)),
+            (b"now", None) => start = Some(Start::Now),
+            (b"part", _) => partition = parse_partition(operand()?, operand()?)?,
+            (b"raw", _) => reply = client.access.require_admin().map(|()| HistoryReply::Raw)?,
+            _ => return Err(SYNTAX.into()),
+        }
+    }
+    let request = HistoryRequest::Changes(start.unwrap_or(Start::Oldest), partition);
+    client.request(Request::History(Box::new(request)), Awaited::History(reply))
+}
+
+fn parse_time(text: &[u8]) -> Result<UnixMillis> {
+    let time = str::from_utf8(text).ok().and_then(|text| text.parse::<jiff::Timestamp>().ok());
+    let time = time.map(jiff::Timestamp::as_millisecond).or_else(|| integer(text).ok());
+    Ok(time.ok_or("ERR invalid time: write it as 2027-01-01T10:00:00Z, or in Unix milliseconds")?)
+}
+
+fn parse_partition(index: &[u8], count: &[u8]) -> Result<Partition> {
+    match (integer(index)?.try_into(), integer(count)?.try_into()) {
+        (Ok(index), Ok(count @ 1..)) if index <= count => Ok(Partition { index, count }),
+        _ => Err("ERR invalid part: number the N parts from 0 to N-1, or from 1 to N".into()),
+    }
+}
+
+pub fn reply(client: &mut Client, reply: HistoryReply, answer: Answer) -> Result {
+    let Answer::History(answer) = answer else { return settled(answer).map(drop) };
+    match (*answer, reply) {
+        (HistoryAnswer::Off, _) => return Err(OFF.into()),
+        (HistoryAnswer::TooOld, _) => return Err(TOO_OLD.into()),
+        (HistoryAnswer::Foreign, _) => return Err(FOREIGN_CURSOR.into()),
+        (HistoryAnswer::Interrupted, _) => return Err(INTERRUPTED.into()),
+        (HistoryAnswer::Status(status), HistoryReply::Configured(seconds)) => {
+            if status.retain_seconds != seconds || status.is_interrupted {
+                return Err("UNKNOWN the shards differ in their history; set it again".into());
+            }
+            client.replies.ok();
+        }
+        (HistoryAnswer::Status(status), _) => reply_with_status(client, status),
+        (HistoryAnswer::Changes(page), HistoryReply::Raw) => {
+            client.replies.bulk(codec::encode(&page));
+        }
+        (HistoryAnswer::Changes(FeedPage { transactions, next, head }), _) => {
+            client.replies.array(3);
+            client.replies.bulk(next.to_text());
+            reply_with_transactions(client, &transactions);
+            client.replies.bulk(Cursor::from(head).to_text());
+        }
+        (HistoryAnswer::Key(transactions, next), _) => {
+            client.replies.array(2);
+            client.replies.bulk_or_nil(next.map(|next| next.to_text()));
+            reply_with_transactions(client, &transactions);
+        }
+    }
+    Ok(())
+}
+
+fn reply_with_status(client: &mut Client, status: HistoryStatus) {
+    let state = match status {
+        HistoryStatus { retain_seconds: 0, .. } => "off",
+        HistoryStatus { is_interrupted: true, .. } => "interrupted",
+        _ => "on",
+    };
+    client.replies.map(3);
+    client.replies.entry("state", state);
+    client.replies.entry("retain_seconds", status.retain_seconds.to_string());
+    client.replies.bulk("since");
+    client.replies.bulk_or_nil((state == "on").then(|| json::time(status.complete_since)));
+}
+
+fn reply_with_transactions(client: &mut Client, transactions: &[Transaction]) {
+    let may_read = |key: &[u8]| client.access.may_read(key);
+    let lines: Vec<_> = transactions.iter().filter_map(|it| json::line(it, may_read)).collect();
+    client.replies.array(lines.len());
+    lines.iter().for_each(|line| client.replies.bulk(line));
+}

@@ -1,0 +1,105 @@
+//! A transaction as one line of JSON. docs/history.md describes the format.
+//!
+//! It is written directly, because a worker does this for every transaction of a feed.
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use tallyport_model::{
+    history::{Change, Cursor, Edit, OldValue, Target, Transaction},
+    step::UnixMillis,
+};
+
+/// The part of a transaction that a user may see, if there is any.
+pub fn line(transaction: &Transaction, may_read: impl Fn(&[u8]) -> bool) -> Option<Vec<u8>> {
+    let id = transaction.receipt.as_ref().map(|(id, _)| &**id);
+    let keys: Vec<_> = transaction.keys.iter().filter(|it| may_read(&it.key)).collect();
+    if !transaction.is_visible() || keys.is_empty() && !id.is_some_and(may_read) {
+        return None;
+    }
+    let mut json = Json(Vec::with_capacity(512));
+    json.raw(r#"{"id":"#).text(id);
+    json.raw(r#","time":""#).raw(&time(transaction.time));
+    json.raw(r#"","cursor":""#).raw(&Cursor::from(transaction.position).to_text());
+    json.raw(r#"","changes":["#);
+    for key in &keys {
+        key.changes.iter().for_each(|change| json.change(&key.key, change));
+    }
+    if keys.iter().any(|key| key.expiry.is_some()) {
+        json.raw(r#"],"expiries":["#);
+        for (key, (before, after)) in keys.iter().filter_map(|it| Some((&it.key, it.expiry?))) {
+            json.begin_entry(key).raw(r#","before":"#).number(before);
+            json.raw(r#","after":"#).number(after).raw("}");
+        }
+    }
+    json.raw(if keys.len() < transaction.keys.len() { r#"],"redacted":true}"# } else { "]}" });
+    Some(json.0)
+}
+
+/// A time in RFC 3339, always with milliseconds.
+pub fn time(time: UnixMillis) -> String {
+    format!("{:.3}", jiff::Timestamp::from_millisecond(time).unwrap_or_default())
+}
+
+struct Json(Vec<u8>);
+
+impl Json {
+    fn change(&mut self, key: &[u8], Change { target, edit }: &Change) {
+        self.begin_entry(key);
+        if let Target::Member(_) = target {
+            self.raw(r#","type":"set""#);
+        }
+        if let Target::Field(name) | Target::Member(name) = target {
+            self.raw(r#","field":"#).text(Some(name));
+        }
+        match edit {
+            Edit::Add(amount) => self.raw(r#","add":"#).number(Some(*amount)),
+            Edit::Replace { before, after } => {
+                self.raw(r#","before":"#);
+                match before {
+                    OldValue::Absent => self.text(None),
+                    OldValue::Value(value) => self.text(Some(value)),
+                    OldValue::Omitted => self.raw(r#"{"omitted":true}"#),
+                };
+                self.raw(r#","after":"#).text(after.as_deref())
+            }
+        };
+        self.raw("}");
+    }
+
+    /// Opens the next object of an array, with the key that it is about.
+    fn begin_entry(&mut self, key: &[u8]) -> &mut Json {
+        let separator = if self.0.ends_with(b"[") { "" } else { "," };
+        self.raw(separator).raw(r#"{"key":"#).text(Some(key))
+    }
+
+    /// A string if the bytes are UTF-8, and otherwise `{"base64":"..."}`.
+    fn text(&mut self, bytes: Option<&[u8]>) -> &mut Json {
+        let Some(mut rest) = bytes else { return self.raw("null") };
+        if str::from_utf8(rest).is_err() {
+            return self.raw(r#"{"base64":""#).raw(&BASE64_STANDARD.encode(rest)).raw(r#""}"#);
+        }
+        self.raw("\"");
+        while let Some(place) = rest.iter().position(|byte| matches!(byte, ..b' ' | b'"' | b'\\')) {
+            self.0.extend_from_slice(&rest[..place]);
+            match rest[place] {
+                control @ ..b' ' => {
+                    let digit = |value: u8| b"0123456789abcdef"[usize::from(value)];
+                    self.raw("\\u00").0.extend([digit(control >> 4), digit(control & 15)]);
+                }
+                quoted => self.0.extend([b'\\', quoted]),
+            }
+            rest = &rest[place + 1..];
+        }
+        self.0.extend_from_slice(rest);
+        self.raw("\"")
+    }
+
+    fn number(&mut self, number: Option<impl itoa::Integer>) -> &mut Json {
+        let mut digits = itoa::Buffer::new();
+        self.raw(number.map_or("null", |number| digits.format(number)))
+    }
+
+    fn raw(&mut self, text: &str) -> &mut Json {
+        self.0.extend_from_slice(text.as_bytes());
+        self
+    }
+}

@@ -1,0 +1,159 @@
+//! A shard's change log, from which come the change feed and each key's history.
+//!
+//! While history is on, every commit adds a [record] to the log entry that holds its writes.
+//! Records are ordinary rows, so elections, snapshots and restarts need to know nothing of them.
+//! One batch's records for one [`TimeBucket`] share a row, a *page*, so a trade adds bytes and
+//! hardly any rows. Pages are in order of bucket, however late an intent is resolved.
+//!
+//! | module | subject |
+//! |---|---|
+//! | [`record`] | what a commit records |
+//! | [`pages`] | writing pages, and loading them before or after the engine has them |
+//! | [`queries`] | serving requests, and the resolved timestamp |
+//! | [`scan`], [`seek`], [`key_walk`] | reading by position, by wall time and by key |
+//! | [`gc`] | deleting pages after the retention period |
+
+mod gc;
+mod key_walk;
+mod pages;
+mod queries;
+mod record;
+mod scan;
+mod seek;
+
+use serde::{Deserialize, Serialize};
+use tallyport_model::{
+    Clock, Instant, Timestamp,
+    codec::{self, Malformed},
+    history::{HistoryStatus, TimeBucket},
+    protocol::RequestId,
+    step::UnixMillis,
+};
+
+pub use self::record::{MAX_OLD_VALUE_BYTES, Origin, recorded_bytes};
+use self::{gc::Gc, pages::Pages, queries::Queries};
+use crate::{Leader, outbox::Outbox, row_keys};
+
+/// The part of the state that is logged. See [`HistoryStatus`] for most of the fields.
+#[derive(Default, Serialize, Deserialize)]
+struct Settings {
+    retain_seconds: u32,
+    /// The command that set `retain_seconds`, so that a late copy of an earlier one changes nothing.
+    set_by: RequestId,
+    kept_after: Timestamp,
+    complete_after: Timestamp,
+    complete_since: UnixMillis,
+    is_interrupted: bool,
+    /// The term of the last rebuild that interrupted history.
+    rebuilt_in: u64,
+    /// No page is in an earlier bucket. With `None`, there are no pages at all.
+    first_bucket: Option<TimeBucket>,
+}
+
+pub struct History {
+    settings: Settings,
+    pub pages: Pages,
+    queries: Queries,
+    gc: Gc,
+}
+
+impl History {
+    pub fn new(seed: u64) -> History {
+        let (settings, queries, gc) = Default::default();
+        History { settings, pages: Pages::new(seed), queries, gc }
+    }
+
+    pub fn recover(&mut self, row: &[u8]) -> Result<(), Malformed> {
+        codec::decode(row).map(|settings| self.settings = settings)
+    }
+
+    #[inline]
+    pub fn is_on(&self) -> bool {
+        self.settings.retain_seconds > 0
+    }
+
+    #[inline]
+    pub fn deadline(&self) -> Option<Instant> {
+        self.settings.first_bucket?;
+        self.queries.deadline().into_iter().chain(self.gc.deadline()).min()
+    }
+
+    fn status(&self, clock: &Clock) -> HistoryStatus {
+        let Settings { retain_seconds, kept_after, complete_after, is_interrupted, .. } =
+            self.settings;
+        let retained_since = clock.wall().saturating_sub(i64::from(retain_seconds) * 1000);
+        HistoryStatus {
+            retain_seconds,
+            kept_after,
+            complete_after: complete_after.max(kept_after),
+            complete_since: self.settings.complete_since.max(retained_since),
+            is_interrupted,
+            clock: clock.reading(),
+        }
+    }
+
+    /// Gives up the records at or below this timestamp, the newest of which has this wall time.
+    fn truncate(&mut self, through: Timestamp, time: UnixMillis, outbox: &mut Outbox) {
+        let settings = &mut self.settings;
+        settings.kept_after = settings.kept_after.max(through);
+        settings.complete_since = settings.complete_since.max(time.saturating_add(1));
+        outbox.put(row_keys::HISTORY, settings);
+    }
+
+    /// Makes history begin after all that has been written, because some of that has no record.
+    pub fn restart(&mut self, clock: &Clock, outbox: &mut Outbox) {
+        if self.is_on() {
+            self.truncate(clock.reading(), clock.wall(), outbox);
+        }
+    }
+}
+
+impl Leader {
+    /// Turns history on or off, or changes its retention period.
+    fn configure_history(&mut self, request_id: RequestId, seconds: u32, clock: &mut Clock) {
+        let (was_on, settings) = (self.history.is_on(), &mut self.history.settings);
+        // The reply carries this clock, so a command that seemed earlier is later when sent again.
+        clock.observe(settings.set_by.issued_at.max(settings.kept_after));
+        if request_id <= settings.set_by {
+            return;
+        }
+        (settings.retain_seconds, settings.set_by) = (seconds, request_id);
+        if std::mem::take(&mut settings.is_interrupted) {
+            (settings.complete_after, settings.complete_since) = (clock.reading(), clock.wall());
+        }
+        if was_on && seconds == 0 {
+            settings.kept_after = TimeBucket::of(clock.reading()).end();
+        } else if !was_on && seconds > 0 {
+            // Every commit that has been applied here is at or below the clock.
+            settings.kept_after = clock.reading();
+            settings.first_bucket.get_or_insert(TimeBucket::of(clock.reading()));
+            if self.txn_records.marks().highest_commit > Timestamp(0) {
+                settings.complete_since = clock.wall();
+            }
+        }
+        self.outbox.put(row_keys::HISTORY, settings);
+        self.cache.records_history = self.history.is_on();
+        self.history.gc.expedite();
+    }
+
+    /// Tells the leader that its shard was rebuilt from one replica in this term. It may have lost
+    /// transactions that consumers have seen, or its part of others, so the feed stops until an
+    /// operator enables history again. Repeating the call changes nothing.
+    pub fn note_rebuilt(&mut self, term: u64) {
+        let (is_on, settings) = (self.history.is_on(), &mut self.history.settings);
+        if settings.rebuilt_in < term {
+            (settings.rebuilt_in, settings.is_interrupted) = (term, is_on);
+            self.outbox.put(row_keys::HISTORY, settings);
+            self.outbox.expedite(self.outbox.open_batch());
+        }
+    }
+
+    /// Does what is due for queries and for the retention period.
+    #[inline]
+    pub(crate) fn tick_history(&mut self, clock: &Clock) {
+        if self.history.deadline().is_some_and(|due| due <= clock.now()) {
+            self.resume_history_queries(clock);
+            self.poll_history_gc(clock);
+        }
+    }
+}

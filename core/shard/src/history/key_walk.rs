@@ -1,0 +1,164 @@
+//! Finding the transactions that wrote one key, newest first.
+//!
+//! The walk starts from the key's version and its index rows, and follows the
+//! [chain](super::record) of its records. It reads only buckets in which the key was written, so its
+//! cost does not depend on how long the history is.
+
+use std::{cmp::Reverse, collections::BTreeSet};
+
+use tallyport_model::{
+    Blob, Slot, Threshold, Timestamp,
+    codec::{self, Malformed},
+    history::{ChangeRecord, KeyCursor, KeyQuery, Position, QueryResult, TimeBucket},
+    rows::Range,
+};
+
+use super::pages::{self, Item, Loaded};
+use crate::{
+    mvcc::header,
+    row_keys::{self, RowName, Space},
+};
+
+/// How many index rows, or pages of one bucket, one load asks for.
+const ROWS: Threshold = Threshold::new(64, 2);
+
+pub struct KeyWalk {
+    key: Blob,
+    head: RowName,
+    count: usize,
+    /// Only transactions between these are wanted.
+    kept_after: Timestamp,
+    before: Position,
+    /// The buckets still to be read, of those that a version or a record points to.
+    chained: BTreeSet<TimeBucket>,
+    /// The same for the index rows that have been loaded, and where the rest of those begin.
+    indexed: BTreeSet<TimeBucket>,
+    unloaded_index: Option<TimeBucket>,
+    loading: Loading,
+    /// The key's records in the bucket that is being read.
+    in_bucket: Vec<(Position, Vec<Slot>)>,
+    found: Vec<(KeyCursor, Vec<Slot>)>,
+}
+
+#[derive(Clone, Copy)]
+enum Loading {
+    Head,
+    Index,
+    Bucket(TimeBucket),
+}
+
+impl KeyWalk {
+    /// `cached` is the key's version, if its head is in memory. Returns the first rows to load too.
+    pub fn start(
+        KeyQuery { key, cursor, count }: KeyQuery,
+        cached: Option<Timestamp>,
+        kept_after: Timestamp,
+    ) -> (KeyWalk, Option<Range>) {
+        let needs_head = cursor.is_none() && cached.is_none();
+        let KeyCursor { before, buckets } = cursor.unwrap_or(KeyCursor {
+            before: Position::end_of(Timestamp(u64::MAX)),
+            buckets: cached.map(TimeBucket::of).into_iter().collect(),
+        });
+        let mut walk = KeyWalk {
+            head: row_keys::head(Space::Data, Slot::of(&key), &key),
+            key,
+            count: count.into(),
+            kept_after,
+            before,
+            chained: buckets.into_iter().collect(),
+            indexed: BTreeSet::new(),
+            unloaded_index: Some(TimeBucket::of(before.at)),
+            loading: Loading::Head,
+            in_bucket: Vec::new(),
+            found: Vec::new(),
+        };
+        let head = Blob::new(&walk.head);
+        let range = match needs_head {
+            true => Some(Range { from: head.clone(), prefix: head, limit: 1, heads: true }),
+            false => walk.next_range(),
+        };
+        (walk, range)
+    }
+
+    /// Takes the rows that it asked for, and says which to load next.
+    pub fn advance(&mut self, Loaded { rows, rest }: Loaded) -> Result<Option<Range>, Malformed> {
+        match self.loading {
+            Loading::Head => {
+                for row in rows.iter().filter(|row| *row.name == *self.head) {
+                    self.chained.insert(TimeBucket::of(header::decode(&row.value)?.0));
+                }
+            }
+            Loading::Index => {
+                for row in &rows {
+                    self.indexed.insert(row_keys::parse_history_index(&row.name)?);
+                }
+                let oldest = rest.and(self.indexed.first());
+                self.unloaded_index = oldest.and_then(|it| it.0.checked_sub(1)).map(TimeBucket);
+            }
+            Loading::Bucket(bucket) => {
+                for item in rows.iter().flat_map(pages::items) {
+                    if let Item::Record(record) = item? {
+                        self.examine(bucket, record)?;
+                    }
+                }
+                if let Some(rest) = rest {
+                    return Ok(Some(bucket_from(bucket, &rest)));
+                }
+                self.finish_bucket(bucket);
+            }
+        }
+        Ok(self.next_range())
+    }
+
+    pub fn finish(mut self) -> QueryResult {
+        self.found.truncate(self.count);
+        QueryResult::Key(self.found)
+    }
+
+    fn examine(&mut self, bucket: TimeBucket, record: &[u8]) -> Result<(), Malformed> {
+        // Searching the bytes is much cheaper than decoding them.
+        if memchr::memmem::find(record, &self.key).is_none() {
+            return Ok(());
+        }
+        let ChangeRecord { part, peers } = codec::decode(record)?;
+        let Some(own) = part.keys.iter().find(|it| it.key == self.key) else { return Ok(()) };
+        if own.previous > 0 {
+            self.chained.insert(TimeBucket(bucket.0.saturating_sub(own.previous)));
+        }
+        let is_change = !own.changes.is_empty() || own.expiry.is_some();
+        if is_change && part.position.at > self.kept_after && part.position < self.before {
+            self.in_bucket.push((part.position, peers));
+        }
+        Ok(())
+    }
+
+    fn finish_bucket(&mut self, bucket: TimeBucket) {
+        self.in_bucket.sort_by_key(|(position, _)| Reverse(*position));
+        let buckets: Vec<_> = self.chained.iter().copied().chain([bucket]).collect();
+        for (before, peers) in self.in_bucket.drain(..) {
+            self.found.push((KeyCursor { before, buckets: buckets.clone() }, peers));
+        }
+    }
+
+    fn next_range(&mut self) -> Option<Range> {
+        if self.found.len() >= self.count {
+            return None;
+        }
+        let newest = self.chained.last().max(self.indexed.last()).copied();
+        if let Some(unloaded) = self.unloaded_index.filter(|&it| Some(it) >= newest) {
+            self.loading = Loading::Index;
+            return Some(pages::index_rows_from(&self.head, unloaded, ROWS.get()));
+        }
+        let bucket = newest.filter(|&it| it >= TimeBucket::of(self.kept_after))?;
+        self.chained.remove(&bucket);
+        self.indexed.remove(&bucket);
+        self.loading = Loading::Bucket(bucket);
+        Some(bucket_from(bucket, &row_keys::history_bucket(bucket)))
+    }
+}
+
+/// The range of one bucket's pages, from this name on.
+fn bucket_from(bucket: TimeBucket, from: &[u8]) -> Range {
+    let prefix = Blob::new(&row_keys::history_bucket(bucket));
+    Range { prefix, ..pages::pages_from(from, ROWS.get()) }
+}

@@ -1,0 +1,205 @@
+//! Serving a coordinator's queries about history.
+//!
+//! A scan of the feed stops at the **resolved timestamp**, at or below which no record can still
+//! appear. That is a read like any other. It is below every open intent, this leader commits above its
+//! own clock, and the logged read-timestamp bound keeps every successor above it too.
+//!
+//! Writes never wait for a query, and a query leaves nothing behind once it is answered.
+
+use std::time::Duration;
+
+use slab::Slab;
+use tallyport_model::{
+    Clock, Instant, Timestamp,
+    codec::Malformed,
+    control::ControlResponse,
+    coverage,
+    history::{Position, QueryResult, Selection, ShardQuery, ShardReport},
+    protocol::Attempt,
+    rows::{Range, Row},
+};
+
+use super::{key_walk::KeyWalk, pages::PendingLoad, scan::Scan, seek::Seek};
+use crate::{Leader, context::Caller, ids::LoadFor};
+
+/// Further queries are dropped, and their coordinators ask again.
+const MAX_QUERIES: usize = 256;
+/// How often a query that cannot start looks again, and for how long.
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_WAIT: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Queries {
+    waiting: Vec<Waiting>,
+    next_poll: Instant,
+    running: Slab<Running>,
+}
+
+/// A query that must not miss the commits of some intents, and waits for those to end.
+struct Waiting {
+    caller: Caller,
+    query: ShardQuery,
+    intents: Vec<Attempt>,
+    arrived: Instant,
+}
+
+/// A query that has one load in flight.
+struct Running {
+    caller: Caller,
+    reader: Reader,
+    load: PendingLoad,
+}
+
+enum Reader {
+    Scan(Scan),
+    Seek(Seek),
+    Key(Box<KeyWalk>),
+}
+
+impl Queries {
+    pub fn deadline(&self) -> Option<Instant> {
+        (!self.waiting.is_empty()).then_some(self.next_poll)
+    }
+
+    /// A slow query is sent again, and must not be done twice.
+    fn has_room_for(&self, caller: Caller) -> bool {
+        let waiting = self.waiting.iter().map(|it| it.caller);
+        let mut callers = waiting.chain(self.running.iter().map(|(_, it)| it.caller));
+        self.waiting.len() + self.running.len() < MAX_QUERIES
+            && callers.all(|other| other.request_id != caller.request_id)
+    }
+}
+
+impl Leader {
+    pub(crate) fn query_history(&mut self, caller: Caller, query: ShardQuery, clock: &mut Clock) {
+        // An idle shard would otherwise hold the feed back for as long as its clock was behind.
+        clock.observe(caller.request_id.issued_at);
+        if let ShardQuery::Configure(seconds) = query {
+            self.configure_history(caller.request_id, seconds, clock);
+        }
+        if matches!(query, ShardQuery::Configure(_) | ShardQuery::Status) || !self.history.is_on() {
+            return self.report_history(caller, QueryResult::None, clock);
+        }
+        if self.history.queries.has_room_for(caller) {
+            let intents = self.intents_awaited_by(&query);
+            self.start_query(Waiting { caller, query, intents, arrived: clock.now() }, clock);
+        }
+    }
+
+    /// A transaction is acknowledged before its intents are resolved.
+    fn intents_awaited_by(&self, query: &ShardQuery) -> Vec<Attempt> {
+        let intents = self.intents.iter();
+        match query {
+            ShardQuery::Key(query) => {
+                let awaited = intents.filter(|(_, intent)| intent.writes(&query.key));
+                awaited.map(|(&attempt, _)| attempt).collect()
+            }
+            ShardQuery::Scan { selection: Selection::Only(positions), .. } => {
+                let is_chosen = |attempt: &Attempt| {
+                    positions.iter().any(|chosen| Position::of(*attempt, chosen.at) == *chosen)
+                };
+                intents.map(|(&attempt, _)| attempt).filter(is_chosen).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    pub(super) fn resume_history_queries(&mut self, clock: &Clock) {
+        for waiting in std::mem::take(&mut self.history.queries.waiting) {
+            if clock.now() < waiting.arrived + MAX_WAIT {
+                self.start_query(waiting, clock);
+            }
+        }
+    }
+
+    fn start_query(&mut self, mut waiting: Waiting, clock: &Clock) {
+        waiting.intents.retain(|attempt| self.intents.contains_key(attempt));
+        if !waiting.intents.is_empty() || !self.has_stored_inherited() {
+            coverage::reached("history: a query waits");
+            self.history.queries.next_poll = clock.now() + POLL_INTERVAL;
+            return self.history.queries.waiting.push(waiting);
+        }
+        let kept_after = self.history.settings.kept_after;
+        let (reader, range) = match waiting.query {
+            ShardQuery::Scan { after, selection, max_bytes } => {
+                let through = match &selection {
+                    Selection::Partition(_) => Position::end_of(self.resolved_timestamp(clock)),
+                    Selection::Only(positions) => positions.last().copied().unwrap_or_default(),
+                };
+                let scan = Scan::new(after, through, selection, max_bytes);
+                let range = scan.start();
+                (Reader::Scan(scan), range)
+            }
+            ShardQuery::Seek(time) => {
+                let seek = Seek::new(time, kept_after, self.resolved_timestamp(clock));
+                let range = seek.next_range();
+                (Reader::Seek(seek), range)
+            }
+            ShardQuery::Key(query) => {
+                let version = self.cache.version_of(&query.key);
+                let (walk, range) = KeyWalk::start(query, version, kept_after);
+                (Reader::Key(Box::new(walk)), range)
+            }
+            ShardQuery::Configure(_) | ShardQuery::Status => unreachable!("these read nothing"),
+        };
+        self.load_or_answer(waiting.caller, reader, range, clock).expect("it has read nothing");
+    }
+
+    /// Every commit at or below this has been applied here. It may be revealed only once the
+    /// read-timestamp bound covers it, as [`Leader::report_history`] makes sure.
+    pub(super) fn resolved_timestamp(&self, clock: &Clock) -> Timestamp {
+        // An attempt never commits below its start, whatever its anchor decides.
+        let starts = self.intents.keys().map(|attempt| attempt.start_ts.0.saturating_sub(1));
+        Timestamp(starts.fold(clock.reading().0, u64::min))
+    }
+
+    /// Takes the rows for a [`LoadFor::HistoryQuery`].
+    pub(crate) fn history_loaded(
+        &mut self,
+        index: u32,
+        rows: Vec<Row>,
+        clock: &Clock,
+    ) -> Result<(), Malformed> {
+        let Running { caller, mut reader, load } =
+            self.history.queries.running.remove(index as usize);
+        let loaded = load.finish(rows);
+        let range = match &mut reader {
+            Reader::Scan(scan) => scan.advance(loaded)?,
+            Reader::Seek(seek) => seek.advance(loaded)?,
+            Reader::Key(walk) => walk.advance(loaded)?,
+        };
+        self.load_or_answer(caller, reader, range, clock)
+    }
+
+    fn load_or_answer(
+        &mut self,
+        caller: Caller,
+        reader: Reader,
+        range: Option<Range>,
+        clock: &Clock,
+    ) -> Result<(), Malformed> {
+        if let Some(range) = range {
+            let entry = self.history.queries.running.vacant_entry();
+            let purpose = LoadFor::HistoryQuery(entry.key() as u32);
+            let load = self.history.pages.load(range, purpose, &mut self.outbox);
+            entry.insert(Running { caller, reader, load });
+            return Ok(());
+        }
+        let result = match reader {
+            Reader::Scan(scan) => scan.finish()?,
+            Reader::Seek(seek) => seek.finish(),
+            Reader::Key(walk) => walk.finish(),
+        };
+        self.report_history(caller, result, clock);
+        Ok(())
+    }
+
+    /// Answers once the log has committed all that was read, and a majority has confirmed this leader.
+    fn report_history(&mut self, caller: Caller, result: QueryResult, clock: &Clock) {
+        self.txn_records.cover(clock.reading(), &self.tuning, &mut self.outbox);
+        let open = self.outbox.open_batch();
+        let batch = if self.unlogged_bytes() > 0 { open } else { open.previous() };
+        let report = Box::new(ShardReport { status: self.history.status(clock), result });
+        self.outbox.send_confirmed(batch, caller.reply(ControlResponse::History(report)));
+    }
+}

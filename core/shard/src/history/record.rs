@@ -1,0 +1,202 @@
+//! What a commit records. Every write and every receipt goes through the two methods here, so none
+//! can be applied without its record.
+//!
+//! A key's records form a chain. Its head has its version, and each record points to the bucket of
+//! the version that it replaced. The chain misses two kinds of record, which get index rows instead:
+//! the last one before the key's head is deleted, and one that is applied after a newer one.
+
+use tallyport_model::{
+    Blob, Clock, Slot, Threshold, Timestamp, coverage,
+    history::{
+        Change, ChangeRecord, Edit, KeyChanges, OldValue, Position, Target, TimeBucket, Transaction,
+    },
+    integer,
+    protocol::Attempt,
+    request::Receipt,
+};
+
+use crate::{
+    Leader,
+    eval::plan::{Evaluation, Plan},
+    locks::LockRequest,
+    mvcc::{cache::Stamp, header::Value, key::Key, overlay::Overlay},
+    row_keys,
+};
+
+/// One record keeps no more old values than this. A few bytes of request can delete any amount.
+pub const MAX_OLD_VALUE_BYTES: Threshold = Threshold::new(4 << 20, 120);
+
+/// At least what recording this overlay adds to the log, apart from old values.
+pub fn recorded_bytes(key: &Key, overlay: &Overlay) -> usize {
+    // The key's name is in its record, and twice more for each of two index rows.
+    let names = 5 * (row_keys::row_overhead(&key.name) + row_keys::HISTORY_PAGE_OVERHEAD);
+    let size = |value: Option<&Blob>| 32 + value.map_or(0, |it| it.len());
+    // When a hash becomes a set, a field may be both deleted and created.
+    let copies = 1 + usize::from(key.meta.is_set != overlay.meta.is_set);
+    let fields = overlay.fields.iter().map(|(field, new)| field.name.len() + size(new.as_ref()));
+    names + size(overlay.value.text()) + copies * fields.sum::<usize>()
+}
+
+/// The transaction to which a write belongs.
+pub struct Origin<'a> {
+    pub attempt: Attempt,
+    /// See [`ChangeRecord::peers`].
+    pub peers: &'a [Slot],
+}
+
+impl Leader {
+    /// Makes an evaluation real, and records it if history is on.
+    #[inline]
+    pub(crate) fn apply_writes(
+        &mut self,
+        origin: Origin,
+        plan: &Plan,
+        evaluation: Evaluation,
+        requests: &[LockRequest],
+        stamp: Stamp,
+        clock: &Clock,
+    ) {
+        if self.is_recorded(stamp.at) {
+            self.record_writes(origin, plan, &evaluation, requests, stamp.at, clock);
+        }
+        plan.commit(evaluation, requests, stamp, &mut self.cache, &mut self.outbox);
+    }
+
+    /// Stores the outcome under the plan's ID, and records it if history is on.
+    #[inline]
+    pub(crate) fn store_receipt(
+        &mut self,
+        attempt: Attempt,
+        plan: &Plan,
+        receipt: &Receipt,
+        stamp: Stamp,
+        clock: &Clock,
+    ) {
+        if self.is_recorded(stamp.at) {
+            let receipt = plan.receipt.map(|id| (self.cache[id].name.clone(), receipt.clone()));
+            let (position, time) = (Position::of(attempt, stamp.at), clock.wall_at(stamp.at));
+            let part = Transaction { position, time, receipt, keys: Vec::new() };
+            self.history.pages.add_record(&ChangeRecord { part, peers: Vec::new() }, clock);
+        }
+        plan.store_receipt(receipt, stamp, &mut self.cache, &mut self.outbox);
+    }
+
+    #[inline]
+    fn is_recorded(&self, at: Timestamp) -> bool {
+        self.history.is_on() && at > self.history.settings.kept_after
+    }
+
+    fn record_writes(
+        &mut self,
+        Origin { attempt, peers }: Origin,
+        plan: &Plan,
+        evaluation: &Evaluation,
+        requests: &[LockRequest],
+        at: Timestamp,
+        clock: &Clock,
+    ) {
+        if plan.is_too_large_to_log(evaluation, &self.cache) {
+            // Only an intent from before history was enabled can be, and it must be applied.
+            return self.history.restart(clock, &mut self.outbox);
+        }
+        // Deleting is how a full disk is cured, so it must not copy what it deletes.
+        let mut allowance = if self.disk_is_full { 0 } else { MAX_OLD_VALUE_BYTES.get() };
+        let mut keys = Vec::new();
+        for (id, overlay) in plan.written(evaluation) {
+            let key = &self.cache[id];
+            let is_counter = |field: Option<&Blob>| plan.only_adds(requests, id, field);
+            keys.push(key_changes(key, overlay, at, is_counter, &mut allowance));
+            for at in unchained_versions(key, overlay, at) {
+                if at > self.history.settings.kept_after {
+                    let (head, bucket) = (key.row(), TimeBucket::of(at));
+                    self.history.pages.add_index_row(&head, bucket, clock, &mut self.outbox);
+                }
+            }
+        }
+        // An anchor that wrote nothing must still say where the rest of its transaction is.
+        if !keys.is_empty() || !peers.is_empty() {
+            let (position, time) = (Position::of(attempt, at), clock.wall_at(at));
+            let part = Transaction { position, time, receipt: None, keys };
+            self.history.pages.add_record(&ChangeRecord { part, peers: peers.to_vec() }, clock);
+        }
+    }
+}
+
+/// The timestamps to which nothing will point once this commit is applied to the key.
+fn unchained_versions(key: &Key, new: &Overlay, at: Timestamp) -> impl Iterator<Item = Timestamp> {
+    let version = key.version.max(at);
+    let is_late = TimeBucket::of(at) < TimeBucket::of(version);
+    if is_late {
+        coverage::reached("history: a change is recorded after a newer one");
+    }
+    is_late.then_some(at).into_iter().chain((new.value == Value::Missing).then_some(version))
+}
+
+/// The difference between a key and the overlay that is about to replace it.
+fn key_changes(
+    key: &Key,
+    new: &Overlay,
+    at: Timestamp,
+    is_counter: impl Fn(Option<&Blob>) -> bool,
+    allowance: &mut usize,
+) -> KeyChanges {
+    let mut changes = Vec::new();
+    let mut push = |target, before: Option<&[u8]>, after: Option<&Blob>, is_counter: bool| {
+        let amount = is_counter.then(|| difference(before, after)).flatten();
+        let edit = amount.map(Edit::Add).unwrap_or_else(|| Edit::Replace {
+            before: old_value(before, allowance),
+            after: after.cloned(),
+        });
+        changes.push(Change { target, edit });
+    };
+
+    // A string that is only given a new expiry time has not been written.
+    let (old_text, new_text) = (key.get(None), new.value.text());
+    let is_same = key.value == new.value && key.meta != new.meta;
+    if (old_text.is_some() || new_text.is_some()) && !is_same {
+        push(Target::Key, old_text, new_text, is_counter(None));
+    }
+    let target = |is_set, name: &Blob| match is_set {
+        true => Target::Member(name.clone()),
+        false => Target::Field(name.clone()),
+    };
+    for (field, after) in &new.fields {
+        let (name, after) = (&field.name, after.as_ref());
+        let mut before = key.get(Some(name)).filter(|_| !new.deletes_all_fields);
+        if before.is_some() && (after.is_none() || key.meta.is_set != new.meta.is_set) {
+            push(target(key.meta.is_set, name), before.take(), None, false);
+        }
+        if after.is_some() {
+            push(target(new.meta.is_set, name), before, after, is_counter(Some(name)));
+        }
+    }
+
+    // A large hash is deleted without being loaded, and so may a long string be.
+    let is_unloaded = matches!(key.value, Value::LongString { .. }) && key.value != new.value;
+    if new.deletes_all_fields || is_unloaded {
+        let edit = Edit::Replace { before: OldValue::Omitted, after: new_text.cloned() };
+        changes.retain(|change| change.target != Target::Key);
+        changes.insert(0, Change { target: Target::Key, edit });
+    }
+    changes.sort_by_key(|change| !matches!(change.edit, Edit::Replace { after: None, .. }));
+
+    let expires = [key.meta, new.meta].map(|meta| meta.expires.map(i64::from));
+    let previous = TimeBucket::of(at).0.saturating_sub(TimeBucket::of(key.version).0);
+    KeyChanges {
+        key: key.name.clone(),
+        changes,
+        expiry: (expires[0] != expires[1]).then_some((expires[0], expires[1])),
+        previous: if key.value == Value::Missing { 0 } else { previous },
+    }
+}
+
+fn difference(before: Option<&[u8]>, after: Option<&Blob>) -> Option<i128> {
+    Some(i128::from(integer(after?)?) - i128::from(before.map_or(Some(0), integer)?))
+}
+
+fn old_value(value: Option<&[u8]>, allowance: &mut usize) -> OldValue {
+    let Some(value) = value else { return OldValue::Absent };
+    let Some(left) = allowance.checked_sub(value.len()) else { return OldValue::Omitted };
+    *allowance = left;
+    OldValue::Value(value.into())
+}

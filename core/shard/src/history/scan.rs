@@ -1,0 +1,116 @@
+//! Reading records in order of position, for the feed or for chosen transactions.
+
+use tallyport_model::{
+    Blob, Threshold,
+    codec::{self, Malformed},
+    history::{Position, QueryResult, Selection, TimeBucket},
+    rows::Range,
+};
+
+use super::pages::{self, Item, Loaded};
+use crate::row_keys::{self, RowName};
+
+/// How many pages one load asks for, if all of them are wanted and if only some buckets are.
+const DENSE_ROWS: Threshold = Threshold::new(64, 3);
+const SPARSE_ROWS: Threshold = Threshold::new(8, 2);
+/// A scan of the feed ends after so many loads, so that its answer is never late.
+const MAX_LOADS: Threshold = Threshold::new(64, 2);
+
+pub struct Scan {
+    after: Position,
+    /// The last position that is wanted. It is lowered when the records would be too large.
+    through: Position,
+    selection: Selection,
+    max_bytes: usize,
+    /// Encoded records, in no order.
+    found: Vec<(Position, Blob)>,
+    loads: usize,
+}
+
+impl Scan {
+    pub fn new(after: Position, through: Position, selection: Selection, max_bytes: u32) -> Scan {
+        let max_bytes = max_bytes as usize;
+        Scan { after, through, selection, max_bytes, found: Vec::new(), loads: 0 }
+    }
+
+    /// The first pages to load, if any are needed.
+    pub fn start(&self) -> Option<Range> {
+        self.range_from(row_keys::history_bucket(TimeBucket::of(self.after.at)))
+    }
+
+    /// Takes some pages, and says which to load next.
+    pub fn advance(&mut self, Loaded { rows, rest }: Loaded) -> Result<Option<Range>, Malformed> {
+        for page in &rows {
+            let (bucket, _) = row_keys::parse_history_page(&page.name)?;
+            if self.first_wanted(bucket) != Some(bucket) {
+                continue;
+            }
+            for item in pages::items(page) {
+                let Item::Record(record) = item? else { continue };
+                let position = pages::position_of(record)?;
+                if self.wants(position) {
+                    self.found.push((position, record.into()));
+                }
+            }
+        }
+        self.keep_within_budget();
+        let Some(rest) = rest else { return Ok(None) };
+
+        // Only the buckets before the last page's are sure to be complete.
+        self.loads += 1;
+        let complete = Position::end_of(row_keys::parse_history_page(&rest)?.0.before());
+        let is_feed = matches!(self.selection, Selection::Partition(_));
+        if is_feed && self.loads >= MAX_LOADS.get() && complete > self.after {
+            self.through = self.through.min(complete);
+        }
+        Ok(self.range_from(rest))
+    }
+
+    pub fn finish(self) -> Result<QueryResult, Malformed> {
+        let within = self.found.iter().filter(|(position, _)| *position <= self.through);
+        let records = within.map(|(_, record)| codec::decode(record)).collect::<Result<_, _>>()?;
+        Ok(QueryResult::Records { records, through: self.through })
+    }
+
+    /// Drops the last transactions if the records are too large. An answer goes over its budget only
+    /// for the very next position, so a coordinator never holds a large record from every shard.
+    fn keep_within_budget(&mut self) {
+        self.found.sort_by_key(|(position, _)| *position);
+        let mut bytes = 0;
+        let excess = self.found.iter().find(|(position, record)| {
+            bytes += record.len();
+            bytes > self.max_bytes && position.previous() > self.after
+        });
+        if let Some(&(position, _)) = excess {
+            self.through = self.through.min(position.previous());
+            self.found.retain(|(kept, _)| *kept < position);
+        }
+    }
+
+    fn wants(&self, position: Position) -> bool {
+        (self.after < position && position <= self.through)
+            && match &self.selection {
+                Selection::Partition(_) => true,
+                Selection::Only(positions) => positions.binary_search(&position).is_ok(),
+            }
+    }
+
+    /// The first bucket from this one on that may have a record that is wanted.
+    fn first_wanted(&self, from: TimeBucket) -> Option<TimeBucket> {
+        let bucket = match &self.selection {
+            Selection::Partition(partition) => partition.first_from(from),
+            Selection::Only(positions) => {
+                let place = positions.partition_point(|it| TimeBucket::of(it.at) < from);
+                TimeBucket::of(positions.get(place)?.at)
+            }
+        };
+        (bucket <= TimeBucket::of(self.through.at)).then_some(bucket)
+    }
+
+    fn range_from(&self, name: RowName) -> Option<Range> {
+        let bucket = self.first_wanted(row_keys::history_bucket_of(&name)?)?;
+        let is_dense = matches!(self.selection, Selection::Partition(it) if it.count <= 1);
+        let limit = if is_dense { DENSE_ROWS } else { SPARSE_ROWS };
+        Some(pages::pages_from(&name.max(row_keys::history_bucket(bucket)), limit.get()))
+    }
+}
