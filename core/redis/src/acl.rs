@@ -186,11 +186,12 @@ impl Access {
             Request::Pin => Err(login.lacks("pin a snapshot of all keys")),
             Request::Unpin(_) | Request::Outages => Ok(()),
             Request::Control { .. } | Request::PinPartial { .. } => self.require_admin(),
-            // The reply leaves out the keys that the user may not read.
             Request::History(request) => match &**request {
                 HistoryRequest::Configure(_) => self.require_admin(),
+                // The reply leaves out the other keys that the user may not read.
                 HistoryRequest::Key(query) => login.may(Right::Read, &query.key),
-                HistoryRequest::Status | HistoryRequest::Changes(..) => Ok(()),
+                _ if reaches_all(&login.user, Right::Read) => Ok(()),
+                _ => Err(login.lacks("read the changes to all keys")),
             },
             Request::Continuation { request, .. } => self.examine_request(login, request),
             Request::Outcome { id } => login.may_settle(id),

@@ -12,7 +12,7 @@ use tallyport_model::{
 pub fn line(transaction: &Transaction, may_read: impl Fn(&[u8]) -> bool) -> Option<Vec<u8>> {
     let id = transaction.receipt.as_ref().map(|(id, _)| &**id);
     let keys: Vec<_> = transaction.keys.iter().filter(|it| may_read(&it.key)).collect();
-    if !transaction.is_visible() || keys.is_empty() && !id.is_some_and(may_read) {
+    if !transaction.is_visible() || keys.is_empty() && !transaction.keys.is_empty() {
         return None;
     }
     let mut json = Json(Vec::with_capacity(512));
