@@ -83,12 +83,12 @@ struct Run {
 }
 
 fn main() -> ExitCode {
-    let Err(error) = obey(Command::parse()) else { return ExitCode::SUCCESS };
+    let Err(error) = execute(Command::parse()) else { return ExitCode::SUCCESS };
     eprintln!("{error:#}");
     ExitCode::FAILURE
 }
 
-fn obey(command: Command) -> Result<()> {
+fn execute(command: Command) -> Result<()> {
     rlimit::increase_nofile_limit(u64::MAX)?;
     match command {
         Command::Run(run) => run.all(),

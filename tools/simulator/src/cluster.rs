@@ -31,7 +31,7 @@ use crate::{
     network::{Kind, Network},
     promise::{Promise, Verdict, ensure},
     rng::{SeededRng, Time, millis_of, wall_time},
-    setup::Setup,
+    setup::{Setup, client_address, peer_address},
     trace::{Trace, say},
 };
 
@@ -693,12 +693,4 @@ fn note_commits(request: &DiskRequest, history: &mut History, wall: UnixMillis, 
             }
         }
     }
-}
-
-pub fn client_address(index: usize) -> String {
-    format!("m{index}:6379")
-}
-
-pub fn peer_address(index: usize) -> String {
-    format!("m{index}:7379")
 }

@@ -15,12 +15,12 @@ use tallyport_model::{
 };
 
 use crate::{
-    cluster::client_address,
     machine::Machine,
     network::Storm,
     promise::{Promise, Verdict, Violation, ensure},
     rng::{millis, seconds},
     run::Run,
+    setup::client_address,
     steps::{add, answered, set},
     trace::say,
 };

@@ -21,87 +21,14 @@ use tallyport_model::{
 use tallyport_node::Input;
 
 use crate::{
-    cluster::client_address,
     disk::Lane,
+    fault_kinds::{Fault, Repair},
     network::Kind,
     rng::{millis, seconds},
     run::{Action, Run},
+    setup::client_address,
     trace::say,
 };
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Fault {
-    /// The process is killed, or the machine loses power.
-    Crash,
-    /// Every machine at once.
-    Blackout,
-    /// A polite stop and a restart.
-    Drain,
-    Pause,
-    Isolate,
-    /// Suspended, clock and all. It wakes still cut off and believing that it leads, with clients.
-    Zombie,
-    /// It hears the others but cannot be heard, or the reverse.
-    OneWay,
-    /// The machines fall into two sides.
-    Split,
-    /// Some links fail, each in one direction or both.
-    CutLinks,
-    SlowDisk,
-    FullDisk,
-    EmptyDisk,
-    /// An earlier copy of some node's files is started, in its place or beside it.
-    OldDisk,
-    /// One disk is damaged for good.
-    Damage,
-    /// Several disks, or all, seem damaged at about the same time. Then their nodes are restarted.
-    PassingDamage,
-    /// Every sync fails on several disks, or on all.
-    FailingSyncs,
-    Join,
-    Decommission,
-}
-
-impl Fault {
-    pub const ALL: [Fault; 22] = {
-        use Fault::*;
-        [
-            Crash,
-            Crash,
-            Pause,
-            Isolate,
-            Crash,
-            Blackout,
-            Zombie,
-            Zombie,
-            Drain,
-            Pause,
-            OneWay,
-            Split,
-            CutLinks,
-            SlowDisk,
-            FullDisk,
-            EmptyDisk,
-            OldDisk,
-            Damage,
-            PassingDamage,
-            FailingSyncs,
-            Join,
-            Decommission,
-        ]
-    };
-}
-
-/// The end of a fault.
-pub enum Repair {
-    Start(usize),
-    Reconnect(Vec<(usize, usize)>),
-    FreeSpace(usize),
-    /// The machine's disk syncs again.
-    Syncs(usize),
-    /// The machine's disk was sound after all, and its node is restarted.
-    Damage(usize),
-}
 
 const TRIGGER_MESSAGES: [Kind; 11] = {
     use Kind::*;

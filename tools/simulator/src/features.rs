@@ -5,7 +5,7 @@
 
 use tallyport_model::coverage;
 
-use crate::{faults::Fault, rng::SeededRng};
+use crate::{fault_kinds::Fault, rng::SeededRng};
 
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Features {

@@ -11,7 +11,7 @@
 //! | `run`, `setup`, `features`, `campaign` | the course of a run, what its seed draws, and running many seeds |
 //! | `cluster`, `machine`, `network`, `bandwidth`, `disk`, `cost` | the simulated shell and hardware |
 //! | `workload`, `sessions`, `statement`, `steps` | what clients send |
-//! | `faults` | the faults that are injected, at random or one at a time |
+//! | `fault_kinds`, `faults` | the faults that are injected, at random or one at a time |
 //! | `history`, `check`, `feed_audit`, `budgets`, `promise` | what clients saw, and whether the promises allow it |
 //! | `measure` | how many round trips, messages and packets a request costs |
 //! | `overload`, `disaster`, `restore`, `fuzz`, `scenarios` | overload, a lost majority, backups, bad input and scripted faults |
@@ -24,6 +24,7 @@ mod cluster;
 mod cost;
 mod disaster;
 mod disk;
+mod fault_kinds;
 mod faults;
 mod features;
 mod feed_audit;

@@ -17,10 +17,10 @@ use tallyport_model::{
 use tallyport_node::{Effect, Input, IntakeBudget, Worker};
 
 use crate::{
-    cluster::peer_address,
     cost::TurnCost,
     disk::{Contents, Disk},
     rng::{Time, seconds},
+    setup::peer_address,
 };
 
 pub const ANSWER_WITHIN: Duration = seconds(3);

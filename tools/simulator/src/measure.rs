@@ -4,7 +4,7 @@
 //! and nothing else. `simulate round-trips` and `simulate messages` print them.
 
 mod messages;
-mod metered_network;
+pub mod metered_network;
 mod requests;
 mod round_trips;
 

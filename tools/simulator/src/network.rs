@@ -13,7 +13,7 @@ use tallyport_model::{
 
 use crate::{
     bandwidth::{Capacity, LinkQueue},
-    measure::MeteredNetwork,
+    measure::metered_network::MeteredNetwork,
     rng::{SeededRng, Time, millis},
 };
 

@@ -16,17 +16,16 @@ use tallyport_node::Stop;
 
 use crate::{
     check,
-    cluster::{Cluster, Notice, client_address},
+    cluster::{Cluster, Notice},
     disk::Contents,
-    faults::disk_copies::Duplicate,
-    faults::{Fault, Repair},
+    fault_kinds::{Duplicate, Fault, Repair},
     features::Features,
     machine::Machine,
     network::Storm,
     promise::{Promise, Verdict, Violation, ensure},
     rng::{SeededRng, Time, millis, millis_of, seconds, wall_time},
     sessions::Connections,
-    setup::Setup,
+    setup::{Setup, client_address},
     statement::Statement,
     trace::{Trace, say},
     workload::Workload,
@@ -499,7 +498,9 @@ impl Run {
                     self.cluster.request(self.rng.pick(&running), request);
                 }
             }
-            Action::Statements(statements) => return self.send_statements(statements),
+            Action::Statements(statements) => {
+                return self.connections.send(statements, &mut self.cluster, &mut self.rng);
+            }
             Action::InjectFault
                 if self.cluster.now < self.storm_until && !self.faults.is_empty() =>
             {
@@ -518,7 +519,12 @@ impl Run {
 
     fn react(&mut self, notice: Notice) -> Verdict {
         match notice {
-            Notice::Ended(call) if let Some(verdict) = self.resume_session(call) => verdict?,
+            Notice::Ended(call)
+                if let Some(verdict) =
+                    self.connections.resume(call, &mut self.cluster, &mut self.rng) =>
+            {
+                verdict?
+            }
             Notice::Ended(call) => {
                 if let Some(Answer::Pinned(_)) = self.cluster.history.calls[call].answer() {
                     let held = millis(self.rng.pick(&[30, 500, 3000]));

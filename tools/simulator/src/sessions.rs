@@ -17,7 +17,6 @@ use crate::{
     machine::{ANSWER_WITHIN, Process},
     promise::{Verdict, ensure},
     rng::{SeededRng, millis_of, wall_time},
-    run::Run,
     statement::{Reply, Statement},
     trace::say,
 };
@@ -32,14 +31,6 @@ pub struct Connections {
     open: BTreeMap<usize, Connection>,
     /// The connection that waits for each call, and its session's name for that call.
     awaited: BTreeMap<usize, (usize, CallId)>,
-}
-
-impl Connections {
-    /// An exchange that is still to be answered by a node that is still running.
-    pub fn unanswered(&self, cluster: &Cluster) -> Option<usize> {
-        let live = self.open.values().filter(|connection| connection.process(cluster).is_some());
-        live.filter_map(|connection| Some(connection.unanswered.front()?.exchange)).next()
-    }
 }
 
 struct Connection {
@@ -65,15 +56,26 @@ struct Unanswered {
     replies: usize,
 }
 
-impl Run {
+impl Connections {
+    /// An exchange that is still to be answered by a node that is still running.
+    pub fn unanswered(&self, cluster: &Cluster) -> Option<usize> {
+        let live = self.open.values().filter(|connection| connection.process(cluster).is_some());
+        live.filter_map(|connection| Some(connection.unanswered.front()?.exchange)).next()
+    }
+
     /// Sends the statements together, on a connection that is open already or on a new one.
-    pub fn send_statements(&mut self, statements: Vec<Statement>) -> Verdict {
-        let Some(number) = self.choose_connection() else { return Ok(()) };
-        let connection = self.connections.open.get_mut(&number).expect("it was just chosen");
+    pub fn send(
+        &mut self,
+        statements: Vec<Statement>,
+        cluster: &mut Cluster,
+        rng: &mut SeededRng,
+    ) -> Verdict {
+        let Some(number) = self.choose(cluster, rng) else { return Ok(()) };
+        let connection = self.open.get_mut(&number).expect("it was just chosen");
         for statement in statements {
-            let (exchange, mut bytes) = (self.cluster.history.exchanges.len(), Vec::new());
+            let (exchange, mut bytes) = (cluster.history.exchanges.len(), Vec::new());
             let machine = connection.machine;
-            say!(self.cluster, "m{machine} connection {number} exchange {exchange} {statement:?}");
+            say!(cluster, "m{machine} connection {number} exchange {exchange} {statement:?}");
             if let Statement::Unordered(is_on) = statement {
                 connection.is_unordered = is_on;
             }
@@ -81,37 +83,41 @@ impl Run {
             connection.unread.extend(bytes);
             let end = connection.bytes_read + connection.unread.len() as u64;
             connection.unanswered.push_back(Unanswered { exchange, end, read_at: None, replies });
-            self.cluster.history.exchanges.push(Exchange::new(
+            cluster.history.exchanges.push(Exchange::new(
                 number,
                 statement,
                 connection.is_unordered,
             ));
         }
-        self.drive(number)
+        self.drive(number, cluster, rng)
     }
 
     /// Gives an ended call's answer to its session. There is no verdict if no session made the call.
-    pub fn resume_session(&mut self, call: usize) -> Option<Verdict> {
-        let (number, id) = self.connections.awaited.remove(&call)?;
-        let answer = self.cluster.history.answer_for_session(call);
-        let (Some(connection), Some(answer)) = (self.connections.open.get_mut(&number), answer)
-        else {
+    pub fn resume(
+        &mut self,
+        call: usize,
+        cluster: &mut Cluster,
+        rng: &mut SeededRng,
+    ) -> Option<Verdict> {
+        let (number, id) = self.awaited.remove(&call)?;
+        let answer = cluster.history.answer_for_session(call);
+        let (Some(connection), Some(answer)) = (self.open.get_mut(&number), answer) else {
             return Some(Ok(()));
         };
         connection.session.respond(id, Response::Answer(answer));
-        Some(self.drive(number))
+        Some(self.drive(number, cluster, rng))
     }
 
     /// A node that is paused reads nothing, so its clients are left out.
-    fn choose_connection(&mut self) -> Option<usize> {
-        let (open, cluster) = (&mut self.connections.open, &self.cluster);
+    fn choose(&mut self, cluster: &Cluster, rng: &mut SeededRng) -> Option<usize> {
+        let open = &mut self.open;
         let shares = cluster.setup.features.pipelines;
         open.retain(|_, it| it.process(cluster).is_some() && (shares || !it.unanswered.is_empty()));
-        let place = self.rng.below(SHARED_CONNECTIONS);
-        let shared = open.iter().rev().nth(place).filter(|_| shares && self.rng.chance(0.97));
+        let place = rng.below(SHARED_CONNECTIONS);
+        let shared = open.iter().rev().nth(place).filter(|_| shares && rng.chance(0.97));
         let machine = match shared {
             Some((_, connection)) => connection.machine,
-            None => self.rng.pick(&cluster.in_service()),
+            None => rng.pick(&cluster.in_service()),
         };
         let process = cluster.machines[machine].process.as_ref();
         let process = process.filter(|process| process.paused_until <= cluster.now)?;
@@ -122,7 +128,7 @@ impl Run {
         let connection = Connection {
             session: Session::new(number as u64),
             machine,
-            worker: self.rng.bits() as usize,
+            worker: rng.bits() as usize,
             clock_origin: process.clock.origin,
             unread: VecDeque::new(),
             bytes_read: 0,
@@ -135,22 +141,22 @@ impl Run {
     }
 
     /// Reads, runs and writes a connection, as a server does, until it has nothing more to do.
-    fn drive(&mut self, number: usize) -> Verdict {
-        let Connections { open, awaited } = &mut self.connections;
-        let (connection, cluster) = (open.get_mut(&number).expect("it is open"), &mut self.cluster);
+    fn drive(&mut self, number: usize, cluster: &mut Cluster, rng: &mut SeededRng) -> Verdict {
+        let Connections { open, awaited } = self;
+        let connection = open.get_mut(&number).expect("it is open");
         let Some(process) = connection.process(cluster) else { return Ok(()) };
         let (now, wall) =
             (process.clock.read(cluster.now), wall_time(cluster.now) + process.wall_error);
         let resumed = process.clock.read(process.paused_until);
         loop {
-            let has_read = connection.read(now, &mut self.rng);
+            let has_read = connection.read(now, rng);
             while let Some((id, call)) = connection.session.poll(now) {
                 match call {
                     Call::Moment => {
                         for exchange in connection.exchanges_of(id) {
                             cluster.history.exchanges[exchange].wall = millis_of(wall);
                         }
-                        let moment = Moment { now, wall, serial: self.rng.bits() };
+                        let moment = Moment { now, wall, serial: rng.bits() };
                         connection.session.respond(id, Response::Moment(moment));
                     }
                     Call::Request(request) => {

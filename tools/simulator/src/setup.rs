@@ -179,3 +179,11 @@ fn shrunken_tuning(rng: &mut SeededRng) -> Tuning {
     }
     all
 }
+
+pub fn client_address(index: usize) -> String {
+    format!("m{index}:6379")
+}
+
+pub fn peer_address(index: usize) -> String {
+    format!("m{index}:7379")
+}

@@ -6,7 +6,7 @@ use clap::{Subcommand, ValueEnum, builder::ArgPredicate::IsPresent, value_parser
 use serde::{Deserialize, Serialize};
 use tallyport_client::CredentialOptions;
 
-use crate::economy::mix::MixOptions;
+use crate::economy::mix::shape::MixOptions;
 
 /// Load, run and check the benchmark workloads
 #[derive(clap::Args, Debug)]

@@ -9,19 +9,12 @@ use std::time::Duration;
 use tallyport_model::placement::{AdminAnswer, AdminRequest};
 
 use crate::{
-    faults::{Fault, Repair},
+    fault_kinds::{Duplicate, Fault, Repair},
     promise::{Verdict, Violation},
     rng::{millis, seconds},
     run::{Action, Run},
     trace::say,
 };
-
-/// Two machines that have the files of one node.
-#[derive(Debug, Clone, Copy)]
-pub struct Duplicate {
-    pub original: usize,
-    pub copy: usize,
-}
 
 impl Run {
     pub fn copy_disk(&mut self, index: usize) {

@@ -11,10 +11,10 @@ use tallyport_model::{
 };
 
 use crate::{
-    cluster::client_address,
     promise::{Promise, Verdict, Violation, ensure},
     rng::{millis, seconds},
     run::Run,
+    setup::client_address,
     steps::{answered, set},
     trace::say,
 };

@@ -10,7 +10,7 @@
 //! - bystanders pay each other in fixed pairs, so a snapshot of a pair always has the same sum.
 
 mod counter;
-mod shape;
+pub mod shape;
 
 use std::sync::atomic::{AtomicI64, AtomicU32, AtomicU64, Ordering::Relaxed};
 
@@ -30,7 +30,6 @@ use crate::{
     wire::{Cluster, Command, Ending, Kind, Reply, Word, number},
 };
 use counter::Counter;
-pub use shape::MixOptions;
 use shape::{Shape, Step};
 
 const PLAYER: u8 = b'm';
