@@ -20,7 +20,7 @@ mod tests;
 
 use std::{net::SocketAddr, sync::Arc};
 
-use tallyport_model::{Instant, request::Request};
+use tallyport_model::{Instant, consistency::Consistency, request::Request, verify};
 
 use crate::{
     acl::{Access, Policy},
@@ -194,6 +194,17 @@ impl Session {
     /// Whether the last reply has been sent, and the connection should be closed.
     pub fn is_finished(&self) -> bool {
         self.client.closing && !self.is_waiting() && self.output().is_empty()
+    }
+
+    /// Checks that the session's state is consistent. It walks the whole pipeline, so it is for tests.
+    pub fn verify(&self) -> Consistency {
+        let Client { call, awaited, async_requests, .. } = &self.client;
+        verify!(call.is_none() || awaited.is_some(), "nothing waits for the call {call:?}");
+        verify!(
+            async_requests.len() == 0 || self.pipeline.is_empty(),
+            "ASYNC commands overlap with commands that must be answered in order"
+        );
+        self.pipeline.verify()
     }
 
     /// Ends the session. The node must make the request, if there is one, and drop its answer.

@@ -15,7 +15,7 @@ use crate::{
     cluster::Cluster,
     history::Exchange,
     machine::{ANSWER_WITHIN, Process},
-    promise::{Verdict, ensure},
+    promise::{Promise, Verdict, ensure},
     rng::{SeededRng, millis_of, wall_time},
     statement::{Reply, Statement},
     trace::say,
@@ -175,6 +175,9 @@ impl Connections {
                     call => panic!("no simulated command makes {call:?}"),
                 }
             }
+            let broken =
+                |detail| Promise::Consistent.broken(format!("connection {number}: {detail}"));
+            connection.session.verify().map_err(broken)?;
             if !has_read && connection.session.output().is_empty() {
                 return Ok(());
             }

@@ -12,6 +12,7 @@
 
 mod batch;
 mod key_order;
+mod verify;
 
 use std::{
     cmp::Reverse,

@@ -169,6 +169,7 @@ impl Node {
                 }
             }
             session.written(session.output().len());
+            session.verify().expect("a session stays consistent whatever it is sent");
         }
         worker.turn(now, &mut |group, query| self.disk.try_load(group, query));
         for effect in worker.effects().collect::<Vec<_>>() {

@@ -89,6 +89,11 @@ impl Pipeline {
         self.batching.in_flight
     }
 
+    /// The plain commands that have left their batch, and wait their turn to be refused.
+    pub(super) fn refused(&self) -> impl Iterator<Item = Sequence> {
+        self.batching.refused.iter().map(|&Reverse(sequence)| sequence)
+    }
+
     /// The commands of the batch in flight.
     pub fn batch_sources(&self) -> impl Iterator<Item = Source> {
         self.plain_entries().take(self.batch_len()).map(|entry| entry.source)
