@@ -29,6 +29,9 @@ use network::Network;
 
 pub const MEMORY_MIB: u64 = 512;
 const LITTLE_MEMORY_MIB: u64 = 16;
+/// Outgoing connections take their ephemeral ports on 127.0.0.1, so on this address none of them can
+/// take a node's port while the node is down. Only Linux has it without being told to.
+const HOST: &str = if cfg!(target_os = "linux") { "127.0.0.2" } else { "127.0.0.1" };
 const PORTS: std::ops::Range<u16> = 24_500..24_980;
 /// A node's ports are these far apart: for clients, for peers, and for its proxy.
 const MAX_NODES: u16 = 20;
@@ -304,7 +307,7 @@ impl Cluster {
     }
 
     fn address(&self, node: usize, kind: u16) -> String {
-        format!("127.0.0.1:{}", self.first_port + kind * MAX_NODES + node as u16)
+        format!("{HOST}:{}", self.first_port + kind * MAX_NODES + node as u16)
     }
 
     fn client(&self, node: usize) -> Client {
@@ -338,7 +341,7 @@ fn reserve_ports() -> Option<(u16, File)> {
             File::create(std::env::temp_dir().join(format!("tallyport-faults-{first}.lock")))
                 .ok()?;
         lock.try_lock().ok()?;
-        let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
+        let is_free = |port| TcpListener::bind((HOST, port)).is_ok();
         (first..first + 3 * MAX_NODES).all(is_free).then_some((first, lock))
     })
 }
