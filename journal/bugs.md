@@ -808,3 +808,11 @@ None of these could be caused by a client. The tests are `tools/simulator/tests/
 - **Cause.** The later request joined a call for the same ID, whose reply from the anchor had been delayed. It was given an answer that was older than itself.
 - **Fix.** When a call ends with an outcome, the copies that joined it share one more read of the receipt.
 - **Test.** `a_copy_that_joins_a_call_is_not_told_an_outcome_that_has_since_expired`.
+
+## A slow disk went unnoticed beside very fast ones
+
+- **Symptom.** Simulator, seed 90022154 at `74021df`: a node whose syncs took 50 ms still led a shard after 5 seconds.
+- **Cause.** The first guess, that its neighbours wrote too little to be compared with it, was wrong: they wrote as much as it did. Their syncs took 50 µs, and a worker reads the time once a turn, so most were timed at zero. A total of zero was reported as no measurement.
+- **Fix.** A timed write counts as at least a microsecond. That changes every run, so the fix was also tried switched on only from the start of this fault, which keeps the seed's run. The node was then found slow after 2.0 s.
+  The gap that was first guessed is closed too. If no neighbour writes half as much, their times are scaled up by the ratio of the loads.
+- **Test.** `a_write_that_takes_no_measurable_time_is_reported`, and `a_disk_is_slow_beside_disks_that_write_little_if_its_load_cannot_explain_it`.

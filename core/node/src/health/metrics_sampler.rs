@@ -66,7 +66,9 @@ impl MetricsSampler {
 
     pub fn note_appended(&mut self, group: GroupId, write: u64, now: Instant) {
         if let Some((.., asked)) = self.timed_write.take_if(|it| it.0 == group && it.1 <= write) {
-            let seconds = (now - asked).as_secs_f64();
+            // A write that ends within the clock's reading is still a measurement. Without it a fast
+            // disk would report nothing, and a slow neighbour could be compared with nobody.
+            let seconds = (now - asked).max(Duration::from_micros(1)).as_secs_f64();
             self.sync_seconds.0 += seconds;
             self.sync_seconds.1 += seconds * seconds;
         }
@@ -210,6 +212,16 @@ mod tests {
         }
         let metrics = sampler.sample(now, true, || Duration::ZERO).expect("there were writes");
         assert!(metrics.sync > Some(Duration::from_millis(150).into()), "{metrics:?}");
+    }
+
+    #[test]
+    fn a_write_that_takes_no_measurable_time_is_reported() {
+        let mut sampler = MetricsSampler::default();
+        sampler.sample(Instant(0), true, || Duration::ZERO);
+        sampler.timed_write = Some((GroupId(0), 1, Instant(5)));
+        sampler.note_appended(GroupId(0), 1, Instant(5));
+        let metrics = sampler.sample(Instant(200_000_000), true, || Duration::ZERO);
+        assert!(metrics.is_some_and(|metrics| metrics.sync.is_some()), "{metrics:?}");
     }
 
     /// What is reported after each peer was sent so many packets, of which so many were repeats.

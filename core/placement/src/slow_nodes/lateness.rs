@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use tallyport_model::{
     Instant,
-    health::{Cause, Micros, NodeMetrics, Slowness},
+    health::{Cause, NodeMetrics, Slowness},
 };
 
 /// A round trip is late if it exceeds twice the other neighbours' by this much.
@@ -167,12 +167,16 @@ fn has_fixed_delay(sample: Sample, others: &[Sample]) -> bool {
         && spread(&sample) <= 2 * usual + SPREAD_MARGIN
 }
 
-/// A disk is compared only with those that are given at least half as much to write.
+/// A disk is compared with those that are given at least half as much to write. If there are none,
+/// the others' times are scaled up by how much less they write, which is the most that load explains.
 fn late_syncs(sample: Sample, others: &[Sample], own: NodeMetrics) -> Option<Slowness> {
     let measured = sample.metrics.sync?;
     let loads = others.iter().map(|other| other.metrics).chain([own]);
-    let comparable = loads.filter(|metrics| metrics.log_rate >= sample.metrics.log_rate / 2);
-    let usual = median(comparable.filter_map(|metrics| metrics.sync).map(Micros::get))?;
+    let syncs = loads.filter_map(|metrics| Some((metrics.sync?.get(), metrics.log_rate)));
+    let log_rate = sample.metrics.log_rate;
+    let comparable = syncs.clone().filter(|&(_, rate)| rate >= log_rate / 2).map(|(sync, _)| sync);
+    let scaled = syncs.filter_map(|(sync, rate)| Some(sync * log_rate.checked_div(rate)?));
+    let usual = median(comparable).or_else(|| median(scaled))?;
     // The write was timed by a worker, so the worker's own stalls are part of it.
     let limit = 3 * usual + SYNC_MARGIN + sample.delay_from_work() + sample.metrics.paused.get();
     (measured.get() > limit).then_some(Slowness {

@@ -140,6 +140,20 @@ fn a_disk_is_slow_only_beside_disks_that_write_as_much() {
 }
 
 #[test]
+fn a_disk_is_slow_beside_disks_that_write_little_if_its_load_cannot_explain_it() {
+    let mut cluster = Detectors::of(&Harness::formed(3));
+    let load = |sync, log_rate| NodeMetrics {
+        sync: Some(millis(sync).into()),
+        log_rate,
+        ..NodeMetrics::default()
+    };
+    cluster.loads.fill(load(1, 1 << 20));
+    cluster.loads[0] = load(100, 10 << 20);
+    cluster.run(seconds(5));
+    assert_eq!(cluster.found_slow(), [(0, Cause::Disk)]);
+}
+
+#[test]
 fn a_node_that_alone_retransmits_is_slow_although_its_pings_are_on_time() {
     let found = |usual, sending_bulk| {
         let mut cluster = Detectors::of(&Harness::formed(5));
