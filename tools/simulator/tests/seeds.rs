@@ -1,4 +1,7 @@
 //! Seeds for every build: a few unoptimised, and thousands in release. `simulate run` does more.
+//!
+//! A seed's run changes with the code, so seeds that once failed are not kept. `scripts/mutants` plants
+//! their bugs again instead.
 
 use tallyport_simulator::{Report, STUCK_AFTER, run_seeds, simulate};
 
@@ -48,13 +51,4 @@ fn a_seed_always_gives_the_same_run() {
         assert_eq!(simulate(seed, None), simulate(seed, None), "seed {seed}");
     }
     assert_ne!(simulate(100, None).digest, simulate(101, None).digest);
-}
-
-/// Each of these once found a bug in `journal/bugs.md`. A change to the core moves every run, so
-/// the bugs also have tests of their own, beside the code that had them.
-#[test]
-fn seeds_that_once_failed() {
-    [5, 21, 167, 280, 1200, 1692, 1831, 2200, 3822, 7759, 12439, 47455, 82966]
-        .into_iter()
-        .for_each(|seed| assert_passed(seed, simulate(seed, None)));
 }
