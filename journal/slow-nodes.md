@@ -169,3 +169,10 @@ follower is no longer promoted. Commits need only a majority, and the log that i
 Merging this detector's pings and peer table with the link monitor's was considered, and not built. The two share only a timestamp that the answer repeats.
 The link monitor pings any member, only while it is silent, through relays, on a connection that nothing can delay. This detector pings a few neighbours all the time, behind their requests, so as to measure the queue.
 Their tables have no field in common, so one prober would have to keep both sets of rules, or lose one of those properties.
+
+A second reader looked for a smaller merge that would leave less code, and also built none:
+
+- **One table.** The monitor has an entry only for a peer that is silent, which may be any member. The detector has one only for a neighbour, and forgets its history when it falls silent. A merged entry would be an enum of the two.
+- **One ping message.** It would save about ten lines, but would need a field to choose the connection, and a relay would have to drop the padding and the metrics.
+- **Finding silence from the detector's pings.** They cover at most twelve neighbours, and a coordinator needs a path to every leader, so the workers' own notes of silence would have to stay.
+- **One hysteresis.** A direct link returns after an unbroken run of answers, and a slow node after a hold-down that doubles. A relay costs little and a change of leaders costs much, so neither rule suits the other.
