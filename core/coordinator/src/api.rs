@@ -18,6 +18,10 @@ pub trait Directory: Send + Sync {
     fn shards(&self) -> u16;
     /// The nodes that hold the shard, the likeliest leader first.
     fn replicas(&self, shard: GroupId) -> Vec<NodeId>;
+    /// Whether the coordinator runs on this node. It only decides whom a read asks.
+    fn is_local(&self, _node: NodeId) -> bool {
+        false
+    }
 }
 
 /// Something that the worker must do for the coordinator.

@@ -60,6 +60,12 @@ impl TaskContext {
         self.routes.reach(shard, self.tuning.leader_ttl, now, &mut self.effects)
     }
 
+    /// As [`TaskContext::reach`], but a shard that was never tried is presumed to have a leader.
+    pub fn reach_or_presume(&mut self, shard: GroupId, now: Instant) -> bool {
+        self.routes.presume_leader(shard);
+        self.reach(shard, now)
+    }
+
     /// Whether nothing suggests that the shard has lost its leader. If something does, it is pinged.
     pub fn reach_unless_suspected(&mut self, shard: GroupId, now: Instant) -> bool {
         self.routes.reach_unless_suspected(shard, &self.tuning, now, &mut self.effects)

@@ -269,6 +269,15 @@ impl Coordinator {
                     self.drive(index, Some((shard, message)), clock);
                 }
             }
+            ToCoordinator::LeaderAck { request_id, ack } => {
+                let Some(&index) = self.current.get(&request_id) else { return };
+                let Task::Read(read) = &mut self.calls[index].task else { return };
+                // An ack that comes before its leader's reply changes nothing yet.
+                if !read.receive_ack(shard, ack) {
+                    return;
+                }
+                self.drive(index, None, clock);
+            }
             ToCoordinator::Prepared { attempt, .. } | ToCoordinator::Decided { attempt, .. } => {
                 routes.heard(shard, from.node, false, now);
                 routes.note_majority(shard, now);

@@ -7,10 +7,13 @@
 //! Many silent shards suggest a choked network, which leader pings would keep choked. So they
 //! share the leader pings that a few would get.
 
+mod followers;
+
 use std::{sync::Arc, time::Duration};
 
 use tallyport_model::{Address, Endpoint, GroupId, Instant, NodeId, coverage, protocol::ToShard};
 
+use self::followers::Followers;
 use crate::{Directory, Effect, Tuning};
 
 /// Pings stop when no request has wanted the shard for this long.
@@ -55,6 +58,7 @@ struct Route {
     slow_until: Instant,
     /// Until when its disks are taken to be full.
     full_until: Instant,
+    followers: Followers,
 }
 
 /// When and under which leader a message left.
@@ -67,6 +71,7 @@ pub struct Sent {
 impl Routes {
     pub fn set_directory(&mut self, directory: Arc<dyn Directory>) {
         self.routes.resize(directory.shards().into(), Route::default());
+        self.routes.iter_mut().for_each(|route| route.followers.forget_order());
         self.directory = Some(directory);
     }
 
@@ -122,10 +127,16 @@ impl Routes {
             let recently = if route.was_leaderless { Duration::ZERO } else { tuning.leader_ttl };
             return self.reach(shard, recently, now, effects);
         }
+        self.presume_leader(shard);
+        self.reach(shard, Duration::MAX, now, effects)
+    }
+
+    /// Takes a shard that has never been tried to be led where the map says.
+    pub fn presume_leader(&mut self, shard: GroupId) {
+        let route = &self.routes[usize::from(shard.0)];
         if route.is_untried() && route.leader.is_none() {
             self.routes[usize::from(shard.0)].leader = self.replicas(shard).first().copied();
         }
-        self.reach(shard, Duration::MAX, now, effects)
     }
 
     /// This node's own replica of the shard knows of no leader.

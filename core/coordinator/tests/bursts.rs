@@ -44,8 +44,12 @@ fn serve_burst(trickle: u64) -> (u64, u64) {
         for effect in coordinator.effects().collect::<Vec<_>>() {
             match effect {
                 Effect::Send { message: ToShard::Read { request_id, at, .. }, .. } => {
-                    let reading =
-                        ReadResult { at, newest: Timestamp(0), outputs: Some(Vec::new()) };
+                    let reading = ReadResult {
+                        at,
+                        newest: Timestamp(0),
+                        outputs: Some(Vec::new()),
+                        required_ack: None,
+                    };
                     let reply = ToCoordinator::Read { request_id, result: Ok(reading) };
                     coordinator.receive(leader, reply, Pressure(0), &mut clock);
                 }

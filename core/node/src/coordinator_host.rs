@@ -20,6 +20,7 @@ const LOCATE_TIMEOUT: Duration = Duration::from_millis(100);
 
 pub(crate) struct CoordinatorHost {
     pub coordinator: Coordinator,
+    node: NodeId,
     endpoint: Endpoint,
     map: Option<Arc<ShardMap>>,
     is_draining: bool,
@@ -28,15 +29,22 @@ pub(crate) struct CoordinatorHost {
 }
 
 /// The shard map, as much of it as the coordinator may know.
-struct Routes(Arc<ShardMap>);
+struct Routes {
+    map: Arc<ShardMap>,
+    node: NodeId,
+}
 
 impl Directory for Routes {
     fn shards(&self) -> u16 {
-        self.0.shards
+        self.map.shards
     }
 
     fn replicas(&self, group: GroupId) -> Vec<NodeId> {
-        self.0.nodes_of(group)
+        self.map.nodes_of(group)
+    }
+
+    fn is_local(&self, node: NodeId) -> bool {
+        node == self.node
     }
 }
 
@@ -44,6 +52,7 @@ impl CoordinatorHost {
     pub fn new(config: &Config, incarnation: u64) -> CoordinatorHost {
         CoordinatorHost {
             coordinator: Coordinator::new(incarnation, config.tuning.coordinator.clone()),
+            node: config.node,
             endpoint: Endpoint::Coordinator(config.index),
             map: None,
             is_draining: false,
@@ -52,7 +61,7 @@ impl CoordinatorHost {
     }
 
     pub fn set_map(&mut self, map: &Arc<ShardMap>) {
-        self.coordinator.set_routes(Arc::new(Routes(map.clone())));
+        self.coordinator.set_routes(Arc::new(Routes { map: map.clone(), node: self.node }));
         self.map = Some(map.clone());
     }
 

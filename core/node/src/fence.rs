@@ -6,6 +6,7 @@
 use tallyport_model::{
     Address, ClusterId, Endpoint, Message, NodeId, coverage,
     placement::{self, Role, ShardMap},
+    protocol::{Confirmation, ToShard},
 };
 
 use crate::router::Router;
@@ -22,6 +23,15 @@ impl Fence {
         let lost = map.members.iter().filter(|(_, member)| member.role == Role::Lost);
         self.lost = lost.map(|(&node, _)| node).collect();
         self.cluster = Some(map.cluster);
+    }
+
+    /// A read's coordinator may not know that the follower which it has asked is lost.
+    pub fn distrust_lost_follower(&self, message: &mut ToShard) {
+        if let ToShard::Read { confirmation, .. } = message
+            && matches!(confirmation, Confirmation::FollowerAsked(node) if self.lost.contains(node))
+        {
+            *confirmation = Confirmation::ReadIndex;
+        }
     }
 
     /// Whether the message must be dropped. If so, its sender is told why, which stops that node.

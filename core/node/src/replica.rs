@@ -16,7 +16,7 @@ use tallyport_model::{
     coverage,
     disk::{DiskCompletion, DiskCondition},
     placement::{Assignment, LeaderStatus, Participation, StallCause},
-    protocol::{ToCoordinator, ToShard},
+    protocol::{Confirmation, ToCoordinator, ToShard},
     replication, verify,
 };
 use tallyport_replication::{Effect as RaftEffect, Group, Report as RaftReport};
@@ -186,8 +186,12 @@ impl Replica {
         }
         self.note_caller(from);
         if let Some(leader) = self.leader_state.leader_mut() {
-            if let Some(leader_ack) = message.leader_ack() {
-                leader_ack.take_if(|leader_ack| !self.raft.is_confirmed_by(*leader_ack));
+            if let ToShard::Read { confirmation, .. } = &mut message {
+                let required = match *confirmation {
+                    Confirmation::FollowerAsked(node) => self.raft.required_ack(node),
+                    Confirmation::ReadIndex | Confirmation::AckRequired(_) => None,
+                };
+                *confirmation = required.map_or(Confirmation::ReadIndex, Confirmation::AckRequired);
             }
             if ctx.step_limiter.admits(&message, ctx.router.now()) {
                 leader.receive(from, message, &mut ctx.router.clock);

@@ -12,7 +12,7 @@ use tallyport_model::{
     disk::{DiskCompletion, DiskEvent, Recovered},
     health::PacketCount,
     placement::{self, Redirect, Topology},
-    protocol::ToCoordinator,
+    protocol::{ToCoordinator, ToShard},
 };
 
 use crate::{
@@ -191,18 +191,6 @@ impl Worker {
             self.status_reporter.deadline(),
         ];
         Some(deadlines.into_iter().flatten().min()?.max(now))
-    }
-
-    /// Spares a leader a ReadIndex round. If this is a read or a `CheckStatus` on its way to
-    /// another node, and this worker follows that shard's leader, the follower's acknowledgement is
-    /// attached. Calling it is optional.
-    pub fn attach_leader_ack(&self, envelope: &mut Envelope) {
-        if let (Endpoint::Group(shard), Message::Shard(message)) =
-            (envelope.to.endpoint, &mut envelope.message)
-            && let Some(leader_ack) = message.leader_ack()
-        {
-            *leader_ack = self.replica_set.get(shard).and_then(|replica| replica.raft.leader_ack());
-        }
     }
 
     /// Where cluster-mode clients should send each shard's commands. It is `None` until the node
@@ -395,10 +383,20 @@ impl Worker {
         match (from.endpoint, to.endpoint, message) {
             // The commit protocol and reads.
             (
+                Endpoint::Coordinator(_),
+                Endpoint::Group(shard),
+                Message::Shard(ToShard::LeaderAckRequest { request_id }),
+            ) => {
+                let ack = self.replica_set.get(shard).and_then(|replica| replica.raft.leader_ack());
+                let reply = ToCoordinator::LeaderAck { request_id, ack };
+                ctx.router.send(to.endpoint, from, Message::Coordinator(reply));
+            }
+            (
                 Endpoint::Coordinator(_) | Endpoint::Group(_),
                 Endpoint::Group(shard),
-                Message::Shard(message),
+                Message::Shard(mut message),
             ) if shard != GroupId::MAP => {
+                self.fence.distrust_lost_follower(&mut message);
                 self.status_reporter.note_change();
                 ctx.metrics_sampler.note_request();
                 match self.replica_set.touch(shard) {

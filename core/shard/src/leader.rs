@@ -193,12 +193,14 @@ impl Leader {
             ToShard::FinalizeOutcome { request_id, id, receipt, time_left } => {
                 self.finalize_outcome(requester(time_left), request_id, &id, receipt, clock)
             }
-            ToShard::Read { request_id, at, pass, large, leader_ack, steps, time_left } => {
+            ToShard::Read { request_id, at, pass, large, confirmation, steps, time_left } => {
                 let deadline = time_left.deadline(now);
                 let request =
-                    ReadRequest { from, request_id, at, pass, large, leader_ack, deadline };
+                    ReadRequest { from, request_id, at, pass, large, confirmation, deadline };
                 self.read(request, steps, clock);
             }
+            // The worker answers this for any replica.
+            ToShard::LeaderAckRequest { .. } => {}
             ToShard::Release { attempt } => self.abort(attempt, clock),
             ToShard::Resolve { attempt, anchor, participant, commit } => {
                 self.resolve(attempt, anchor, participant, commit, clock);

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use tallyport_model::{
     Timestamp, codec,
-    protocol::{LeaderAck, ToCoordinator},
+    protocol::ToCoordinator,
     rows::{Change, Changes},
 };
 
@@ -146,17 +146,6 @@ impl Outbox {
 
     pub fn send_confirmed(&mut self, batch: BatchId, effect: Effect) {
         let round = self.ask_for_round();
-        self.send_after_round(round, batch, effect);
-    }
-
-    /// As [`Outbox::send_confirmed`], unless a leader ack has done a round's work already.
-    pub fn send_with_leader_ack(
-        &mut self,
-        leader_ack: Option<LeaderAck>,
-        batch: BatchId,
-        effect: Effect,
-    ) {
-        let round = if leader_ack.is_some() { RoundId::NONE } else { self.ask_for_round() };
         self.send_after_round(round, batch, effect);
     }
 

@@ -511,16 +511,12 @@ impl Cluster {
                 say!(self, "m{index} admin answer {answer:?}");
                 self.notices.push_back(Notice::Admin(ticket, answer));
             }
-            Effect::Send(mut envelope) if envelope.next_hop() == machine.node => {
+            Effect::Send(envelope) if envelope.next_hop() == machine.node => {
                 let worker = process.owner(envelope.to.endpoint);
-                // A leader's word for itself proves nothing, and a zombie must see that.
-                process.threads[usize::from(worker)].worker.attach_leader_ack(&mut envelope);
                 self.observe_within(index, &envelope);
                 self.post(index, worker, Input::Envelope(envelope));
             }
-            Effect::Send(mut envelope) => {
-                let owner = usize::from(process.owner(envelope.to.endpoint));
-                process.threads[owner].worker.attach_leader_ack(&mut envelope);
+            Effect::Send(envelope) => {
                 let next_hop = envelope.next_hop();
                 if let Some(to) = self.route(index, next_hop) {
                     self.send(index, to, Some(next_hop), &envelope)?;

@@ -34,6 +34,8 @@ pub enum Kind {
     OutcomeFinalized,
     Read,
     Reading,
+    LeaderAckRequest,
+    LeaderAck,
     Routing,
     Replication,
     Placement,
@@ -58,6 +60,8 @@ impl Kind {
             Message::Coordinator(ToCoordinator::Decided { .. }) => Kind::Decided,
             Message::Coordinator(ToCoordinator::OutcomeFinalized { .. }) => Kind::OutcomeFinalized,
             Message::Coordinator(ToCoordinator::Read { .. }) => Kind::Reading,
+            Message::Shard(ToShard::LeaderAckRequest { .. }) => Kind::LeaderAckRequest,
+            Message::Coordinator(ToCoordinator::LeaderAck { .. }) => Kind::LeaderAck,
             Message::Shard(_)
             | Message::Coordinator(_)
             | Message::LeaderTransfer(_)

@@ -4,14 +4,22 @@
 //! The first pass reads at this coordinator's clock. Every shard also reports the newest commit on
 //! the keys asked for, which includes any that was acknowledged before the read began. If one is
 //! later than the first pass's timestamp, a second and last pass reads at that.
+//!
+//! A first pass is good only if its leaders had no successors when it began. The coordinator
+//! [asks a follower](follower_checks) of each shard while it asks the leader, so that costs no time.
+
+mod follower_checks;
 
 use tallyport_model::{
     Clock, GroupId, Timestamp, coverage,
-    protocol::{ReadPass, Refusal, RequestId, ToCoordinator, ToShard},
+    protocol::{
+        Confirmation, LeaderAck, ReadPass, ReadResult, Refusal, RequestId, ToCoordinator, ToShard,
+    },
     request::Answer,
     step::{Output, Reason, Step},
 };
 
+use self::follower_checks::FollowerChecks;
 use crate::{
     admission::Resource, context::TaskContext, deadline::Deadline, progress::Progress,
     shard_batches::ShardBatches,
@@ -25,6 +33,7 @@ pub struct Read {
     /// The snapshot's timestamp.
     at: Timestamp,
     first_pass: bool,
+    follower_checks: FollowerChecks,
     /// The newest commit that any shard has reported on these keys.
     newest: Timestamp,
     /// Whether a shard no longer had the versions at `at`.
@@ -44,6 +53,7 @@ impl Read {
             request_id: None,
             at: zero,
             first_pass: true,
+            follower_checks: FollowerChecks::default(),
             newest: zero,
             too_old: false,
             sizes: Vec::new(),
@@ -61,6 +71,16 @@ impl Read {
     ) -> Progress {
         let now = clock.now();
 
+        // Use the replies that followers have confirmed, and ask again where they have not.
+        while let Some((index, reading)) = self.follower_checks.take_confirmed() {
+            if let Some(progress) = self.accept(index, reading, context, clock) {
+                return progress;
+            }
+        }
+        while let Some(index) = self.follower_checks.take_failed(&mut context.routes, now) {
+            self.shard_batches.batches[index].sent = None;
+        }
+
         // Large replies are only measured at first. Once all their sizes are known, the read starts
         // again, and it does so whenever it has lost its permit.
         if self.large_bytes.is_none() && self.is_sized() {
@@ -72,12 +92,12 @@ impl Read {
         }
         if self.large_bytes.is_some() && !has_permit {
             (self.request_id, self.first_pass, self.too_old) = (None, true, false);
-            self.shard_batches.reset();
+            self.reset();
         }
 
         // The read needs a leader for each shard, time, and a permit if its replies are large.
         let mut missing = self.shard_batches.batches.iter().filter(|batch| batch.outputs.is_none());
-        if let Some(batch) = missing.find(|batch| !context.reach(batch.shard, now)) {
+        if let Some(batch) = missing.find(|batch| !context.reach_or_presume(batch.shard, now)) {
             return Progress::AwaitingLeader(batch.shard);
         }
         let mut missing = self.shard_batches.batches.iter().filter(|batch| batch.outputs.is_none());
@@ -103,21 +123,19 @@ impl Read {
             (true, 1) => ReadPass::Alone,
             (true, _) => ReadPass::First,
         };
-        for batch in self.shard_batches.batches.iter_mut().filter(|batch| batch.outputs.is_none()) {
-            if context.is_due(batch.shard, batch.sent, now) {
-                let (large, steps) = (self.large_bytes.is_some(), batch.steps.clone());
-                let (at, time_left) = (self.at, deadline.time_left(now));
-                let message = ToShard::Read {
-                    request_id,
-                    at,
-                    pass,
-                    large,
-                    leader_ack: None,
-                    steps,
-                    time_left,
-                };
-                batch.sent = context.send(batch.shard, message, now);
+        for (index, batch) in self.shard_batches.batches.iter_mut().enumerate() {
+            if batch.outputs.is_some() || !context.is_due(batch.shard, batch.sent, now) {
+                continue;
             }
+            let confirmation = match self.first_pass {
+                true => self.follower_checks.begin(index, batch.shard, request_id, context, now),
+                false => Confirmation::ReadIndex,
+            };
+            let (large, steps) = (self.large_bytes.is_some(), batch.steps.clone());
+            let (at, time_left) = (self.at, deadline.time_left(now));
+            let message =
+                ToShard::Read { request_id, at, pass, large, confirmation, steps, time_left };
+            batch.sent = context.send(batch.shard, message, now);
         }
         self.finish().unwrap_or(Progress::Waiting)
     }
@@ -145,8 +163,26 @@ impl Read {
             Err(Refusal::Blocked) => return Some(Progress::Done(Answer::Unavailable)),
             Err(_) => return Some(Progress::Done(Answer::Overloaded)),
         };
+        let reading =
+            self.follower_checks.hold_if_unconfirmed(index, reading, context, clock.now())?;
+        self.accept(index, reading, context, clock)
+    }
+
+    /// Takes a follower's answer, and returns whether the read should be polled.
+    pub fn receive_ack(&mut self, shard: GroupId, ack: Option<LeaderAck>) -> bool {
+        self.follower_checks.receive_ack(shard, ack)
+    }
+
+    /// Takes one shard's part of this pass, from a leader that is confirmed.
+    fn accept(
+        &mut self,
+        index: usize,
+        reading: ReadResult,
+        context: &mut TaskContext,
+        clock: &mut Clock,
+    ) -> Option<Progress> {
         if self.first_pass {
-            context.routes.note_majority(shard, clock.now());
+            context.routes.note_majority(self.shard_batches.batches[index].shard, clock.now());
         }
         self.at = reading.at;
         self.newest = self.newest.max(reading.newest);
@@ -166,9 +202,15 @@ impl Read {
             context.counters.rereads += 1;
             (self.request_id, self.at, self.first_pass, self.too_old) =
                 (None, self.newest, !behind, false);
-            self.shard_batches.reset();
+            self.reset();
         }
         self.finish()
+    }
+
+    /// Forgets what the shards have said in this pass.
+    fn reset(&mut self) {
+        self.shard_batches.reset();
+        self.follower_checks = FollowerChecks::default();
     }
 
     /// Whether some replies are still to be fetched, and the size of each is known.

@@ -18,8 +18,8 @@ use std::time::Duration;
 use tallyport_model::{
     Clock, GroupId, Instant, Slot, TimeLeft, Timestamp, coverage,
     protocol::{
-        Attempt, Decide, ReadPass, ReadResult, Refusal, RequestId, ToCoordinator, ToShard, TxnMeta,
-        WriteResult,
+        Attempt, Confirmation, Decide, ReadPass, ReadResult, Refusal, RequestId, ToCoordinator,
+        ToShard, TxnMeta, WriteResult,
     },
     request::{Answer, IdempotencyKey, Outcome, max_reply_bytes},
     request_stage::RequestStage,
@@ -386,12 +386,13 @@ impl Write {
                     || *self.guard_check.get_or_insert_with(|| context.new_request_id(clock));
                 let request_id = self.phase.attempt().map_or_else(name, RequestId::from);
                 let (at, steps) = (clock.reading(), guard_check::conditions(&batch.steps));
-                let (pass, large, leader_ack) = (ReadPass::GuardCheck, false, None);
+                let (pass, large, confirmation) =
+                    (ReadPass::GuardCheck, false, Confirmation::ReadIndex);
                 // A check is only worth having at once.
                 let time_left = TimeLeft::default();
                 context.send(
                     batch.shard,
-                    ToShard::Read { request_id, at, pass, large, leader_ack, steps, time_left },
+                    ToShard::Read { request_id, at, pass, large, confirmation, steps, time_left },
                     now,
                 );
             }

@@ -104,12 +104,18 @@ pub enum ToShard {
         pass: ReadPass,
         /// Whether there is room for a large reply.
         large: bool,
-        /// A follower's acknowledgement, which may spare the leader a ReadIndex round.
-        leader_ack: Option<LeaderAck>,
+        /// How it is shown that the leader still leads.
+        confirmation: Confirmation,
         /// The read's steps on this shard.
         steps: Vec<Step>,
         /// How long the coordinator will still wait.
         time_left: TimeLeft,
+    },
+    /// To a follower, at the same moment as a `Read` goes to its leader. Any node answers with a
+    /// [`ToCoordinator::LeaderAck`].
+    LeaderAckRequest {
+        /// The ID of the read.
+        request_id: RequestId,
     },
     /// Do you lead? Asked of every replica of a shard that has gone quiet.
     LeaderPing,
@@ -134,17 +140,6 @@ pub enum ToShard {
     },
 }
 
-impl ToShard {
-    /// The place for a leader ack, in a message whose answer needs a confirmed leader.
-    pub fn leader_ack(&mut self) -> Option<&mut Option<LeaderAck>> {
-        match self {
-            ToShard::Read { leader_ack, .. }
-            | ToShard::CheckStatus(CheckStatus { leader_ack, .. }) => Some(leader_ack),
-            _ => None,
-        }
-    }
-}
-
 /// A reader's question about an intent that it has met. Unlike a `Push`, it aborts nothing.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckStatus {
@@ -156,8 +151,6 @@ pub struct CheckStatus {
     pub at: Timestamp,
     /// The asker's number for this question, which [`Status::Undecided`] repeats.
     pub serial: u64,
-    /// A follower's acknowledgement, which may spare the leader a ReadIndex round.
-    pub leader_ack: Option<LeaderAck>,
 }
 
 /// Which of a snapshot's passes over its shards a read belongs to.
@@ -174,16 +167,38 @@ pub enum ReadPass {
     GuardCheck,
 }
 
-/// A follower's statement that it knows of no later term, attached as a read passes through its node.
-/// If the two replicas are a majority, the leader needs no ReadIndex round for that read.
+/// How a read shows that its leader had no successor when the read began. Either way, a majority
+/// must say after that moment that it knows of no later term.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Confirmation {
+    /// The leader asks its followers, in a ReadIndex round, before it replies.
+    ReadIndex,
+    /// The coordinator has asked the follower on this node. The leader's replica turns this into
+    /// one of the other two before its shard sees the read.
+    FollowerAsked(NodeId),
+    /// The leader and that follower are a majority. So the leader replies at once, and the
+    /// coordinator may use the reply only when it has this ack too.
+    AckRequired(LeaderAck),
+}
+
+/// A follower's statement that it knows of no later term.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeaderAck {
     /// The follower.
     pub replica: ReplicaId,
-    /// The follower's incarnation. The leader refuses one that has been superseded.
+    /// The follower's incarnation. One that the leader knows to be superseded does not count.
     pub incarnation: u64,
     /// The term in which it follows the leader.
     pub term: u64,
+}
+
+impl LeaderAck {
+    /// Whether this ack is the one that a leader has required, or is from a later incarnation.
+    pub fn satisfies(self, required: LeaderAck) -> bool {
+        self.replica == required.replica
+            && self.term == required.term
+            && self.incarnation >= required.incarnation
+    }
 }
 
 /// Commit the attempt: every participant has prepared.
@@ -266,6 +281,13 @@ pub enum ToCoordinator {
         request_id: RequestId,
         /// The values at the snapshot.
         result: Result<ReadResult, Refusal>,
+    },
+    /// The answer to a `LeaderAckRequest`.
+    LeaderAck {
+        /// The ID of the read.
+        request_id: RequestId,
+        /// Missing if the node has no replica that can speak for the shard.
+        ack: Option<LeaderAck>,
     },
     /// This key is wanted exclusively about `heat` times a second, so anchor on it. With no heat,
     /// it is only shared by very many.
@@ -360,6 +382,8 @@ pub struct ReadResult {
     pub newest: Timestamp,
     /// Missing if the versions at `at` are no longer kept.
     pub outputs: Option<Vec<Output>>,
+    /// If the leader has not confirmed that it still leads, the ack without which all this may be stale.
+    pub required_ack: Option<LeaderAck>,
 }
 
 /// Why a shard did not do what it was asked.

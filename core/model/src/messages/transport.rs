@@ -110,7 +110,10 @@ impl Message {
     pub fn is_expendable(&self) -> bool {
         match self {
             Message::Shard(
-                ToShard::Prepare { .. } | ToShard::Read { .. } | ToShard::KeyScan { .. },
+                ToShard::Prepare { .. }
+                | ToShard::Read { .. }
+                | ToShard::LeaderAckRequest { .. }
+                | ToShard::KeyScan { .. },
             ) => true,
             // A slow link makes its reads be sent again, and each copy of a reply may be megabytes.
             Message::Coordinator(ToCoordinator::Read { .. }) => true,

@@ -83,7 +83,7 @@ impl StepLimiter {
 mod tests {
     use tallyport_model::{
         Timestamp,
-        protocol::ReadPass,
+        protocol::{Confirmation, ReadPass},
         step::{Op, Step},
     };
 
@@ -113,7 +113,8 @@ mod tests {
             let step = Step { key: "k".into(), op: Op::Count, position: 1, answered: true };
             let (request_id, at, steps) = (request(number), Timestamp(0), vec![step; keys]);
             let (pass, time_left) = (ReadPass::First, Default::default());
-            ToShard::Read { request_id, at, pass, large: false, leader_ack: None, steps, time_left }
+            let confirmation = Confirmation::ReadIndex;
+            ToShard::Read { request_id, at, pass, large: false, confirmation, steps, time_left }
         };
         let mut limiter = StepLimiter::default();
         let reads = [read(1, 2000), read(2, 20_000), read(3, 20_000), read(4, 2000)];

@@ -7,7 +7,7 @@ use raft::{
     eraftpb::{self, MessageType},
 };
 use tallyport_model::{
-    Instant, ReplicaId,
+    Instant, NodeId, ReplicaId,
     disk::Position,
     protocol::LeaderAck,
     replication::{Body, Message},
@@ -15,7 +15,7 @@ use tallyport_model::{
 
 use super::Group;
 use crate::{
-    leader::{Leadership, flow_control},
+    leader::{Leadership, flow_control, peer::Peer},
     wire,
 };
 
@@ -126,11 +126,16 @@ impl Group {
         (!self.disk_status.is_silent() && !ctx.is_blank() && ctx.leader().is_some()).then_some(ack)
     }
 
-    /// Whether `ack` proves that no other replica had been elected when it was given.
-    pub fn is_confirmed_by(&self, ack: LeaderAck) -> bool {
-        self.ready_leadership().is_some_and(|leadership| leadership.term() == ack.term)
-            && ack.incarnation >= self.incarnations.known(ack.replica)
-            && self.ctx.is_quorum_with(|id| id == ack.replica)
+    /// The ack from the follower on `node` that would prove that no other replica had been elected
+    /// when it was given. There is none if the two are no majority, or if it might be long in coming.
+    pub fn required_ack(&self, node: NodeId) -> Option<LeaderAck> {
+        let leadership = self.ready_leadership()?;
+        let is_prompt = |peer: &&Peer| peer.is_responsive && !self.slow_nodes.hosts(peer.id);
+        let on_node = leadership.peers.iter().filter(|peer| peer.id.node() == node);
+        let replica = on_node.filter(is_prompt).map(|peer| peer.id).next()?;
+        let incarnation = self.incarnations.known(replica);
+        let ack = LeaderAck { replica, incarnation, term: leadership.term() };
+        self.ctx.is_quorum_with(|id| id == replica).then_some(ack)
     }
 
     /// Notes that a follower hears us and that we hear it.

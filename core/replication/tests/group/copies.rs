@@ -114,11 +114,11 @@ fn an_earlier_incarnation_confirms_no_read() {
     let mut harness = Harness::new();
     harness.write(1);
     let earlier: LeaderAck = harness.group(2).leader_ack().unwrap();
-    assert!(harness.group(0).is_confirmed_by(earlier));
+    assert!(harness.is_confirmed_by(0, earlier));
     move_node(&mut harness, 2);
-    assert!(!harness.group(0).is_confirmed_by(earlier));
+    assert!(!harness.is_confirmed_by(0, earlier));
     let later = harness.group(2).leader_ack().unwrap();
-    assert!(harness.group(0).is_confirmed_by(later));
+    assert!(harness.is_confirmed_by(0, later));
 }
 
 #[test]

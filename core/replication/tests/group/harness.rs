@@ -8,6 +8,7 @@ use std::{collections::BTreeSet, time::Duration};
 use tallyport_model::{
     Blob, GroupId, Instant, NodeId, ReplicaId,
     disk::{DiskRequest, Evidence},
+    protocol::LeaderAck,
     replication::{Body, Message},
     rows::{Change, Changes},
 };
@@ -195,6 +196,12 @@ impl Harness {
     }
 
     /// Starts a round, if the node can.
+    /// Whether a coordinator that has this ack would use a reply from the leader on `node`.
+    pub fn is_confirmed_by(&mut self, node: usize, ack: LeaderAck) -> bool {
+        let required = self.group(node).required_ack(ack.replica.node());
+        required.is_some_and(|required| ack.satisfies(required))
+    }
+
     pub fn confirm(&mut self, node: usize) {
         if let Node { group: Some(group), paused: false, rounds, .. } = &mut self.nodes[node]
             && group.can_confirm()

@@ -109,15 +109,32 @@ fn a_deposed_leader_cannot_confirm() {
 fn a_leader_ack_confirms_only_a_leader_that_has_no_successor() {
     let mut harness = Harness::new();
     let [own, follower] = [0, 1].map(|node| harness.group(node).leader_ack().unwrap());
-    assert!(harness.group(0).is_confirmed_by(follower) && !harness.group(0).is_confirmed_by(own));
+    assert!(harness.is_confirmed_by(0, follower) && !harness.is_confirmed_by(0, own));
     harness.nodes[0].paused = true;
     harness.within(2000, |harness| harness.leader() != Some(0));
     let later = harness.group(1).leader_ack().unwrap();
-    assert!(!harness.group(0).is_confirmed_by(later));
+    assert!(!harness.is_confirmed_by(0, later));
     // A disk that may have forgotten a later term vouches for nobody.
     harness.kill(2);
     harness.restart(2);
     assert_eq!(harness.group(2).leader_ack(), None);
+}
+
+#[test]
+fn a_leader_relies_on_no_ack_but_a_responsive_voters_that_makes_a_majority() {
+    let mut harness = Harness::new();
+    let relies_on =
+        |harness: &mut Harness, node| harness.group(0).required_ack(replica(node).node()).is_some();
+    harness.group(0).defer_promotion(true);
+    harness.set_target(&[0, 1, 2, 3, 4], None);
+    harness.within(5000, |harness| harness.report(0).caught_up.contains(&replica(3)));
+    assert!(relies_on(&mut harness, 1) && !relies_on(&mut harness, 3), "a learner has no vote");
+    harness.kill(2);
+    harness.within(1000, |harness| !relies_on(harness, 2));
+    harness.group(0).defer_promotion(false);
+    harness.restart(2);
+    harness.within(5000, |harness| harness.report(0).membership.voters.len() == 5);
+    assert!(!relies_on(&mut harness, 1), "two of five are no majority");
 }
 
 #[test]

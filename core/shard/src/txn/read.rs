@@ -13,7 +13,7 @@ use tallyport_model::{
     activity::Action,
     coverage,
     cpu_cost::CpuCost,
-    protocol::{LeaderAck, ReadPass, ReadResult, Refusal, RequestId, ToCoordinator},
+    protocol::{Confirmation, LeaderAck, ReadPass, ReadResult, Refusal, RequestId, ToCoordinator},
     step::{Output, Step},
 };
 
@@ -31,8 +31,18 @@ pub struct ReadRequest {
     pub at: Timestamp,
     pub pass: ReadPass,
     pub large: bool,
-    pub leader_ack: Option<LeaderAck>,
+    pub confirmation: Confirmation,
     pub deadline: Instant,
+}
+
+impl ReadRequest {
+    /// The ack for which the coordinator will wait, in place of a round here.
+    fn required_ack(&self) -> Option<LeaderAck> {
+        match self.confirmation {
+            Confirmation::AckRequired(ack) => Some(ack),
+            Confirmation::ReadIndex | Confirmation::FollowerAsked(_) => None,
+        }
+    }
 }
 
 pub struct Reader {
@@ -74,7 +84,7 @@ impl Leader {
         }
         self.counters.reads += 1;
         // Asked for now, so that it is over by the time that any intents have been explained.
-        if reader.request.leader_ack.is_none() && reader.request.pass != ReadPass::Second {
+        if reader.request.required_ack().is_none() && reader.request.pass != ReadPass::Second {
             reader.round = self.outbox.ask_for_round();
         }
         self.serve(reader, clock);
@@ -145,8 +155,10 @@ impl Leader {
         if bytes > room {
             return self.ask_for_room(reader, bytes);
         }
+        let required_ack = reader.request.required_ack();
         let Reader { request: ReadRequest { from, request_id, at, .. }, plan, round, .. } = reader;
-        let reading = ReadResult { at, newest, outputs: outputs.map(RequestOutputs::into_reply) };
+        let outputs = outputs.map(RequestOutputs::into_reply);
+        let reading = ReadResult { at, newest, outputs, required_ack };
         let max_read_ts = self.txn_records.cover(at, &self.tuning, &mut self.outbox);
         let batch = max_read_ts.max(plan.certain_after(&self.cache));
         let message = ToCoordinator::Read { request_id, result: Ok(reading) };

@@ -394,13 +394,8 @@ impl Leader {
         let lookup = intent.lookup.get_or_insert(fresh);
         lookup.sent = now;
         let PendingLookup { serial, at, .. } = *lookup;
-        let message = ToShard::CheckStatus(CheckStatus {
-            attempt,
-            asker: intent.participant,
-            at,
-            serial,
-            leader_ack: None,
-        });
+        let message =
+            ToShard::CheckStatus(CheckStatus { attempt, asker: intent.participant, at, serial });
         self.outbox.send(Effect::Tell { to: intent.anchor, message, routine: false });
         self.counters.lookups += 1;
     }
@@ -468,7 +463,7 @@ impl Leader {
     }
 
     pub(crate) fn answer_lookup(&mut self, lookup: CheckStatus, clock: &mut Clock) {
-        let CheckStatus { attempt, asker, at, serial, leader_ack } = lookup;
+        let CheckStatus { attempt, asker, at, serial } = lookup;
         let tell = |status| Effect::Tell {
             to: asker,
             message: ToShard::Status { attempt, status },
@@ -480,7 +475,7 @@ impl Leader {
         // "Undecided" is a read at `at`: neither this leader nor the next may commit below it.
         clock.observe(at);
         let batch = self.txn_records.cover(at, &self.tuning, &mut self.outbox);
-        self.outbox.send_with_leader_ack(leader_ack, batch, tell(Status::Undecided { serial }));
+        self.outbox.send_confirmed(batch, tell(Status::Undecided { serial }));
     }
 
     /// How the attempt ended, if it has, and the batch that makes that so. A record beats the GC threshold.

@@ -14,7 +14,7 @@ use tallyport_coordinator::{self as coordinator, Coordinator, Directory};
 use tallyport_model::{
     Address, Clock, Endpoint, GroupId, Instant, Message, NodeId, Pressure, ReplicaId, Timestamp,
     control::{ControlRequest, Pin},
-    protocol::{LeaderAck, ToCoordinator, ToShard},
+    protocol::{Confirmation, LeaderAck, ToCoordinator, ToShard},
     request::{Answer, Outcome, Request, Ticket},
 };
 use tallyport_shard::{self as shard, Effect};
@@ -28,6 +28,9 @@ use crate::{
 pub const TRANSFER: &str = "ADD a -1, ADD b 1";
 pub const WAITING: &str = "no answer yet";
 const NODE: NodeId = NodeId(1);
+/// What every leader requires of a follower that a read has asked.
+pub const FOLLOWER_ACK: LeaderAck =
+    LeaderAck { replica: ReplicaId(2 << 16), incarnation: 1, term: 1 };
 const HOUR: u64 = 3_600_000_000_000;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -43,6 +46,7 @@ pub enum Kind {
     CheckStatus,
     Status,
     Read,
+    LeaderAckRequest,
     Wound,
     Leading,
     ReadPinned,
@@ -69,6 +73,7 @@ impl Letter {
             Message::Shard(ToShard::CheckStatus(_)) => Kind::CheckStatus,
             Message::Shard(ToShard::Status { .. }) => Kind::Status,
             Message::Shard(ToShard::Read { .. }) => Kind::Read,
+            Message::Shard(ToShard::LeaderAckRequest { .. }) => Kind::LeaderAckRequest,
             Message::Shard(ToShard::FinalizeOutcome { receipt: Some(_), .. }) => Kind::StoreOutcome,
             Message::Shard(ToShard::Control { control, .. })
                 if matches!(
@@ -99,15 +104,16 @@ pub struct Tuning {
     pub coordinator: coordinator::Tuning,
 }
 
-struct OneNode;
+/// Every shard is on these nodes.
+struct Nodes(Vec<NodeId>);
 
-impl Directory for OneNode {
+impl Directory for Nodes {
     fn shards(&self) -> u16 {
         SHARDS
     }
 
     fn replicas(&self, _: GroupId) -> Vec<NodeId> {
-        vec![NODE]
+        self.0.clone()
     }
 }
 
@@ -123,8 +129,9 @@ pub struct Harness {
     sent: Vec<Letter>,
     answers: Vec<Option<Answer>>,
     last_snapshot: Timestamp,
-    /// Whether every read comes with a follower's word for its leader.
-    pub confirms_leader: bool,
+    nodes: Vec<NodeId>,
+    /// What a follower answers, once [`Harness::add_followers`] has made any.
+    pub follower_ack: Option<LeaderAck>,
     /// What every shard's worker reports.
     pub pressure: Pressure,
 }
@@ -154,7 +161,8 @@ impl Harness {
             sent,
             answers,
             last_snapshot,
-            confirms_leader: false,
+            nodes: vec![NODE],
+            follower_ack: Some(FOLLOWER_ACK),
             pressure: Pressure(0),
         };
         harness.use_coordinator_ahead_by(0);
@@ -171,7 +179,7 @@ impl Harness {
         let number = self.coordinators.len() as u64;
         let mut coordinator = Coordinator::new(number, self.tuning.coordinator.clone());
         let mut clock = Clock::new(self.now, Timestamp(self.now.0 + (1 + hours) * HOUR));
-        coordinator.set_routes(Arc::new(OneNode));
+        coordinator.set_routes(Arc::new(Nodes(self.nodes.clone())));
         for shard in (0..SHARDS).map(GroupId) {
             coordinator.receive(
                 address(Endpoint::Group(shard)),
@@ -181,6 +189,12 @@ impl Harness {
             );
         }
         self.coordinators.push(Some((coordinator, clock)));
+    }
+
+    /// From now on, reads are confirmed by followers and not by rounds.
+    pub fn add_followers(&mut self) {
+        self.nodes = vec![NODE, FOLLOWER_ACK.replica.node(), NodeId(3)];
+        self.use_coordinator_ahead_by(0);
     }
 
     pub fn kill_coordinator(&mut self) {
@@ -361,14 +375,19 @@ impl Harness {
             }
             while let Some(Letter { from, to, message }) = self.wire.pop_front() {
                 match (to, message) {
+                    (_, Message::Shard(ToShard::LeaderAckRequest { request_id })) => {
+                        let ack = ToCoordinator::LeaderAck { request_id, ack: self.follower_ack };
+                        self.wire.push_back(Letter {
+                            from: to,
+                            to: from,
+                            message: Message::Coordinator(ack),
+                        });
+                    }
                     (Endpoint::Group(GroupId(number)), Message::Shard(mut message)) => {
-                        if let ToShard::Read { leader_ack, .. } = &mut message {
-                            let replica = ReplicaId::new(NODE, 0);
-                            *leader_ack = self.confirms_leader.then_some(LeaderAck {
-                                replica,
-                                incarnation: 0,
-                                term: 1,
-                            });
+                        if let ToShard::Read { confirmation, .. } = &mut message
+                            && let Confirmation::FollowerAsked(_) = confirmation
+                        {
+                            *confirmation = Confirmation::AckRequired(FOLLOWER_ACK);
                         }
                         let shard = &mut self.shards[usize::from(number)];
                         shard.leader.receive(address(from), message, &mut shard.clock);

@@ -2,7 +2,9 @@
 
 use tallyport_model::request::Ticket;
 
-use crate::harness::{Harness, Kind::*, Letter, TRANSFER, WAITING};
+use tallyport_model::{ReplicaId, protocol::LeaderAck};
+
+use crate::harness::{FOLLOWER_ACK, Harness, Kind::*, Letter, TRANSFER, WAITING};
 
 const BOTH: &str = "ADD a -2, ADD b 1, ADD c 1";
 
@@ -230,7 +232,8 @@ fn a_deposed_anchor_does_not_say_undecided() {
 #[test]
 fn a_leader_ack_spares_a_read_its_round_but_not_its_wait_for_the_log() {
     let mut harness = Harness::new();
-    (harness.confirms_leader, harness.shard('b').stalls.rounds) = (true, true);
+    harness.add_followers();
+    harness.shard('b').stalls.rounds = true;
     assert_eq!(harness.run("GET b"), "10");
     harness.shard('b').stalls.log = true;
     harness.send("SET b 11");
@@ -239,6 +242,57 @@ fn a_leader_ack_spares_a_read_its_round_but_not_its_wait_for_the_log() {
     harness.pass(50);
     harness.fail_over('b');
     assert_eq!(harness.wait(read), "10");
+}
+
+#[test]
+fn a_deposed_leaders_reply_is_not_used_without_the_ack_that_it_requires() {
+    let wrong_acks = [
+        None,
+        Some(LeaderAck { term: 2, ..FOLLOWER_ACK }),
+        Some(LeaderAck { incarnation: 0, ..FOLLOWER_ACK }),
+        Some(LeaderAck { replica: ReplicaId::new(FOLLOWER_ACK.replica.node(), 1), ..FOLLOWER_ACK }),
+    ];
+    for ack in wrong_acks {
+        let mut harness = Harness::new();
+        assert_eq!(harness.run("GET b"), "10");
+        let deposed = harness.fail_over('b');
+        assert_eq!(harness.run("SET b 11"), "ok");
+        let successor = harness.route_to('b', deposed);
+        harness.add_followers();
+        harness.follower_ack = ack;
+        let read = harness.send("GET b");
+        harness.pass(50);
+        harness.route_to('b', successor);
+        assert_eq!(harness.wait(read), "11");
+    }
+}
+
+#[test]
+fn a_read_whose_ack_is_lost_is_confirmed_by_a_round() {
+    let mut harness = Harness::new();
+    harness.add_followers();
+    harness.delay(LeaderAckRequest);
+    let read = harness.send("GET a, GET b");
+    harness.pass(5);
+    assert_eq!(harness.answer(read), WAITING);
+    harness.pass(20);
+    assert_eq!((harness.answer(read), harness.sent(LeaderAckRequest)), ("10 10".into(), 2));
+}
+
+#[test]
+fn a_late_ack_confirms_the_read_that_asked_for_it_and_no_other() {
+    let mut harness = Harness::new();
+    harness.add_followers();
+    harness.shard('b').stalls.rounds = true;
+    harness.delay(LeaderAckRequest);
+    let first = harness.send("GET b");
+    harness.pass(30);
+    let request = harness.intercept(LeaderAckRequest);
+    harness.delay(LeaderAckRequest);
+    let second = harness.send("GET b");
+    harness.pass(1);
+    harness.deliver(&request);
+    assert_eq!([harness.answer(first), harness.answer(second)], ["10", WAITING]);
 }
 
 #[test]

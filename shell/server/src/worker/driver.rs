@@ -193,7 +193,7 @@ impl Driver {
         }
 
         // Send output: to the disk, the other workers and the peers, and last to the clients.
-        self.dispatcher.flush(&self.worker, now);
+        self.dispatcher.flush(now);
         if self.dispatcher.peers.take_sent_bulk() {
             self.worker.note_bulk_transfer();
         }
@@ -447,7 +447,7 @@ impl Dispatcher {
 
     /// Sends the turn's output, the slowest destination first: the disk, other workers, the
     /// network.
-    fn flush(&mut self, worker: &Worker, now: Instant) {
+    fn flush(&mut self, now: Instant) {
         while let Some(envelope) = self.copy_throttle.take_due(now) {
             self.send(envelope);
         }
@@ -455,8 +455,7 @@ impl Dispatcher {
             self.node.disk.submit(self.for_disk.drain(..));
         }
         self.flush_siblings();
-        for (lane, mut envelope) in self.for_peers.drain(..) {
-            worker.attach_leader_ack(&mut envelope);
+        for (lane, envelope) in self.for_peers.drain(..) {
             self.peers.send(Target::Node(envelope.next_hop()), lane, &envelope, now);
         }
         self.peers.flush(now);

@@ -150,11 +150,11 @@ mod tests {
 
     #[test]
     fn round_trips_of_a_read_of_one_key() {
-        assert_at_most(SINGLE_READ, [2.2, 3.1]);
+        assert_at_most(SINGLE_READ, [2.2, 2.3]);
     }
 
     #[test]
     fn round_trips_of_a_snapshot_of_four_shards() {
-        assert_at_most(SNAPSHOT, [3.4, 3.5]);
+        assert_at_most(SNAPSHOT, [2.4, 2.4]);
     }
 }

@@ -1,0 +1,62 @@
+//! Which follower a read asks to confirm its shard's leader.
+//!
+//! The choice only affects speed. A follower on the coordinator's own node costs no packet, and
+//! otherwise each node is asked on behalf of the one before it in its replica set.
+
+use std::time::Duration;
+
+use tallyport_model::{GroupId, Instant, NodeId};
+
+use super::Routes;
+
+/// How long a follower that has failed a read is passed over.
+const AVOIDANCE: Duration = Duration::from_secs(5);
+
+#[derive(Default, Clone)]
+pub(super) struct Followers {
+    /// The leader for which `order` was worked out.
+    leader: Option<NodeId>,
+    order: [Option<NodeId>; 2],
+    /// Until when the second is asked in place of the first.
+    avoid_first_until: Instant,
+}
+
+impl Followers {
+    pub fn forget_order(&mut self) {
+        self.leader = None;
+    }
+}
+
+impl Routes {
+    /// There is none if the leader is on this node, since its own round is then as quick, and is
+    /// shared by all of the node's coordinators.
+    pub fn follower_to_ask(&mut self, shard: GroupId, now: Instant) -> Option<NodeId> {
+        let leader = self.leader(shard)?;
+        if self.routes[usize::from(shard.0)].followers.leader != Some(leader) {
+            let order = self.order_followers(shard, leader);
+            let followers = &mut self.routes[usize::from(shard.0)].followers;
+            (followers.leader, followers.order) = (Some(leader), order);
+        }
+        let Followers { order, avoid_first_until, .. } =
+            self.routes[usize::from(shard.0)].followers;
+        order[usize::from(now < avoid_first_until)]
+    }
+
+    /// The follower's ack was late or of no use, so the next read asks the other one.
+    pub fn avoid_follower(&mut self, shard: GroupId, follower: NodeId, now: Instant) {
+        let followers = &mut self.routes[usize::from(shard.0)].followers;
+        let is_first = followers.order[0] == Some(follower);
+        followers.avoid_first_until = if is_first { now + AVOIDANCE } else { now };
+    }
+
+    fn order_followers(&self, shard: GroupId, leader: NodeId) -> [Option<NodeId>; 2] {
+        let is_local = |node| self.directory.as_ref().is_some_and(|it| it.is_local(node));
+        if is_local(leader) {
+            return [None; 2];
+        }
+        let mut nodes = self.replicas(shard);
+        nodes.retain(|&node| node != leader);
+        nodes.sort_by_key(|&node| (!is_local(node), node < leader, node));
+        [0, 1].map(|place| nodes.get(place).copied())
+    }
+}
