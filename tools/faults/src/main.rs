@@ -110,11 +110,12 @@ impl Run {
         let chosen = |it: &&Scenario| {
             self.scenarios.is_empty() || self.scenarios.iter().any(|name| name == it.name)
         };
-        let mut failed = Vec::new();
+        let (mut failed, mut not_run) = (Vec::new(), Vec::new());
         for scenario in scenarios::ALL.iter().filter(chosen) {
             println!("{}", scenario.name);
             if let Some(missing) = scenario.extra.missing() {
                 println!("  NOT RUN: it needs {missing}");
+                not_run.push(scenario.name);
                 continue;
             }
             let dir = tempfile::TempDir::with_prefix("tallyport-faults.")?;
@@ -127,6 +128,7 @@ impl Run {
             }
         }
         ensure!(failed.is_empty(), "these scenarios failed: {failed:?}");
+        ensure!(not_run.is_empty(), "none failed, but these could not run here: {not_run:?}");
         Ok(())
     }
 
