@@ -72,7 +72,7 @@ This is the list of bugs that have been fixed, oldest first. Each has its sympto
 - **Cause.** A witness told a restarted replica of entries that it had not yet synced, and lost them in a crash. The replica went on
   refusing every shorter log.
 - **Fix.** The shortest log that a witness has reported is the one that counts.
-- **Test.** Replication's `a_witness_is_not_held_to_entries_that_it_never_wrote`.
+- **Test.** Replication's `a_witness_is_not_held_to_entries_that_it_never_wrote`, and the story after it.
 
 ## A draining worker spun
 
@@ -131,7 +131,7 @@ This is the list of bugs that have been fixed, oldest first. Each has its sympto
 - **Cause.** A node whose replica is damaged may take a new one. The planner gave it one in place of the *leaving* node's,
   and left the damaged one in the target, where it no longer counted as lost and could never catch up.
 - **Fix.** A lost replica makes room on its node only as it leaves the target.
-- **Test.** The simulator fails any seed in which a map names a node twice in one target.
+- **Test.** The simulator fails any seed in which a map names a node twice in one target. Placement's `a_node_with_a_damaged_replica_is_not_given_a_second_in_place_of_a_leaving_nodes` is a story for it.
 
 ## Two large hashes kept each other from loading
 

@@ -1,6 +1,8 @@
 //! Dead nodes, and empty, old and damaged disks, are made good without an operator.
 
-use tallyport_model::GroupId;
+use std::collections::BTreeSet;
+
+use tallyport_model::{GroupId, placement::AdminRequest};
 use tallyport_placement::Stop;
 
 use crate::harness::{Harness, seconds, spread};
@@ -155,6 +157,30 @@ fn a_damaged_replica_is_rebuilt_under_a_new_name() {
     harness.await_status(seconds(1), |status| !status.healthy);
     harness.await_stable(seconds(20));
     assert_eq!(harness.map().groups[&group].replica_on(id).unwrap().generation(), 1);
+}
+
+#[test]
+fn a_node_with_a_damaged_replica_is_not_given_a_second_in_place_of_a_leaving_nodes() {
+    for (leaving, damaged) in [(0, 1), (1, 2), (0, 2)] {
+        let (mut harness, group) = (Harness::formed(4), GroupId(4));
+        let target = harness.map().groups[&group].target.clone();
+        let index = |id| harness.nodes.iter().position(|node| node.disk.id == id).unwrap();
+        let holders: Vec<_> = target.iter().map(|replica| index(replica.node())).collect();
+        let node = harness.nodes[holders[leaving]].identity.client.clone();
+        // With the fourth node down, only the damaged replica's node could take the leaving replica.
+        harness.kill((0..4).find(|node| !holders.contains(node)).unwrap());
+        harness.run(seconds(5));
+        harness.submit(holders[damaged], AdminRequest::Decommission { node });
+        harness.run(seconds(2));
+        harness.damage(holders[damaged], group, target[damaged]);
+        let end = harness.now + seconds(10);
+        while harness.now < end {
+            harness.step();
+            let target = &harness.map().groups[&group].target;
+            let nodes: BTreeSet<_> = target.iter().map(|replica| replica.node()).collect();
+            assert_eq!(nodes.len(), target.len(), "{target:?}");
+        }
+    }
 }
 
 #[test]

@@ -433,6 +433,23 @@ fn a_witness_is_not_held_to_entries_that_it_never_wrote() {
     harness.write(1);
 }
 
+/// A replica with evidence soon forgets its witnesses, so only one without it reaches the rule.
+#[test]
+fn nor_by_a_replica_that_has_lost_its_evidence() {
+    let mut harness = Harness::new();
+    harness.kill(1);
+    harness.kill(2);
+    harness.nodes[0].disk.log_stalled = true;
+    harness.propose(0);
+    harness.run(10);
+    harness.reboot(2);
+    harness.run(10);
+    harness.restart(0);
+    harness.nodes[2].group.as_mut().unwrap().trust_disk();
+    harness.within(10_000, |harness| harness.leader().is_some());
+    harness.write(1);
+}
+
 /// Rows have been committed by nodes 0 and 2 alone; then 0 has died, and 2 has forgotten them.
 fn harness_with_one_dead_witness() -> Harness {
     let mut harness = Harness::new();
