@@ -1,4 +1,4 @@
-//! Passing a cache on: the leader lists its keys, and the [standby](crate::standby) loads
+//! Passing a cache on: the leader lists its keys, and the [standby](crate::transferee_warm_up) loads
 //! them and keeps them up with the log.
 
 use tallyport_model::{
