@@ -377,6 +377,11 @@ impl Coordinator {
         self.context.routes.heard_within(shard, recently, now)
     }
 
+    /// For how long the shard has been wanted and has not answered.
+    pub fn silence(&self, shard: GroupId, now: Instant) -> Duration {
+        self.context.routes.silence(shard, now)
+    }
+
     /// Takes the messages, answers and events that have been produced since the last call.
     pub fn effects(&mut self) -> std::vec::Drain<'_, Effect> {
         self.context.effects.drain(..)

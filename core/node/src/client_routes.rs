@@ -2,7 +2,8 @@
 //!
 //! No message is ever sent for this. The shard map, which every node has already, names each
 //! shard's preferred leader, and the planner changes that preference when the node stops, dies or
-//! is slow. What the worker has lately seen for itself fills the second or two before it does.
+//! is slow. What the worker has seen for itself fills the second or two before it does, and stands
+//! in for the planner while that cannot be heard.
 
 use std::{sync::Arc, time::Duration};
 
@@ -16,13 +17,17 @@ use crate::Config;
 
 /// A node that answered for a shard this recently is taken to lead it, whatever the map prefers.
 const LEADER_TTL: Duration = Duration::from_secs(1);
-/// A node whose process has ended is passed over for this long, by when the planner has noticed.
-const EXIT_TTL: Duration = Duration::from_secs(5);
+/// A shard that has not answered for this long, which is more than an election takes, may well be
+/// serving on the other side of a partition.
+const CUT_OFF_TIMEOUT: Duration = Duration::from_secs(2);
+/// For this long after a process ends, its messages may still arrive and the map may still prefer it.
+const EXIT_DELAY: Duration = Duration::from_secs(5);
 
 pub(crate) struct ClientRoutes {
     me: Profile,
     map: Option<Arc<ShardMap>>,
-    /// The peers whose processes seem to have ended, and when.
+    /// The peers whose processes seem to have ended, and when. Each is kept until a later message
+    /// from it, or a later map, says more.
     exits: Vec<(NodeId, Instant)>,
 }
 
@@ -32,35 +37,32 @@ impl ClientRoutes {
         ClientRoutes { me, map: None, exits: Vec::new() }
     }
 
-    pub fn set_map(&mut self, map: &Arc<ShardMap>) {
+    pub fn set_map(&mut self, map: &Arc<ShardMap>, now: Instant) {
+        self.exits.retain(|&(_, at)| now - at < EXIT_DELAY);
         self.map = Some(map.clone());
     }
 
     pub fn note_exit(&mut self, peer: NodeId, now: Instant) {
-        self.exits.retain(|&(node, at)| node != peer && now - at < EXIT_TTL);
+        self.exits.retain(|&(node, _)| node != peer);
         self.exits.push((peer, now));
     }
 
-    /// Every shard gets a leader, since clients refuse a map that has a gap. It is this node if no
-    /// replica will do.
-    pub fn topology(&self, coordinator: &Coordinator, now: Instant) -> Option<Topology> {
-        let map = self.map.clone()?;
-        let has_port =
-            |&node: &NodeId| node == self.me.id || map.cluster_mode_address(node).is_some();
-        let has_exited =
-            |node| self.exits.iter().any(|&(it, at)| it == node && now - at < EXIT_TTL);
-        let leader = |shard| {
-            let heard = coordinator.recent_leader(shard, LEADER_TTL, now);
-            let replicas = map.groups[&shard].replicas().map(|replica| replica.node());
-            let mut candidates = heard.into_iter().chain(replicas.filter(|&it| !has_exited(it)));
-            candidates.find(has_port).unwrap_or(self.me.id)
-        };
-        let leaders = (0..map.shards).map(GroupId).map(leader).collect();
-        Some(Topology { map, me: self.me.clone(), leaders })
+    pub fn heard_from(&mut self, peer: NodeId, now: Instant) {
+        if !self.exits.is_empty() {
+            self.exits.retain(|&(node, at)| node != peer || now - at < EXIT_DELAY);
+        }
     }
 
-    /// Names another node only if the map prefers it and it has just answered as the leader. So a
-    /// client is not sent to a dead node, nor to one that would send it back.
+    pub fn topology(&self, coordinator: &Coordinator, now: Instant) -> Option<Topology> {
+        let map = self.map.clone()?;
+        let leaders = (0..map.shards).map(|it| self.choose(&map, GroupId(it), coordinator, now));
+        let (leaders, exited) = (leaders.collect(), self.exits.iter().map(|it| it.0).collect());
+        Some(Topology { map, me: self.me.clone(), leaders, exited })
+    }
+
+    /// Names another node if the map prefers it and it has just answered as the leader, so that a
+    /// client is sent neither to a dead node nor to one that would send it back. A node that is cut
+    /// off also sends its own clients away, since nothing else would make them fetch a new map.
     pub fn redirect(
         &self,
         slot: Slot,
@@ -69,10 +71,32 @@ impl ClientRoutes {
     ) -> Option<Redirect> {
         let map = self.map.as_ref()?;
         let shard = slot.shard(map.shards);
-        let leader = coordinator.recent_leader(shard, LEADER_TTL, now)?;
-        let is_preferred = map.groups[&shard].target[0].node() == leader;
-        let address =
-            map.cluster_mode_address(leader).filter(|_| is_preferred && leader != self.me.id)?;
+        let preferred = map.groups[&shard].target[0].node();
+        let is_sure = match preferred == self.me.id {
+            true => coordinator.silence(shard, now) >= CUT_OFF_TIMEOUT,
+            false => coordinator.recent_leader(shard, LEADER_TTL, now) == Some(preferred),
+        };
+        let chosen = is_sure.then(|| self.choose(map, shard, coordinator, now));
+        let address = map.cluster_mode_address(chosen.filter(|&node| node != self.me.id)?)?;
         Some(Redirect { address: address.to_owned(), map_version: map.version })
+    }
+
+    /// Every shard gets a node, since clients refuse a map that has a gap. It is this one if no
+    /// other will do.
+    fn choose(
+        &self,
+        map: &ShardMap,
+        shard: GroupId,
+        coordinator: &Coordinator,
+        now: Instant,
+    ) -> NodeId {
+        let heard = coordinator.recent_leader(shard, LEADER_TTL, now);
+        let replicas = map.groups[&shard].replicas().map(|replica| replica.node());
+        let running = replicas.filter(|&node| self.exits.iter().all(|exit| exit.0 != node));
+        let will_do = |&node: &NodeId| match node == self.me.id {
+            true => coordinator.silence(shard, now) < CUT_OFF_TIMEOUT,
+            false => map.cluster_mode_address(node).is_some(),
+        };
+        heard.into_iter().chain(running).find(will_do).unwrap_or(self.me.id)
     }
 }

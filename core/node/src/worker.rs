@@ -374,6 +374,7 @@ impl Worker {
         }
         let Envelope { from, to, clock, pressure, message, relay } = envelope;
         ctx.router.clock.observe(clock);
+        self.client_routes.heard_from(from.node, ctx.router.now());
         // A node that wants to join contacts the agent without knowing whose it is.
         let for_this_node = to.node == ctx.router.node || to.endpoint == Endpoint::Agent;
         if !for_this_node || !ctx.router.owns(to.endpoint) {
@@ -495,7 +496,7 @@ impl Worker {
         match command {
             SupervisorCommand::Adopt(view) => {
                 self.fence.adopt(&view.map);
-                self.client_routes.set_map(&view.map);
+                self.client_routes.set_map(&view.map, self.ctx.router.now());
                 self.ctx.coordinator_host.set_map(&view.map);
                 self.replica_set.adopt(&view, &mut self.ctx);
                 let budget = (self.memory / IN_FLIGHT_DIVISOR).max(MIN_LOG_BYTES);

@@ -109,7 +109,8 @@ fn topology() -> Box<Topology> {
         groups: [0, 1].map(|shard| (GroupId(shard), assignment.clone())).into(),
         users: Default::default(),
     };
-    Box::new(Topology { map: Arc::new(map), me: profile(1), leaders: vec![NodeId(2), NodeId(1)] })
+    let (leaders, exited) = (vec![NodeId(2), NodeId(1)], Vec::new());
+    Box::new(Topology { map: Arc::new(map), me: profile(1), leaders, exited })
 }
 
 #[test]

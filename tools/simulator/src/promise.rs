@@ -28,7 +28,7 @@ pub enum Promise {
     WholeFeed,
     /// The reason given for an abort was true while the request ran: no false "sold out".
     TrueReasons,
-    /// `UNAVAILABLE` and `OVERLOADED` mean that nothing happened.
+    /// `UNAVAILABLE`, `OVERLOADED` and `MOVED` mean that nothing happened.
     NoEffect,
     /// While nothing fails, no request is answered `UNKNOWN`.
     NoNeedlessUnknown,

@@ -180,6 +180,7 @@ impl Run {
         self.await_expiries()?;
         self.audit()?;
         self.await_cleanup()?;
+        self.eventually(|run| Ok(run.cluster.stale_client_route()))?;
         self.eventually(|run| Ok(run.cluster.cache_over_budget()))
             .map_err(|violation| Promise::WithinMemory.broken(violation.detail))?;
         check::check(&self.cluster.history)

@@ -126,7 +126,8 @@ impl Connections {
         }
         let number = cluster.history.exchanges.len();
         let connection = Connection {
-            session: Session::new(number as u64),
+            // Every other connection goes to the cluster-mode port.
+            session: Session::new(number as u64).in_cluster_mode(number % 2 == 1),
             machine,
             worker: rng.bits() as usize,
             clock_origin: process.clock.origin,
@@ -171,6 +172,13 @@ impl Connections {
                             exchanges,
                         );
                         awaited.insert(call, (number, id));
+                    }
+                    Call::Redirect(slot) => {
+                        let threads = &connection.process(cluster).expect("it is running").threads;
+                        let worker = &threads[connection.worker % threads.len()].worker;
+                        connection
+                            .session
+                            .respond(id, Response::Redirect(worker.redirect(slot, now)));
                     }
                     call => panic!("no simulated command makes {call:?}"),
                 }
@@ -242,5 +250,20 @@ impl Connection {
         }
         self.partial_reply.drain(..taken);
         Ok(())
+    }
+}
+
+impl Cluster {
+    /// Describes a worker that would send cluster-mode clients to a node that is not running.
+    pub fn stale_client_route(&self) -> Option<String> {
+        let running: Vec<_> = self.running().into_iter().map(|it| &self.machines[it]).collect();
+        let nodes: Vec<_> = running.iter().map(|machine| machine.node).collect();
+        running.iter().find_map(|machine| {
+            let process = machine.process.as_ref()?;
+            let now = process.clock.read(self.now);
+            let topologies = process.threads.iter().filter_map(|it| it.worker.topology(now));
+            let absent = topologies.flat_map(|it| it.leaders).find(|it| !nodes.contains(it))?;
+            Some(format!("{:?} sends clients to {absent:?}", machine.node))
+        })
     }
 }

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, fmt::Write};
 
-use tallyport_model::{GroupId, NodeId, Slot, placement::Topology};
+use tallyport_model::{GroupId, HashMap, NodeId, Slot, placement::Topology};
 
 use super::command::{Command, Keys, Run::Alone, subcommand};
 use crate::{
@@ -74,54 +74,89 @@ pub fn reply(format: TopologyFormat, topology: Option<&Topology>, replies: &mut 
 }
 
 fn slots(topology: &Topology, replies: &mut Replies) {
+    let entries = NodeEntries::new(topology, replies, |node, (host, port), _, replies| {
+        replies.array(4);
+        replies.bulk(host);
+        replies.integer(port.into());
+        replies.bulk(node_name(node));
+        replies.map(0);
+    });
     replies.array(topology.leaders.len());
+    let mut nodes = Vec::new();
     for (shard, first, last) in ranges(topology) {
-        let nodes: Vec<_> = topology.nodes_of(shard).collect();
+        nodes.extend(entries.of(topology, shard));
         replies.array(2 + nodes.len());
         replies.integer(first.into());
         replies.integer(last.into());
-        for (node, address) in nodes {
-            let (host, port) = host_and_port(address);
-            replies.array(4);
-            replies.bulk(host);
-            replies.integer(port.into());
-            replies.bulk(node_name(node));
-            replies.map(0);
-        }
+        nodes.drain(..).for_each(|entry| replies.append(entry));
     }
 }
 
 fn shards(topology: &Topology, replies: &mut Replies) {
+    let entries = NodeEntries::new(topology, replies, |node, (host, port), role, replies| {
+        replies.map(7);
+        replies.entry("id", node_name(node));
+        replies.bulk("port");
+        replies.integer(port.into());
+        replies.entry("ip", host);
+        replies.entry("endpoint", host);
+        replies.entry("role", role);
+        replies.bulk("replication-offset");
+        replies.integer(0);
+        replies.entry("health", "online");
+    });
     replies.array(topology.leaders.len());
+    let mut nodes = Vec::new();
     for (shard, first, last) in ranges(topology) {
+        nodes.extend(entries.of(topology, shard));
         replies.map(2);
         replies.bulk("slots");
         replies.array(2);
         replies.integer(first.into());
         replies.integer(last.into());
-        let nodes: Vec<_> = topology.nodes_of(shard).collect();
         replies.bulk("nodes");
         replies.array(nodes.len());
-        for (rank, (node, address)) in nodes.into_iter().enumerate() {
-            let (host, port) = host_and_port(address);
-            replies.map(7);
-            replies.entry("id", node_name(node));
-            replies.bulk("port");
-            replies.integer(port.into());
-            replies.entry("ip", host);
-            replies.entry("endpoint", host);
-            replies.entry("role", if rank == 0 { "master" } else { "replica" });
-            replies.bulk("replication-offset");
-            replies.integer(0);
-            replies.entry("health", "online");
-        }
+        nodes.drain(..).for_each(|entry| replies.append(entry));
+    }
+}
+
+/// Each node's part of a reply, as a leader and as a follower. A node appears once for each of its
+/// replicas, and a worker does nothing else while it writes thousands of those, so they are copied.
+struct NodeEntries(HashMap<NodeId, [Vec<u8>; 2]>);
+
+impl NodeEntries {
+    fn new(
+        topology: &Topology,
+        replies: &mut Replies,
+        write: impl Fn(NodeId, (&str, u16), &str, &mut Replies),
+    ) -> NodeEntries {
+        let entries = topology.addresses().map(|(node, address)| {
+            let as_role = |role| {
+                let unsent = replies.unsent().len();
+                write(node, host_and_port(address), role, replies);
+                replies.take_back(unsent)
+            };
+            (node, ["master", "replica"].map(as_role))
+        });
+        NodeEntries(entries.collect())
+    }
+
+    /// The entries of a shard's leader and then of its followers.
+    fn of(&self, topology: &Topology, shard: GroupId) -> impl Iterator<Item = &[u8]> {
+        let leader = topology.leaders[usize::from(shard.0)];
+        let followers = topology.map.nodes_of(shard).into_iter().filter(move |&it| it != leader);
+        let nodes = std::iter::once(leader).chain(followers);
+        nodes.filter_map(move |node| Some(&*self.0.get(&node)?[usize::from(node != leader)]))
     }
 }
 
 /// One line for each node. There is no cluster bus, so its port is given as zero.
+///
+/// Redis lists a dead node as `fail`, but this leaves it out. Lettuce holds a dead node's commands
+/// for as long as the node is listed at all, or until their timeout of a minute.
 fn nodes(topology: &Topology) -> String {
     let mut lines = BTreeMap::new();
-    for (node, address) in known_nodes(topology) {
+    for (node, address) in topology.live_nodes() {
         let (name, (host, port)) = (node_name(node), host_and_port(address));
         let flags = if node == topology.me.id { "myself,master" } else { "master" };
         let epoch = topology.map.version;
@@ -149,15 +184,9 @@ fn info(topology: &Topology) -> String {
         "cluster_state:ok\r\ncluster_slots_assigned:{slots}\r\ncluster_slots_ok:{slots}\r\n\
          cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:{}\r\n\
          cluster_size:{}\r\ncluster_current_epoch:{epoch}\r\ncluster_my_epoch:{epoch}\r\n",
-        known_nodes(topology).count(),
+        topology.live_nodes().count(),
         leaders.len(),
     )
-}
-
-fn known_nodes(topology: &Topology) -> impl Iterator<Item = (NodeId, &str)> {
-    let me = topology.me.id;
-    let others = topology.map.members.keys().copied().filter(move |&node| node != me);
-    std::iter::once(me).chain(others).filter_map(|node| Some((node, topology.address(node)?)))
 }
 
 /// Each shard, with its first and last slots.

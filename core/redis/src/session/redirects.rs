@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use tallyport_model::{Instant, Slot, coverage, placement::Redirect};
+use tallyport_model::{Instant, Slot, Threshold, coverage, placement::Redirect};
 
 use super::Session;
 use crate::{
@@ -27,8 +27,8 @@ use crate::{
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 /// The first `MOVED` goes to this many-th misrouted sample. The count then doubles until the map
 /// changes, so that a client which cannot route some command is seldom troubled.
-const FIRST_THRESHOLD: u32 = 8;
-const MAX_THRESHOLD: u32 = 8192;
+const FIRST_THRESHOLD: Threshold = Threshold::new(8, 1);
+const MAX_THRESHOLD: usize = 8192;
 
 #[derive(Default)]
 pub struct Redirects {
@@ -41,8 +41,8 @@ pub struct Redirects {
     pub asked: Option<Slot>,
     next_sample: Instant,
     /// How many samples were misrouted since the last `MOVED`, and how many earn the next.
-    misrouted: u32,
-    threshold: u32,
+    misrouted: usize,
+    threshold: usize,
     map_version: u64,
 }
 
@@ -104,8 +104,7 @@ impl Redirects {
     /// Counts a misrouted sample, and says whether it is to be answered `MOVED`.
     fn count_misrouted(&mut self, map_version: u64) -> bool {
         if std::mem::replace(&mut self.map_version, map_version) != map_version {
-            (self.misrouted, self.threshold) =
-                (self.misrouted.min(FIRST_THRESHOLD), FIRST_THRESHOLD);
+            self.threshold = FIRST_THRESHOLD.get();
         }
         self.misrouted += 1;
         let is_due = self.misrouted >= self.threshold;

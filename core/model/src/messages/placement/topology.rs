@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::{Profile, ShardMap};
-use crate::{GroupId, NodeId};
+use crate::{HashSet, NodeId};
 
 /// The shard map, with one node's best guess at each shard's leader. Any node serves any key, so a
 /// wrong guess costs a client only a network hop.
@@ -15,33 +15,36 @@ pub struct Topology {
     pub me: Profile,
     /// For each shard, the node to which clients should send its commands.
     pub leaders: Vec<NodeId>,
+    /// The nodes whose processes have been seen to end.
+    pub exited: Vec<NodeId>,
 }
 
 impl Topology {
-    /// The address of a node's cluster-mode port, if it has one that clients should use.
-    pub fn address(&self, node: NodeId) -> Option<&str> {
-        if node == self.me.id {
-            Some(&self.me.cluster_mode)
-        } else {
-            self.map.cluster_mode_address(node)
-        }
+    /// Every node that has a cluster-mode port, with its address. This node is first.
+    pub fn addresses(&self) -> impl Iterator<Item = (NodeId, &str)> {
+        let others = self.map.members.keys().copied().filter(|&node| node != self.me.id);
+        let others = others.filter_map(|node| Some((node, self.map.cluster_mode_address(node)?)));
+        std::iter::once((self.me.id, &*self.me.cluster_mode)).chain(others)
     }
 
-    /// The nodes at which clients can reach a shard, with their addresses. The leader is first.
-    pub fn nodes_of(&self, shard: GroupId) -> impl Iterator<Item = (NodeId, &str)> {
-        let leader = self.leaders[usize::from(shard.0)];
-        let followers = self.map.nodes_of(shard).into_iter().filter(move |&node| node != leader);
-        std::iter::once(leader)
-            .chain(followers)
-            .filter_map(|node| Some((node, self.address(node)?)))
+    /// Those of them that seem to be up. A node that is down soon leads nothing. So may one that is
+    /// up, but only if there are too few shards to go round.
+    pub fn live_nodes(&self) -> impl Iterator<Item = (NodeId, &str)> {
+        let leaders: HashSet<_> = self.leaders.iter().collect();
+        let has_few_shards = self.leaders.len() < self.addresses().count();
+        self.addresses().filter(move |(node, _)| {
+            *node == self.me.id
+                || leaders.contains(node)
+                || has_few_shards && !self.exited.contains(node)
+        })
     }
 }
 
-/// Says that another node is known to lead some slot.
+/// Says that some slot's commands had better go to another node.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Redirect {
     /// The address of that node's cluster-mode port.
     pub address: String,
-    /// The version of the map that names it as the preferred leader.
+    /// The version of the map by which it was chosen.
     pub map_version: u64,
 }

@@ -1,0 +1,56 @@
+//! Where nodes send cluster-mode clients while other nodes fail.
+
+use tallyport_model::{GroupId, Instant, NodeId, Slot, request::Request};
+use tallyport_node::Worker;
+
+use super::{SHARDS, cluster};
+use crate::{rng::seconds, run::Run, steps::set};
+
+const SHARD: GroupId = GroupId(1);
+
+fn workers(run: &Run, machine: usize) -> impl Iterator<Item = (&Worker, Instant)> {
+    let process = run.cluster.machines[machine].process.as_ref().unwrap();
+    process.threads.iter().map(|thread| (&thread.worker, process.clock.read(run.cluster.now)))
+}
+
+/// The node that each of a machine's workers names for the shard.
+fn named_by(run: &Run, machine: usize) -> Vec<NodeId> {
+    let named =
+        |(worker, now): (&Worker, _)| worker.topology(now).unwrap().leaders[usize::from(SHARD.0)];
+    workers(run, machine).map(named).collect()
+}
+
+fn redirects(run: &Run, machine: usize) -> bool {
+    let slot = Slot::first_of(SHARD, SHARDS);
+    workers(run, machine).any(|(worker, now)| worker.redirect(slot, now).is_some())
+}
+
+/// Sends the machine some writes for the shard, whatever comes of them.
+fn send_writes(run: &mut Run, machine: usize) {
+    for _ in 0..4 {
+        let steps = vec![set(&run.unused_key(SHARD), None, "1".into())];
+        run.call(machine, Request::Write { steps, idempotency_key: None }).unwrap();
+    }
+}
+
+#[test]
+fn a_leader_that_is_cut_off_sends_its_clients_away_and_idle_nodes_name_its_successor() {
+    let mut run = cluster(5);
+    run.pass(seconds(20)).unwrap();
+    let leader = run.cluster.leaders()[&SHARD].0;
+    let node = run.cluster.machines[leader].node;
+    assert!((0..5).all(|machine| named_by(&run, machine) == [node; 2]));
+    send_writes(&mut run, leader);
+    assert!(!redirects(&run, leader));
+
+    let others = (0..5).filter(|&other| other != leader);
+    run.cluster.network.cuts.extend(others.clone().flat_map(|it| [(it, leader), (leader, it)]));
+    send_writes(&mut run, leader);
+    run.pass(seconds(3)).unwrap();
+    assert!(redirects(&run, leader));
+    assert!(named_by(&run, leader).iter().any(|&named| named != node));
+    let successor = run.cluster.machines[run.cluster.leaders()[&SHARD].0].node;
+    for other in others {
+        assert_eq!(named_by(&run, other), [successor; 2]);
+    }
+}
