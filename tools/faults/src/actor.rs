@@ -26,6 +26,8 @@ pub struct Recorder {
     pub economy: Economy,
     /// Hosts are only ever added, so a place in this list names one for good.
     pub hosts: RwLock<Vec<String>>,
+    /// The same nodes' cluster-mode ports, if they are known.
+    pub cluster_mode_hosts: RwLock<Vec<String>>,
     pub ops: Mutex<Vec<Op>>,
     began: Instant,
     numbers: AtomicI64,
@@ -37,6 +39,7 @@ impl Recorder {
         Arc::new(Recorder {
             economy: Economy::new(run.into()),
             hosts: RwLock::new(hosts),
+            cluster_mode_hosts: RwLock::default(),
             ops: Mutex::default(),
             began: Instant::now(),
             numbers: AtomicI64::new(1),
@@ -52,7 +55,11 @@ impl Recorder {
     }
 
     pub fn dial(&self, host: usize) -> io::Result<TcpStream> {
-        let host = self.hosts.read().unwrap()[host].clone();
+        self.dial_among(&self.hosts, host)
+    }
+
+    fn dial_among(&self, hosts: &RwLock<Vec<String>>, host: usize) -> io::Result<TcpStream> {
+        let host = hosts.read().unwrap()[host].clone();
         let address = host.to_socket_addrs()?.next().ok_or(io::ErrorKind::NotFound)?;
         let stream = TcpStream::connect_timeout(&address, CONNECT_TIMEOUT)?;
         stream.set_nodelay(true)?;
@@ -77,23 +84,34 @@ impl Recorder {
 pub struct Actor {
     pub recorder: Arc<Recorder>,
     host: usize,
+    /// Whether it connects to the cluster-mode port, where alone `MOVED` is a possible answer.
+    is_cluster_mode: bool,
     connection: Option<(BufReader<TcpStream>, redis::Parser)>,
 }
 
 impl Actor {
     pub fn new(recorder: &Arc<Recorder>, host: usize) -> Actor {
         let host = host % recorder.hosts.read().unwrap().len();
-        Actor { recorder: recorder.clone(), host, connection: None }
+        Actor { recorder: recorder.clone(), host, is_cluster_mode: false, connection: None }
     }
 
     /// Hangs up, and will speak to the next host.
     pub fn move_on(&mut self) {
-        *self = Actor::new(&self.recorder, self.host + 1);
+        let is_cluster_mode = self.is_cluster_mode;
+        *self = Actor { is_cluster_mode, ..Actor::new(&self.recorder, self.host + 1) };
+    }
+
+    pub fn use_cluster_mode_port(&mut self) {
+        if !std::mem::replace(&mut self.is_cluster_mode, true) {
+            self.connection = None;
+        }
     }
 
     fn connect(&mut self) -> io::Result<()> {
         if self.connection.is_none() {
-            let stream = self.recorder.dial(self.host)?;
+            let Recorder { hosts, cluster_mode_hosts, .. } = &*self.recorder;
+            let hosts = if self.is_cluster_mode { cluster_mode_hosts } else { hosts };
+            let stream = self.recorder.dial_among(hosts, self.host)?;
             self.connection = Some((BufReader::new(stream), redis::Parser::new()));
         }
         Ok(())
@@ -118,6 +136,13 @@ impl Actor {
                 let last = replies.and_then(|mut it| it.pop());
                 last.map_or(Answer::Silence, |reply| answer_to(verb, reply))
             }
+        };
+        let may_move = self.is_cluster_mode && commands.len() == 1;
+        let answer = match answer {
+            Answer::Nonsense(line) if may_move && line.starts_with("MOVED ") => {
+                Answer::Refused(line)
+            }
+            answer => answer,
         };
         op.tries.push(Try {
             verb,

@@ -33,7 +33,7 @@ const LITTLE_MEMORY_MIB: u64 = 16;
 /// take a node's port while the node is down. Only Linux has it without being told to.
 const HOST: &str = if cfg!(target_os = "linux") { "127.0.0.2" } else { "127.0.0.1" };
 const PORTS: std::ops::Range<u16> = 24_500..24_980;
-/// A node's ports are these far apart: for clients, for peers, and for its proxy.
+/// A node's ports are these far apart: for clients, for peers, for its proxy and for cluster mode.
 const MAX_NODES: u16 = 20;
 
 /// What sets a cluster apart. Not every machine can provide all of these.
@@ -123,6 +123,7 @@ impl Cluster {
         self.set_clock(node, 0)?;
         self.processes.push(None);
         self.start(node)?;
+        self.recorder.cluster_mode_hosts.write().unwrap().push(self.cluster_mode_host(node));
         self.recorder.hosts.write().unwrap().push(self.host(node));
         Ok(node)
     }
@@ -137,6 +138,7 @@ impl Cluster {
         command.args(["node", "--threads", "2", "--memory", &format!("{memory}MiB")]);
         command.args(["--listen", &self.host(node), "--peer-listen", &self.address(node, 1)]);
         command.args(["--peer-advertise", &self.address(node, 2), "--join", &join.join(",")]);
+        command.args(["--cluster-listen", &self.cluster_mode_host(node)]);
         // As under `dev`, it dies with its parent, however that ends.
         command.env("TALLYPORT_STARTED_BY_DEV", "1");
         command.arg("--dir").arg(self.data(node));
@@ -306,6 +308,10 @@ impl Cluster {
         self.address(node, 0)
     }
 
+    fn cluster_mode_host(&self, node: usize) -> String {
+        self.address(node, 3)
+    }
+
     fn address(&self, node: usize, kind: u16) -> String {
         format!("{HOST}:{}", self.first_port + kind * MAX_NODES + node as u16)
     }
@@ -336,12 +342,12 @@ impl Drop for Cluster {
 
 /// A block of ports that no other harness is using, and the lock that says so.
 fn reserve_ports() -> Option<(u16, File)> {
-    PORTS.step_by((3 * MAX_NODES).into()).find_map(|first| {
+    PORTS.step_by((4 * MAX_NODES).into()).find_map(|first| {
         let lock =
             File::create(std::env::temp_dir().join(format!("tallyport-faults-{first}.lock")))
                 .ok()?;
         lock.try_lock().ok()?;
         let is_free = |port| TcpListener::bind((HOST, port)).is_ok();
-        (first..first + 3 * MAX_NODES).all(is_free).then_some((first, lock))
+        (first..first + 4 * MAX_NODES).all(is_free).then_some((first, lock))
     })
 }

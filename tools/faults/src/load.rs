@@ -76,6 +76,20 @@ impl Load {
         })
     }
 
+    /// Transfers and looks on the cluster-mode port. These clients keep no map, so some are told
+    /// `MOVED`, which must have had no effect.
+    pub fn cluster_mode(recorder: &Arc<Recorder>, seed: u64) -> Load {
+        Load::start(recorder, Pace { clients: 8, rate: 200 }, seed, |actor, rng| {
+            actor.use_cluster_mode_port();
+            match rng.u8(..4) {
+                0 => pursue(actor, Action::Look(some_accounts(rng.usize(1..5), rng)), rng),
+                // One that is refused is never sent again, so that any effect would be found.
+                1 => _ = actor.once(pipelined_action(None, rng)),
+                _ => transfer(actor, rng),
+            }
+        })
+    }
+
     /// Calls `act` at a steady pace. A client that falls behind does not make up for it.
     pub fn start(
         recorder: &Arc<Recorder>,

@@ -41,6 +41,8 @@ use Fault::*;
 const PARTITIONS: [Fault; 4] = [Isolate, Mute, Deafen, Partial];
 
 pub fn everything(testbed: &mut Testbed) -> Result<()> {
+    // Its seed is drawn aside, so that the order of the faults does not depend on it.
+    let _cluster_mode = Load::cluster_mode(&testbed.recorder, testbed.rng.clone().u64(..));
     let others = [Kill, KillAll, Terminate, Pause, Wipe, RollBack, FlipBit, CorruptLog, Replace];
     deal(testbed, [&PARTITIONS[..], &others].concat())
 }
