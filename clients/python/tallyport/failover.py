@@ -17,11 +17,22 @@ class NodeSelector:
     evidence against that node: it did not answer, or it serves nobody while another node does.
     """
 
-    def __init__(self, count: int):
+    def __init__(self):
         self.preferred = 0
         self._lock = threading.Lock()
-        self._served_at = [float("-inf")] * count
-        self._skip_until = [float("-inf")] * count
+        self._served_at: list[float] = []
+        self._skip_until: list[float] = []
+
+    def add(self) -> int:
+        """Adds a node, and returns its number."""
+        with self._lock:
+            self._served_at.append(float("-inf"))
+            self._skip_until.append(float("-inf"))
+            return len(self._skip_until) - 1
+
+    def first(self, leader: int | None) -> int:
+        """The node for a first copy: its slot's leader, unless that is unknown or has just failed."""
+        return self.preferred if leader is None or self._skip_until[leader] > time.monotonic() else leader
 
     def after(self, node: int) -> int:
         """The node to try when this one has failed a request."""

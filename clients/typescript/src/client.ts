@@ -8,10 +8,11 @@ import { Connection, ConnectionError, isLockedOut } from "./connection.js";
 import type { Address, ConnectionOptions } from "./connection.js";
 import { NodeSelector } from "./failover.js";
 import { pausesMs, RetryBudget } from "./retry.js";
+import { SlotMap, type SlotRange } from "./slot-map.js";
 import { toArgument, toOutcome } from "./transaction.js";
 import type { Key, Outcome, Transaction, Value } from "./transaction.js";
 
-const NOT_FINAL = /^(UNAVAILABLE|OVERLOADED|UNKNOWN)\b/;
+const NOT_FINAL = /^(MOVED|UNAVAILABLE|OVERLOADED|UNKNOWN)\b/;
 /** These would change the connection for all its callers, or give one caller another's reply. */
 const UNSHAREABLE = /^(ASYNC|AUTH|CLIENT|DISCARD|EXEC|HELLO|MULTI|QUIT|RESET|SNAPSHOT|TXID|(UN)?WATCH)$/i;
 
@@ -20,6 +21,11 @@ export interface ClientOptions extends ConnectionOptions {
   patienceMs?: number;
   /** Pass one budget to several clients to limit their resends together. */
   retryBudget?: RetryBudget;
+  /**
+   * Sends each request straight to the leader of its ID or first key. The hosts must be cluster-mode
+   * ports, from which the client learns the other nodes.
+   */
+  routed?: boolean;
 }
 
 /**
@@ -39,11 +45,13 @@ export class UnsettledError extends Error {
  * used. Calls that are under way together may take effect in either order.
  */
 export class Client {
-  readonly #hosts: readonly string[];
-  readonly #addresses: Address[];
+  readonly #hosts: string[] = [];
+  readonly #addresses: Address[] = [];
+  readonly #numbers = new Map<string, number>();
+  readonly #slotMap: SlotMap | undefined;
   readonly #options: ClientOptions;
   readonly #connections: (Connection | undefined)[] = [];
-  readonly #selector: NodeSelector;
+  readonly #selector = new NodeSelector();
   readonly #retryBudget: RetryBudget;
   readonly #calls = new Set<Promise<unknown>>();
   #isClosed = false;
@@ -51,14 +59,13 @@ export class Client {
   /** `hosts` are the "HOST:PORT" client addresses of any of the nodes, and are tried in order. */
   constructor(hosts: readonly string[], options: ClientOptions = {}) {
     if (hosts.length === 0) throw new TypeError('hosts needs at least one "HOST:PORT"');
-    this.#hosts = [...hosts];
-    this.#addresses = hosts.map(parseAddress);
+    hosts.forEach((host) => this.#numberOf(host));
     this.#options = options;
-    this.#selector = new NodeSelector(hosts.length);
+    this.#slotMap = options.routed ? new SlotMap() : undefined;
     this.#retryBudget = options.retryBudget ?? new RetryBudget();
   }
 
-  /** The node in use, to which first copies go. */
+  /** The node in use, to which first copies go unless they are routed. */
   get host(): string {
     return this.#hosts[this.#selector.preferred];
   }
@@ -107,12 +114,14 @@ export class Client {
     const deadline = performance.now() + (this.#options.patienceMs ?? 30_000);
     const backoff = pausesMs();
     let firstFailedAt: number | undefined;
-    for (let node = this.#selector.preferred; ; node = this.#selector.after(node)) {
+    const leader = command.length > 1 ? this.#slotMap?.leader(command[1]) : undefined;
+    for (let node = this.#selector.first(leader); ; node = this.#selector.after(node)) {
       const wasResent = firstFailedAt !== undefined;
       try {
         const reply = await this.#connectionTo(node).send(command);
         this.#selector.noteServed(node, firstFailedAt);
         this.#retryBudget.deposit(wasResent);
+        this.#refreshSlotMap(node);
         return reply;
       } catch (thrown) {
         const error = thrown as Error;
@@ -125,9 +134,30 @@ export class Client {
           throw error;
         }
         firstFailedAt ??= performance.now();
+        if (this.#slotMap) this.#slotMap.isStale = true;
         if (!(await this.#waitToResend(backoff, deadline))) throw new UnsettledError(command[0], error);
       }
     }
+  }
+
+  /** Asks the node that has just answered, which is the likeliest to be alive. No caller waits for it. */
+  #refreshSlotMap(node: number): void {
+    const slotMap = this.#slotMap;
+    if (!slotMap?.beginRefresh()) return;
+    this.#connectionTo(node)
+      .send(["CLUSTER", "SLOTS"])
+      .then((ranges) => slotMap.adopt(ranges as SlotRange[], (host) => this.#numberOf(host)))
+      .catch(() => {});
+  }
+
+  /** The number of a node, which is added if it is new. */
+  #numberOf(host: string): number {
+    if (!this.#numbers.has(host)) {
+      this.#addresses.push(parseAddress(host));
+      this.#hosts.push(host);
+      this.#numbers.set(host, this.#selector.add());
+    }
+    return this.#numbers.get(host)!;
   }
 
   /** Backs off until the budget allows a resend. Says whether that was before the deadline. */

@@ -12,12 +12,18 @@ const SKIP_MS = 5000;
  */
 export class NodeSelector {
   preferred = 0;
-  readonly #servedAt: number[];
-  readonly #skipUntil: number[];
+  readonly #servedAt: number[] = [];
+  readonly #skipUntil: number[] = [];
 
-  constructor(count: number) {
-    this.#servedAt = Array(count).fill(-Infinity);
-    this.#skipUntil = Array(count).fill(-Infinity);
+  /** Adds a node, and returns its number. */
+  add(): number {
+    this.#servedAt.push(-Infinity);
+    return this.#skipUntil.push(-Infinity) - 1;
+  }
+
+  /** The node for a first copy: its slot's leader, unless that is unknown or has just failed. */
+  first(leader: number | undefined): number {
+    return leader === undefined || this.#skipUntil[leader] > performance.now() ? this.preferred : leader;
   }
 
   /** The node to try when this one has failed a request. */

@@ -2,8 +2,9 @@
 
 import { Client, Transaction } from "tallyport";
 
-const [count, ...hosts] = process.argv.slice(2);
-const client = new Client(hosts, { patienceMs: 120_000 });
+const routed = process.argv.includes("--routed");
+const [count, ...hosts] = process.argv.slice(2).filter((word) => word !== "--routed");
+const client = new Client(hosts, { patienceMs: 120_000, routed });
 let isDone = false;
 process.stdin.on("end", () => (isDone = true)).resume();
 

@@ -1,12 +1,17 @@
-//! The client: one connection at a time, with failover to whichever node answers.
+//! The client: one request at a time, with failover to whichever node answers.
 //!
 //! A command that may have taken effect is sent again only if it is idempotent.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::HashMap,
+    time::{Duration, Instant},
+};
 
-use redis::{Cmd, Connection, FromRedisValue, RedisError, RedisResult, Value};
+use redis::{Arg, Cmd, Connection, FromRedisValue, RedisError, RedisResult, Value};
 
-use crate::{Credentials, Outcome, RetryBudget, Transaction, retry::Backoff};
+use crate::{
+    Credentials, Outcome, RetryBudget, SlotRange, Transaction, retry::Backoff, slot_map::SlotMap,
+};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A node that is running answers within 3 seconds.
@@ -15,21 +20,37 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 /// A new connection costs a busy cluster a handshake and a login, so the client stays with a node
 /// that says `OVERLOADED` until it has said so this many times in a row.
 const REFUSALS_PER_HOST: u32 = 4;
+/// A leader that has failed to answer is sent no first copies for this long.
+const SKIP_DURATION: Duration = Duration::from_secs(5);
 /// The prefixes of temporary errors, which describe one node at one moment and not the request.
 const NOT_FINAL: [&str; 5] =
     ["MOVED", "UNAVAILABLE", "OVERLOADED", "UNKNOWN", "ERR max number of clients"];
 
 /// A blocking client for one cluster. It connects when it is first used.
 pub struct Client {
-    hosts: Vec<String>,
+    hosts: Vec<Host>,
     credentials: Credentials,
     current: usize,
-    connection: Option<Connection>,
+    /// Only if the client routes.
+    slot_map: Option<SlotMap>,
     reply_timeout: Duration,
     timeout: Duration,
     retry_budget: RetryBudget,
     /// How many times in a row the current host has said `OVERLOADED`.
     refusals: u32,
+}
+
+struct Host {
+    address: String,
+    connection: Option<Connection>,
+    /// When it last could not be reached, or left a request without a reply.
+    failed_at: Option<Instant>,
+}
+
+impl Host {
+    fn new(address: impl Into<String>) -> Host {
+        Host { address: address.into(), connection: None, failed_at: None }
+    }
 }
 
 /// Why a call has no result. The variant says whether the request may have taken effect.
@@ -78,45 +99,16 @@ pub struct Location {
     pub replicas: Vec<String>,
 }
 
-/// Some slots, and the nodes that hold them.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SlotRange {
-    /// The slots of one shard.
-    pub slots: std::ops::RangeInclusive<u16>,
-    /// The addresses of its nodes' cluster-mode ports, with the leader's first.
-    pub nodes: Vec<String>,
-}
-
-impl FromRedisValue for SlotRange {
-    fn from_redis_value(value: Value) -> Result<SlotRange, redis::ParsingError> {
-        let mut parts = Vec::<Value>::from_redis_value(value)?.into_iter();
-        let mut slot = || u16::from_redis_value(parts.next().unwrap_or(Value::Nil));
-        let slots = slot()?..=slot()?;
-        let address = |node| {
-            let (host, port, _, _) = <(String, u16, Value, Value)>::from_redis_value(node)?;
-            Ok(if host.contains(':') {
-                format!("[{host}]:{port}")
-            } else {
-                format!("{host}:{port}")
-            })
-        };
-        Ok(SlotRange {
-            slots,
-            nodes: parts.map(address).collect::<Result<_, redis::ParsingError>>()?,
-        })
-    }
-}
-
 impl Client {
     /// `hosts` are the `HOST:PORT` client addresses of any of the cluster's nodes: at least one.
     pub fn new(hosts: impl IntoIterator<Item = impl Into<String>>) -> Client {
-        let hosts: Vec<String> = hosts.into_iter().map(Into::into).collect();
+        let hosts: Vec<_> = hosts.into_iter().map(Host::new).collect();
         assert!(!hosts.is_empty(), "a client needs a host");
         Client {
             hosts,
             credentials: Credentials::default(),
             current: 0,
-            connection: None,
+            slot_map: None,
             reply_timeout: REPLY_TIMEOUT,
             timeout: TIMEOUT,
             retry_budget: RetryBudget::default(),
@@ -126,12 +118,12 @@ impl Client {
 
     /// For a cluster that has TLS or users.
     pub fn with_credentials(self, credentials: Credentials) -> Client {
-        Client { credentials, connection: None, ..self }
+        Client { credentials, ..self }.disconnected()
     }
 
     /// How long to wait for one reply before taking the node for dead. The default is 5 seconds.
     pub fn with_reply_timeout(self, reply_timeout: Duration) -> Client {
-        Client { reply_timeout, connection: None, ..self }
+        Client { reply_timeout, ..self }.disconnected()
     }
 
     /// How long to go on resending before giving up. The default is 30 seconds.
@@ -142,6 +134,17 @@ impl Client {
     /// Give all of a process's clients of one cluster the same budget. By default each has its own.
     pub fn with_retry_budget(self, retry_budget: RetryBudget) -> Client {
         Client { retry_budget, ..self }
+    }
+
+    /// Sends each request straight to the leader of its ID or first key. The hosts must be cluster-mode
+    /// ports, from which the client learns the other nodes. It then keeps a connection to each leader.
+    pub fn with_routing(self) -> Client {
+        Client { slot_map: Some(SlotMap::default()), ..self }
+    }
+
+    fn disconnected(mut self) -> Client {
+        self.hosts.iter_mut().for_each(|host| host.connection = None);
+        self
     }
 
     /// Runs a transaction exactly once, however often it has to be sent.
@@ -173,17 +176,17 @@ impl Client {
     /// Sends any command, at most once, to the first node that accepts a connection.
     pub fn call<T: FromRedisValue>(&mut self, command: &Cmd) -> Result<T, Error> {
         self.connect()?;
-        let connection = self.connection.as_mut().expect("just connected");
+        let connection = self.hosts[self.current].connection.as_mut().expect("just connected");
         let reply = command.query::<Value>(connection);
         let overloaded = reply.as_ref().is_err_and(|cause| cause.code() == Some("OVERLOADED"));
         self.refusals = if overloaded { self.refusals + 1 } else { 0 };
         match reply {
             Ok(reply) => Ok(T::from_redis_value(reply)?),
             Err(cause) if overloaded && self.refusals < REFUSALS_PER_HOST => {
-                Err(Error::Unsettled { host: self.hosts[self.current].clone(), cause })
+                Err(Error::Unsettled { host: self.hosts[self.current].address.clone(), cause })
             }
             Err(cause) => Err(refusal(&cause)
-                .unwrap_or_else(|| Error::Unsettled { host: self.leave_host(), cause })),
+                .unwrap_or_else(|| Error::Unsettled { host: self.leave_host(&cause), cause })),
         }
     }
 
@@ -191,6 +194,7 @@ impl Client {
     pub fn insist<T: FromRedisValue>(&mut self, command: &Cmd) -> Result<T, Error> {
         let deadline = Instant::now() + self.timeout;
         let mut backoff = Backoff::new();
+        self.route(command);
         let (mut unsettled, mut was_resent) = (None, false);
         loop {
             let unreachable = match self.call(command) {
@@ -205,6 +209,7 @@ impl Client {
                 }
                 settled => {
                     self.retry_budget.deposit(was_resent);
+                    self.refresh_slot_map();
                     return settled;
                 }
             };
@@ -214,6 +219,39 @@ impl Client {
             }
             was_resent = true;
         }
+    }
+
+    /// Makes the leader of the command's first argument the current host, unless it has just failed.
+    fn route(&mut self, command: &Cmd) {
+        if let Some(slot_map) = &self.slot_map
+            && let Some(Arg::Simple(key)) = command.args_iter().nth(1)
+            && let Some(leader) = slot_map.leader(key)
+            && self.hosts[leader].failed_at.is_none_or(|at| at.elapsed() >= SKIP_DURATION)
+        {
+            self.current = leader;
+        }
+    }
+
+    /// Asks the host that has just answered, which is the likeliest to be alive.
+    fn refresh_slot_map(&mut self) {
+        if !self.slot_map.as_mut().is_some_and(|it| it.begin_refresh(Instant::now())) {
+            return;
+        }
+        let Ok(ranges) = self.call::<Vec<SlotRange>>(redis::cmd("CLUSTER").arg("SLOTS")) else {
+            return;
+        };
+        let mut numbers: HashMap<_, _> =
+            self.hosts.iter().map(|it| it.address.clone()).zip(0..).collect();
+        let mut leaders = Vec::new();
+        for SlotRange { slots, nodes } in ranges {
+            let Some(address) = nodes.into_iter().next() else { continue };
+            let number = *numbers.entry(address).or_insert_with_key(|address| {
+                self.hosts.push(Host::new(address));
+                self.hosts.len() - 1
+            });
+            leaders.push((*slots.end(), number));
+        }
+        self.slot_map.as_mut().expect("it was due").adopt(leaders);
     }
 
     /// Backs off until the budget allows a resend. Says whether that was before the deadline.
@@ -232,12 +270,12 @@ impl Client {
 
     fn connect(&mut self) -> Result<(), Error> {
         let mut hosts_left = self.hosts.len();
-        while self.connection.is_none() {
+        while self.hosts[self.current].connection.is_none() {
             match self.open() {
-                Ok(connection) => self.connection = Some(connection),
+                Ok(connection) => self.hosts[self.current].connection = Some(connection),
                 Err(cause) => {
                     refusal(&cause).map_or(Ok(()), Err)?;
-                    let host = self.leave_host();
+                    let host = self.leave_host(&cause);
                     hosts_left -= 1;
                     if hosts_left == 0 {
                         return Err(Error::Unreachable { host, cause });
@@ -249,7 +287,7 @@ impl Client {
     }
 
     fn open(&self) -> RedisResult<Connection> {
-        let dialler = self.credentials.dialler(&self.hosts[self.current])?;
+        let dialler = self.credentials.dialler(&self.hosts[self.current].address)?;
         // The kernel accepts a connection, but a TLS handshake waits for the node, as a reply does.
         let uses_tls = self.credentials.authority.is_some();
         let limit = if uses_tls { self.reply_timeout } else { CONNECT_TIMEOUT };
@@ -263,9 +301,14 @@ impl Client {
     }
 
     /// Moves on to the next host, and names the one left behind.
-    fn leave_host(&mut self) -> String {
-        let left = self.hosts[self.current].clone();
-        (self.connection, self.refusals) = (None, 0);
+    fn leave_host(&mut self, cause: &RedisError) -> String {
+        let host = &mut self.hosts[self.current];
+        let left = host.address.clone();
+        (host.connection, self.refusals) = (None, 0);
+        if cause.code().is_none() {
+            host.failed_at = Some(Instant::now());
+        }
+        self.slot_map.iter_mut().for_each(SlotMap::mark_stale);
         self.current = (self.current + 1) % self.hosts.len();
         left
     }

@@ -27,12 +27,14 @@
 mod client;
 mod credentials;
 mod retry;
+mod slot_map;
 mod transaction;
 
-pub use client::{Client, Error, Location, SlotRange};
+pub use client::{Client, Error, Location};
 #[cfg(feature = "clap")]
 pub use credentials::CredentialOptions;
 pub use credentials::Credentials;
 pub use redis;
 pub use retry::RetryBudget;
+pub use slot_map::SlotRange;
 pub use transaction::{Outcome, Test, Transaction};

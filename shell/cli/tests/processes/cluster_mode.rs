@@ -1,10 +1,10 @@
 //! The cluster-mode port, and the clients of this project that route by it.
 
-use tallyport_client::{Client, SlotRange};
+use tallyport_client::{Client, SlotRange, Transaction};
 use tallyport_model::Slot;
 
 use crate::{
-    harness::{Cluster, Traffic, eventually, fails, succeeds},
+    harness::{Cluster, TIMEOUT, Traffic, eventually, fails, succeeds},
     session::Session,
 };
 
@@ -46,6 +46,9 @@ fn the_port_names_the_leaders_serves_any_key_and_seldom_redirects() {
         |cluster: &Cluster| slots(cluster, other).iter().any(|it| it.nodes[0] == hosts[leader]);
     cluster.kill(&[leader]);
     eventually("the dead node to be passed over", || (!leads(&cluster)).then_some(()));
+    eventually("it to leave the list", || {
+        (!session.ask("CLUSTER NODES").contains(&hosts[leader])).then_some(())
+    });
     cluster.restart(leader);
     eventually("the node to lead again", || leads(&cluster).then_some(()));
 }
@@ -73,4 +76,33 @@ fn routed_generators_outlive_their_only_host_with_tls_and_users() {
     }
     let check = succeeds(cluster.workload(&format!("check peak {}", routed(&cluster, 1))));
     assert!(committed > 0 && check["acknowledged"] == committed, "{committed}: {check}");
+}
+
+#[test]
+fn the_rust_client_routes_to_leaders_and_outlives_its_only_host() {
+    let mut cluster = Cluster::start_with(3, "--cluster-port");
+    let client = Client::new([cluster.cluster_mode_host(0)]);
+    let mut client = client.with_timeout(TIMEOUT).with_routing();
+    let mut rounds = 0;
+    let mut pay_everyone = |client: &mut Client| {
+        rounds += 1;
+        for payee in (0..30).map(|number| format!("wallet:{number}")) {
+            let payment = Transaction::near(&payee).add("bank", -1).add(&payee, 1);
+            assert!(client.run(&payment).unwrap().is_committed());
+        }
+        assert_eq!(client.insist::<i64>(redis::cmd("GET").arg("bank")).unwrap(), -30 * rounds);
+    };
+    pay_everyone(&mut client);
+
+    // A call that is not routed goes where the last request went.
+    for key in ["a", "b", "c", "d", "e", "f"] {
+        eventually("a read to go to its leader", || {
+            client.insist::<()>(redis::cmd("GET").arg(key)).unwrap();
+            let nodes: String = client.call(redis::cmd("CLUSTER").arg("NODES")).unwrap();
+            let leader = leader_of(&slots(&cluster, 0), key);
+            nodes.contains(&format!("{leader}@0 myself")).then_some(())
+        });
+    }
+    cluster.kill(&[0]);
+    pay_everyone(&mut client);
 }
