@@ -22,7 +22,7 @@ PATIENCE = 120
 BINARY, BUILT = os.environ["BINARY"], os.environ["BUILT"]
 # Below the range that outgoing connections draw from, so that none is taken while its node is down.
 FIRST_PORT = int(os.environ.get("FIRST_PORT", 24400))
-PORTS = range(FIRST_PORT, FIRST_PORT + 100, 10)
+PORTS = range(FIRST_PORT, FIRST_PORT + 200, 20)
 
 
 def eventually(attempt):
@@ -39,7 +39,9 @@ def is_open(port):
 
 
 def is_running(pid):
-    """`tallyport dev` collects the exit status of its nodes, so their numbers do not linger."""
+    """`tallyport dev` collects the exit status of its nodes, and this collects that of a restarted one."""
+    with suppress(ChildProcessError):
+        os.waitpid(pid, os.WNOHANG)
     with suppress(ProcessLookupError):
         os.kill(pid, 0)
         return True
@@ -47,7 +49,7 @@ def is_running(pid):
 
 
 def claim_ports(stack):
-    """The first of ten ports that no other test will use until `stack` closes."""
+    """The first of twenty ports that no other test will use until `stack` closes."""
 
     def claim(port):
         lock = stack.enter_context(open(f"{tempfile.gettempdir()}/tallyport-test-{port}.lock", "w"))
@@ -66,8 +68,11 @@ class Cluster(ExitStack):
         first = claim_ports(self)
         self.ports = list(range(first, first + nodes))
         self.hosts = [f"127.0.0.1:{port}" for port in self.ports]
+        self.cluster_mode_hosts = [f"127.0.0.1:{port + 10}" for port in self.ports]
+        self.spare_port = first + 15
         self.dir = self.enter_context(tempfile.TemporaryDirectory(prefix="tallyport-test."))
         options = f"--nodes {nodes} --port {first} --http-port {first + 5} --threads 2 --memory 256MiB".split()
+        options += ["--cluster-port", str(first + 10)]
         options += ["--secure"] if secure else []
         options += ["--shards", str(shards)] if shards else []
         dev = self.start([BINARY, "dev", "--dir", self.dir, *options], stdout=subprocess.PIPE, text=True)

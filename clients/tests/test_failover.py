@@ -3,71 +3,9 @@
 import itertools
 import os
 import signal
-import subprocess
-import sys
-import threading
-from collections import Counter
-from contextlib import ExitStack
-from pathlib import Path
 
-from tallyport import Client
-
-from rig import BUILT, PATIENCE, Cluster, eventually
-
-CALLERS = range(24)
-PROGRAMS = {
-    "python": [sys.executable, Path(__file__).with_name("traders.py")],
-    "typescript": ["node", f"{BUILT}/typescript/dist/test/traders.js"],
-}
-
-
-class Traders(ExitStack):
-    """Runs traders.py and its TypeScript twin. On leaving, it checks each wallet against what they were told."""
-
-    def __init__(self, cluster):
-        super().__init__()
-        self.cluster, self.processes = cluster, []
-        # For each language, a (caller, ending, host in use) for each trade.
-        self.reports = {language: [] for language in PROGRAMS}
-        for language, program in PROGRAMS.items():
-            command = [*program, str(len(CALLERS)), *cluster.hosts]
-            process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-            reader = threading.Thread(target=self.reports[language].extend, args=[map(str.split, process.stdout)])
-            reader.start()
-            self.callback(reader.join)
-            self.callback(process.kill)
-            self.processes.append(process)
-
-    def await_trades(self, callers=CALLERS, each=10):
-        """Waits for further trades by each of these callers. Returns the hosts that each client used meanwhile."""
-        starts = {language: len(reports) for language, reports in self.reports.items()}
-
-        def have_traded(language):
-            assert all(process.poll() is None for process in self.processes)
-            counts = Counter(int(caller) for caller, _, _ in self.reports[language][starts[language] :])
-            return all(counts[caller] >= each for caller in callers)
-
-        eventually(lambda: all(map(have_traded, PROGRAMS)))
-        return [{host for _, _, host in self.reports[language][start:]} for language, start in starts.items()]
-
-    def __exit__(self, failure, *rest):
-        try:
-            if not failure:
-                for process in self.processes:
-                    process.stdin.close()
-                assert [process.wait(PATIENCE) for process in self.processes] == [0, 0]
-        finally:
-            super().__exit__(failure, *rest)
-        if not failure:
-            self.check_wallets()
-
-    def check_wallets(self):
-        with Client(self.cluster.hosts, patience=PATIENCE) as client:
-            for (language, reports), caller in itertools.product(self.reports.items(), CALLERS):
-                endings = [ending for number, ending, _ in reports if int(number) == caller]
-                assert set(endings) == {"committed"}
-                wallets = f"{language}:{caller}:payer:{{p{caller}}}", f"{language}:{caller}:payee:{{p{caller + 1}}}"
-                assert list(map(int, client.insist("MGET", *wallets))) == [-len(endings), len(endings)]
+from rig import Cluster, eventually
+from trading import CALLERS, Traders
 
 
 def test_callers_leave_a_frozen_node_and_what_it_runs_on_waking_has_no_second_effect(own_cluster):

@@ -1,4 +1,4 @@
-"""usage: traders.py CALLERS HOST...
+"""usage: traders.py [--routed] CALLERS HOST...
 
 Callers share one client, and trade until standard input ends. Caller N pays one coin at a time
 between two wallets of its own, under the hash tags pN and pN+1. For each outcome it prints its
@@ -12,7 +12,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 from tallyport import Client, Transaction
 
-count, client, done = int(sys.argv[1]), Client(sys.argv[2:], patience=120), threading.Event()
+routed = "--routed" in sys.argv
+count, *hosts = (word for word in sys.argv[1:] if word != "--routed")
+count, client, done = int(count), Client(hosts, patience=120, routed=routed), threading.Event()
 
 
 def trade(caller):

@@ -1,0 +1,88 @@
+"""Stock clients in cluster mode, and the two packages, route to leaders and outlive nodes."""
+
+import os
+import re
+import signal
+import sys
+from pathlib import Path
+
+import pytest
+import redis
+from tallyport import Client, Transaction
+
+from rig import BUILT, Cluster, eventually
+from trading import PACKAGES, Traders
+
+PROGRAMS = {
+    "redis-py": [sys.executable, f"{BUILT}/redis-py/cluster.py"],
+    "ioredis": ["node", f"{BUILT}/ioredis/cluster.js", "ioredis"],
+    "ioredis-call": ["node", f"{BUILT}/ioredis/cluster.js", "ioredis-call"],
+    "go-redis": [f"{BUILT}/go-redis/cluster/main"],
+    "lettuce": ["java", "-cp", f"{BUILT}/lettuce:{BUILT}/lettuce/lib/*", "Cluster"],
+} | {language: [*program, "--routed"] for language, program in PACKAGES.items()}
+ROUTE_TRADES = set(PROGRAMS) - {"ioredis-call"}
+
+
+def await_routing(traders):
+    """Waits until, by the nodes' slow logs, every trade goes to the leader of its ID, and every node gets some."""
+    nodes = [redis.Redis(port=port, decode_responses=True) for port in traders.cluster.ports]
+
+    def trades_at(node):
+        """Each trade's program, and the leader of its ID."""
+        entries = (re.match(r"(?i)txn (\S+) ([\w-]+):", entry["command"].decode()) for entry in node.slowlog_get(-1))
+        ids = {(trade[2], trade[1].partition("}")[0] + "}") for trade in entries if trade and trade[2] in ROUTE_TRADES}
+        return {(program, node.execute_command("LOCATE", tag)[1]) for program, tag in ids}
+
+    def are_routed():
+        for node in nodes:
+            node.config_set("slowlog-log-slower-than", 0, "slowlog-max-len", 1000)
+            node.slowlog_reset()
+        traders.await_trades(each=2)
+        found = zip(traders.cluster.hosts, map(trades_at, nodes))
+        return all(trades == {(program, host) for program in ROUTE_TRADES} for host, trades in found)
+
+    eventually(are_routed)
+
+
+def test_clients_that_know_one_node_trade_through_its_death_and_a_rolling_restart():
+    # With these few shards, the callers' hash tags fall on every one.
+    with Cluster(shards=6) as cluster, Traders(cluster, PROGRAMS, cluster.cluster_mode_hosts[:1]) as traders:
+        await_routing(traders)
+        cluster.kill(0)
+        traders.await_trades()
+        cluster.restart(0)
+        for node in range(3):
+            eventually(cluster.is_healthy)
+            os.kill(cluster.pids[node], signal.SIGTERM)
+            cluster.restart(node)
+            traders.await_trades()
+        await_routing(traders)
+
+
+def test_redis_py_runs_pipelines_and_blocks(cluster):
+    with redis.RedisCluster.from_url(f"redis://{cluster.cluster_mode_hosts[0]}", decode_responses=True) as client:
+        pipeline = client.pipeline()
+        for number in range(50):
+            pipeline.incr(f"piped:{number}").get(f"piped:{number}")
+        assert pipeline.execute() == [1, "1"] * 50
+        for _ in range(2):
+            block = client.pipeline(transaction=True)
+            block.execute_command("TXID", "{blocked}1")
+            assert block.incr("{blocked}a").incr("{blocked}b").execute()[1:] == [1, 1]
+        assert client.execute_command("OUTCOME", "{blocked}1")[0] == "committed"
+        assert {node["flags"] for node in client.cluster_nodes().values()} == {"master", "myself,master"}
+        assert len(client.cluster_shards()) == len(client.cluster_slots())
+
+
+def test_the_port_has_tls_and_users():
+    with Cluster(secure=True) as cluster:
+        tls = {"ssl": True, "ssl_ca_certs": f"{cluster.dir}/certs/ca.crt"}
+        login = {"username": "admin", "password": Path(cluster.dir, "certs/admin.password").read_text().strip()}
+        host, port = cluster.cluster_mode_hosts[0].split(":")
+        with pytest.raises(redis.AuthenticationError):
+            redis.Redis(host, port, **tls).execute_command("CLUSTER", "SLOTS")
+        stock = redis.RedisCluster(host, port, **tls, **login)
+        with stock, Client(cluster.cluster_mode_hosts[:1], routed=True, **tls, **login) as own:
+            for number in range(20):
+                assert own.run(Transaction.near(f"k{number}").add(f"k{number}", number)).committed
+                assert int(stock.get(f"k{number}")) == number
