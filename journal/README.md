@@ -38,6 +38,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [patterns](patterns.md) | Matching patterns in linear time, and other requests that cost more than their size. |
 | [retry-budgets](retry-budgets.md) | Keeping the project's own clients from prolonging an overload. |
 | [client-failover](client-failover.md) | Which node a client uses, so that one lost shard does not move every caller, and the TypeScript package. |
+| [cluster-mode](cluster-mode.md) | Looking like a Redis Cluster without its restrictions: whom to name as a leader, and when to say `MOVED`. |
 | [commands-that-read-first](commands-that-read-first.md) | `RENAME` and its kind, across shards. |
 | [expiry](expiry.md) | Keys that expire and never come back, whatever the clocks do. |
 | [scanning](scanning.md) | A 64-bit cursor that works on any node after any failure. |
