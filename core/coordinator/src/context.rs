@@ -82,6 +82,11 @@ impl TaskContext {
         Some(sent)
     }
 
+    /// Sends a message that has no answer, so that the shard's silence causes no ping.
+    pub fn notify(&mut self, shard: GroupId, message: ToShard) {
+        self.effects.extend(self.routes.guess(shard).map(|to| Effect::Send { to, message }));
+    }
+
     /// Whether a message has yet to be sent, or will probably never be answered.
     pub fn is_due(&self, shard: GroupId, sent: Option<Sent>, now: Instant) -> bool {
         sent.is_none_or(|sent| {

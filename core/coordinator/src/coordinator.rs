@@ -278,9 +278,14 @@ impl Coordinator {
                 }
                 self.drive(index, None, clock);
             }
-            ToCoordinator::Prepared { attempt, .. } | ToCoordinator::Decided { attempt, .. } => {
+            ToCoordinator::Prepared { attempt, .. }
+            | ToCoordinator::Decided { attempt, .. }
+            | ToCoordinator::Voted { attempt, .. } => {
                 routes.heard(shard, from.node, false, now);
                 routes.note_majority(shard, now);
+                if pressure.ratio() >= 1.0 {
+                    routes.note_near(shard, now);
+                }
                 if let Some(index) = self.note_reply(attempt.into(), shard, pressure, now) {
                     self.drive(index, Some((shard, message)), clock);
                 }

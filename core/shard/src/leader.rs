@@ -33,7 +33,7 @@ use crate::{
     row_keys::{self, RecordRow},
     txn::{
         delegation::DelegatedSums,
-        job::{Job, Requester},
+        job::{Job, Prepare, Requester},
         read::{ReadRequest, Reader},
         receipt_gc::ReceiptGc,
         records::TxnRecords,
@@ -156,7 +156,7 @@ impl Leader {
             let recovered = match RecordRow::parse(name)? {
                 RecordRow::Retention => leader.receipt_gc.recover(row),
                 RecordRow::History => leader.history.recover(row),
-                RecordRow::Intent(attempt) => leader.recover_intent(attempt, row, now),
+                RecordRow::Intent(attempt) => leader.recover_intent(attempt, row, clock),
                 RecordRow::Emptied(attempt) => match leader.intents.get_mut(&attempt) {
                     Some(intent) => codec::decode(row).map(|keys| intent.emptied = Some(keys)),
                     None => Err(Malformed::new("the row's intent is missing")),
@@ -186,8 +186,9 @@ impl Leader {
         let now = clock.now();
         let requester = |left: TimeLeft| Requester { from, deadline: left.deadline(now) };
         match message {
-            ToShard::Prepare { txn_meta, participant, steps, id, time_left } => {
-                self.prepare(requester(time_left), txn_meta, participant, steps, id, clock)
+            ToShard::Prepare { txn_meta, participant, steps, id, time_left, parallel } => {
+                let prepare = Prepare { txn_meta, participant, parallel };
+                self.prepare(requester(time_left), prepare, steps, id, clock)
             }
             ToShard::Decide(decide) => self.decide(requester(decide.time_left), decide, clock),
             ToShard::FinalizeOutcome { request_id, id, receipt, time_left } => {
@@ -216,6 +217,14 @@ impl Leader {
                 self.handle_control(Caller { from, request_id }, *control, clock)
             }
             ToShard::CancelWait { attempt } => self.cancel(attempt, clock),
+            ToShard::CommitStaged { attempt, result } => self.commit_staged(attempt, result, clock),
+            ToShard::Withdraw { attempt } => self.withdraw_vote(from, attempt, clock),
+            ToShard::QueryVote { attempt, anchor, participant } => {
+                self.answer_vote_query(attempt, anchor, participant, clock)
+            }
+            ToShard::Vote { attempt, participant, vote } => {
+                self.count_vote(attempt, participant, vote, clock)
+            }
             ToShard::LeaderPing => {
                 let message = ToCoordinator::LeaderPong;
                 self.outbox.send_confirmed(BatchId::NONE, Effect::Reply { to: from, message });

@@ -13,7 +13,7 @@
 use std::collections::BTreeMap;
 
 use tallyport_model::{
-    Blob, GroupId, HashMap, HashSet, Slot, Timestamp,
+    Blob, GroupId, HashMap, HashSet, Timestamp,
     codec::{self, Malformed},
     protocol::Attempt,
     quorum_recovery::{
@@ -25,7 +25,10 @@ use tallyport_model::{
 
 use crate::{
     row_keys::{self, RecordRow, Space},
-    txn::records::{Marks, Record},
+    txn::{
+        records::{Marks, Record},
+        resolve::IntentRow,
+    },
 };
 
 /// Beyond this many findings on one shard, the rest are only counted.
@@ -60,6 +63,8 @@ struct Intent {
     anchor: GroupId,
     steps: Vec<Step>,
     id: Option<Blob>,
+    /// In a parallel commit, every shard whose vote is needed.
+    voters: Vec<GroupId>,
 }
 
 /// A key or a receipt that an entry wrote, and its new version unless it was deleted.
@@ -123,7 +128,7 @@ impl LogScan {
         for (name, value) in self.txn_records.iter().chain(deleted) {
             match RecordRow::parse(name)? {
                 RecordRow::Intent(attempt) if !self.txn_records.contains_key(name) => {
-                    attempts.insert(attempt, AttemptState::Ended);
+                    attempts.entry(attempt).or_insert(AttemptState::Ended);
                 }
                 RecordRow::Intent(attempt) => {
                     let anchor = self.decode_intent(value)?.anchor;
@@ -131,11 +136,11 @@ impl LogScan {
                 }
                 RecordRow::Page(_) => {
                     for (attempt, record) in decode_page(value)? {
-                        let state = match record {
-                            Some(Record { result: Ok(_), .. }) => AttemptState::Committed,
-                            _ => AttemptState::Ended,
-                        };
-                        attempts.entry(attempt).or_insert(state);
+                        // The anchor of a parallel commit has an intent as well as a record.
+                        let state = attempts.entry(attempt).or_insert(AttemptState::Ended);
+                        if record.is_some_and(|record| record.result.is_ok()) {
+                            *state = AttemptState::Committed;
+                        }
                     }
                 }
                 _ => {}
@@ -218,18 +223,24 @@ impl LogScan {
 
     /// An intent that this shard still holds will follow whatever its anchor says afterwards.
     fn examine_open(&mut self, attempt: Attempt, intent: &Intent, request: &AuditRequest) {
+        let is_rebuilt = |shard: &GroupId| request.rebuilt.contains_key(shard);
         let fate = match request.rebuilt.get(&intent.anchor) {
+            // A staged attempt commits only if the survivors still have their votes.
+            None if intent.anchor == self.shard && intent.voters.iter().any(is_rebuilt) => {
+                Some(TxnOutcome::InDoubt)
+            }
             // The anchor's own audit says what becomes of an intent on a rebuilt shard.
             None if request.rebuilt.contains_key(&self.shard) => None,
             None => return,
             Some(anchor) => match anchor.as_ref().and_then(|it| it.attempts.get(&attempt)) {
                 Some(AttemptState::Committed) => Some(TxnOutcome::Completed),
-                Some(_) => return,
-                None => Some(TxnOutcome::InDoubt),
+                Some(AttemptState::Ended) => return,
+                Some(AttemptState::Prepared { .. }) | None => Some(TxnOutcome::InDoubt),
             },
         };
-        let involved = [intent.anchor, self.shard].into_iter();
-        let rebuilt = involved.filter(|shard| request.rebuilt.contains_key(shard)).collect();
+        let involved = [intent.anchor, self.shard];
+        let involved = if intent.voters.is_empty() { &involved } else { &intent.voters[..] };
+        let rebuilt = involved.iter().copied().filter(is_rebuilt).collect();
         let finding = intent.describe(attempt, rebuilt, PartState::Pending);
         self.report(Finding { fate, is_committed: fate == Some(TxnOutcome::Completed), ..finding });
     }
@@ -292,7 +303,13 @@ impl LogScan {
                 fate = fate.max(Some(here));
                 rebuilt.push(shard);
             }
-            if fate.is_some() {
+            if fate.is_some()
+                && let Some(staged) = self.logged_intents.get(&attempt)
+            {
+                // The anchor of a parallel commit applies its part in a later entry.
+                let finding = staged.describe(attempt, rebuilt, PartState::Applied);
+                self.report(Finding { is_committed: true, fate, ..finding });
+            } else if fate.is_some() {
                 let own = |space| {
                     let own = own_rows.iter().map(|&place| &written[place]);
                     own.filter(move |it| it.space == space).map(|it| show(it.key))
@@ -335,8 +352,10 @@ impl LogScan {
     }
 
     fn decode_intent(&self, row: &[u8]) -> Result<Intent, Malformed> {
-        let (first_start, anchor, _, steps, id): (_, Slot, Slot, _, _) = codec::decode(row)?;
-        Ok(Intent { first_start, anchor: anchor.shard(self.shards), steps, id })
+        let (first_start, anchor, _, steps, id, parallel): IntentRow = codec::decode(row)?;
+        let voters = parallel.iter().flat_map(|parallel| &parallel.commit.participants);
+        let voters = voters.map(|slot| slot.shard(self.shards)).collect();
+        Ok(Intent { first_start, anchor: anchor.shard(self.shards), steps, id, voters })
     }
 }
 

@@ -5,7 +5,7 @@ use std::{io::IsTerminal, path::PathBuf, time::Duration};
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use clap::value_parser;
-use tallyport_server::Config;
+use tallyport_server::{Config, ParallelCommits};
 use tracing_subscriber::EnvFilter;
 
 use crate::{certs, options::address};
@@ -80,6 +80,9 @@ pub struct Args {
     /// when the process ends [default: /dev/shm/tallyport-UID]
     #[arg(long, value_name = "DIR")]
     run_dir: Option<PathBuf>,
+    /// When a transaction on several shards commits in one round of consensus rather than two
+    #[arg(long, value_enum, value_name = "WHEN", default_value_t = When::Auto)]
+    parallel_commits: When,
     /// After a reboot or a move, do not wait for a missing replica to confirm that this disk is
     /// current. If it was restored or copied, acknowledged writes can be lost
     #[arg(long, alias = "never-grown")]
@@ -103,6 +106,13 @@ pub struct Args {
     /// Allow listening beyond loopback, without --certs, so with nothing encrypted
     #[arg(long)]
     insecure: bool,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum When {
+    Auto,
+    Always,
+    Never,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -146,6 +156,11 @@ pub fn run(args: Args) -> Result<()> {
         dead_after: args.dead_after,
         copy_rate: args.copy_rate.as_u64(),
         run_dir: args.run_dir,
+        parallel_commits: match args.parallel_commits {
+            When::Auto => ParallelCommits::Auto,
+            When::Always => ParallelCommits::Always,
+            When::Never => ParallelCommits::Never,
+        },
         prefer_availability: args.prefer_availability,
         new_cluster: args.new_cluster,
         security,

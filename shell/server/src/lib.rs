@@ -41,6 +41,8 @@ use anyhow::{Result, ensure};
 use tallyport_redis::Hasher;
 
 use crate::{acceptor::Acceptor, data_files::DataFiles};
+pub use tallyport_node::ParallelCommits;
+
 pub use crate::{
     auth::new_password,
     config::{Config, FIRST_ADMIN, Security},

@@ -13,7 +13,6 @@ use tallyport_model::{
     disk::{DiskCondition, DiskEvent, DiskOp, DiskRequest, EntryKind},
     event::Event,
     placement::{AdminAnswer, AdminRequest, LeaderStatus, Role, ShardMap},
-    protocol::ToShard,
     request::{Answer, Request, Ticket},
     rows::{Change, Changes},
     step::UnixMillis,
@@ -651,10 +650,10 @@ impl Cluster {
     }
 
     fn observe(&mut self, from: usize, to: usize, envelope: &Envelope) -> Kind {
-        if let Message::Shard(ToShard::Decide(decide)) = &envelope.message
+        if let Message::Shard(message) = &envelope.message
             && self.unchecked_answers.is_none()
         {
-            self.history.saw_decide(decide);
+            self.history.saw_message(message);
         }
         let kind = Kind::of(&envelope.message);
         if self.trigger.take_if(|awaited| *awaited == kind).is_some() {

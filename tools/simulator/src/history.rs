@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, hash::BuildHasher};
 
 use tallyport_model::{
     Blob, GroupId, HashMap, Timestamp,
-    protocol::{Attempt, Decide},
+    protocol::{Attempt, ToShard},
     request::{Answer, IdempotencyKey, Outcome, Request},
     step::{Op, Step, UnixMillis},
 };
@@ -254,13 +254,23 @@ impl History {
     }
 
     /// Learns which call an attempt serves.
-    pub fn saw_decide(&mut self, decide: &Decide) {
-        let call = match &decide.idempotency_key {
-            Some(idempotency_key) => tallyport_model::integer(&idempotency_key.memo)
-                .expect("a memo is a call's number") as usize,
-            None => self.call_at(decide.steps[0].position),
+    pub fn saw_message(&mut self, message: &ToShard) {
+        let number = |memo: &Blob| {
+            tallyport_model::integer(memo).expect("a memo is a call's number") as usize
         };
-        self.attempts.insert(decide.txn_meta.attempt, call);
+        let (attempt, call) = match message {
+            ToShard::Decide(decide) => match &decide.idempotency_key {
+                Some(key) => (decide.txn_meta.attempt, number(&key.memo)),
+                None => (decide.txn_meta.attempt, self.call_at(decide.steps[0].position)),
+            },
+            ToShard::Prepare { txn_meta, parallel: Some(parallel), .. }
+                if let Some(staging) = &parallel.staging =>
+            {
+                (txn_meta.attempt, number(&staging.memo))
+            }
+            _ => return,
+        };
+        self.attempts.insert(attempt, call);
     }
 
     /// A shard has proposed to expire a key, which counts as a call to delete it. Returns a name for
@@ -291,7 +301,8 @@ impl History {
     /// In timestamp order.
     pub fn commits(&self) -> impl Iterator<Item = Commit> {
         self.commits.iter().map(|(&(at, attempt), &stored)| {
-            let call = *self.attempts.get(&attempt).expect("only a Decide commits");
+            let call =
+                *self.attempts.get(&attempt).expect("only a Decide or a staged Prepare commits");
             Commit { at, attempt, call, stored }
         })
     }

@@ -14,7 +14,7 @@ use crate::{
     context::{Caller, Context},
     ids::LoadFor,
     mvcc::cache::BlockedRequest,
-    txn::job::Job,
+    txn::{job::Job, resolve::Intent},
 };
 
 /// Borrows only these fields of a leader, so that one of its parts can be borrowed beside them.
@@ -101,7 +101,8 @@ impl Leader {
         is_included: impl Fn(Slot) -> bool,
         clock: &mut Clock,
     ) {
-        let awaited = self.intents.iter().filter(|(_, intent)| is_included(intent.anchor));
+        let can_be_settled = |intent: &Intent| intent.deciders().iter().all(|&it| is_included(it));
+        let awaited = self.intents.iter().filter(|(_, intent)| can_be_settled(intent));
         if self.pins.fix(caller, pin, awaited.map(|(&attempt, _)| attempt), context!(self)) {
             clock.observe(pin.at);
             self.txn_records.cover(pin.at, &self.tuning, &mut self.outbox);

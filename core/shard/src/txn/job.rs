@@ -11,7 +11,9 @@ use tallyport_model::{
     activity::{Action, Scope},
     coverage,
     cpu_cost::CpuCost,
-    protocol::{Attempt, Decide, Refusal, RequestId, ToCoordinator, TxnMeta, WriteResult},
+    protocol::{
+        Attempt, Decide, ParallelCommit, Refusal, RequestId, ToCoordinator, TxnMeta, WriteResult,
+    },
     request::{Outcome, Receipt, max_reply_bytes},
     step::{Output, Reason, Step, StepError},
 };
@@ -24,7 +26,9 @@ use crate::{
     mvcc::cache::{BlockedRequest, Cache, Stamp},
     txn::{
         delegation,
+        parallel_commit::ParallelIntent,
         records::{OwedReceipt, Record},
+        resolve::NewIntent,
     },
 };
 
@@ -55,8 +59,16 @@ pub struct Job {
     sleeps_on: Option<usize>,
 }
 
+/// What a Prepare says of its attempt.
+pub struct Prepare {
+    pub txn_meta: TxnMeta,
+    /// This shard, as the anchor knows it.
+    pub participant: Slot,
+    pub parallel: Option<Box<ParallelCommit>>,
+}
+
 enum Task {
-    Prepare(TxnMeta, Slot),
+    Prepare(Prepare),
     Decide(Box<Decide>),
     FinalizeOutcome(Option<Receipt>),
     Expire,
@@ -96,6 +108,10 @@ impl Job {
         matches!(self.task, Task::Prepare(..))
     }
 
+    fn parallel(&self) -> Option<&ParallelCommit> {
+        if let Task::Prepare(prepare) = &self.task { prepare.parallel.as_deref() } else { None }
+    }
+
     /// A receipt counts here only if it merely fences an ID. For others, see [`crate::limits::full_disk`].
     fn may_add_data(&self) -> bool {
         matches!(self.task, Task::FinalizeOutcome(None))
@@ -128,7 +144,7 @@ impl Job {
     fn waiter(&self) -> LockWaiter {
         let owner = Owner { priority: self.priority, attempt: self.attempt };
         let anchor = match &self.task {
-            Task::Prepare(txn_meta, _) => Some(txn_meta.anchor),
+            Task::Prepare(prepare) => Some(prepare.txn_meta.anchor),
             _ => None,
         };
         LockWaiter {
@@ -145,26 +161,18 @@ impl Leader {
     pub(crate) fn prepare(
         &mut self,
         requester: Requester,
-        txn_meta: TxnMeta,
-        participant: Slot,
+        prepare: Prepare,
         steps: Vec<Step>,
         id: Option<Blob>,
         clock: &mut Clock,
     ) {
-        let attempt = txn_meta.attempt;
+        let (attempt, priority) = (prepare.txn_meta.attempt, prepare.txn_meta.priority());
         // A coordinator sends a Prepare once, so a second copy needs no answer.
         if self.intents.contains_key(&attempt) || self.txn_records.has_resolved(attempt) {
             return coverage::reached("a Prepare comes again, or after its Resolve");
         }
         let plan = self.plan_unless_busy(steps, id.as_ref());
-        self.begin(
-            requester,
-            attempt,
-            txn_meta.priority(),
-            Task::Prepare(txn_meta, participant),
-            plan,
-            clock,
-        );
+        self.begin(requester, attempt, priority, Task::Prepare(prepare), plan, clock);
     }
 
     pub(crate) fn decide(
@@ -356,6 +364,12 @@ impl Leader {
             Ok(evaluation) if !self.has_room_for(&evaluation) => {
                 self.refuse(job, Refusal::Busy, clock)
             }
+            Ok(evaluation)
+                if job.parallel().is_some_and(|it| self.is_too_large_to_vote(it, &evaluation)) =>
+            {
+                coverage::reached("a reply is too large for a parallel commit");
+                self.refuse(job, Refusal::Wounded, clock)
+            }
             Ok(evaluation) => self.run(job, evaluation, clock),
             Err(fault) => self.refuse(job, Refusal::Failed(fault), clock),
         }
@@ -373,13 +387,19 @@ impl Leader {
         self.note_edits_logged(job.attempt);
         let Job { from, attempt, task, plan, requests, arrived, .. } = job;
         let message = match task {
-            Task::Prepare(txn_meta, participant) => {
-                self.counters.prepares += 1;
+            Task::Prepare(Prepare { txn_meta, participant, parallel: Some(commit) }) => {
+                let vote =
+                    WriteResult { at: clock.issue(), outputs: evaluation.outputs.into_reply() };
+                let parallel = Box::new(ParallelIntent::new(commit, vote.clone()));
+                let intent =
+                    NewIntent { txn_meta, participant, plan, requests, parallel: Some(parallel) };
+                self.log_intent(from, intent, arrived, clock);
+                ToCoordinator::Voted { attempt, result: Ok(vote) }
+            }
+            Task::Prepare(Prepare { txn_meta, participant, parallel: None }) => {
                 let delegated = delegation::delegated_counters(&plan, &requests);
-                self.log_intent(from, txn_meta, participant, plan, requests, clock);
-                if arrived < clock.now() {
-                    self.suspect_from(attempt, arrived);
-                }
+                let intent = NewIntent { txn_meta, participant, plan, requests, parallel: None };
+                self.log_intent(from, intent, arrived, clock);
                 self.join_delegations(txn_meta.anchor, delegated, &mut evaluation.outputs, clock);
                 self.count_reply(evaluation.outputs.size());
                 let done =
@@ -490,6 +510,9 @@ impl Leader {
         let (attempt, batch) = (job.attempt, job.plan.certain_after(&self.cache));
         let reply = |message| Effect::Reply { to: job.from, message };
         match (&job.task, refusal) {
+            (Task::Prepare(Prepare { parallel: Some(_), .. }), refusal) => {
+                self.vote_no(job.from, attempt, refusal);
+            }
             (Task::Prepare(..), refusal) => {
                 // A failed guard is a read, so it must come from a leader that still leads.
                 let message =

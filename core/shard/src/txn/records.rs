@@ -258,8 +258,10 @@ impl TxnRecords {
         self.insert(attempt, Some(record), batch);
     }
 
+    /// Makes sure that the attempt never prepares here again. A record sees to that by itself.
     pub fn resolve(&mut self, attempt: Attempt) {
-        if !self.is_forgotten(attempt) && !self.has_resolved(attempt) {
+        let is_known = self.has_resolved(attempt) || self.records.contains_key(&attempt);
+        if !self.is_forgotten(attempt) && !is_known {
             codec::encode_into(&(attempt, None::<&Record>), &mut self.lines);
             self.insert(attempt, None, BatchId::NONE);
         }

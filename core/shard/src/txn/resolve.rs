@@ -4,9 +4,10 @@
 //! with a *lookup*, which changes nothing, for a reader; with a *push*, which aborts the attempt
 //! unless it has decided, when the coordinator seems dead.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, time::Duration};
 
 use serde::{Serialize, Serializer};
+use smallvec::{SmallVec, smallvec};
 use tallyport_model::{
     Address, Blob, Clock, Instant, Slot, Timestamp,
     activity::Action,
@@ -28,16 +29,17 @@ use crate::{
         header::Value,
     },
     row_keys,
-    txn::records::Record,
+    txn::{parallel_commit::ParallelIntent, records::Record},
 };
 
 /// An attempt's durable claim on its keys in this shard.
 pub struct Intent {
     pub anchor: Slot,
     /// This shard, as the anchor knows it.
-    participant: Slot,
+    pub participant: Slot,
     plan: Plan,
     pub requests: Vec<LockRequest>,
+    pub parallel: Option<Box<ParallelIntent>>,
     pub holder: LockHolder,
     /// Whom to tell if it is wounded. An inherited intent has nobody.
     pub coordinator: Option<Address>,
@@ -61,7 +63,33 @@ impl Intent {
     pub fn writes(&self, key: &Blob) -> bool {
         self.plan.steps.iter().any(|step| step.op.writes() && step.key == *key)
     }
+
+    /// The shards by which the rest of its transaction is found: the anchor, or from there the others.
+    fn peers(&self) -> SmallVec<[Slot; 8]> {
+        let is_anchor = self.parallel.as_ref().is_some_and(|parallel| parallel.is_staged());
+        let others = self.deciders().iter().copied().filter(|&slot| slot != self.participant);
+        if is_anchor { others.collect() } else { smallvec![self.anchor] }
+    }
+
+    /// The shards that may be needed to settle it.
+    pub fn deciders(&self) -> &[Slot] {
+        let anchor = std::slice::from_ref(&self.anchor);
+        self.parallel.as_ref().map_or(anchor, |parallel| &parallel.commit.participants)
+    }
 }
+
+/// An intent that has yet to be granted its locks.
+pub struct NewIntent {
+    pub txn_meta: TxnMeta,
+    pub participant: Slot,
+    pub plan: Plan,
+    pub requests: Vec<LockRequest>,
+    pub parallel: Option<Box<ParallelIntent>>,
+}
+
+/// An intent's row: its transaction's first start, its anchor, this shard's slot, its steps, the ID
+/// whose receipt it has locked, and its vote in a parallel commit.
+pub type IntentRow = (Timestamp, Slot, Slot, Vec<Step>, Option<Blob>, Option<Box<ParallelIntent>>);
 
 #[derive(Clone, Copy)]
 struct PendingLookup {
@@ -88,30 +116,29 @@ impl Serialize for Steps<'_> {
 
 // The participant's side.
 impl Leader {
+    /// `arrived` is when the Prepare did.
     pub(crate) fn log_intent(
         &mut self,
         coordinator: Address,
-        txn_meta: TxnMeta,
-        participant: Slot,
-        plan: Plan,
-        requests: Vec<LockRequest>,
+        new: NewIntent,
+        arrived: Instant,
         clock: &Clock,
     ) {
+        let NewIntent { txn_meta, participant, ref plan, ref parallel, .. } = new;
+        let TxnMeta { attempt, first_start_ts, anchor } = txn_meta;
         let id = plan.receipt.map(|id| &self.cache[id].name);
-        let row = (txn_meta.first_start_ts, txn_meta.anchor, participant, Steps(&plan.steps), id);
-        self.outbox.create(&row_keys::intent(txn_meta.attempt), &row);
+        let row = (first_start_ts, anchor, participant, Steps(&plan.steps), id, parallel);
+        self.outbox.create(&row_keys::intent(attempt), &row);
+        self.counters.prepares += 1;
         let batch = self.outbox.open_batch();
-        let intent = self.hold(txn_meta, participant, plan, requests, clock.now(), batch);
-        intent.coordinator = Some(coordinator);
-        self.unlogged_intents.push_back((batch, txn_meta.attempt, clock.reading()));
-    }
-
-    /// Counts an intent's time from when its Prepare arrived. If it ran from the grant, each Prepare
-    /// that a dead coordinator had left in a lock's queue would hold the lock for that long in turn.
-    pub(crate) fn suspect_from(&mut self, attempt: Attempt, arrived: Instant) {
-        if let Some(intent) = self.intents.get_mut(&attempt) {
-            intent.suspect_at = arrived + self.tuning.coordinator_timeout;
+        if parallel.is_none() {
+            self.unlogged_intents.push_back((batch, attempt, clock.reading()));
         }
+        // If the time ran from the grant, each Prepare that a dead coordinator had left in a lock's
+        // queue would hold the lock for that long in turn.
+        let suspect_at = arrived + self.tuning.coordinator_timeout;
+        let intent = self.hold(new, clock.now(), batch);
+        (intent.coordinator, intent.suspect_at) = (Some(coordinator), suspect_at);
     }
 
     /// Once an intent's `Prepared` has left, its attempt may commit at any moment, so from then on
@@ -131,49 +158,40 @@ impl Leader {
         &mut self,
         attempt: Attempt,
         row: &[u8],
-        now: Instant,
+        clock: &mut Clock,
     ) -> Result<(), Malformed> {
         coverage::reached("a new leader inherits an intent");
-        let (first_start_ts, anchor, participant, steps, id): (_, _, _, Vec<Step>, Option<Blob>) =
+        let (first_start_ts, anchor, participant, steps, id, mut parallel): IntentRow =
             codec::decode(row)?;
+        parallel.iter_mut().for_each(|parallel| parallel.inherit(clock));
         let plan = Plan::new(steps, id.as_ref(), &mut self.cache);
         let _activity = plan.enter(Action::Inherit, attempt, id.as_deref());
         let requests = plan.lock_requests(|_, _| false);
-        self.hold(
-            TxnMeta { attempt, first_start_ts, anchor },
-            participant,
-            plan,
-            requests,
-            now,
-            BatchId::NONE,
-        );
+        let txn_meta = TxnMeta { attempt, first_start_ts, anchor };
+        let new = NewIntent { txn_meta, participant, plan, requests, parallel };
+        self.hold(new, clock.now(), BatchId::NONE);
         Ok(())
     }
 
-    fn hold(
-        &mut self,
-        txn_meta: TxnMeta,
-        participant: Slot,
-        plan: Plan,
-        requests: Vec<LockRequest>,
-        arrived: Instant,
-        logged_in: BatchId,
-    ) -> &mut Intent {
+    fn hold(&mut self, new: NewIntent, arrived: Instant, logged_in: BatchId) -> &mut Intent {
+        let NewIntent { txn_meta, participant, plan, requests, parallel } = new;
         let (attempt, priority) = (txn_meta.attempt, txn_meta.priority());
         let is_inherited = logged_in == BatchId::NONE;
-        let commits_above = is_inherited.then_some(Timestamp(0));
+        // A vote cannot be raised once it is in the log, so readers must wait for it from the start.
+        let below_vote = parallel.as_ref().map(|it| Timestamp(it.vote.at.0.saturating_sub(1)));
+        let commits_above = below_vote.or(is_inherited.then_some(Timestamp(0)));
         let owner = Owner { priority, attempt };
         let holder =
             LockHolder { owner, status: HolderStatus::Running, is_inherited, commits_above };
         self.locks.grant(&holder, &requests, arrived);
         // An inherited intent has already stood through an election.
-        let suspect_at =
-            arrived + self.tuning.coordinator_timeout / if is_inherited { 4 } else { 1 };
+        let suspect_at = arrived + self.tuning.coordinator_timeout / 4;
         let intent = Intent {
             anchor: txn_meta.anchor,
             participant,
             plan,
             requests,
+            parallel,
             holder,
             coordinator: None,
             arrived,
@@ -246,7 +264,7 @@ impl Leader {
         let (plan, stamp) =
             (&intent.plan, Stamp { at: commit.at, now: clock.now(), certain_after: BatchId::NONE });
         let evaluation = plan.replay(&self.cache);
-        let origin = Origin { attempt, peers: &[intent.anchor] };
+        let origin = Origin { attempt, peers: &intent.peers() };
         self.apply_writes(origin, plan, evaluation, &intent.requests, stamp, clock);
         self.locks.note_resolved(&intent.requests);
         self.note_emptied(plan);
@@ -340,6 +358,15 @@ impl Leader {
         }
     }
 
+    /// As [`Leader::abort`], for when a successor may have resolved a commit instead. Only the log can
+    /// show that the intent still stood, so nothing is revealed of its keys until then.
+    pub(crate) fn abort_if_still_leading(&mut self, attempt: Attempt, clock: &mut Clock) {
+        for id in self.intents.get(&attempt).iter().flat_map(|intent| intent.plan.keys()) {
+            self.cache[id].certain_after = self.outbox.open_batch();
+        }
+        self.abort(attempt, clock);
+    }
+
     fn release_intent(&mut self, attempt: Attempt, intent: Intent) {
         self.outbox.log(Change::Delete { row: &row_keys::intent(attempt) });
         if intent.emptied.is_some() {
@@ -356,13 +383,8 @@ impl Leader {
             Status::Committed(commit) => self.finish_commit(attempt, commit, clock),
             Status::Aborted => self.abort(attempt, clock),
             Status::TooOld => {
-                // If this leader is deposed, its successor may have resolved a commit instead.
-                // Only the log can show that the intent still stood.
                 coverage::reached("an intent outlives its anchor's memory");
-                for id in intent.plan.keys() {
-                    self.cache[id].certain_after = self.outbox.open_batch();
-                }
-                self.abort(attempt, clock);
+                self.abort_if_still_leading(attempt, clock);
             }
             Status::Undecided { serial } => {
                 // This is no answer for a reader that came after the lookup was sent, which may have
@@ -381,6 +403,13 @@ impl Leader {
     /// the readers that were waiting when it was first sent.
     pub(crate) fn look_up(&mut self, attempt: Attempt, clock: &Clock) {
         let Some(intent) = self.intents.get_mut(&attempt) else { return };
+        if intent.parallel.is_some() {
+            // No anchor can let readers pass a vote. They can only have the attempt settled sooner.
+            let is_inherited = intent.holder.is_inherited;
+            let patience = if is_inherited { Duration::ZERO } else { self.tuning.resend };
+            intent.suspect_at = intent.suspect_at.min(intent.arrived + patience);
+            return;
+        }
         let now = clock.now();
         let in_flight = intent.lookup.is_some_and(|lookup| lookup.sent + self.tuning.resend > now);
         let commits_above = intent.holder.commits_above.unwrap_or_default();
@@ -446,6 +475,9 @@ impl Leader {
 // The anchor's side.
 impl Leader {
     pub(crate) fn answer_push(&mut self, attempt: Attempt, asker: Slot, clock: &mut Clock) {
+        if self.is_staged(attempt) {
+            return self.recover_staged(attempt, clock.now());
+        }
         clock.observe(attempt.start_ts);
         self.cancel(attempt, clock);
         if self.txn_records.record(attempt).is_none() && !self.txn_records.is_forgotten(attempt) {

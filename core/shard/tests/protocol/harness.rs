@@ -51,6 +51,11 @@ pub enum Kind {
     Leading,
     ReadPinned,
     StoreOutcome,
+    Voted,
+    CommitStaged,
+    Withdraw,
+    QueryVote,
+    Vote,
     Other,
 }
 
@@ -62,6 +67,11 @@ pub struct Letter {
 }
 
 impl Letter {
+    /// Whether it comes from this shard, or goes to it.
+    pub fn involves(&self, name: char) -> bool {
+        [self.from, self.to].contains(&Endpoint::Group(GroupId(shard_number(name) as u16)))
+    }
+
     fn kind(&self) -> Kind {
         match &self.message {
             Message::Shard(ToShard::Prepare { .. }) => Kind::Prepare,
@@ -74,6 +84,11 @@ impl Letter {
             Message::Shard(ToShard::Status { .. }) => Kind::Status,
             Message::Shard(ToShard::Read { .. }) => Kind::Read,
             Message::Shard(ToShard::LeaderAckRequest { .. }) => Kind::LeaderAckRequest,
+            Message::Shard(ToShard::CommitStaged { .. }) => Kind::CommitStaged,
+            Message::Shard(ToShard::Withdraw { .. }) => Kind::Withdraw,
+            Message::Shard(ToShard::QueryVote { .. }) => Kind::QueryVote,
+            Message::Shard(ToShard::Vote { .. }) => Kind::Vote,
+            Message::Coordinator(ToCoordinator::Voted { .. }) => Kind::Voted,
             Message::Shard(ToShard::FinalizeOutcome { receipt: Some(_), .. }) => Kind::StoreOutcome,
             Message::Shard(ToShard::Control { control, .. })
                 if matches!(
@@ -145,6 +160,7 @@ impl Harness {
         let (now, mut tuning) = (Instant(0), Tuning::default());
         // Most stories start all of their requests at one instant, before a window could grow.
         tuning.coordinator.initial_window = 256;
+        tuning.coordinator.parallel_commits = coordinator::ParallelCommits::Never;
         tune(&mut tuning);
         let elect = |_| Shard::elect(BTreeMap::new(), &tuning.shard, Clock::new(now, Timestamp(0)));
         let shards = (0..SHARDS).map(elect).collect();

@@ -20,6 +20,7 @@ mod limits;
 mod model;
 mod once;
 mod overload;
+mod parallel_commits;
 mod pins;
 mod reads;
 mod receipt_gc;

@@ -2,7 +2,7 @@
 
 use tallyport_model::{
     Slot,
-    protocol::{Attempt, Decide, TxnMeta},
+    protocol::{Attempt, Decide, ToShard, TxnMeta},
     request::IdempotencyKey,
     step::Test,
 };
@@ -73,7 +73,7 @@ impl Story {
                 participants: Vec::new(),
                 above: at,
             };
-            self.history.saw_decide(&decide);
+            self.history.saw_message(&ToShard::Decide(decide.into()));
             self.history.saw_commit(attempt, at, Time(self.now));
         }
         self.history.hear(call, answer, Time(self.now));

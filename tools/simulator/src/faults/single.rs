@@ -8,7 +8,7 @@ use std::time::Duration;
 use tallyport_model::{
     Blob, GroupId, Slot,
     placement::LeaderStatus,
-    request::{Answer, Outcome, Request},
+    request::{Answer, IdempotencyKey, Outcome, Request},
     step::{Lifetime, Op, Output, Step, UnixMillis, WriteOp},
 };
 
@@ -56,7 +56,8 @@ impl Run {
         let victim = self.rng.pick(&self.cluster.running());
         let shards = (0..self.cluster.setup.shards).map(GroupId);
         let keys: Vec<_> = shards.map(|shard| self.unused_key(shard)).collect();
-        self.cluster.request(victim, write(&keys));
+        let request = self.perhaps_with_id(write(&keys));
+        self.cluster.request(victim, request);
         self.cluster.trigger = Some(self.rng.pick(&[Kind::Prepared, Kind::Decide, Kind::Decided]));
         self.pass_until(millis(200), |run| run.cluster.trigger.is_none())?;
         self.clients_until = self.cluster.now;
@@ -117,7 +118,8 @@ impl Run {
             // A transaction that needs a dead shard must not lock up its other keys.
             if let Some(&dead) = refusing.first() {
                 let keys = [key.clone(), self.unused_key(dead)];
-                doomed.push(self.cluster.request(self.rng.pick(&near), write(&keys)));
+                let request = self.perhaps_with_id(write(&keys));
+                doomed.push(self.cluster.request(self.rng.pick(&near), request));
                 self.pass(millis(20))?;
             }
             for request in [write, read].map(|request| request(std::slice::from_ref(&key))) {
@@ -161,7 +163,7 @@ impl Run {
             let request = if self.rng.chance(0.15) {
                 some.truncate(self.rng.pick(&[1, 1, 2]));
                 let steps = some.iter().map(|key| set(key, None, number.into())).collect();
-                Request::Write { steps, idempotency_key: None }
+                self.perhaps_with_id(Request::Write { steps, idempotency_key: None })
             } else {
                 some.truncate(self.rng.pick(&[1, 1, 2, 8]));
                 read(&some)
@@ -204,6 +206,19 @@ impl Run {
             ensure!(seen == 0, FreshReads, "a read saw {seen} keys after their expiry");
         }
         self.pass(millis(50))
+    }
+
+    /// Gives half of all writes an ID, on the shard of one of their keys, so that they may be parallel
+    /// commits.
+    fn perhaps_with_id(&mut self, mut request: Request) -> Request {
+        if let Request::Write { steps, idempotency_key } = &mut request
+            && self.rng.chance(0.5)
+        {
+            let key = &steps[self.rng.below(steps.len())].key;
+            let id = self.unused_key(Slot::of(key).shard(self.cluster.setup.shards));
+            *idempotency_key = Some(IdempotencyKey { id, fingerprint: 1, memo: Blob::default() });
+        }
+        request
     }
 
     pub fn unused_key(&mut self, shard: GroupId) -> Blob {
