@@ -215,9 +215,9 @@ impl Coordinator {
         }
     }
 
-    /// This node's replica of the shard has no leader, so the next write asks before it starts.
-    pub fn note_leaderless(&mut self, shard: GroupId) {
-        self.context.routes.note_leaderless(shard);
+    /// This node's replica of the shard has a new leader. If it has none, a write asks before it starts.
+    pub fn note_local_leader(&mut self, shard: GroupId, leader: Option<NodeId>) {
+        self.context.routes.note_local_leader(shard, leader);
     }
 
     /// Takes a message from a shard, and the pressure of the workers through which it came.

@@ -53,8 +53,8 @@ struct Route {
     /// When it was first and last pinged.
     pinged: Option<(Instant, Instant)>,
     watched: bool,
-    /// Whether this node's own replica has been without a leader since the shard was last heard.
-    was_leaderless: bool,
+    /// Whether this node's own replica has lost its leader since the shard was last heard, and found none.
+    is_leaderless: bool,
     /// The leader that was last given up for its silence.
     suspect: Option<NodeId>,
     slow_until: Instant,
@@ -127,8 +127,8 @@ impl Routes {
     ) -> bool {
         let route = &self.routes[usize::from(shard.0)];
         let is_silent = route.unanswered_since.is_some_and(|it| now - it >= tuning.ping_delay);
-        if is_silent || route.was_leaderless {
-            let recently = if route.was_leaderless { Duration::ZERO } else { tuning.leader_ttl };
+        if is_silent || route.is_leaderless {
+            let recently = if route.is_leaderless { Duration::ZERO } else { tuning.leader_ttl };
             return self.reach(shard, recently, now, effects);
         }
         self.presume_leader(shard);
@@ -143,10 +143,14 @@ impl Routes {
         }
     }
 
-    /// This node's own replica of the shard knows of no leader.
-    pub fn note_leaderless(&mut self, shard: GroupId) {
-        if let Some(route) = self.routes.get_mut(usize::from(shard.0)) {
-            route.was_leaderless = true;
+    /// This node's own replica of the shard has come to follow this leader, or none. A route that is in
+    /// use finds that out for itself.
+    pub fn note_local_leader(&mut self, shard: GroupId, leader: Option<NodeId>) {
+        let Some(route) = self.routes.get_mut(usize::from(shard.0)) else { return };
+        route.is_leaderless = leader.is_none();
+        if leader.is_some() && route.leader != leader && !route.watched {
+            (route.leader, route.heard, route.had_majority) = (leader, None, None);
+            route.epoch = route.epoch.wrapping_add(1);
         }
     }
 
@@ -201,7 +205,7 @@ impl Routes {
         }
         if route.leader == Some(node) {
             (route.heard, route.unanswered_since, route.pinged) = (Some(now), None, None);
-            route.was_leaderless = false;
+            route.is_leaderless = false;
         }
     }
 

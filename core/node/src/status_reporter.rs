@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use tallyport_model::{Instant, placement::ReplicaReport};
+use tallyport_model::{GroupId, HashMap, Instant, NodeId, placement::ReplicaReport};
 
 use crate::{
     ReplicaState, Tuning,
@@ -24,6 +24,8 @@ pub(crate) struct StatusReporter {
     may_have_changed: bool,
     sync_seq: u64,
     sent: Option<WorkerStatus>,
+    /// Whom each replica followed when the coordinators were last told.
+    leaders: HashMap<GroupId, Option<NodeId>>,
 }
 
 impl StatusReporter {
@@ -36,6 +38,7 @@ impl StatusReporter {
             may_have_changed: false,
             sync_seq,
             sent: None,
+            leaders: HashMap::default(),
         }
     }
 
@@ -58,6 +61,15 @@ impl StatusReporter {
         self.may_have_changed.then_some(self.next)
     }
 
+    fn report_new_leaders(&mut self, replica_set: &ReplicaSet, router: &mut Router) {
+        let leaders = replica_set.iter().map(|replica| (replica.group, replica.leader()));
+        let is_new = |&(group, leader): &_| self.leaders.insert(group, leader) != Some(leader);
+        let changes: Vec<_> = leaders.filter(is_new).collect();
+        if !changes.is_empty() {
+            router.tell_supervisor(WorkerReport::Leaders(changes));
+        }
+    }
+
     pub fn send_if_due(
         &mut self,
         replica_set: &mut ReplicaSet,
@@ -71,13 +83,12 @@ impl StatusReporter {
         }
         self.next = now + self.interval;
         replica_set.check_progress(self.stall_timeout, now);
+        self.report_new_leaders(replica_set, router);
         let report = |replica: &Replica| {
             let ReplicaState { group, replica, leading, participation, .. } = replica.state(now);
             ReplicaReport { group, replica, leading, participation }
         };
-        let leaderless = replica_set.iter().filter(|replica| replica.leader().is_none());
         let status = WorkerStatus {
-            leaderless: leaderless.map(|replica| replica.group).collect(),
             replicas: replica_set.iter().map(report).collect(),
             sync_seq: self.sync_seq,
             drained,

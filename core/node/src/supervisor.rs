@@ -96,15 +96,10 @@ impl Supervisor {
             WorkerReport::NodeMetrics(samples) => {
                 self.samples.update(worker, samples, router.now())
             }
-            WorkerReport::WorkerStatus(WorkerStatus {
-                replicas,
-                leaderless,
-                sync_seq,
-                drained,
-            }) => {
-                if !leaderless.is_empty() {
-                    router.tell_workers(SupervisorCommand::Leaderless(leaderless));
-                }
+            WorkerReport::Leaders(leaders) => {
+                router.tell_workers(SupervisorCommand::Leaders(leaders))
+            }
+            WorkerReport::WorkerStatus(WorkerStatus { replicas, sync_seq, drained }) => {
                 self.agent().synced(sync_seq);
                 self.agent().observe(worker, replicas, router.now());
 

@@ -519,9 +519,11 @@ impl Worker {
                 let is_slow = self.replica_set.is_slow(self.ctx.router.node);
                 self.ctx.coordinator_host.coordinator.set_slow(is_slow);
             }
-            SupervisorCommand::Leaderless(groups) => {
+            SupervisorCommand::Leaders(leaders) => {
                 let coordinator = &mut self.ctx.coordinator_host.coordinator;
-                groups.into_iter().for_each(|group| coordinator.note_leaderless(group));
+                leaders
+                    .into_iter()
+                    .for_each(|(group, it)| coordinator.note_local_leader(group, it));
             }
             SupervisorCommand::Drain => {
                 self.ctx.coordinator_host.begin_drain();

@@ -30,8 +30,8 @@ pub(crate) enum SupervisorCommand {
     Reroute(NodeId, Vec<NodeId>),
     /// These nodes, perhaps this one among them, should not lead.
     SlowNodes(Vec<NodeId>),
-    /// This node's replicas of these groups know of no leader.
-    Leaderless(Vec<GroupId>),
+    /// This node's replicas of these groups have come to follow these leaders, or none.
+    Leaders(Vec<(GroupId, Option<NodeId>)>),
 }
 
 /// From a worker to the supervisor.
@@ -39,6 +39,8 @@ pub(crate) enum SupervisorCommand {
 pub(crate) enum WorkerReport {
     /// The state of the worker's replicas.
     WorkerStatus(WorkerStatus),
+    /// What has changed in whom the worker's replicas follow, for every coordinator to hear.
+    Leaders(Vec<(GroupId, Option<NodeId>)>),
     /// This replica is damaged and has been stopped.
     Lost(GroupId, ReplicaId),
     /// This peer has left the worker's messages unanswered, or could not be dialled.
@@ -51,8 +53,6 @@ pub(crate) enum WorkerReport {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(crate) struct WorkerStatus {
     pub replicas: Vec<ReplicaReport>,
-    /// The groups whose replicas here know of no leader.
-    pub leaderless: Vec<GroupId>,
     /// The highest sync sequence number that the disk has reported.
     pub sync_seq: u64,
     /// The worker was told to drain, and has nothing left to transfer.
