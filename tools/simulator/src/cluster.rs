@@ -52,7 +52,8 @@ pub enum Notice {
     Exited(usize, Stop),
 }
 
-struct Packet {
+/// One message on its way.
+pub struct Packet {
     from: usize,
     to: usize,
     /// Without one, it is for whichever node has the address.
@@ -378,7 +379,12 @@ impl Cluster {
             ensure!(self.serial < self.max_packets, Recovers, "the network is flooded");
             let arrival = self.packets.first_key_value().map_or(Time::NEVER, |((at, _), _)| *at);
             let due = deadlines.iter().copied().min().expect("there are machines");
-            self.now = self.now.max(limit.min(arrival).min(due));
+            let write = self.network.metered.as_ref().map_or(Time::NEVER, |it| it.next_write());
+            self.now = self.now.max(limit.min(arrival).min(due).min(write));
+            if write <= self.now {
+                self.write_metered_link();
+                continue;
+            }
             let index = if arrival <= self.now {
                 let (_, packet) = self.packets.pop_first().expect("one is due");
                 let receiver = packet.to;
@@ -394,6 +400,15 @@ impl Cluster {
             deadlines[index] = self.machines[index].deadline();
         }
         Ok(())
+    }
+
+    fn write_metered_link(&mut self) {
+        let Some(metered) = &mut self.network.metered else { return };
+        let (arrival, packets) = metered.write(self.now);
+        for packet in packets {
+            self.serial += 1;
+            self.packets.insert((arrival, self.serial), packet);
+        }
     }
 
     /// Delivers all that is on its way, as a choked link does once it is wide again.
@@ -494,7 +509,6 @@ impl Cluster {
             Effect::Answer(ticket, answer) if let Some(answers) = &mut self.unchecked_answers => {
                 answers.push((ticket, answer, self.now));
             }
-            Effect::Located(..) if self.unchecked_answers.is_some() => {}
             Effect::Disk(request) if self.unchecked_answers.is_some() => {
                 machine.disk.submit(request, self.now);
             }
@@ -633,6 +647,10 @@ impl Cluster {
         {
             let owner = usize::from(process.owner(envelope.from.endpoint));
             process.threads[owner].worker.note_bulk_transfer();
+        }
+        if let Some(metered) = &mut self.network.metered {
+            metered.send((from, to), envelope, size, Packet { from, to, node, bytes }, self.now);
+            return Ok(());
         }
         let arrivals = self.network.carry((from, to), envelope, &bytes, self.now);
         for arrival in arrivals.into_iter().flatten() {

@@ -9,6 +9,7 @@ use std::{
 use tallyport_model::{
     Envelope, Message,
     protocol::{ToCoordinator, ToShard},
+    transport::MAX_DEFERRAL,
 };
 
 use crate::{
@@ -184,9 +185,6 @@ impl Network {
         encoded: &[u8],
         now: Time,
     ) -> [Option<Time>; 2] {
-        if let Some(metered) = &mut self.metered {
-            return [Some(metered.carry((from, to), envelope, encoded.len(), now)), None];
-        }
         self.link_messages += u64::from(matches!(envelope.message, Message::Link(_)));
         if self.cuts.contains(&(from, to)) {
             return [None; 2];
@@ -214,6 +212,9 @@ impl Network {
         let mut prompt = (*link).max(leaves + self.latency / 8);
         if let Some(Impairment::Delay(delay)) = impairment {
             prompt = prompt + delay;
+        }
+        if envelope.message.is_deferrable() {
+            prompt = prompt + self.rng.up_to(MAX_DEFERRAL);
         }
         let rng = &mut self.rng;
         let Some(storm) = &self.storm else { return [Some(prompt), None] };

@@ -9,6 +9,7 @@
 //! - A large message is dropped while a copy of it is still queued, and any message is dropped when
 //!   its queue is [full](QueueLimits::admits). None is ever dropped for its own size.
 //! - A busy link's writes are [spaced out](WritePacer), so that each packet carries more messages.
+//!   A [deferrable](Message::is_deferrable) message waits for a packet that is sent anyway.
 
 use std::time::Duration;
 
@@ -29,6 +30,9 @@ const MAX_GAP: Duration = Duration::from_millis(4);
 const MAX_GAP_FOR_RAFT: Duration = Duration::from_millis(1);
 /// How many writes a link that has been quiet may make without a gap.
 const BURST: u32 = 3;
+/// How long a deferrable message waits for another's packet. After 40 ms, TCP would send a packet
+/// of its own to acknowledge what it has received.
+pub const MAX_DEFERRAL: Duration = Duration::from_millis(30);
 
 /// How much may wait to be sent on one connection. Small and large messages are counted apart, so
 /// a queue that is full of large messages still takes acknowledgements.
@@ -53,32 +57,50 @@ impl QueueLimits {
     }
 }
 
-/// Spaces out one link's writes.
+/// Decides when one link is written. `links` is always how many links its node paces.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct WritePacer {
     /// When the writes so far would have ended, had each waited for its gap.
     reserved_until: Instant,
+    /// Whether there is a Raft message among what is unsent.
+    carries_raft: bool,
+    /// While all that is unsent is [deferrable](Message::is_deferrable), until when it may wait.
+    deferred_until: Option<Instant>,
 }
 
 impl WritePacer {
-    /// The time between two writes to a busy link, on a node that paces this many links.
-    pub fn gap(links: usize, carries_raft: bool) -> Duration {
-        let longest = if carries_raft { MAX_GAP_FOR_RAFT } else { MAX_GAP };
-        (PACKET_INTERVAL * links as u32).min(longest)
+    /// Notes a message that is about to be queued, on a link that has or has not anything unsent.
+    pub fn note_message(&mut self, message: &Message, has_backlog: bool, now: Instant) {
+        self.carries_raft |= matches!(message, Message::Replication(_));
+        if !message.is_deferrable() {
+            self.deferred_until = None;
+        } else if !has_backlog {
+            self.deferred_until = Some(now + MAX_DEFERRAL);
+        }
     }
 
     /// When the next write is due.
-    pub fn due(&self, gap: Duration) -> Instant {
-        Instant(self.reserved_until.0.saturating_sub((gap * BURST).as_nanos() as u64))
+    pub fn due(&self, links: usize) -> Instant {
+        let burst = (self.gap(links) * BURST).as_nanos() as u64;
+        let paced = Instant(self.reserved_until.0.saturating_sub(burst));
+        paced.max(self.deferred_until.unwrap_or_default())
     }
 
     /// Whether to write now. A little early will do, so that one wake-up serves several links.
-    pub fn admit(&mut self, gap: Duration, now: Instant) -> bool {
-        let is_due = self.due(gap) <= now + gap / 2;
+    pub fn admit(&mut self, links: usize, now: Instant) -> bool {
+        let gap = self.gap(links);
+        let is_due = self.due(links) <= now + gap / 2;
         if is_due {
-            self.reserved_until = self.reserved_until.max(now).min(now + gap * (BURST + 1)) + gap;
+            let reserved_until = self.reserved_until.max(now).min(now + gap * (BURST + 1)) + gap;
+            *self = WritePacer { reserved_until, ..WritePacer::default() };
         }
         is_due
+    }
+
+    /// The time between two writes, while the link is busy.
+    fn gap(&self, links: usize) -> Duration {
+        let longest = if self.carries_raft { MAX_GAP_FOR_RAFT } else { MAX_GAP };
+        (PACKET_INTERVAL * links as u32).min(longest)
     }
 }
 
@@ -104,6 +126,11 @@ impl Message {
             Message::Health(message) => matches!(**message, health::Message::SuspicionReport(_)),
             _ => false,
         }
+    }
+
+    /// Whether no request waits for this message, so that it is worth no packet of its own.
+    pub fn is_deferrable(&self) -> bool {
+        matches!(self, Message::Shard(ToShard::Resolved { .. }))
     }
 
     /// Whether dropping this message leaves nothing half done: its coordinator just tries again.
@@ -153,10 +180,24 @@ impl Envelope {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Slot, protocol::RequestId};
 
     #[test]
     fn a_quiet_link_does_not_wait() {
         let (mut write_pacer, now) = (WritePacer::default(), Instant(1_000_000_000));
-        assert!((0..BURST).all(|_| write_pacer.admit(MAX_GAP, now)));
+        assert!((0..BURST).all(|_| write_pacer.admit(400, now)));
+    }
+
+    #[test]
+    fn a_deferrable_message_leaves_with_the_next_one_and_delays_none() {
+        let (mut write_pacer, now) = (WritePacer::default(), Instant(1_000_000_000));
+        let attempt = RequestId::default().to_attempt();
+        let resolved = Message::Shard(ToShard::Resolved { attempt, participant: Slot::of(b"a") });
+        write_pacer.note_message(&resolved, false, now);
+        write_pacer.note_message(&resolved, true, now + MAX_GAP);
+        assert_eq!(write_pacer.due(400), now + MAX_DEFERRAL);
+        write_pacer.note_message(&Message::Shard(ToShard::LeaderPing), true, now + MAX_GAP);
+        write_pacer.note_message(&resolved, true, now + MAX_GAP);
+        assert!(write_pacer.admit(400, now + MAX_GAP));
     }
 }

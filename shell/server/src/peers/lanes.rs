@@ -9,10 +9,8 @@
 //! Each lane for data has a twin for heartbeats and votes, which no backlog of data can delay. While
 //! entries flow, a leader sends no heartbeats, so the twin adds no packets to a busy node's work.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
-use tallyport_model::{Endpoint, Envelope, Message, transport::WritePacer};
+use tallyport_model::{Endpoint, Envelope, Message};
 
 /// Up to this many peers, every worker has links of its own and writes to them on every turn.
 const FEW_PEERS: usize = 2;
@@ -63,10 +61,9 @@ impl Lane {
         ((rank * usize::from(self.of) + usize::from(self.number)) % usize::from(workers)) as u16
     }
 
-    /// The time between two writes, while the link is busy.
-    pub fn gap(self, peers: usize, carries_raft: bool) -> Duration {
-        let links = if peers <= FEW_PEERS { 0 } else { peers * usize::from(self.of) };
-        WritePacer::gap(links, carries_raft)
+    /// How many links share the node's [packets](tallyport_model::transport::WritePacer).
+    pub fn paced_links(self, peers: usize) -> usize {
+        if peers <= FEW_PEERS { 0 } else { peers * usize::from(self.of) }
     }
 }
 
@@ -74,6 +71,7 @@ impl Lane {
 mod tests {
     use tallyport_model::{
         Address, GroupId, HashSet, Instant, NodeId, Timestamp, protocol::ToShard,
+        transport::WritePacer,
     };
 
     use super::*;
@@ -118,9 +116,9 @@ mod tests {
         for peers in [4, 14, 39] {
             let mut packets = 0;
             for lane in lanes(peers) {
-                let (mut write_pacer, gap) = (WritePacer::default(), lane.gap(peers, false));
+                let (mut write_pacer, links) = (WritePacer::default(), lane.paced_links(peers));
                 let turns = (0..100_000).map(|turn| Instant(turn * 10_000));
-                packets += peers * turns.filter(|&now| write_pacer.admit(gap, now)).count();
+                packets += peers * turns.filter(|&now| write_pacer.admit(links, now)).count();
             }
             assert!((10_000..10_200).contains(&packets), "{packets} to {peers} peers");
         }

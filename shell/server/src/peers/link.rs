@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Envelope, Instant, Message, NodeId, codec, health::PacketCount, transport::WritePacer,
+    Envelope, Instant, NodeId, codec, health::PacketCount, transport::WritePacer,
 };
 
 use super::{
@@ -44,8 +44,6 @@ pub struct Link {
     fragments: Reassembly,
     outbound: SendQueue,
     write_pacer: WritePacer,
-    /// Whether there is a Raft message among what is unsent.
-    carries_raft: bool,
     /// Since when we have been sending without hearing anything.
     waiting_since: Option<Instant>,
     /// Since when we have been hearing without sending anything.
@@ -100,7 +98,6 @@ impl Link {
             waiting_since: None,
             unacknowledged_since: None,
             write_pacer: WritePacer::default(),
-            carries_raft: false,
             last_heard: now,
             packets_counted: PacketCount::default(),
             has_uncounted_packets: false,
@@ -108,25 +105,24 @@ impl Link {
     }
 
     pub fn send(&mut self, envelope: &Envelope, address_book: &AddressBook, now: Instant) {
+        self.write_pacer.note_message(&envelope.message, self.has_backlog(), now);
         self.outbound.push(envelope, address_book.cluster());
         self.waiting_since.get_or_insert(now);
         self.unacknowledged_since = None;
-        self.carries_raft |= matches!(envelope.message, Message::Replication(_));
     }
 
     /// When what is unsent should be written.
     pub fn due(&self, address_book: &AddressBook) -> Instant {
-        self.write_pacer.due(self.lane.gap(address_book.peers(), self.carries_raft))
+        self.write_pacer.due(self.lane.paced_links(address_book.peers()))
     }
 
     /// Whether to [`flush`](Link::flush) now, or to let more gather.
     pub fn admit_write(&mut self, address_book: &AddressBook, now: Instant) -> bool {
-        self.write_pacer.admit(self.lane.gap(address_book.peers(), self.carries_raft), now)
+        self.write_pacer.admit(self.lane.paced_links(address_book.peers()), now)
     }
 
     /// Writes what it can, and says whether it could write more at once.
     pub fn flush(&mut self, address_book: &AddressBook) -> Result<bool, LinkError> {
-        self.carries_raft = false;
         self.has_uncounted_packets = true;
         let Some(socket) = &mut self.socket else { return Ok(false) };
         Ok(self.outbound.flush(address_book.cluster(), |bytes| socket.write(bytes))?)

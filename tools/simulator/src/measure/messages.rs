@@ -1,12 +1,11 @@
 //! How many messages and packets the `peak` workload costs on a healthy fleet.
 //!
-//! Each trade comes with five reads, and the counts are for all six together. Players are so many
-//! that requests never meet.
+//! Each trade comes with five reads, and the counts are for all six together.
 
 use std::{collections::BTreeMap, fmt, time::Duration};
 
 use tallyport_model::{
-    GroupId, Slot,
+    GroupId,
     request::{Answer, Outcome, Request, Ticket},
 };
 use tallyport_node::Input;
@@ -21,10 +20,10 @@ use crate::{
     rng::{SeededRng, Time, millis},
 };
 
-const ROUND_TRIP: Duration = millis(3);
 /// Requests are made for this long at a time.
 const SLICE: Duration = Duration::from_micros(100);
 const READS_PER_TRADE: u64 = 5;
+const ZIPF_EXPONENT: f64 = 0.6;
 /// Of the kinds of request, in the order of [`MessageCounts::latencies`].
 const KINDS: [&str; 3] = ["trade", "read of one key", "snapshot of four"];
 
@@ -43,17 +42,37 @@ pub struct FleetLoad {
     /// Where clients send their requests.
     #[arg(long, value_enum, default_value = "routed")]
     routing: Routing,
+    /// Microseconds for a packet to go to another node and back.
+    #[arg(long, default_value_t = 3000)]
+    round_trip: u64,
+    /// Draw from this many players by Zipf 0.6, so that requests meet [default: they never do].
+    #[arg(long)]
+    players: Option<u32>,
     /// Milliseconds of load before the count begins.
-    #[arg(long, default_value_t = 600)]
+    #[arg(long, default_value_t = 200)]
     warm_up: u64,
     /// Milliseconds of load that are counted.
     #[arg(long, default_value_t = 200)]
     length: u64,
 }
 
+impl FleetLoad {
+    fn round_trip(&self) -> Duration {
+        Duration::from_micros(self.round_trip)
+    }
+
+    fn draw_player(&self, rng: &mut SeededRng) -> u64 {
+        let Some(players) = self.players else { return rng.bits() };
+        // This inverts the distribution function of the continuous form of Zipf's law.
+        let uniform = rng.bits() as f64 / u64::MAX as f64;
+        (f64::from(players) * uniform.powf(1.0 / (1.0 - ZIPF_EXPONENT))) as u64
+    }
+}
+
 /// What crossed the network during a load.
 pub struct MessageCounts {
     trades: u64,
+    round_trip: Duration,
     counts: BTreeMap<(Span, String), Count>,
     /// For each kind of request, in ascending order and without the client's round trip.
     latencies: [Vec<Duration>; 3],
@@ -61,9 +80,8 @@ pub struct MessageCounts {
 
 /// Runs the load, and counts what it sends.
 pub fn count_messages(load: FleetLoad) -> Result<MessageCounts, Violation> {
-    let mut cluster = MeasuredCluster::form(load.nodes, load.workers, ROUND_TRIP)?;
+    let mut cluster = MeasuredCluster::form(load.nodes, load.workers, load.round_trip())?;
     cluster.note_neighbours();
-    cluster.find_leaders()?;
     cluster.offer(load, millis(load.warm_up))?;
     cluster.offer(load, millis(load.length))
 }
@@ -83,30 +101,6 @@ impl MeasuredCluster {
         }
     }
 
-    /// Lets every coordinator learn every shard's leader, as it would in its first minute of load.
-    fn find_leaders(&mut self) -> Verdict {
-        let (shards, workers) = (self.run.cluster.setup.shards, self.run.cluster.setup.workers[0]);
-        let mut keys = BTreeMap::new();
-        for key in (0..).map(requests::wallet) {
-            keys.entry(Slot::of(&key).shard(shards)).or_insert(key);
-            if keys.len() == shards.into() {
-                break;
-            }
-        }
-        let keys: Vec<_> = keys.into_values().collect();
-        for some_keys in keys.chunks(32) {
-            for machine in self.run.cluster.running() {
-                for (worker, key) in
-                    (0..workers).flat_map(|it| some_keys.iter().map(move |key| (it, key)))
-                {
-                    self.run.cluster.post(machine, worker, Input::Locate(Ticket(0), key.clone()));
-                }
-            }
-            self.run.pass(ROUND_TRIP * 4)?;
-        }
-        self.run.pass(millis(200))
-    }
-
     fn offer(&mut self, load: FleetLoad, length: Duration) -> Result<MessageCounts, Violation> {
         self.network().take_counts();
         let per_second = (load.nodes as u64 * u64::from(load.rate) * (1 + READS_PER_TRADE)) as f64;
@@ -115,7 +109,7 @@ impl MeasuredCluster {
         while self.run.cluster.now < start + length {
             let due = (self.run.cluster.now + SLICE - start).as_secs_f64() * per_second;
             while made < due as u64 {
-                self.send_next(made, load.routing);
+                self.send_next(made, load);
                 made += 1;
             }
             self.run.pass(SLICE)?;
@@ -123,13 +117,14 @@ impl MeasuredCluster {
         }
         latencies.iter_mut().for_each(|it| it.sort());
         let trades = made / (1 + READS_PER_TRADE);
-        Ok(MessageCounts { trades, counts: self.network().take_counts(), latencies })
+        let (round_trip, counts) = (load.round_trip(), self.network().take_counts());
+        Ok(MessageCounts { trades, round_trip, counts, latencies })
     }
 
     /// The ticket holds the kind of request and the time at which it was sent.
-    fn send_next(&mut self, serial: u64, routing: Routing) {
-        let (kind, request) = draw_request(serial, &mut self.run.rng);
-        let (machine, worker) = self.entry_point(&request, routing);
+    fn send_next(&mut self, serial: u64, load: FleetLoad) {
+        let (kind, request) = draw_request(serial, load, &mut self.run.rng);
+        let (machine, worker) = self.entry_point(&request, load.routing);
         let ticket = Ticket(serial << 40 | (self.run.cluster.now.0 / 1000) << 2 | kind);
         self.run.cluster.post(machine, worker, Input::Request(ticket, request));
     }
@@ -150,7 +145,7 @@ impl MeasuredCluster {
 }
 
 /// The next request of the `peak` mix, with its place in [`KINDS`].
-fn draw_request(serial: u64, rng: &mut SeededRng) -> (u64, Request) {
+fn draw_request(serial: u64, load: FleetLoad, rng: &mut SeededRng) -> (u64, Request) {
     let is_trade = serial.is_multiple_of(1 + READS_PER_TRADE);
     let count = match (is_trade, rng.below(100)) {
         (true, ..65) => 2,
@@ -158,7 +153,7 @@ fn draw_request(serial: u64, rng: &mut SeededRng) -> (u64, Request) {
         (true, _) => 3 + rng.below(6),
         (false, _) => 1,
     };
-    let players: Vec<_> = (0..count).map(|_| rng.bits()).collect();
+    let players: Vec<_> = (0..count).map(|_| load.draw_player(rng)).collect();
     match is_trade {
         true => (0, requests::trade(&players, rng)),
         false => (1 + u64::from(count > 1), requests::read(&players)),
@@ -195,11 +190,11 @@ impl fmt::Display for MessageCounts {
                 self.write_row(f, &format!("  {name}"), *count)?;
             }
         }
-        write!(f, "round trips of {ROUND_TRIP:?}, the client's included: median, p99")?;
+        write!(f, "round trips of {:?}, the client's included: median, p99", self.round_trip)?;
         for (kind, latencies) in KINDS.iter().zip(&self.latencies) {
             let [median, p99] = [50, 99].map(|percent| {
                 let latency = latencies.get(latencies.len() * percent / 100).copied();
-                1.0 + latency.unwrap_or_default().div_duration_f64(ROUND_TRIP)
+                1.0 + latency.unwrap_or_default().div_duration_f64(self.round_trip)
             });
             write!(f, "\n  {kind:38} {median:8.2} {p99:8.2}")?;
         }

@@ -1,7 +1,7 @@
 //! A network without faults or jitter, which paces its links as a server does and counts its traffic.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fmt,
     mem::{Discriminant, discriminant},
     time::Duration,
@@ -14,7 +14,7 @@ use tallyport_model::{
     transport::WritePacer,
 };
 
-use crate::rng::Time;
+use crate::{cluster::Packet, rng::Time};
 
 /// Whether two nodes hold a shard together.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -26,7 +26,7 @@ pub enum Span {
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Count {
     pub messages: u64,
-    /// A packet is counted under the first message in it.
+    /// A packet is counted under the last message in it.
     pub packets: u64,
     pub bytes: u64,
 }
@@ -36,20 +36,25 @@ pub struct MeteredNetwork {
     latency: Duration,
     /// The pairs of machines that hold a shard together.
     pub neighbours: HashSet<(usize, usize)>,
-    /// By sender and receiver, and whether it is the connection for control messages.
-    links: HashMap<(usize, usize, bool), Link>,
+    links: HashMap<LinkId, Link>,
+    /// The links that have something unsent, by when they will be written.
+    writes: BTreeSet<(Time, LinkId)>,
     counts: HashMap<(Span, Variant), (String, Count)>,
 }
+
+/// The sender and the receiver, and whether it is their connection for control messages.
+type LinkId = (usize, usize, bool);
 
 #[derive(Default)]
 struct Link {
     pacer: WritePacer,
-    /// When its latest packet is written, which may be in the future.
-    written: Time,
+    unsent: Vec<Packet>,
+    /// While anything is unsent: when it will be written, and what the packet is counted under.
+    next_write: Option<(Time, (Span, Variant))>,
 }
 
 /// Tells kinds of message apart, more cheaply than their names would.
-#[derive(PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Variant {
     Shard(Discriminant<ToShard>),
     Coordinator(Discriminant<ToCoordinator>),
@@ -59,37 +64,54 @@ enum Variant {
 
 impl MeteredNetwork {
     pub fn new(nodes: usize, latency: Duration) -> MeteredNetwork {
-        let (neighbours, links, counts) = Default::default();
-        MeteredNetwork { nodes, latency, neighbours, links, counts }
+        let (neighbours, links, writes, counts) = Default::default();
+        MeteredNetwork { nodes, latency, neighbours, links, writes, counts }
     }
 
-    /// Counts a message, and returns when it arrives.
-    pub fn carry(
+    /// Counts a message of this many bytes, and queues it on its link.
+    pub fn send(
         &mut self,
         (from, to): (usize, usize),
         envelope: &Envelope,
         bytes: usize,
+        packet: Packet,
         now: Time,
-    ) -> Time {
+    ) {
         let span = match self.neighbours.contains(&(from, to)) {
             true => Span::InsideReplicaSet,
             false => Span::BetweenReplicaSets,
         };
-        let link = self.links.entry((from, to, envelope.message.is_control())).or_default();
-        let is_new_packet = link.written < now;
-        if is_new_packet {
-            let gap = WritePacer::gap(self.nodes - 1, span == Span::InsideReplicaSet);
-            link.written = now;
-            if !link.pacer.admit(gap, Instant(now.0)) {
-                link.written = Time(link.pacer.due(gap).0);
-                link.pacer.admit(gap, Instant(link.written.0));
-            }
-        }
+        let kind = (span, Variant::of(&envelope.message));
         let new_count = || (name(&envelope.message), Count::default());
-        let key = (span, Variant::of(&envelope.message));
-        let (_, count) = self.counts.entry(key).or_insert_with(new_count);
-        count.add(Count { messages: 1, packets: is_new_packet.into(), bytes: bytes as u64 });
-        link.written + self.latency
+        let (_, count) = self.counts.entry(kind).or_insert_with(new_count);
+        count.add(Count { messages: 1, packets: 0, bytes: bytes as u64 });
+
+        let id = (from, to, envelope.message.is_control());
+        let link = self.links.entry(id).or_default();
+        link.pacer.note_message(&envelope.message, !link.unsent.is_empty(), Instant(now.0));
+        link.unsent.push(packet);
+        let is_due_now = { link.pacer }.admit(self.nodes - 1, Instant(now.0));
+        let due = if is_due_now { now } else { Time(link.pacer.due(self.nodes - 1).0) };
+        if let Some((earlier_plan, _)) = link.next_write.replace((due, kind)) {
+            self.writes.remove(&(earlier_plan, id));
+        }
+        self.writes.insert((due, id));
+    }
+
+    pub fn next_write(&self) -> Time {
+        self.writes.first().map_or(Time::NEVER, |&(due, _)| due)
+    }
+
+    /// Writes the link that is due first. Returns its messages, and when they arrive.
+    pub fn write(&mut self, now: Time) -> (Time, Vec<Packet>) {
+        let (_, id) = self.writes.pop_first().expect("a link is due");
+        let link = self.links.get_mut(&id).expect("links are never removed");
+        link.pacer.admit(self.nodes - 1, Instant(now.0));
+        let kind = link.next_write.take().map(|(_, kind)| kind);
+        if let Some((_, count)) = kind.and_then(|kind| self.counts.get_mut(&kind)) {
+            count.packets += 1;
+        }
+        (now + self.latency, std::mem::take(&mut link.unsent))
     }
 
     /// What has been carried since the last call, by the name of the message.
