@@ -5,6 +5,7 @@
 
 mod leader_state;
 mod leader_transfer;
+mod pipelining;
 mod quorum_recovery;
 
 use std::{sync::Arc, time::Duration};
@@ -25,6 +26,7 @@ use tallyport_shard as shard;
 use self::{
     leader_state::LeaderState,
     leader_transfer::{OutgoingTransfer, WarmUp},
+    pipelining::Pipelining,
     quorum_recovery::Inspector,
 };
 use crate::{
@@ -47,6 +49,8 @@ pub(crate) struct Replica {
     outgoing_transfer: Option<OutgoingTransfer>,
     /// Set while this follower prepares to take over.
     warm_up: Option<WarmUp>,
+    entry_pipelining: Pipelining,
+    round_pipelining: Pipelining,
     watchdog: Watchdog,
     /// The watchdog's last verdict.
     stall: Option<StallCause>,
@@ -63,6 +67,8 @@ impl Replica {
             pending: Vec::new(),
             outgoing_transfer: None,
             warm_up: None,
+            entry_pipelining: Pipelining::default(),
+            round_pipelining: Pipelining::default(),
             watchdog: Watchdog::default(),
             stall: None,
             inspector: None,
@@ -248,7 +254,9 @@ impl Replica {
             return;
         }
         let now = ctx.router.now();
-        if self.raft.can_propose() {
+        if self.raft.can_propose()
+            && self.entry_pipelining.may_begin(self.raft.proposals_in_flight(), now)
+        {
             let is_last = self.is_ready_to_transfer();
             if let Some(leader) = self.leader_state.leader_mut().filter(|_| is_last) {
                 leader.lower_max_read_ts(&ctx.router.clock);
@@ -256,6 +264,7 @@ impl Replica {
             if let Some(batch) = self.leader_state.take_batch(ctx) {
                 ctx.router.counters.entries += 1;
                 ctx.router.counters.entry_bytes += batch.len() as u64;
+                self.entry_pipelining.note_begun(now);
                 self.raft.propose(batch);
             }
             if is_last {
@@ -263,8 +272,10 @@ impl Replica {
             }
         }
         if self.raft.can_confirm()
+            && self.round_pipelining.may_begin(self.raft.rounds_in_flight(), now)
             && self.leader_state.leader_mut().is_some_and(|leader| leader.take_round())
         {
+            self.round_pipelining.note_begun(now);
             self.raft.confirm(now);
         }
         self.route_raft_effects(ctx);

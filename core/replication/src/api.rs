@@ -124,7 +124,7 @@ pub struct Tuning {
     /// The same, for the first retries when there is known to be no leader.
     pub retry_ticks: std::ops::Range<usize>,
 
-    /// Proposals that may be uncommitted at once. Few, so that batches grow under load.
+    /// Proposals that may be uncommitted at once.
     pub proposals_in_flight: usize,
     /// ReadIndex rounds that may be open at once.
     pub rounds_in_flight: u64,
@@ -178,8 +178,8 @@ impl Default for Tuning {
             heartbeat_ticks: 3,
             election_ticks: 14..24,
             retry_ticks: 2..8,
-            proposals_in_flight: 2,
-            rounds_in_flight: 2,
+            proposals_in_flight: 6,
+            rounds_in_flight: 8,
             confirm_timeout: Duration::from_millis(10),
             appends_in_flight: 64,
             catch_up_in_flight: 4,

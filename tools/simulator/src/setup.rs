@@ -139,8 +139,8 @@ fn shrunken_tuning(rng: &mut SeededRng) -> Tuning {
         coordinator.large_bytes_limit => [400];
 
         replication.election_ticks => [7..9, 7..14];
-        replication.proposals_in_flight => [1, 8];
-        replication.rounds_in_flight => [1, 8];
+        replication.proposals_in_flight => [1, 2, 8];
+        replication.rounds_in_flight => [1, 2];
         replication.appends_in_flight => [1, 4];
         replication.catch_up_in_flight => [1];
         replication.bytes_in_flight => [300, 6000];

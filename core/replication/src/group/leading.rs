@@ -51,6 +51,11 @@ impl Group {
         })
     }
 
+    /// How many of this leader's proposals are uncommitted.
+    pub fn proposals_in_flight(&self) -> u64 {
+        self.leadership.as_ref().map_or(0, |leadership| leadership.proposals.in_flight())
+    }
+
     /// Appends one [`Changes`](tallyport_model::rows::Changes) to the log.
     ///
     /// # Panics
@@ -73,6 +78,11 @@ impl Group {
         self.ready_leadership().is_some_and(|leadership| {
             leadership.read_index.in_flight() < self.ctx.tuning.rounds_in_flight
         })
+    }
+
+    /// How many of this leader's ReadIndex rounds are open.
+    pub fn rounds_in_flight(&self) -> u64 {
+        self.leadership.as_ref().map_or(0, |leadership| leadership.read_index.in_flight())
     }
 
     /// Starts a ReadIndex round, which proves that this replica still leads.
