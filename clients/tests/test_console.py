@@ -60,6 +60,31 @@ def test_looking_an_id_up_does_not_fence_it(cluster, page):
     expect(look_up(page, "poor")).to_contain_text("guard at clause 2")
 
 
+def test_an_item_is_followed_from_owner_to_owner(own_cluster, page):
+    page.goto(own_cluster.consoles[1])
+    page.get_by_label("Follow an item").fill("inv:{cy}")
+    page.get_by_role("button", name="Show history").click()
+    expect(page.locator("#trail")).to_contain_text("history is off")
+
+    client = Client(own_cluster.hosts)
+    client.insist("HISTORY", "ENABLE", 3600)
+    client.run(Transaction("loot").hset("inv:{ann}", "sword", HOSTILE))
+    client.run(Transaction("list").hdel("inv:{ann}", "sword").hset("listing:7", "item", "sword"))
+    client.run(Transaction("buy").delete("listing:7").hset("inv:{cy}", "sword", HOSTILE).add("wallet:{cy}", -30))
+    for number in range(60):
+        client.run(Transaction(f"potion-{number}").hadd("inv:{ann}", "potions", 1))
+    page.get_by_label("Item", exact=True).fill("sword")
+    page.get_by_role("button", name="Show history").click()
+    expect(page.locator("#trail strong")).to_have_text(["listing:7 → inv:{cy}", "inv:{ann} → listing:7", "Made in inv:{ann}"])
+    expect(page.locator("#trail")).to_contain_text(HOSTILE)
+    capture(page, "history")
+
+    page.get_by_role("button", name="inv:{ann}").first.click()
+    expect(page.locator("#trail .transaction")).to_have_count(50)
+    page.get_by_role("button", name="Older…").click()
+    expect(page.locator("#trail .transaction")).to_have_count(62)
+
+
 def test_it_shows_the_whole_clusters_load_and_its_hot_key(cluster, page):
     # The page comes from a node that takes none of the requests.
     page.goto(cluster.consoles[2])

@@ -17,7 +17,6 @@ use crate::{
         multi::{Block, Exec},
         read_modify_write::{Ending, ReadModifyWrite},
     },
-    commands::history::HistoryReply,
     error::Result,
     limits::{MAX_ASYNC, MAX_IN_FLIGHT_BYTES},
     reply::{ReplyFormat, outcome},
@@ -93,6 +92,15 @@ pub enum TopologyFormat {
     Nodes,
     Info,
     MyId,
+}
+
+/// How the answer to `HISTORY` or `CHANGES` is to be shown.
+pub enum HistoryReply {
+    /// `OK`, if every shard now has this retention period.
+    Configured(u32),
+    Json,
+    /// The page as [`tallyport_model::codec`] encodes it, for `tallyport backup`.
+    Raw,
 }
 
 impl From<Ending> for Awaited {

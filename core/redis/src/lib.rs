@@ -43,5 +43,6 @@ pub use api::{
     Call, CallId, InfoField, LoadShedder, Location, Moment, RequestSummary, Response, SlowLogCall,
     SlowLogResponse, SlowRequest,
 };
+pub use commands::history::json::line as transaction_json;
 pub use reply::outcome::explain;
 pub use session::Session;

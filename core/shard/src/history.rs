@@ -63,8 +63,11 @@ impl History {
         History { settings, pages: Pages::new(seed), queries, gc }
     }
 
-    pub fn recover(&mut self, row: &[u8]) -> Result<(), Malformed> {
-        codec::decode(row).map(|settings| self.settings = settings)
+    /// The new leader's commits must be above the timestamps that are no longer recorded.
+    pub fn recover(&mut self, row: &[u8], clock: &mut Clock) -> Result<(), Malformed> {
+        self.settings = codec::decode(row)?;
+        clock.observe(self.settings.kept_after.max(self.settings.complete_after));
+        Ok(())
     }
 
     #[inline]
@@ -113,7 +116,7 @@ impl Leader {
     fn configure_history(&mut self, request_id: RequestId, seconds: u32, clock: &mut Clock) {
         let (was_on, settings) = (self.history.is_on(), &mut self.history.settings);
         // The reply carries this clock, so a command that seemed earlier is later when sent again.
-        clock.observe(settings.set_by.issued_at.max(settings.kept_after));
+        clock.observe(settings.set_by.issued_at);
         if request_id <= settings.set_by {
             return;
         }
@@ -121,11 +124,11 @@ impl Leader {
         if std::mem::take(&mut settings.is_interrupted) {
             (settings.complete_after, settings.complete_since) = (clock.reading(), clock.wall());
         }
-        if was_on && seconds == 0 {
-            settings.kept_after = TimeBucket::of(clock.reading()).end();
-        } else if !was_on && seconds > 0 {
-            // Every commit that has been applied here is at or below the clock.
-            settings.kept_after = clock.reading();
+        if was_on != (seconds > 0) {
+            // Every commit that has been applied here is below this.
+            settings.kept_after = clock.issue();
+        }
+        if !was_on && seconds > 0 {
             settings.first_bucket.get_or_insert(TimeBucket::of(clock.reading()));
             if self.txn_records.marks().highest_commit > Timestamp(0) {
                 settings.complete_since = clock.wall();

@@ -7,7 +7,7 @@
 //! | [`node_handle`] | how a page's thread reads the node, and sends it a request |
 //! | [`node_metrics`] | the node's metrics, for `INFO` and Prometheus |
 //! | [`console_metrics`] | the metrics that a node sends to other nodes' consoles |
-//! | [`console`] | the cluster's overview, and the lookup of an ID |
+//! | [`console`] | the cluster's overview, the lookup of an ID, and a key's history |
 
 mod console;
 mod console_metrics;
@@ -36,6 +36,7 @@ const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 const INDEX: &str = include_str!("../console/index.html");
 const STYLE: &str = include_str!("../console/console.css");
 const SCRIPT: &str = include_str!("../console/console.js");
+const HISTORY: &str = include_str!("../console/history.js");
 const DRAWING: &str = include_str!("../console/draw.js");
 
 /// Starts serving pages, about whichever node is attached to the returned handle.
@@ -68,6 +69,7 @@ fn page(url: &str, node_handle: &NodeHandle, cache: &OverviewCache) -> Result<Re
         "/" => Ok(Reply::found("text/html; charset=utf-8", INDEX)),
         "/console.css" => Ok(Reply::found("text/css; charset=utf-8", STYLE)),
         "/console.js" => Ok(Reply::found(JAVASCRIPT, SCRIPT)),
+        "/history.js" => Ok(Reply::found(JAVASCRIPT, HISTORY)),
         "/draw.js" => Ok(Reply::found(JAVASCRIPT, DRAWING)),
         "/health" => Ok(probe_reply(node_handle.with_node(why_unhealthy).unwrap_or(None))),
         "/ready" => node_handle
@@ -76,6 +78,7 @@ fn page(url: &str, node_handle: &NodeHandle, cache: &OverviewCache) -> Result<Re
             node_handle.with_node(|node| Reply::found(PROMETHEUS, node_metrics::prometheus(node)))
         }
         "/api/overview" => console::overview(node_handle, cache),
+        "/api/history" => console::history(node_handle, query),
         "/api/transaction" => console::transaction(node_handle, query),
         _ => Err(Reply::text(404, "try /, /metrics, /health or /ready\n")),
     }

@@ -36,6 +36,7 @@ pub enum Promise {
     SlowNodeEvicted,
     NoPanic,
     PipelineOrder,
+    WholeFeed,
 }
 
 /// How often each promise was put to the test, and where it failed.

@@ -2,6 +2,7 @@
 //!
 //! They assert promises only. Times and rates are printed in the timeline, for a person to judge.
 
+mod change_feed;
 mod dead_coordinator;
 mod disks;
 mod failover_storm;
@@ -42,6 +43,7 @@ pub const ALL: &[Scenario] = &[
     plain("sick-machines", slow_nodes::machines),
     Scenario { name: "slow-disk", extra: Extra::Volumes, execute: slow_nodes::slow_disk },
     plain("pipelines", mixed::pipelines),
+    plain("change-feed", change_feed::execute),
     plain("moves", mixed::moves),
     Scenario { name: "clock-jumps", extra: Extra::FalseClocks, execute: pauses::clock_jumps },
 ];

@@ -1,6 +1,6 @@
 //! `HISTORY` and `CHANGES`: a key's past, and the feed of all committed transactions.
 
-mod json;
+pub mod json;
 
 use tallyport_model::{
     codec,
@@ -14,7 +14,7 @@ use tallyport_model::{
 
 use super::command::{Command, Keys, Run::Alone, subcommand};
 use crate::{
-    client::{Awaited, Client},
+    client::{Awaited, Client, HistoryReply},
     error::{Error, Limit, Result, SYNTAX},
     limits::MAX_KEY_BYTES,
     reply::outcome::settled,
@@ -43,15 +43,6 @@ const TOO_OLD: &str = "TOOOLD history does not go back that far, so transactions
     start again from a backup or a later time";
 const INTERRUPTED: &str = "NOHISTORY a shard was recovered and may have lost transactions; \
     run `tallyport history enable` to start a new feed";
-
-/// How the answer is to be shown.
-pub enum HistoryReply {
-    /// `OK`, if every shard now has this retention period.
-    Configured(u32),
-    Json,
-    /// The page as [`codec`] encodes it, for `tallyport backup`.
-    Raw,
-}
 
 fn history(client: &mut Client, arguments: Arguments) -> Result {
     let (verb, rest) = subcommand(arguments);

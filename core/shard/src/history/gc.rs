@@ -49,7 +49,10 @@ impl Leader {
         let Some(first) = self.history.settings.first_bucket.filter(|_| is_due) else { return };
         self.history.gc.due = clock.now() + self.tuning.sweep;
         if self.has_stored_inherited() {
-            let complete = self.resolved_timestamp(clock).max(self.history.settings.kept_after);
+            let complete = match self.history.is_on() {
+                true => self.resolved_timestamp(clock).max(self.history.settings.kept_after),
+                false => clock.reading(),
+            };
             let from = row_keys::history_bucket(first).max(self.history.gc.resume.clone());
             let range = pages::pages_from(&from, PAGES.get());
             let load = self.history.pages.load(range, LoadFor::HistoryGc, &mut self.outbox);
@@ -73,7 +76,8 @@ impl Leader {
             // Either clock may jump ahead, so both must find the page old.
             let is_old = time.saturating_add(period.as_millis() as i64) < clock.wall()
                 && bucket.end() + period < clock.reading();
-            let is_given_up = bucket.end() <= self.history.settings.kept_after;
+            let is_given_up =
+                !self.history.is_on() || bucket.end() <= self.history.settings.kept_after;
             has_young_page = bucket.end() > complete || !(is_old || is_given_up);
             if has_young_page || self.outbox.size() > self.tuning.max_batch_bytes / 2 {
                 break;

@@ -10,6 +10,7 @@ mod delegation;
 mod entry_sizes;
 mod failures;
 mod harness;
+mod history;
 mod hot;
 mod huge;
 mod keyspace;

@@ -13,6 +13,7 @@ mod copies;
 mod crashes;
 mod fleet;
 mod harness;
+mod history;
 mod keyspace;
 mod large_values;
 mod mix;

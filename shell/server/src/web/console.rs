@@ -1,4 +1,4 @@
-//! The console's JSON API: the cluster's overview, and the outcome of an ID.
+//! The console's JSON API: the cluster's overview, the outcome of an ID, and a key's history.
 //! The page itself is in the crate's `console/` folder. An overview costs one status request to
 //! every node, however many people are watching, and nothing while nobody is.
 
@@ -10,12 +10,16 @@ use std::{
 use serde_json::{Value, json};
 use tallyport_model::{
     Blob, NodeId, Slot, codec,
+    history::{HistoryAnswer, HistoryRequest, KeyCursor, KeyQuery},
     placement::{AdminAnswer, AdminRequest, NodeStatus, Overview},
     request::{Answer, Outcome, Request},
     step::Output,
 };
 use tallyport_node::{Input, Latency};
-use tallyport_redis::limits::MAX_ID_BYTES;
+use tallyport_redis::{
+    limits::{MAX_ID_BYTES, MAX_KEY_BYTES},
+    transaction_json,
+};
 
 use super::{console_metrics::ConsoleMetrics, node_handle::NodeHandle};
 use crate::{
@@ -31,6 +35,8 @@ const OVERVIEW_TTL_PER_NODE: Duration = Duration::from_millis(4);
 
 /// How many of the whole cluster's events an overview lists.
 const LISTED_EVENTS: usize = 100;
+/// How many transactions one page of a key's history has.
+const LISTED_TRANSACTIONS: u16 = 50;
 
 /// The last overview and when it expires. All viewers share it.
 #[derive(Default)]
@@ -153,6 +159,31 @@ pub fn transaction(node_handle: &NodeHandle, query: &str) -> Result<Reply, Reply
         _ => return Err(Reply::text(503, "the shard that holds this ID cannot answer now\n")),
     };
     Ok(Reply::found(JSON, outcome.to_string()))
+}
+
+/// One page of a key's history. The query is `before=CURSOR&key=KEY`, and the cursor may be empty.
+pub fn history(node_handle: &NodeHandle, query: &str) -> Result<Reply, Reply> {
+    let query =
+        key_query(query).ok_or_else(|| Reply::text(400, "that is no key or no cursor\n"))?;
+    let request = Request::History(Box::new(HistoryRequest::Key(query)));
+    let answer = match node_handle.ask(|ticket| Input::Request(ticket, request))? {
+        ConsoleResponse::Answer(Answer::History(answer)) => *answer,
+        _ => return Err(Reply::text(503, "a shard that holds this history cannot answer now\n")),
+    };
+    let HistoryAnswer::Key(transactions, next) = answer else {
+        return Err(Reply::text(409, "history is off; see `tallyport history enable`\n"));
+    };
+    let lines: Vec<_> =
+        transactions.iter().filter_map(|it| transaction_json(it, |_| true)).collect();
+    let (lines, next) = (text(&lines.join(&b',')), json!(next.map(|next| next.to_text())));
+    Ok(Reply::found(JSON, format!(r#"{{"transactions":[{lines}],"next":{next}}}"#)))
+}
+
+fn key_query(query: &str) -> Option<KeyQuery> {
+    let (cursor, key) = query.strip_prefix("before=")?.split_once("&key=")?;
+    let cursor = if cursor.is_empty() { None } else { Some(KeyCursor::parse(cursor.as_bytes())?) };
+    let key = Blob::new(&percent_encoding::percent_decode_str(key).collect::<Vec<_>>());
+    (key.len() <= MAX_KEY_BYTES).then_some(KeyQuery { key, cursor, count: LISTED_TRANSACTIONS })
 }
 
 fn value(output: &Output) -> Value {

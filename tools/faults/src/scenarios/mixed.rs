@@ -82,7 +82,7 @@ pub fn moves(testbed: &mut Testbed) -> Result<()> {
     testbed.await_health()
 }
 
-fn deal(testbed: &mut Testbed, mut deck: Vec<Fault>) -> Result<()> {
+pub fn deal(testbed: &mut Testbed, mut deck: Vec<Fault>) -> Result<()> {
     testbed.start_load();
     for _ in 0..testbed.rounds {
         testbed.rng.shuffle(&mut deck);

@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyport_model::{
-    Blob, HashMap, HashSet, Timestamp, coverage,
+    Blob, HashMap, HashSet, Timestamp,
+    control::ControlRequest,
+    coverage,
     history::{
         Change, Edit, FeedPage, HistoryAnswer, HistoryRequest, KeyChanges, KeyCursor, KeyQuery,
         OldValue, Partition, Position, Start, Target, TimeBucket, Transaction,
@@ -59,6 +61,13 @@ impl Replay<'_> {
 
 /// From the answer to the first `Configure` until the first that sets something else is sent.
 fn intact_period(calls: &[Call]) -> std::ops::Range<Time> {
+    // A restore makes history begin again, so what was set before it ended promises nothing.
+    let is_restore = |call: &Call| {
+        matches!(call.request, Request::Control { control: ControlRequest::Restore(..), .. })
+    };
+    if calls.iter().rev().skip_while(|call| !is_restore(call)).any(|it| is_configure(&it.request)) {
+        return Time::NEVER..Time::NEVER;
+    }
     let mut settings = calls.iter().filter(|call| is_configure(&call.request)).peekable();
     let first = settings.peek().map(|call| &call.request);
     let end = settings.clone().find(|call| Some(&call.request) != first);

@@ -8,10 +8,12 @@ use tallyport_model::{
     step::UnixMillis,
 };
 
-/// The part of a transaction that a user may see, if there is any.
+/// As JSON, the part of a transaction that a user may see, if there is any.
 pub fn line(transaction: &Transaction, may_read: impl Fn(&[u8]) -> bool) -> Option<Vec<u8>> {
     let id = transaction.receipt.as_ref().map(|(id, _)| &**id);
-    let keys: Vec<_> = transaction.keys.iter().filter(|it| may_read(&it.key)).collect();
+    let mut keys: Vec<_> = transaction.keys.iter().filter(|it| may_read(&it.key)).collect();
+    // A line is then the same whichever of its shards was asked first.
+    keys.sort_unstable_by_key(|it| &it.key);
     if !transaction.is_visible() || keys.is_empty() && !transaction.keys.is_empty() {
         return None;
     }

@@ -1,0 +1,197 @@
+//! The change feed and a key's history, in the races that could tear a transaction or skip one.
+
+use tallyport_model::{
+    history::{Cursor, HistoryAnswer, HistoryRequest, KeyQuery, Partition, Start, Transaction},
+    request::{Answer, Request, Ticket},
+};
+
+use crate::{
+    harness::{Harness, Kind, TRANSFER, WAITING},
+    script,
+    transferee::Transferee,
+};
+
+fn with_history() -> Harness {
+    let mut harness = Harness::new();
+    ask(&mut harness, HistoryRequest::Configure(3600));
+    harness
+}
+
+/// A shard wakes now and then while it has history, and the harness expects it to end idle.
+fn end_history(mut harness: Harness) {
+    ask(&mut harness, HistoryRequest::Configure(0));
+}
+
+fn send(harness: &mut Harness, request: HistoryRequest) -> Ticket {
+    harness.submit(Request::History(Box::new(request)))
+}
+
+fn wait(harness: &mut Harness, ticket: Ticket) -> HistoryAnswer {
+    match harness.wait_for_answer(ticket) {
+        Answer::History(answer) => *answer,
+        other => panic!("history was answered with {other:?}"),
+    }
+}
+
+fn ask(harness: &mut Harness, request: HistoryRequest) -> HistoryAnswer {
+    let ticket = send(harness, request);
+    wait(harness, ticket)
+}
+
+/// Each transaction as the sorted first letters of its keys, such as `ab`.
+fn describe(transactions: &[Transaction]) -> Vec<String> {
+    let letters = |transaction: &Transaction| {
+        let is_written = |name: &char| {
+            transaction.keys.iter().any(|it| it.key == script::key(&name.to_string()))
+        };
+        ('a'..='i').filter(is_written).collect()
+    };
+    transactions.iter().map(letters).collect()
+}
+
+/// What the feed has after the cursor, which moves on. A few requests bring every clock into step.
+fn read_on(harness: &mut Harness, cursor: &mut Option<Cursor>) -> Vec<String> {
+    let mut shown = Vec::new();
+    for _ in 0..4 {
+        let start = cursor.map_or(Start::Oldest, Start::After);
+        let answer = ask(harness, HistoryRequest::Changes(start, Partition::WHOLE));
+        let HistoryAnswer::Changes(page) = answer else { panic!("the feed says {answer:?}") };
+        shown.extend(describe(&page.transactions));
+        *cursor = Some(page.next);
+    }
+    shown
+}
+
+fn key_request(name: &str) -> HistoryRequest {
+    HistoryRequest::Key(KeyQuery { key: script::key(name), cursor: None, count: 10 })
+}
+
+fn listed(answer: HistoryAnswer) -> Vec<String> {
+    let HistoryAnswer::Key(transactions, None) = answer else { panic!("history is {answer:?}") };
+    describe(&transactions)
+}
+
+#[test]
+fn the_feed_waits_below_a_transaction_that_is_half_resolved() {
+    let (mut harness, mut cursor) = (with_history(), None);
+    harness.delay(Kind::Resolve);
+    assert_eq!([harness.run(TRANSFER), harness.run("SET c 1")], ["ok", "ok"]);
+    assert!(read_on(&mut harness, &mut cursor).is_empty());
+    harness.allow(Kind::Resolve);
+    assert_eq!(read_on(&mut harness, &mut cursor), ["ab", "c"]);
+    end_history(harness);
+}
+
+#[test]
+fn a_new_leader_with_a_slow_clock_commits_after_every_cursor() {
+    let (mut harness, mut cursor) = (with_history(), None);
+    harness.pass(5000);
+    harness.use_coordinator_ahead_by(5);
+    assert!(read_on(&mut harness, &mut cursor).is_empty());
+    harness.fail_over('d');
+    harness.use_coordinator_ahead_by(0);
+    assert_eq!(harness.run("SET d 1"), "ok");
+    assert_eq!(read_on(&mut harness, &mut cursor), ["d"]);
+    end_history(harness);
+}
+
+#[test]
+fn a_keys_history_waits_for_the_rest_of_an_acknowledged_transaction() {
+    for name in ["a", "b"] {
+        let mut harness = with_history();
+        harness.delay(Kind::Resolve);
+        assert_eq!(harness.run(TRANSFER), "ok");
+        let ticket = send(&mut harness, key_request(name));
+        harness.pass(50);
+        assert_eq!(harness.answer(ticket), WAITING);
+        harness.allow(Kind::Resolve);
+        assert_eq!(listed(wait(&mut harness, ticket)), ["ab"]);
+        end_history(harness);
+    }
+}
+
+#[test]
+fn a_keys_history_has_an_add_that_resolved_late_and_goes_on_past_a_deletion() {
+    let mut harness = with_history();
+    harness.delay(Kind::Resolve);
+    assert_eq!(harness.run(TRANSFER), "ok");
+    harness.pass(20);
+    assert_eq!(harness.run("ADD b 5"), "ok");
+    harness.allow(Kind::Resolve);
+    for line in ["DEL b, DEL c", "SET b 1, SET d 1"] {
+        harness.pass(20);
+        assert_eq!(harness.run(line), "ok");
+    }
+    assert_eq!(listed(ask(&mut harness, key_request("b"))), ["bd", "bc", "b", "ab"]);
+    end_history(harness);
+}
+
+#[test]
+fn a_transaction_that_straddles_the_start_of_history_is_in_it_whole_or_not_at_all() {
+    let (mut harness, mut cursor) = (Harness::new(), None);
+    harness.delay(Kind::Resolve);
+    assert_eq!(harness.run(TRANSFER), "ok");
+    let undecided = harness.prepare("ADD a -1, ADD c 1");
+    ask(&mut harness, HistoryRequest::Configure(3600));
+    assert_eq!(harness.decide(&undecided), "ok");
+    harness.allow(Kind::Resolve);
+    assert_eq!(read_on(&mut harness, &mut cursor), ["ac"]);
+    assert!(listed(ask(&mut harness, key_request("b"))).is_empty());
+    end_history(harness);
+}
+
+#[test]
+fn a_cursor_is_refused_after_history_was_off_or_has_been_deleted() {
+    for seconds in [0, 1] {
+        let (mut harness, mut cursor) = (with_history(), None);
+        read_on(&mut harness, &mut cursor);
+        ask(&mut harness, HistoryRequest::Configure(seconds));
+        assert_eq!(harness.run("SET d 1"), "ok");
+        harness.pass(2000);
+        ask(&mut harness, HistoryRequest::Configure(3600));
+        let request = HistoryRequest::Changes(Start::After(cursor.unwrap()), Partition::WHOLE);
+        assert_eq!(ask(&mut harness, request), HistoryAnswer::TooOld);
+        end_history(harness);
+    }
+}
+
+#[test]
+fn a_rebuilt_shard_stops_the_feed_and_keeps_its_keys_history() {
+    let mut harness = with_history();
+    assert_eq!(harness.run(TRANSFER), "ok");
+    harness.shard('b').leader.note_rebuilt(7);
+    let request = HistoryRequest::Changes(Start::Oldest, Partition::WHOLE);
+    assert_eq!(ask(&mut harness, request), HistoryAnswer::Interrupted);
+    ask(&mut harness, HistoryRequest::Configure(3600));
+    assert!(read_on(&mut harness, &mut None).is_empty());
+    assert_eq!(listed(ask(&mut harness, key_request("b"))), ["ab"]);
+    end_history(harness);
+}
+
+#[test]
+fn a_transferee_serves_no_history_until_its_engine_has_all_of_it() {
+    let mut harness = with_history();
+    let transferee = Transferee::of(harness.shard('b'));
+    assert_eq!(harness.run("SET b 1"), "ok");
+    harness.hand_over('b', transferee);
+    harness.shard('b').stalls.engine = true;
+    let ticket = send(&mut harness, key_request("b"));
+    harness.pass(50);
+    harness.shard('b').stalls.engine = false;
+    assert_eq!(listed(wait(&mut harness, ticket)), ["b"]);
+    end_history(harness);
+}
+
+#[test]
+fn a_record_is_shown_before_the_engine_has_it_but_not_before_the_log_has() {
+    let mut harness = with_history();
+    harness.shard('b').stalls.engine = true;
+    harness.shard('b').stalls.log = true;
+    harness.send("SET b 1");
+    let ticket = send(&mut harness, key_request("b"));
+    harness.pass(50);
+    assert_eq!(harness.answer(ticket), WAITING);
+    harness.shard('b').stalls.log = false;
+    assert_eq!(listed(wait(&mut harness, ticket)), ["b"]);
+    end_history(harness);
+}
