@@ -125,6 +125,8 @@ pub struct History {
     pub max_write_steps: Option<usize>,
     /// The most that any wall clock is ahead.
     pub skew: std::time::Duration,
+    /// Whether every clock runs at the right rate, and no election makes a timestamp leap.
+    pub has_steady_clocks: bool,
     /// When the leader of each group and term logged its first entry.
     pub elections: BTreeMap<(GroupId, u64), Time>,
 }
@@ -141,13 +143,20 @@ impl History {
 
     pub fn of(setup: &Setup) -> History {
         let (shards, skew) = (setup.shards, setup.skew);
-        History { shards, skew, max_write_steps: setup.max_write_steps(), ..History::default() }
+        History {
+            shards,
+            skew,
+            has_steady_clocks: !setup.features.faults && setup.drift == 0,
+            max_write_steps: setup.max_write_steps(),
+            ..History::default()
+        }
     }
 
     /// A new cluster takes over from a backup at `at`, which lacks the keys' later expiries.
     pub fn continue_from_backup(&mut self, at: Timestamp, shards: u16, skew: std::time::Duration) {
         self.commits.retain(|&(committed, _), _| committed <= at);
         self.elections.clear();
+        self.has_steady_clocks = false;
         (self.judged, self.shards, self.skew) = (self.calls.len(), shards, self.skew.max(skew));
     }
 

@@ -113,6 +113,12 @@ impl Clock {
         ((wall + (self.now - told)).0 / 1_000_000) as UnixMillis
     }
 
+    /// The wall time at a recent instant.
+    pub fn wall_when(&self, instant: Instant) -> UnixMillis {
+        let (wall, told) = self.wall;
+        (wall.0.saturating_add(instant.0).saturating_sub(told.0) / 1_000_000) as UnixMillis
+    }
+
     /// The wall time at which this clock read a recent timestamp, supposing that it has not leapt since.
     pub fn wall_at(&self, at: Timestamp) -> UnixMillis {
         let (wall, told) = self.wall;

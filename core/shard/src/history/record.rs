@@ -6,7 +6,7 @@
 //! the last one before the key's head is deleted, and one that is applied after a newer one.
 
 use tallyport_model::{
-    Blob, Clock, Slot, Threshold, Timestamp, coverage,
+    Blob, Clock, Instant, Slot, Threshold, Timestamp, coverage,
     history::{
         Change, ChangeRecord, Edit, KeyChanges, OldValue, Position, Target, TimeBucket, Transaction,
     },
@@ -42,6 +42,8 @@ pub struct Origin<'a> {
     pub attempt: Attempt,
     /// See [`ChangeRecord::peers`].
     pub peers: &'a [Slot],
+    /// When its Prepare came to this leader, if it had one.
+    pub prepared_at: Option<Instant>,
 }
 
 impl Leader {
@@ -88,7 +90,7 @@ impl Leader {
 
     fn record_writes(
         &mut self,
-        Origin { attempt, peers }: Origin,
+        Origin { attempt, peers, prepared_at }: Origin,
         plan: &Plan,
         evaluation: &Evaluation,
         requests: &[LockRequest],
@@ -115,7 +117,9 @@ impl Leader {
         }
         // An anchor that wrote nothing must still say where the rest of its transaction is.
         if !keys.is_empty() || !peers.is_empty() {
-            let (position, time) = (Position::of(attempt, at), clock.wall_at(at));
+            // If the clock has leapt since the commit, the timestamp alone makes it seem too old.
+            let earliest = prepared_at.map_or(0, |arrived| clock.wall_when(arrived));
+            let (position, time) = (Position::of(attempt, at), clock.wall_at(at).max(earliest));
             let part = Transaction { position, time, receipt: None, keys };
             self.history.pages.add_record(&ChangeRecord { part, peers: peers.to_vec() }, clock);
         }

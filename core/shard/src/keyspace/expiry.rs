@@ -120,7 +120,11 @@ impl Leader {
             self.txn_records.note_commit(stamp.at);
             // Every shard's expiries have one incarnation, so in the feed the slot tells them apart.
             let incarnation = u64::from(Slot::of(&plan.steps[0].key).0) << 48;
-            let origin = Origin { attempt: Attempt { incarnation, ..attempt }, peers: &[] };
+            let origin = Origin {
+                attempt: Attempt { incarnation, ..attempt },
+                peers: &[],
+                prepared_at: None,
+            };
             self.apply_writes(origin, &plan, evaluation, requests, stamp, clock);
             // Like every commit it leaves a record, so the log says what was deleted, and when.
             let outputs = vec![Output::String(plan.steps[0].key.clone())];

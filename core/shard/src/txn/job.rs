@@ -469,7 +469,11 @@ impl Leader {
         self.txn_records.note_commit(stamp.at);
         self.counters.commits += 1;
         self.delegated_sums.add(delegated, clock.now());
-        let origin = Origin { attempt: decide.txn_meta.attempt, peers: &decide.participants };
+        let origin = Origin {
+            attempt: decide.txn_meta.attempt,
+            peers: &decide.participants,
+            prepared_at: None,
+        };
         self.apply_writes(origin, plan, evaluation, requests, stamp, clock);
         self.note_emptied(plan);
         let receipt = match (decide.idempotency_key, decide.receipt_at) {

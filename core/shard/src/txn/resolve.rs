@@ -264,7 +264,8 @@ impl Leader {
         let (plan, stamp) =
             (&intent.plan, Stamp { at: commit.at, now: clock.now(), certain_after: BatchId::NONE });
         let evaluation = plan.replay(&self.cache);
-        let origin = Origin { attempt, peers: &intent.peers() };
+        let prepared_at = Some(intent.arrived).filter(|_| !intent.holder.is_inherited);
+        let origin = Origin { attempt, peers: &intent.peers(), prepared_at };
         self.apply_writes(origin, plan, evaluation, &intent.requests, stamp, clock);
         self.locks.note_resolved(&intent.requests);
         self.note_emptied(plan);

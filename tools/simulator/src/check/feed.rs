@@ -15,13 +15,14 @@ use tallyport_model::{
     },
     integer,
     request::{Answer, Outcome, Request},
+    step::UnixMillis,
 };
 
 use super::{Replay, sequential::Value};
 use crate::{
     history::{Call, Commit},
     promise::{Promise, Verdict, ensure},
-    rng::Time,
+    rng::{Time, millis_of, seconds, wall_time},
     workload::feed::is_configure,
 };
 
@@ -135,10 +136,14 @@ impl<'a> FeedCheck<'a> {
         let first = transactions.first().map_or(next.after, |first| first.position);
         let from = after.filter(|_| not_before.is_none()).unwrap_or(first);
         let is_from_oldest = start == Start::Oldest && is_intact;
-        let lowest = if is_from_oldest { Timestamp(0) } else { from.at };
+        let since = not_before.filter(|_| is_intact && self.replay.history.skew < seconds(1));
+        let lowest = if is_from_oldest || since.is_some() { Timestamp(0) } else { from.at };
         for commit in self.commits.range(lowest..=next.after.at).flat_map(|(_, all)| all) {
             let (least, most) = self.bounds_of(commit);
-            let is_after = least > from || is_from_oldest && self.was_sent_while_intact(commit);
+            let is_after = least > from
+                || is_from_oldest && self.was_sent_while_intact(commit)
+                || since.is_some_and(|it| Some(it) <= self.earliest_time(commit))
+                    && Some(least) > after;
             let is_due = is_after && most <= next.after && is_own(commit.at);
             let is_missed = is_due && !shown.contains(&commit.call) && self.has_effect(commit);
             ensure!(!is_missed, WholeFeed, "{commit:?} is missing between {from:?} and {next:?}");
@@ -211,6 +216,8 @@ impl<'a> FeedCheck<'a> {
         };
         let call = &self.replay.calls[commit.call];
         ensure!(id == call.id(), WholeFeed, "{transaction:?} is {:?}", call.id());
+        let is_too_early = Some(transaction.time) < self.earliest_time(commit);
+        ensure!(!is_too_early, WholeFeed, "{transaction:?} was sent at {:?}", call.sent);
         let named: BTreeSet<_> = call.steps().iter().map(|step| &step.key).collect();
         ensure!(keys.iter().all(|it| named.contains(&it.key)), WholeFeed, "{keys:?} has others");
         for key in named {
@@ -247,6 +254,13 @@ impl<'a> FeedCheck<'a> {
                 (Position::of(commit.attempt, commit.at), Position::of(commit.attempt, commit.at))
             }
         }
+    }
+
+    /// The least that the commit's wall time can be, if that is known.
+    fn earliest_time(&self, commit: &Commit) -> Option<UnixMillis> {
+        let (history, call) = (self.replay.history, &self.replay.calls[commit.call]);
+        let is_known = history.has_steady_clocks && call.expiry.is_none();
+        is_known.then(|| millis_of(wall_time(call.sent)) - history.skew.as_millis() as i64 - 1)
     }
 
     fn was_sent_while_intact(&self, commit: &Commit) -> bool {
