@@ -94,6 +94,7 @@ impl<'a> Replay<'a> {
     fn new(history: &'a History) -> Replay<'a> {
         let (mut keys, mut outcomes) = (HashMap::default(), HashMap::default());
         for call in &history.calls {
+            crate::campaign::heartbeat();
             keys.extend(call.steps().iter().map(|step| (&step.key, Timeline::default())));
             if let (Some(id), Some((heard, Answer::Final(outcome)))) = (call.id(), &call.heard) {
                 let first = outcomes.entry(id).or_insert((*heard, outcome));

@@ -10,6 +10,7 @@
 mod clients;
 mod scenario;
 mod traffic;
+mod usage;
 
 use std::{fmt, ops::Range, time::Duration};
 
@@ -21,6 +22,7 @@ use self::{
     clients::{Clients, Kind, Load, percentile, share_served_within},
     scenario::Disturbance,
     traffic::{Pattern, Traffic},
+    usage::Usage,
 };
 use crate::{
     check,
@@ -83,6 +85,8 @@ pub struct Figures {
     /// Of the requests that were served during a surge or a steady load.
     median: Option<Duration>,
     p99: Option<Duration>,
+    /// The share of requests that were served promptly just before the trouble. It is not judged.
+    prompt_before: Option<f64>,
     /// The share of requests that were served promptly once the time to recover was up.
     prompt: Option<f64>,
 }
@@ -207,7 +211,7 @@ impl OverloadRun {
     fn surge(&mut self, factor: f64, length: Duration) -> Verdict {
         let capacity = self.measure_capacity()?;
         let calm = Load::Open(capacity * CALM_LOAD);
-        self.offer(calm, seconds(1))?;
+        self.offer_before_trouble(calm)?;
         let surge = self.offer(Load::Open(capacity * factor), length)?;
         // Everything is measured before anything is judged, so that a failed seed shows all figures.
         let recovery = self.await_recovery(calm, RECOVERY_AFTER_SURGE);
@@ -259,7 +263,7 @@ impl OverloadRun {
 
     fn stall(&mut self) -> Verdict {
         let rate = self.measure_capacity()? * STALL_LOAD;
-        self.offer(Load::Resent(rate), seconds(1))?;
+        self.offer_before_trouble(Load::Resent(rate))?;
         let cluster = &mut self.run.cluster;
         let leaders = cluster.leaders();
         let led =
@@ -289,6 +293,16 @@ impl OverloadRun {
         }
     }
 
+    /// A seed that is not prompt even now fails for its protocol's latency, and not for its recovery.
+    fn offer_before_trouble(&mut self, load: Load) -> Verdict {
+        let calm = self.offer(load, seconds(1))?;
+        let settled = calm.start + NARRATE_EVERY..calm.start + (seconds(1) - PROMPT);
+        let clients =
+            self.clients.arrived_in(&settled).iter().filter(|it| it.kind != Kind::Bystander);
+        self.figures.prompt_before = Some(share_served_within(clients, PROMPT));
+        Ok(())
+    }
+
     /// Offers a load for as long as recovery may take, and judges the second after.
     fn await_recovery(&mut self, load: Load, limit: Duration) -> Verdict {
         self.offer(load, limit)?;
@@ -308,11 +322,13 @@ impl OverloadRun {
         while self.run.cluster.now < whole.end {
             let cluster = &mut self.run.cluster;
             let span = cluster.now..whole.end.min(cluster.now + NARRATE_EVERY);
+            let before = Usage::of(cluster);
             self.clients.offer(load, span.end - span.start, cluster)?;
+            let usage = Usage::of(cluster).describe_since(&before, span.end - span.start);
             let (turn, machine) = std::mem::take(&mut cluster.longest_turn);
             say!(
                 self.run.cluster,
-                "== {load:.0?}: {}; the longest turn took {turn:.1?}, on m{machine}",
+                "== {load:.0?}: {}; {usage}; the longest turn took {turn:.1?}, on m{machine}",
                 self.clients.describe(&span)
             );
         }
@@ -331,6 +347,7 @@ impl fmt::Display for Figures {
             ("bystanders", percent(self.bystanders)),
             ("median", time(self.median)),
             ("p99", time(self.p99)),
+            ("prompt before", percent(self.prompt_before)),
             ("prompt afterwards", percent(self.prompt)),
         ];
         let known = figures.into_iter().filter_map(|(name, it)| Some(format!("{name} {}", it?)));

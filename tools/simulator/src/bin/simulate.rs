@@ -3,7 +3,7 @@
 use std::{
     cell::Cell,
     collections::{BTreeMap, BTreeSet},
-    fmt::Display,
+    fmt::{self, Display},
     fs,
     io::{self, Write},
     ops::Range,
@@ -52,6 +52,9 @@ enum Command {
     /// Prints all that happens in one seed. Lines with `==` outline the run.
     Replay {
         seed: u64,
+        /// Print only the outline, which is much quicker.
+        #[arg(long)]
+        outline: bool,
         #[command(flatten)]
         kind: Kind,
     },
@@ -105,6 +108,10 @@ impl Kind {
     }
 }
 
+/// A sixth of a run went on small allocations with the system allocator.
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 thread_local! {
     static SEED: Cell<u64> = const { Cell::new(0) };
 }
@@ -150,7 +157,9 @@ fn main() -> ExitCode {
             let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
             soak(from.unwrap_or(now.as_secs() * 1_000_000), jobs.unwrap_or(cores), &failures, kind)
         }
-        Command::Replay { seed, kind } => replay(seed, kind),
+        Command::Replay { seed, outline, kind } => {
+            replay(seed, kind, if outline { narrate_outline } else { narrate })
+        }
         Command::RoundTrips => print(count_round_trips()),
         Command::Messages(load) => print(count_messages(load)),
     };
@@ -215,15 +224,23 @@ fn soak(from: u64, jobs: usize, failures: &Path, kind: Kind) -> bool {
     false
 }
 
-fn replay(seed: u64, kind: Kind) -> bool {
-    let report = kind.simulate(
-        seed,
-        Some(|line| {
-            if writeln!(io::stdout(), "{line}").is_err() {
-                process::exit(1);
-            }
-        }),
-    );
+fn narrate(line: fmt::Arguments) {
+    if writeln!(io::stdout(), "{line}").is_err() {
+        process::exit(1);
+    }
+}
+
+/// Formats only as much of a line as shows whether `==` follows its time.
+fn narrate_outline(line: fmt::Arguments) {
+    let mut start = [0; 20];
+    let _ = write!(&mut start[..], "{line}");
+    if start.windows(2).any(|it| it == b"==") {
+        narrate(line);
+    }
+}
+
+fn replay(seed: u64, kind: Kind, narrator: Narrator) -> bool {
+    let report = kind.simulate(seed, Some(narrator));
     match &report.verdict {
         Ok(()) => println!("== seed {seed} passed with digest {:016x}", report.digest),
         Err(violation) => println!("== seed {seed} FAILED: {violation}"),

@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tallyport_model::{Blob, Timestamp, step::Step};
 
 use crate::{
+    campaign::heartbeat,
     history::{Call, History},
     promise::{Promise, Verdict, ensure},
     rng::{Time, wall_time},
@@ -90,10 +91,13 @@ impl Graph {
     fn add_conflicts(&mut self, events: &[Event]) {
         let mut fields: BTreeMap<&Blob, BTreeSet<Option<&Blob>>> = BTreeMap::new();
         for (step, _) in events.iter().flat_map(|event| &event.accesses) {
+            heartbeat();
             fields.entry(&step.key).or_default().insert(step.op.field());
         }
         let mut cells: BTreeMap<_, Vec<(usize, Access)>> = BTreeMap::new();
         for (node, event) in events.iter().enumerate() {
+            // Millions of events take longer than a turn may, so each of these loops shows progress.
+            heartbeat();
             for &(step, access) in &event.accesses {
                 let touched = match step.op.field() {
                     None => fields[&step.key].range(..),
@@ -110,6 +114,7 @@ impl Graph {
             }
         }
         for cell in cells.values() {
+            heartbeat();
             let mut previous: Option<usize> = None;
             for run in cell.chunk_by(|one, next| one.1 == next.1 && one.1 != Access::Write) {
                 let end = self.junction();
@@ -135,6 +140,7 @@ impl Graph {
             }
         }
         for (node, event) in events.iter().enumerate() {
+            heartbeat();
             let follows = calls[event.call].follows;
             let earlier = answers.partition_point(|&(answered, _)| answered < follows);
             if earlier > 0 {
@@ -147,6 +153,7 @@ impl Graph {
         let mut followed = vec![0; self.edges.len()];
         let mut is_on_path = vec![false; self.edges.len()];
         for start in 0..self.edges.len() {
+            heartbeat();
             let mut path = vec![start];
             while let Some(&node) = path.last() {
                 let next = self.edges[node].get(followed[node]);
