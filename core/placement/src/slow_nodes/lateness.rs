@@ -60,7 +60,7 @@ impl Sample {
         let metrics = NodeMetrics {
             paused: self.metrics.paused.max(later.metrics.paused),
             working: self.metrics.working.max(later.metrics.working),
-            saturated: self.metrics.saturated || later.metrics.saturated,
+            saturated: later.metrics.saturated,
             sending_bulk: self.metrics.sending_bulk || later.metrics.sending_bulk,
             retransmitted: self.metrics.retransmitted.max(later.metrics.retransmitted),
             ..later.metrics
@@ -137,7 +137,10 @@ fn late_answers(
     let compare = |cause, round_trip: fn(&Sample) -> Duration, allowance: Duration| {
         let excess = |sample: &Sample| round_trip(sample).saturating_sub(sample.distance);
         let usual = median(others.iter().map(excess))?;
-        let limit = 2 * usual + ROUND_TRIP_MARGIN + sample.delay_from_work() + allowance;
+        // An occasional long turn does not explain why even the quickest of several answers was late.
+        let is_always_late = cause == Cause::Delay && sample.answers >= 3;
+        let from_work = sample.delay_from_work() / if is_always_late { TURNS_WAITED } else { 1 };
+        let limit = 2 * usual + ROUND_TRIP_MARGIN + from_work + allowance;
         let (measured, others) = (round_trip(&sample).into(), (usual + sample.distance).into());
         (excess(&sample) > limit).then_some(Slowness { cause, measured, others })
     };
