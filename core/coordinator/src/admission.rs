@@ -7,45 +7,34 @@
 //! key thus fills only its own queue. Once a request has started it is never held back again, so
 //! work that holds intents goes before work that holds none.
 //!
+//! Requests that name a hot key have windows of their own on each shard, so a flood for a few keys
+//! and all other traffic share a busy worker evenly, and neither queues behind the other.
+//!
 //! A coordinator does not estimate any queue from its round trips. Each worker measures how long its
 //! inputs wait, and each lock how long its oldest waiter has, and they report that as a [`Pressure`].
 
-mod backlog;
 mod queue;
 mod window;
 
-use std::{hash::BuildHasher, ops::Range, time::Duration};
+use std::{hash::BuildHasher, time::Duration};
 
 use slab::Slab;
 use smallvec::SmallVec;
 use tallyport_model::{
-    GroupId, HashMap, Instant, Pressure, consistency::Consistency, cpu_cost::CpuCost, verify,
+    GroupId, HashMap, Instant, OverloadDetector, Pressure, TOLERABLE_WAIT,
+    consistency::Consistency, cpu_cost::CpuCost, verify,
 };
 
 pub use self::queue::QueuedRequest;
-use self::{
-    backlog::FaultBacklog,
-    queue::{AdmissionQueue, Overload},
-    window::Window,
-};
+use self::{queue::AdmissionQueue, window::Window};
 use crate::Tuning;
 
-/// Where this much of a shard's demand names hot keys, those keys are taken to cause its pressure.
-const FLOOD_SHARE: f32 = 0.4;
-/// They then feel it this much more strongly than the shard does, which makes their windows 25 times
-/// smaller. So a flood for a few keys is held back before it delays any others.
-const HOT_KEY_BIAS: f32 = 1.5;
 /// When this many keys have limiters, a report of another is ignored until some have cooled.
 const MAX_KEYS: usize = 4096;
 /// A key for which this many requests wait is worth a line in the log.
 const NOTEWORTHY_QUEUE: usize = 32;
-/// In a queue no longer than this, a request may wait until its deadline.
-const SHORT_QUEUE: usize = 8;
 /// A queue is long if it holds more than this fraction of its window.
 const QUEUE_DIVISOR: usize = 4;
-/// This already gives the least share. A longer wait for a lock or a reply comes from a stall, which
-/// is no reason to shrink faster.
-const MAX_OWN_PRESSURE: f32 = 2.0;
 const TIE_BREAKER_STEP: u32 = 0x85eb_ca6b;
 
 /// Stands for a key. Two keys with one hash would only share a limit.
@@ -58,8 +47,11 @@ pub fn hash_of(key: &[u8]) -> KeyHash {
 /// Something that only so many requests should use at once.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Resource {
-    /// A shard, and the worker that leads it.
-    Shard(GroupId),
+    /// A shard and the worker that leads it, for the requests that name a hot key or for the others.
+    Shard {
+        shard: GroupId,
+        is_hot: bool,
+    },
     /// A key that its shard has called hot or contended, by its hash. Reads and writes are apart.
     Key {
         hash: KeyHash,
@@ -73,6 +65,19 @@ pub enum Resource {
 impl Resource {
     pub fn key(key: &[u8], is_read: bool) -> Resource {
         Resource::Key { hash: hash_of(key), is_read }
+    }
+
+    /// Whether only requests that name a hot key use it.
+    pub fn is_hot(self) -> bool {
+        matches!(self, Resource::Key { .. } | Resource::Shard { is_hot: true, .. })
+    }
+
+    /// Its place in `Admission::classes`.
+    fn class(self) -> usize {
+        match self {
+            Resource::LargeReads | Resource::LargeWrites => 2,
+            _ => usize::from(self.is_hot()),
+        }
     }
 }
 
@@ -95,12 +100,23 @@ struct Limiter {
     queue: AdmissionQueue,
     /// When a shard last reported its key.
     reported: Instant,
-    /// For a shard, the share of the last few dozen requests that named a hot key.
-    hot_share: f32,
+    /// The usual time for which a permit is held.
+    latency: Duration,
+    /// Whether requests have waited for its key's lock.
+    is_contended: bool,
     /// Whether many requests have waited for its key at once.
     was_crowded: bool,
     /// Whether it is in `Admission::with_queues`.
     is_listed: bool,
+}
+
+/// The queues of one kind of traffic. They are judged together, since in a large cluster each has
+/// too few requests to show a trend, and since a fixed number of callers can gather in the slowest.
+#[derive(Default)]
+struct TrafficClass {
+    detector: OverloadDetector,
+    /// The sum of its queues' `counted`.
+    waiting: usize,
 }
 
 /// All of a coordinator's limiters.
@@ -117,16 +133,10 @@ pub struct Admission {
     /// Permits that are kept until these times, because their windows are less than one request.
     pausing: Vec<(Instant, Permit)>,
     queued: usize,
-    /// How many of those are from ordered pipelines.
-    pipelined: usize,
-    /// The latest time for which some queue has been, or may yet be, overloaded.
-    overload: Range<Instant>,
-    /// That of all the shards together. With many shards, each queue alone is slow to find an overload.
-    general: Overload,
-    last_to_refuse: Option<LimiterId>,
-    backlog: FaultBacklog,
+    /// The requests that name no hot key, those that name one, and the large ones.
+    classes: [TrafficClass; 3],
     /// Whether its neighbours find this node slow.
-    pub is_slow: bool,
+    is_slow: bool,
     /// Until when no request for a hot key is refused unheard, so that its guards can be tried.
     racing_until: Instant,
     /// Changes with each request that is taken, to choose evenly among limiters that are equally full.
@@ -145,11 +155,7 @@ impl Admission {
             freed: Vec::new(),
             pausing: Vec::new(),
             queued: 0,
-            pipelined: 0,
-            overload: Instant(0)..Instant(0),
-            general: Overload::default(),
-            last_to_refuse: None,
-            backlog: FaultBacklog::default(),
+            classes: Default::default(),
             is_slow: false,
             racing_until: Instant(0),
             tie_breaker: 0,
@@ -161,8 +167,12 @@ impl Admission {
     }
 
     pub fn add_shard(&mut self, shard: GroupId, tuning: &Tuning) {
-        let id = self.insert(Resource::Shard(shard), Window::new(tuning.initial_window, tuning));
-        assert_eq!(id, Admission::shard(shard), "the number of shards changed under load");
+        for is_hot in [false, true] {
+            let divisor = if is_hot { 2 } else { 1 };
+            let window = Window::new(tuning.initial_window / divisor, tuning);
+            let id = self.insert(Resource::Shard { shard, is_hot }, window);
+            assert_eq!(id, Admission::shard(shard, is_hot), "the shards changed under load");
+        }
     }
 
     fn insert(&mut self, resource: Resource, window: Window) -> LimiterId {
@@ -172,15 +182,16 @@ impl Admission {
             window,
             queue,
             reported,
-            hot_share: 0.0,
+            latency: Duration::ZERO,
+            is_contended: false,
             was_crowded: false,
             is_listed: false,
         };
         LimiterId(self.limiters.insert(limiter) as u32)
     }
 
-    pub fn shard(shard: GroupId) -> LimiterId {
-        LimiterId(Admission::FIRST_SHARD + u32::from(shard.0))
+    pub fn shard(shard: GroupId, is_hot: bool) -> LimiterId {
+        LimiterId(Admission::FIRST_SHARD + 2 * u32::from(shard.0) + u32::from(is_hot))
     }
 
     /// A key has a limiter only while it is hot.
@@ -188,7 +199,7 @@ impl Admission {
         match resource {
             Resource::LargeReads => Some(LimiterId(0)),
             Resource::LargeWrites => Some(LimiterId(1)),
-            Resource::Shard(shard) => Some(Admission::shard(shard)),
+            Resource::Shard { shard, is_hot } => Some(Admission::shard(shard, is_hot)),
             Resource::Key { is_read, .. } => {
                 self.keys[usize::from(is_read)].get(&resource).copied()
             }
@@ -198,6 +209,11 @@ impl Admission {
     /// Whether its window is less than one request.
     pub fn is_paced(&self, id: LimiterId) -> bool {
         self.limiters[id.0 as usize].window.limit() < 1.0
+    }
+
+    /// For how long its permits are usually held.
+    pub fn usual_latency(&self, id: LimiterId) -> Duration {
+        self.limiters[id.0 as usize].latency
     }
 
     pub fn resource(&self, id: LimiterId) -> Resource {
@@ -224,44 +240,32 @@ impl Admission {
         Some(id)
     }
 
-    /// How many requests wait for a key, given those in its shard, if it is news that there are many.
-    pub fn take_news_of_crowd(&mut self, id: LimiterId, in_shard: u32) -> Option<usize> {
-        let Limiter { queue, was_crowded, .. } = &mut self.limiters[id.0 as usize];
+    /// This many requests wait for a key in its shard. Returns how many wait in all, if it is news that
+    /// there are many.
+    pub fn note_contention(&mut self, id: LimiterId, in_shard: u32) -> Option<usize> {
+        let Limiter { queue, was_crowded, is_contended, .. } = &mut self.limiters[id.0 as usize];
+        *is_contended = true;
         let waiting = in_shard as usize + queue.requests.len();
         (waiting >= NOTEWORTHY_QUEUE && !std::mem::replace(was_crowded, true)).then_some(waiting)
     }
 
-    /// The limiters of a request for these shards and keys. The keys' come last.
+    /// The limiters of a request for these shards and keys.
     pub fn limiters_for<'a>(
         &self,
         shards: impl Iterator<Item = GroupId>,
         keys: impl Iterator<Item = &'a [u8]>,
         is_read: bool,
     ) -> Limiters {
-        let mut limiters: Limiters = shards.map(Admission::shard).collect();
+        let mut limiters = Limiters::new();
         if !self.keys[usize::from(is_read)].is_empty() {
-            let first_key = limiters.len();
             for key in keys {
                 let id = self.find(Resource::key(key, is_read));
-                limiters.extend(id.filter(|id| !limiters[first_key..].contains(id)));
+                limiters.extend(id.filter(|id| !limiters.contains(id)));
             }
         }
+        let is_hot = !limiters.is_empty();
+        limiters.extend(shards.map(|shard| Admission::shard(shard, is_hot)));
         limiters
-    }
-
-    /// Counts a new request that needs these limiters, whatever becomes of it.
-    pub fn note_demand(&mut self, limiters: &[LimiterId]) {
-        let is_key = |id: &LimiterId| matches!(self.resource(*id), Resource::Key { .. });
-        let is_hot = f32::from(limiters.last().is_some_and(is_key));
-        for id in limiters {
-            let share = &mut self.limiters[id.0 as usize].hot_share;
-            // The floor keeps it clear of subnormal numbers, which are slow.
-            *share = (*share + (is_hot - *share) / 32.0).max(f32::EPSILON);
-        }
-    }
-
-    pub fn is_flooded(&self, shard: LimiterId) -> bool {
-        self.limiters[shard.0 as usize].hot_share >= FLOOD_SHARE
     }
 
     /// The limiter for which a request must wait, if any of those that it needs is full.
@@ -316,27 +320,27 @@ impl Admission {
         tuning: &Tuning,
         now: Instant,
     ) -> bool {
-        let may_fail_guard =
-            has_time && matches!(self.resource(id), Resource::Key { .. }) && self.is_racing(now);
-        let is_refused = self.limiters[id.0 as usize].queue.overload.lasts(now)
-            && self.is_long(id)
-            && !may_fail_guard;
+        let Limiter { resource, queue, .. } = &self.limiters[id.0 as usize];
+        let may_fail_guard = has_time && resource.is_hot() && self.is_racing(now);
+        let is_moving = now - queue.last_served < tuning.ping_delay || self.is_paced(id);
+        let is_refused =
+            self.shedding_from(id).is_some() && is_moving && self.is_long(id) && !may_fail_guard;
         if is_refused {
             self.tie_breaker = self.tie_breaker.wrapping_add(TIE_BREAKER_STEP);
-            self.note_refusals(id, 1, tuning, now);
+            self.classes[resource.class()].detector.note_refused();
         }
         is_refused
     }
 
-    /// Whether any queue may be overloaded.
-    pub fn is_overloaded(&self, now: Instant) -> bool {
-        now < self.overload.end
+    /// Whether any kind of traffic is overloaded.
+    pub fn is_overloaded(&self) -> bool {
+        self.classes.iter().any(|class| class.detector.overloaded_since().is_some())
     }
 
     /// A guard has failed, on workers under this pressure. The losers of a race need no permit, so while
     /// their shards have time to tell them so, they are not refused unheard. Returns whether they have.
     pub fn note_race(&mut self, workers: Pressure, tuning: &Tuning, now: Instant) -> bool {
-        let has_time = workers.ratio() * HOT_KEY_BIAS < 1.0;
+        let has_time = workers.ratio() < 1.0;
         if has_time {
             self.racing_until = now + 2 * tuning.ping_delay;
         }
@@ -347,65 +351,79 @@ impl Admission {
         now < self.racing_until
     }
 
-    /// A shard is silent, or an intent has stalled behind its writer. That is taken for the cause of
-    /// any backlog, unless there was an overload well before it.
-    pub fn note_fault(&mut self, is_outage: bool, tuning: &Tuning, now: Instant) {
-        if !self.is_overloaded(now) || now - self.overload.start < tuning.resend_timeout {
-            self.backlog.note_fault(tuning, now);
-            (self.overload.end, self.general) = (now, Overload::default());
+    /// Readers of this key are waiting for a transaction that has stalled, which is no overload.
+    pub fn note_stalled_writer(&mut self, key: LimiterId, tuning: &Tuning) {
+        let class = self.resource(key).class();
+        self.classes[class].detector.note_stall(tuning.resend_timeout);
+    }
+
+    /// Everybody who wants a contended key would wait for a slow node's round trips. So such a node
+    /// sends only the occasional write for it, by which it learns when the contention has ended.
+    pub fn set_slow(&mut self, is_slow: bool) {
+        self.is_slow = is_slow;
+        for id in self.keys[0].values() {
+            if self.is_throttled(*id) {
+                self.limiters[id.0 as usize].window.shrink_to_minimum();
+            }
         }
-        if is_outage {
-            self.backlog.last_outage = now;
-        }
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.is_slow
+    }
+
+    pub fn is_throttled(&self, id: LimiterId) -> bool {
+        let Limiter { resource, is_contended, .. } = &self.limiters[id.0 as usize];
+        self.is_slow && *is_contended && matches!(resource, Resource::Key { is_read: false, .. })
     }
 
     pub fn acquire(&mut self, limiter: LimiterId, cost: usize) -> Permit {
         self.tie_breaker = self.tie_breaker.wrapping_add(TIE_BREAKER_STEP);
-        let Limiter { window, queue, .. } = &mut self.limiters[limiter.0 as usize];
-        if queue.requests.is_empty() && window.has_room(cost + 1) {
-            queue.overload.note_room();
-        }
-        window.acquire(cost);
+        self.limiters[limiter.0 as usize].window.acquire(cost);
         Permit { limiter, cost }
     }
 
-    /// A resource has reported its pressure in the course of one request. For a key, `workers` is
-    /// the highest that the request has met on flooded shards.
-    pub fn adjust(
-        &mut self,
-        id: LimiterId,
-        own: Pressure,
-        workers: Pressure,
-        tuning: &Tuning,
-        now: Instant,
-    ) {
-        let Limiter { resource, window, was_crowded, .. } = &mut self.limiters[id.0 as usize];
-        let bias = match resource {
-            // Everybody who wants the key would wait for this node's slow round trips.
-            Resource::Key { is_read: false, .. }
-                if self.is_slow && *was_crowded && own > Pressure(0) =>
-            {
-                return window.shrink_to_minimum();
-            }
-            Resource::Shard(_) => 1.0,
-            Resource::Key { .. } => HOT_KEY_BIAS,
-            Resource::LargeReads | Resource::LargeWrites => return,
-        };
-        window.adjust(own.ratio().min(MAX_OWN_PRESSURE).max(bias * workers.ratio()), tuning, now);
+    /// A shard's worker or a key's lock has reported its pressure in the course of one request.
+    pub fn adjust(&mut self, id: LimiterId, pressure: f32, tuning: &Tuning, now: Instant) {
+        let is_throttled = self.is_throttled(id);
+        let window = &mut self.limiters[id.0 as usize].window;
+        if is_throttled { window.shrink_to_minimum() } else { window.adjust(pressure, tuning, now) }
     }
 
     /// Gives back a permit whose work was done, in this time.
     pub fn complete(&mut self, permit: Permit, latency: Duration, tuning: &Tuning, now: Instant) {
-        let Limiter { resource, window, queue, .. } = &mut self.limiters[permit.limiter.0 as usize];
-        queue.note_served(now);
+        self.note_served(permit.limiter, tuning, now);
+        let is_throttled = self.is_throttled(permit.limiter);
+        let Limiter { resource, window, queue, latency: usual, .. } =
+            &mut self.limiters[permit.limiter.0 as usize];
+        // A stall must not be multiplied into a still longer pause.
+        let latency = latency.min(tuning.ping_delay);
+        *usual = (*usual * 7 + latency) / 8;
         // A trade takes several turns, and must not wait for a huge request in each of them. But a
         // client that sends huge requests one at a time is not kept waiting.
-        let is_paced = matches!(resource, Resource::Shard(_) | Resource::Key { .. })
+        let is_paced = matches!(resource, Resource::Shard { .. } | Resource::Key { .. })
             || !queue.requests.is_empty();
-        // A stall must not be multiplied into a still longer pause.
-        match window.pause_after(permit.cost, latency.min(tuning.ping_delay)).filter(|_| is_paced) {
-            Some(pause) => self.pausing.push((now + pause.min(tuning.resend_timeout), permit)),
+        let longest = if is_throttled { tuning.deadline } else { tuning.resend_timeout };
+        match window.pause_after(permit.cost, latency).filter(|_| is_paced) {
+            Some(pause) => self.pausing.push((now + pause.min(longest), permit)),
             None => self.release(permit),
+        }
+    }
+
+    /// A queue's growth counts only when it is served, so a stalled one is never taken for an overload.
+    /// Nor is one whose window is still growing, as it must when round trips suddenly lengthen.
+    fn note_served(&mut self, id: LimiterId, tuning: &Tuning, now: Instant) {
+        let Limiter { resource, window, queue, .. } = &mut self.limiters[id.0 as usize];
+        let class = &mut self.classes[resource.class()];
+        let unserved_for = now - std::mem::replace(&mut queue.last_served, now).max(queue.formed);
+        if queue.independent > 0 && unserved_for >= tuning.resend_timeout && window.limit() >= 1.0 {
+            class.detector.note_stall(unserved_for);
+            queue.moving_since = now;
+        }
+        class.detector.note_served((!queue.requests.is_empty() || !window.has_room(1)).into());
+        if !window.is_growing(tuning) {
+            class.waiting += queue.independent - queue.counted;
+            queue.counted = queue.independent;
         }
     }
 
@@ -429,15 +447,25 @@ impl Admission {
         self.with_queues.iter().filter_map(first).map(|request| request.arrived).min()
     }
 
+    pub fn shard_with_longest_queue(&self) -> Option<GroupId> {
+        let limiters = self.with_queues.iter().map(|id| &self.limiters[id.0 as usize]);
+        match limiters.max_by_key(|limiter| limiter.queue.requests.len())?.resource {
+            Resource::Shard { shard, .. } => Some(shard),
+            _ => None,
+        }
+    }
+
     pub fn is_idle(&self) -> bool {
-        self.with_queues.is_empty() && self.pausing.is_empty()
+        self.with_queues.is_empty()
+            && self.pausing.is_empty()
+            && self.classes.iter().all(|class| class.detector.is_idle())
     }
 
     pub fn enqueue(&mut self, id: LimiterId, request: QueuedRequest, now: Instant) {
         let limiter = &mut self.limiters[id.0 as usize];
         self.tie_breaker = self.tie_breaker.wrapping_add(TIE_BREAKER_STEP);
         self.queued += 1;
-        self.pipelined += usize::from(request.is_pipelined);
+        limiter.queue.independent += usize::from(!request.is_pipelined);
         if limiter.queue.requests.is_empty() {
             limiter.queue.formed = now;
         }
@@ -449,22 +477,23 @@ impl Admission {
 
     /// Takes a request out of its queue.
     pub fn withdraw(&mut self, id: LimiterId, request: QueuedRequest) {
-        let queue = &mut self.limiters[id.0 as usize].queue;
+        let Limiter { resource, queue, .. } = &mut self.limiters[id.0 as usize];
         assert!(queue.requests.remove(&request), "{request:?} left a queue that it was not in");
         self.queued -= 1;
-        self.pipelined -= usize::from(request.is_pipelined);
-        if queue.requests.is_empty() {
-            queue.forget_trend();
+        queue.independent -= usize::from(!request.is_pipelined);
+        if queue.counted > queue.independent {
+            queue.counted -= 1;
+            self.classes[resource.class()].waiting -= 1;
         }
     }
 
     /// The next call for which a limiter has room. The caller must withdraw it at once.
-    pub fn next_admitted(&mut self, tuning: &Tuning, now: Instant) -> Option<usize> {
+    pub fn next_admitted(&mut self) -> Option<usize> {
         while let Some(&id) = self.freed.last() {
             let Limiter { window, queue, .. } = &self.limiters[id.0 as usize];
             // When not all can be served in time the newest goes first, since it still can be.
             let is_newest_first = self
-                .shedding_from(queue, tuning, now)
+                .shedding_from(id)
                 .is_some_and(|from| queue.requests.first().is_some_and(|it| it.arrived >= from));
             let next = if is_newest_first { queue.requests.last() } else { queue.requests.first() };
             if let Some(next) = next.filter(|it| window.has_room(it.cost)) {
@@ -477,15 +506,12 @@ impl Admission {
 
     /// If a queue is overloaded, the time from which those who arrive get only a short wait. Those
     /// who had waited longer before the overload was found are served, since a refusal should be prompt.
-    fn shedding_from(
-        &self,
-        queue: &AdmissionQueue,
-        tuning: &Tuning,
-        now: Instant,
-    ) -> Option<Instant> {
-        let began = queue.overload.began(now).into_iter().chain(self.general.began(now)).min()?;
-        let grace = tuning.admission_interval;
-        Some(Instant(began.0.saturating_sub(grace.as_nanos() as u64)))
+    fn shedding_from(&self, id: LimiterId) -> Option<Instant> {
+        if self.is_throttled(id) {
+            return Some(Instant(0));
+        }
+        let since = self.classes[self.resource(id).class()].detector.overloaded_since()?;
+        Some(Instant(since.0.saturating_sub(TOLERABLE_WAIT.as_nanos() as u64)))
     }
 
     /// Lets time pass, and returns the calls that have waited too long, which the caller must
@@ -501,12 +527,17 @@ impl Admission {
         let ended: Vec<_> = self.pausing.extract_if(.., |(until, _)| *until <= now).collect();
         ended.into_iter().for_each(|(_, permit)| self.release(permit));
 
+        self.classes.iter_mut().for_each(|class| class.detector.advance(class.waiting, now));
         let mut expired = Vec::new();
         for id in std::mem::take(&mut self.with_queues) {
             let Limiter { resource, queue, is_listed, .. } = &mut self.limiters[id.0 as usize];
             *is_listed = !queue.requests.is_empty();
             if *is_listed {
-                let outage = if let Resource::Shard(it) = *resource { outage(it) } else { None };
+                let outage = if let Resource::Shard { shard, .. } = *resource {
+                    outage(shard)
+                } else {
+                    None
+                };
                 self.sweep_queue(id, outage, &mut expired, tuning, now);
                 self.with_queues.push(id);
                 self.freed.push(id);
@@ -523,70 +554,35 @@ impl Admission {
         tuning: &Tuning,
         now: Instant,
     ) {
-        let queue = &mut self.limiters[id.0 as usize].queue;
-        if now - queue.last_served.max(queue.formed) >= tuning.resend_timeout {
-            self.backlog.last_outage = now;
+        let Limiter { resource, queue, .. } = &self.limiters[id.0 as usize];
+        let is_lost = outage.is_some_and(|outage| outage >= tuning.outage_timeout());
+        let is_stale = outage.is_none() && queue.is_stale(tuning, now);
+        if is_stale {
+            self.classes[resource.class()].detector.note_overload(now);
         }
-        let is_excused = outage.is_some() || self.backlog.is_under_way(now);
-        if is_excused {
-            queue.excuse();
-        } else if let Some(time_to_drain) =
-            queue.find_growth(self.queued - self.pipelined, tuning, now)
-        {
-            self.note_refusals(id, 0, tuning, now);
-            if time_to_drain > tuning.queue_timeout {
-                self.limiters[id.0 as usize].queue.overload.spare_nobody();
+        let timeout = if is_lost {
+            tuning.ping_timeout()
+        } else if is_stale {
+            tuning.queue_timeout
+        } else {
+            tuning.deadline
+        };
+        let is_overdue = |request: &&QueuedRequest| now - request.arrived >= timeout;
+        expired.extend(queue.requests.iter().take_while(is_overdue).map(|it| (id, it.call)));
+
+        let Some(from) = self.shedding_from(id).filter(|_| outage.is_none()) else { return };
+        // The losers of a race are answered as soon as its winner commits, if they are still here.
+        let is_race = self.is_racing(now) && resource.is_hot();
+        let limit = tuning.overload_timeout * if is_race { 2 } else { 1 };
+        // Only a request that has been passed over is refused, so a stall refuses nobody.
+        let passed_at = if self.is_paced(id) { now } else { queue.last_served };
+        let is_excess = |it: &&QueuedRequest| now - it.arrived >= limit && it.arrived <= passed_at;
+        for request in queue.waiting_since(from).skip_while(is_overdue).take_while(is_excess) {
+            expired.push((id, request.call));
+            if !request.is_pipelined {
+                self.classes[resource.class()].detector.note_refused();
             }
         }
-        let queue = &self.limiters[id.0 as usize].queue;
-        // A client that has heard nothing for a second sends a copy, which would double a long queue.
-        // But a queue that has only just begun to move gets its chance to drain, and so does one that
-        // nobody is joining: no copies are coming, and its refusals would make room for no one.
-        let is_stale = queue.requests.len() > SHORT_QUEUE
-            && queue.requests.first().is_some_and(|it| !it.is_pipelined)
-            && queue.requests.last().is_some_and(|it| now - it.arrived < tuning.ping_delay)
-            && now - queue.formed.max(self.backlog.last_outage) >= tuning.queue_timeout;
-        let timeout = match outage {
-            Some(outage) if outage >= tuning.outage_timeout() => tuning.ping_timeout(),
-            None if is_stale => tuning.queue_timeout,
-            _ => tuning.deadline,
-        };
-        let mut refused = 0;
-        let mut refuse = |request: &QueuedRequest| {
-            expired.push((id, request.call));
-            refused += usize::from(!request.is_pipelined);
-        };
-        let overdue = queue.waiting_since(Instant(0)).take_while(|it| now - it.arrived >= timeout);
-        overdue.for_each(&mut refuse);
-        if let Some(from) = self.shedding_from(queue, tuning, now).filter(|_| !is_excused) {
-            let rest = queue.waiting_since(from).skip_while(|it| now - it.arrived >= timeout);
-            // The losers of a race are answered as soon as its winner commits, if they are still here.
-            let is_race = self.is_racing(now) && matches!(self.resource(id), Resource::Key { .. });
-            let limit = tuning.overload_timeout * if is_race { 2 } else { 1 };
-            let excess = rest.take_while(|it| now - it.arrived >= limit);
-            excess.for_each(&mut refuse);
-        }
-        if !is_excused && refused > 0 {
-            self.note_refusals(id, refused, tuning, now);
-        }
-    }
-
-    fn note_refusals(&mut self, id: LimiterId, count: usize, tuning: &Tuning, now: Instant) {
-        let Limiter { resource, queue, .. } = &mut self.limiters[id.0 as usize];
-        queue.overload.note_refusals(count, tuning, now);
-        // The refusals of one shard alone say nothing about the others.
-        if let Resource::Shard(_) = resource
-            && self.last_to_refuse.replace(id).is_some_and(|last| last != id)
-        {
-            self.general.note_refusals(count, tuning, now);
-        }
-        let start = if now < self.overload.end { self.overload.start } else { now };
-        self.overload = start..now + tuning.deadline;
-    }
-
-    /// A new request has found room in all of its limiters.
-    pub fn note_room(&mut self) {
-        self.general.note_room();
     }
 
     fn forget_cold_keys(&mut self, tuning: &Tuning, now: Instant) {
@@ -625,6 +621,9 @@ impl Admission {
         }
         let queued: usize = expected.iter().map(|(_, waiting)| waiting).sum();
         verify!(queued == self.queued, "{queued} calls are queued, not {}", self.queued);
+        let counted: usize = self.limiters.iter().map(|(_, it)| it.queue.counted).sum();
+        let waiting: usize = self.classes.iter().map(|class| class.waiting).sum();
+        verify!(counted == waiting, "{counted} calls count towards overload, not {waiting}");
         for (index, Limiter { resource, window, queue, is_listed, .. }) in &self.limiters {
             let (in_flight, waiting) = (window.in_flight(), queue.requests.len());
             verify!((in_flight, waiting) == expected[index], "{resource:?} has lost count");

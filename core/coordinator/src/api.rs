@@ -102,11 +102,9 @@ pub struct Tuning {
     pub initial_window: usize,
     /// The most that may ever be in flight to one shard.
     pub max_window: usize,
-    /// How often a queue's growth is judged.
-    pub admission_interval: Duration,
     /// How long a request waits in a queue that is overloaded.
     pub overload_timeout: Duration,
-    /// How long a request waits in a long queue that is not overloaded.
+    /// A long queue that is moving is overloaded if a request has waited this long in it.
     pub queue_timeout: Duration,
     /// This many requests may be under way, and this many more may queue. Others are `Overloaded`.
     pub max_requests: usize,
@@ -142,7 +140,6 @@ impl Default for Tuning {
             large_bytes_limit: 2 << 20,
             initial_window: 16,
             max_window: 4096,
-            admission_interval: ms(50),
             overload_timeout: ms(30),
             queue_timeout: ms(800),
             max_requests: 16_384,

@@ -239,7 +239,7 @@ impl Coordinator {
                 self.admission.note_key(&key, false, tuning, now);
                 if rate > 0 {
                     hot_keys.note(key, rate, now, tuning.hot_key_ttl);
-                    hot_keys.note_rank(shard, rank, now);
+                    hot_keys.note_rank(shard, rank, now, tuning.hot_key_ttl);
                 }
                 return;
             }
@@ -258,7 +258,7 @@ impl Coordinator {
                 routes.note_majority(shard, now);
             }
             ToCoordinator::Waiting { request_id, ref contended } => {
-                if let Some(index) = self.note_reply(request_id, shard, pressure, now) {
+                if let Some(index) = self.note_reply(request_id, shard, pressure, false, now) {
                     self.calls[index].locked_on = Some(shard);
                     self.note_waiting(index, contended.as_ref(), now);
                     self.drive(index, Some((shard, message)), clock);
@@ -286,7 +286,7 @@ impl Coordinator {
                 if pressure.ratio() >= 1.0 {
                     routes.note_near(shard, now);
                 }
-                if let Some(index) = self.note_reply(attempt.into(), shard, pressure, now) {
+                if let Some(index) = self.note_reply(attempt.into(), shard, pressure, true, now) {
                     self.drive(index, Some((shard, message)), clock);
                 }
             }
@@ -295,7 +295,7 @@ impl Coordinator {
             | ToCoordinator::KeysScanned { request_id, .. }
             | ToCoordinator::Read { request_id, .. } => {
                 routes.heard(shard, from.node, false, now);
-                if let Some(index) = self.note_reply(request_id, shard, pressure, now) {
+                if let Some(index) = self.note_reply(request_id, shard, pressure, true, now) {
                     self.drive(index, Some((shard, message)), clock);
                 }
             }
@@ -468,6 +468,9 @@ impl Coordinator {
         CpuCost::CoordinatorPoll.count();
         if self.calls[index].admission.is_queued() {
             return Progress::Waiting;
+        }
+        if self.must_not_retry(index) {
+            return self.calls[index].task.shed(Answer::Overloaded, &self.context);
         }
         let (call, context) = (&mut self.calls[index], &mut self.context);
         let _activity = call.task.enter();

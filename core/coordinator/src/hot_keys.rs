@@ -51,15 +51,18 @@ impl HotKeys {
         !self.keys.is_empty() && steps.iter().any(is_hot)
     }
 
-    /// Takes a shard's word for its place in the order of locks.
-    pub fn note_rank(&mut self, shard: GroupId, rank: LockRank, now: Instant) {
-        self.ranks.insert(shard, (rank, now));
+    /// Takes a shard's word for its place in the order of locks. A new leader needs a second to learn
+    /// how hot its keys are, so a lower rank is believed only when the higher is `ttl` old.
+    pub fn note_rank(&mut self, shard: GroupId, rank: LockRank, now: Instant, ttl: Duration) {
+        let known = self.ranks.entry(shard).or_default();
+        if rank >= known.0 || now - known.1 >= ttl {
+            *known = (rank, now);
+        }
     }
 
     /// A shard has one rank for all of its keys, since an attempt locks those together.
-    pub fn rank_of(&self, shard: GroupId, now: Instant, ttl: Duration) -> LockRank {
-        let current = self.ranks.get(&shard).filter(|(_, reported_at)| now - *reported_at < ttl);
-        current.map(|(rank, _)| *rank).unwrap_or_default()
+    pub fn rank_of(&self, shard: GroupId) -> LockRank {
+        self.ranks.get(&shard).map(|(rank, _)| *rank).unwrap_or_default()
     }
 
     /// The hottest keys first.

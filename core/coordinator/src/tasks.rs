@@ -176,8 +176,12 @@ impl Task {
     /// The limiters from which it needs permits before it starts.
     pub fn limiters(&self, admission: &Admission) -> Limiters {
         match self {
-            Task::FinalizeOutcome(task) => Limiters::from_slice(&[Admission::shard(task.shard())]),
-            Task::KeyScan(key_scan) => key_scan.shards().map(Admission::shard).collect(),
+            Task::FinalizeOutcome(task) => {
+                Limiters::from_slice(&[Admission::shard(task.shard(), false)])
+            }
+            Task::KeyScan(key_scan) => {
+                key_scan.shards().map(|shard| Admission::shard(shard, false)).collect()
+            }
             Task::Read(_) | Task::Write(_) | Task::Broadcast(_) => {
                 admission.limiters_for(self.shards(), self.keys(), self.is_read())
             }

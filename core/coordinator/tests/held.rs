@@ -43,7 +43,7 @@ fn a_full_queue_refuses_only_requests_for_a_silent_shard() {
 fn a_queue_for_a_dead_shard_is_not_taken_for_overload_before_its_silence_is_noticed() {
     let ms = Duration::from_millis;
     let mut clock = Clock::new(Instant(0), Timestamp(0));
-    let tuning = Tuning { max_window: 1, admission_interval: ms(20), ..Tuning::default() };
+    let tuning = Tuning { max_window: 1, ..Tuning::default() };
     let mut coordinator = Coordinator::new(1, tuning);
     coordinator.set_routes(Arc::new(TwoShards));
     let leader = Address { node: NodeId(2), endpoint: Endpoint::Group(GroupId(1)) };

@@ -31,6 +31,7 @@ pub use txn::{key_scan, request, step};
 pub use types::{
     blob::{Blob, integer},
     ids::{ClusterId, GroupId, NodeId, ReplicaId},
+    overload::{OverloadDetector, TOLERABLE_WAIT},
     pressure::Pressure,
     slot::Slot,
     time::{Clock, Instant, TimeLeft, Timestamp},

@@ -1,7 +1,8 @@
-//! The basic values: byte strings, IDs, slots, clocks and queue pressure.
+//! The basic values: byte strings, IDs, slots, clocks, and the measures of overload.
 
 pub mod blob;
 pub mod ids;
+pub mod overload;
 pub mod pressure;
 pub mod slot;
 pub mod time;

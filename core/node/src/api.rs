@@ -74,7 +74,7 @@ impl Default for Tuning {
             replication: Default::default(),
             placement: Default::default(),
             links: Default::default(),
-            delay_target: Duration::from_millis(4),
+            delay_target: Duration::from_millis(3),
             max_pending_messages: 1024,
             report_interval: Duration::from_millis(250),
             drain_timeout: Duration::from_secs(2),

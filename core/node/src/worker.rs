@@ -210,8 +210,8 @@ impl Worker {
     }
 
     /// Whether it is worth asking [`Worker::refuses`] about new requests.
-    pub fn is_shedding(&self, now: Instant) -> bool {
-        self.ctx.coordinator_host.coordinator.is_shedding(now)
+    pub fn is_shedding(&self) -> bool {
+        self.ctx.coordinator_host.coordinator.is_shedding()
     }
 
     /// Whether the driver should answer `OVERLOADED` to a request for these keys, and spare itself

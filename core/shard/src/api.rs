@@ -121,7 +121,7 @@ impl Default for Tuning {
             wound_grace: ms(1),
             delegation_interval: ms(10),
             delegation_grace: ms(50),
-            lock_delay_target: ms(150),
+            lock_delay_target: ms(75),
             lookup_delay: ms(1),
             coordinator_timeout: ms(1000),
             resend: ms(200),

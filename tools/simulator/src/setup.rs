@@ -171,7 +171,7 @@ fn shrunken_tuning(rng: &mut SeededRng) -> Tuning {
             shard.max_sharers => [2];
             coordinator.max_requests => [32];
             coordinator.max_window => [1, 4];
-            coordinator.admission_interval => [millis(20)];
+            coordinator.overload_timeout => [millis(5)];
             shard.lock_delay_target => [millis(5)];
             replication.backlog_bytes => [5000];
             all.max_pending_messages => [0, 2];

@@ -7,7 +7,9 @@
 //! coordinators get the same share, and a longer queue can only ever lower the limit.
 //!
 //! A curve so steep would oscillate if it were followed at once. A window therefore moves towards
-//! its share by a bounded factor in each round trip, as in TCP, and grows only while it is used.
+//! its share by a bounded factor in each round trip, as in TCP, and grows only while it is used. It
+//! takes small steps while the reports disagree, and full ones once they have agreed for a few round
+//! trips, like the velocity of Copa. That keeps a distant resource busy, whose reports come late.
 
 use std::time::Duration;
 
@@ -20,6 +22,10 @@ const MIN_LIMIT: f32 = 1.0 / 64.0;
 const HEADROOM: f32 = 3.0;
 /// The average of the work in flight is taken over about this many requests.
 const USAGE_SAMPLES: f32 = 8.0;
+/// The trend is the average direction of the reports in about this many round trips.
+const TREND_ROUND_TRIPS: f32 = 4.0;
+/// The share of a full step that a window takes against its trend.
+const MIN_GAIN: f32 = 0.1;
 
 pub struct Window {
     /// It counts requests, or bytes if the limit is fixed.
@@ -28,17 +34,19 @@ pub struct Window {
     initial: f32,
     /// How much has lately been in flight as a request started.
     usage: f32,
+    /// It is 1 if all recent reports have called for growth, and -1 if all for the opposite.
+    trend: f32,
     adjusted: Instant,
 }
 
 impl Window {
     pub fn new(initial: usize, tuning: &Tuning) -> Window {
-        Window::fixed(initial.clamp(1, tuning.max_window))
+        Window { trend: 1.0, ..Window::fixed(initial.clamp(1, tuning.max_window)) }
     }
 
     pub fn fixed(limit: usize) -> Window {
         let limit = limit as f32;
-        Window { in_flight: 0, limit, initial: limit, usage: 1.0, adjusted: Instant(0) }
+        Window { in_flight: 0, limit, initial: limit, usage: 1.0, trend: 0.0, adjusted: Instant(0) }
     }
 
     pub fn in_flight(&self) -> usize {
@@ -52,6 +60,11 @@ impl Window {
     /// Work that is larger than the limit goes alone.
     pub fn has_room(&self, cost: usize) -> bool {
         self.in_flight == 0 || ((self.in_flight + cost - 1) as f32) < self.limit
+    }
+
+    /// Whether every recent report has let it grow, and it can.
+    pub fn is_growing(&self, tuning: &Tuning) -> bool {
+        self.trend > 1.0 - MIN_GAIN && self.limit < tuning.max_window as f32
     }
 
     /// How many times over the limit is in use.
@@ -73,13 +86,14 @@ impl Window {
         // This is above one if the limit is above the share. Square roots round alike on every
         // machine, which powers do not, and a seed must replay exactly.
         let excess = pressure * self.limit.sqrt().sqrt().sqrt();
+        let gain = self.gain(excess);
         let limit = if excess > 1.0 {
-            self.limit / (1.0 + (excess.sqrt() - 1.0) / self.usage)
+            self.limit / (1.0 + gain * (excess.sqrt() - 1.0) / self.usage)
         } else if self.limit < 1.0 {
             // Replies are rare now, so each must count for more.
             (self.limit / (excess * excess).max(MIN_LIMIT)).min(2.0)
         } else {
-            self.limit * (1.0 + (0.5 / excess - 0.5).min(1.0) / self.usage.min(self.limit))
+            self.limit * (1.0 + gain * (0.5 / excess - 0.5).min(1.0) / self.usage.min(self.limit))
         };
         let needed = (HEADROOM * self.usage).max(self.initial);
         // What is not needed fades, or a surge would begin with the windows of the last one.
@@ -87,6 +101,15 @@ impl Window {
         let kept = 1.0 - (elapsed.as_secs_f32() / tuning.resend_timeout.as_secs_f32()).min(1.0);
         let ceiling = needed + (self.limit - needed).max(0.0) * kept;
         self.limit = limit.min(ceiling).min(tuning.max_window as f32).max(MIN_LIMIT);
+    }
+
+    /// The share of a full step to take. A small window has too few reports to be cautious with them.
+    fn gain(&mut self, excess: f32) -> f32 {
+        let direction = if excess > 1.0 { -1.0 } else { 1.0 };
+        self.trend += (direction - self.trend) / (TREND_ROUND_TRIPS * self.usage).max(1.0);
+        let agreement = (self.trend * direction).max(0.0);
+        let least = (1.0 / self.usage).max(MIN_GAIN);
+        if excess > 2.0 { 1.0 } else { (agreement * agreement).max(least).min(1.0) }
     }
 
     pub fn shrink_to_minimum(&mut self) {
@@ -145,7 +168,7 @@ mod tests {
     fn a_server_is_kept_busy_with_a_short_queue_whatever_its_capacity_and_its_number_of_clients() {
         for (coordinators, capacity) in [(1, 1), (3, 50), (45, 50), (400, 2), (2000, 10)] {
             let (used, wait) = saturate(coordinators, capacity, 2);
-            let is_good = used > 0.95 && wait < 2.0 * TARGET_MS;
+            let is_good = used > 0.999 && wait < 2.0 * TARGET_MS;
             assert!(is_good, "{coordinators} on {capacity}: {used} is used, and {wait} ms waited");
         }
     }
@@ -153,6 +176,6 @@ mod tests {
     #[test]
     fn distance_is_not_taken_for_overload() {
         let (used, wait) = saturate(9, 20, 60);
-        assert!(used > 0.75 && wait < 2.0 * TARGET_MS, "{used} is used, and {wait} ms waited");
+        assert!(used > 0.999 && wait < 2.0 * TARGET_MS, "{used} is used, and {wait} ms waited");
     }
 }

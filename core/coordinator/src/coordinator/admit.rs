@@ -22,7 +22,12 @@ use crate::{
     context::TaskContext,
     progress::Progress,
     routes::Routes,
+    tasks::Task,
 };
+
+/// This already gives the least share. A longer wait for a lock or a reply comes from a stall, which
+/// is no reason to shrink faster.
+const MAX_WAIT_PRESSURE: f32 = 2.0;
 
 /// What a call holds of admission control, or waits for.
 #[derive(Default)]
@@ -35,7 +40,9 @@ pub(super) struct CallAdmission {
     pub is_pipelined: bool,
     /// The room that it needs for large messages, in place of its shards' and its keys' permits.
     large: Option<(Resource, usize)>,
-    /// The highest pressure that it has met on a shard that hot keys are flooding.
+    /// Whether it named a hot key when it was admitted, and so uses the shards' windows for those.
+    is_hot: bool,
+    /// The pressure of the workers through which its latest reply came.
     pub workers: Pressure,
     /// The key whose lock last reported its own pressure to it.
     contended: Option<LimiterId>,
@@ -63,12 +70,20 @@ pub(super) struct SheddingLog {
 impl Coordinator {
     /// While its node is slow, a coordinator takes next to no locks for which many others wait.
     pub fn set_slow(&mut self, is_slow: bool) {
-        self.admission.is_slow = is_slow;
+        self.admission.set_slow(is_slow);
+    }
+
+    /// A slow node does not try again for a contended key, since everybody else would wait for it.
+    pub(super) fn must_not_retry(&self, index: usize) -> bool {
+        let task = &self.calls[index].task;
+        self.admission.is_slow()
+            && matches!(task, Task::Write(write) if write.is_between_attempts())
+            && task.limiters(&self.admission).iter().any(|&id| self.admission.is_throttled(id))
     }
 
     /// Whether [`Coordinator::refuses`] is worth asking.
-    pub fn is_shedding(&self, now: Instant) -> bool {
-        self.admission.is_overloaded(now)
+    pub fn is_shedding(&self) -> bool {
+        self.admission.is_overloaded()
     }
 
     /// Whether a request for these keys is to be answered `OVERLOADED` by the caller, without being
@@ -84,10 +99,7 @@ impl Coordinator {
             self.admission.refuses_unheard(id, has_time, &self.context.tuning, now)
                 && self.refusal(id, now) == Answer::Overloaded
         });
-        if is_refused {
-            self.admission.note_demand(&limiters);
-            self.context.counters.overloaded += 1;
-        }
+        self.context.counters.overloaded += u64::from(is_refused);
         is_refused
     }
 
@@ -99,9 +111,7 @@ impl Coordinator {
             Some((resource, bytes)) => (self.admission.find(resource).into_iter().collect(), bytes),
             None => (task.limiters(&self.admission), 1),
         };
-        if call.queues_passed == 0 {
-            self.admission.note_demand(&limiters);
-        }
+        call.is_hot = limiters.first().is_some_and(|&id| self.admission.resource(id).is_hot());
         let tuning = &self.context.tuning;
         // Those that queue for a lost shard must leave memory for the requests of other shards.
         let is_short_of_bytes =
@@ -109,9 +119,6 @@ impl Coordinator {
         match self.admission.bottleneck(&limiters, cost, call.queues_passed) {
             None => {
                 call.granted = now;
-                if call.queues_passed == 0 {
-                    self.admission.note_room();
-                }
                 call.permits.extend(limiters.iter().map(|&id| self.admission.acquire(id, cost)));
                 None
             }
@@ -131,7 +138,7 @@ impl Coordinator {
                 }
                 self.admission.enqueue(id, request, now);
                 call.queued = Some((id, request));
-                if let Resource::Key { .. } = self.admission.resource(id) {
+                if call.is_hot {
                     self.add_racer(index, clock);
                 }
                 None
@@ -165,7 +172,7 @@ impl Coordinator {
         let is_down =
             |shard| outage(&self.context.routes, shard, self.context.tuning.leader_timeout, now);
         match self.admission.resource(id) {
-            Resource::Shard(shard)
+            Resource::Shard { shard, .. }
                 if is_down(shard).is_some() && !self.is_only_busy(shard, now) =>
             {
                 Answer::Unavailable
@@ -176,7 +183,7 @@ impl Coordinator {
 
     /// Starts the queued calls for which there is now room.
     pub(super) fn start_admitted(&mut self, clock: &mut Clock) {
-        while let Some(index) = self.admission.next_admitted(&self.context.tuning, clock.now()) {
+        while let Some(index) = self.admission.next_admitted() {
             self.leave_queue(index);
             let passed = &mut self.calls[index].admission.queues_passed;
             *passed = passed.saturating_add(1);
@@ -190,7 +197,7 @@ impl Coordinator {
         if let Some((id, request)) = self.calls[index].admission.queued.take() {
             self.admission.withdraw(id, request);
             self.queued_late.remove(&(self.calls[index].submitted, index));
-            if let Resource::Key { .. } = self.admission.resource(id) {
+            if self.admission.resource(id).is_hot() {
                 self.remove_racer(index);
             }
         }
@@ -207,32 +214,29 @@ impl Coordinator {
         }
     }
 
-    /// A shard has done its part of a call, on a worker that is under this pressure.
+    /// A shard whose worker is under this pressure has done its part of a call, or has said that the call
+    /// waits for a lock. Only the flood for a hot key keeps its place in a shard's window meanwhile.
     pub(super) fn note_reply(
         &mut self,
         request_id: RequestId,
         shard: GroupId,
         pressure: Pressure,
+        is_done: bool,
         now: Instant,
     ) -> Option<usize> {
         let (&index, tuning) = (self.current.get(&request_id)?, &self.context.tuning);
         let Call { admission: call, locked_on, task, .. } = &mut self.calls[index];
-        locked_on.take_if(|it| *it == shard);
-        let id = Admission::shard(shard);
-        if self.admission.is_flooded(id) {
-            call.workers = call.workers.max(pressure);
-        }
+        let was_locked = locked_on.take_if(|it| *it == shard).is_some();
+        let id = Admission::shard(shard, call.is_hot);
+        call.workers = pressure;
         // Nobody can measure a queue in the network, so a reply that is nearly overdue counts too.
         let at = call.permits.iter().position(|permit| permit.limiter == id);
         let latency = at.and(task.sent_to(shard)).map_or(Duration::ZERO, |sent| now - sent);
-        self.admission.adjust(
-            id,
-            Pressure::of(latency, tuning.resend_timeout),
-            pressure,
-            tuning,
-            now,
-        );
-        if let Some(at) = at {
+        let overdue = if was_locked { Duration::ZERO } else { latency }
+            .div_duration_f32(tuning.resend_timeout)
+            .min(MAX_WAIT_PRESSURE);
+        self.admission.adjust(id, pressure.ratio().max(overdue), tuning, now);
+        if let Some(at) = at.filter(|_| is_done || !call.is_hot) {
             self.admission.complete(call.permits.swap_remove(at), latency, tuning, now);
         }
         Some(index)
@@ -246,25 +250,25 @@ impl Coordinator {
         contention: Option<&Contention>,
         now: Instant,
     ) {
-        self.release_permits(index, |_, resource| matches!(resource, Resource::Shard(_)));
+        self.release_permits(index, |_, it| matches!(it, Resource::Shard { is_hot: false, .. }));
         let (Call { admission: call, task, .. }, tuning) =
             (&mut self.calls[index], &self.context.tuning);
         let Some(Contention { key, waiting, pressure, has_stalled_writer }) = contention else {
             return;
         };
+        let Some(id) = self.admission.note_key(key, task.is_read(), tuning, now) else { return };
         if *has_stalled_writer {
             coverage::reached("readers gather behind a stalled intent");
-            self.admission.note_fault(false, tuning, now);
+            self.admission.note_stalled_writer(id, tuning);
         }
-        let Some(id) = self.admission.note_key(key, task.is_read(), tuning, now) else { return };
-        let crowd = self.admission.take_news_of_crowd(id, *waiting);
+        let crowd = self.admission.note_contention(id, *waiting);
         self.context.effects.extend(crowd.map(|it| Effect::Event(Event::hot_key(key, it))));
         if call.queued.is_none() && call.large.is_none() {
             if call.permits.iter().all(|permit| permit.limiter != id) {
                 call.permits.push(self.admission.acquire(id, 1));
             }
             call.contended = Some(id);
-            self.admission.adjust(id, *pressure, call.workers, tuning, now);
+            self.admission.adjust(id, pressure.ratio().min(MAX_WAIT_PRESSURE), tuning, now);
         }
     }
 
@@ -274,21 +278,27 @@ impl Coordinator {
         let TaskContext { routes, tuning, .. } = &self.context;
         let is_silent = |shard| outage(routes, shard, tuning.ping_delay, now).is_some();
         let is_down = |permit: &Permit| match self.admission.resource(permit.limiter) {
-            Resource::Shard(shard) => is_silent(shard),
+            Resource::Shard { shard, .. } => is_silent(shard),
             _ => false,
         };
         let is_stalled = match call.large {
             Some(_) => self.calls[index].task.shards().any(is_silent),
             None => call.permits.iter().any(is_down),
         };
-        match (is_stalled, now - call.granted >= tuning.ping_delay) {
-            (false, false) => return,
-            (true, true) => self.admission.note_fault(true, tuning, now),
-            _ => {}
+        let usual = call.permits.iter().map(|it| self.admission.usual_latency(it.limiter)).max();
+        let patience = match call.is_hot {
+            true => 2 * tuning.ping_delay,
+            false => {
+                (usual.unwrap_or_default() * 4).clamp(tuning.sweep_interval, tuning.ping_delay)
+            }
+        };
+        if !is_stalled && now - call.granted < patience {
+            return;
         }
         self.release_permits(index, |call, resource| match resource {
-            Resource::Shard(shard) => {
-                call.awaits_leader != Some(shard) && call.task.sent_to(shard).is_none()
+            Resource::Shard { shard, .. } => {
+                call.locked_on == Some(shard)
+                    || call.awaits_leader != Some(shard) && call.task.sent_to(shard).is_none()
             }
             Resource::Key { .. } | Resource::LargeWrites => is_stalled,
             // Its replies may still come, and must find room.
@@ -322,7 +332,7 @@ impl Coordinator {
             if (has_run || self.admission.is_paced(permit.limiter))
                 && call.contended != Some(permit.limiter)
             {
-                self.admission.adjust(permit.limiter, Pressure(0), call.workers, tuning, now);
+                self.admission.adjust(permit.limiter, 0.0, tuning, now);
             }
             self.admission.complete(permit, now - call.granted, tuning, now);
         }
@@ -354,7 +364,8 @@ impl Coordinator {
             None if count > before => {
                 log.episode = Some((now, now, before));
                 let delay = self.admission.oldest().map_or(Duration::ZERO, |it| now - it);
-                Event::SheddingBegan { queued: self.admission.queued(), delay }
+                let shard = self.admission.shard_with_longest_queue();
+                Event::SheddingBegan { queued: self.admission.queued(), delay, shard }
             }
             Some((_, last, _)) if count > before => return *last = now,
             &mut Some((began, last, first)) if now - last >= self.context.tuning.deadline / 2 => {

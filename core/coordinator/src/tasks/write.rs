@@ -146,6 +146,11 @@ impl Write {
         self.idempotency_key.as_ref().map(|key| &*key.id)
     }
 
+    /// Whether an attempt has been abandoned, and the next has yet to start.
+    pub fn is_between_attempts(&self) -> bool {
+        self.first_start_ts.is_some() && self.stage() == RequestStage::Backoff
+    }
+
     pub fn stage(&self) -> RequestStage {
         match self.phase {
             _ if self.unproven_failure.is_some() => RequestStage::Read,
@@ -444,7 +449,7 @@ impl Write {
         }
         if self.is_wounded {
             coverage::reached("a wounded attempt gives way");
-        } else if self.is_out_of_order(context, now) {
+        } else if self.is_out_of_order(context) {
             coverage::reached("an attempt that locks out of order gives way");
         } else {
             return;

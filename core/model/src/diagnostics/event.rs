@@ -95,6 +95,8 @@ pub enum Event {
         queued: usize,
         /// How long the oldest of them had waited.
         delay: Duration,
+        /// The shard that the longest queue was for, or none if it was for a key or for large requests.
+        shard: Option<GroupId>,
     },
     /// A coordinator admits every request again.
     SheddingEnded {
@@ -290,9 +292,10 @@ impl Event {
             Event::ReplicaMoveEnded { group } => {
                 format!("finished moving a replica of {}", group_name(*group))
             }
-            Event::SheddingBegan { queued, delay } => format!(
-                "shedding load: {queued} requests are queued, the oldest for {} ms",
-                delay.as_millis()
+            Event::SheddingBegan { queued, delay, shard } => format!(
+                "shedding load: {queued} requests are queued, the oldest for {} ms{}",
+                delay.as_millis(),
+                shard.map(|it| format!(", and most for {}", group_name(it))).unwrap_or_default()
             ),
             Event::SheddingEnded { refused, lasted } => format!(
                 "no longer shedding load, after refusing {refused} requests in {:.1} s",

@@ -2,6 +2,10 @@
 //!
 //! A turn takes in all that has arrived, so an input that comes during a turn waits for the next.
 //! The delay is therefore the length of the recent turns, averaged over time, with idle time as zero.
+//!
+//! A long turn is no overload on a worker that has time to spare. It comes from a burst, or from a
+//! host that took the core away, and less work would not prevent it. So the delay counts in full only
+//! while the worker is never idle, and falls with the square of its utilization.
 
 use std::time::Duration;
 
@@ -10,25 +14,34 @@ use tallyport_model::{Instant, Pressure};
 /// A turn with fewer inputs than this counts for less. If it was long, it was so because of one large
 /// request or a pause of the process, and not because of a queue.
 const CROWDED_TURN: u32 = 32;
+/// The delay is averaged over about this many targets, and the utilization over as many times that.
+const MEMORY: u32 = 4;
 
 pub(crate) struct PressureMeter {
     target: Duration,
-    delay: Duration,
+    averages: Averages,
     inputs: u32,
     last_turn_ended: Instant,
 }
 
+#[derive(Clone, Copy, Default)]
+struct Averages {
+    /// In multiples of the target.
+    delay: f32,
+    /// The share of the time that went on turns.
+    utilization: f32,
+}
+
 impl PressureMeter {
     pub fn new(target: Duration) -> PressureMeter {
-        PressureMeter { target, delay: Duration::ZERO, inputs: 0, last_turn_ended: Instant(0) }
+        let (averages, last_turn_ended) = Default::default();
+        PressureMeter { target, averages, inputs: 0, last_turn_ended }
     }
 
     /// The pressure during a turn that began at `now`.
     pub fn pressure(&self, now: Instant) -> Pressure {
-        Pressure::of(
-            self.blend(self.delay, Duration::ZERO, now - self.last_turn_ended),
-            self.target,
-        )
+        let Averages { delay, utilization } = self.after_idling_until(now);
+        Pressure((100.0 * delay * utilization * utilization) as u16)
     }
 
     pub fn note_input(&mut self) {
@@ -36,18 +49,29 @@ impl PressureMeter {
     }
 
     pub fn end_turn(&mut self, began: Instant, ended: Instant) {
-        let before = self.blend(self.delay, Duration::ZERO, began - self.last_turn_ended);
         let length = ended - began;
-        let most = self.target * std::mem::take(&mut self.inputs) / CROWDED_TURN;
-        self.delay = self.blend(before, length.min(most), length);
+        let most = std::mem::take(&mut self.inputs) as f32 / CROWDED_TURN as f32;
+        let turn =
+            Averages { delay: length.div_duration_f32(self.target).min(most), utilization: 1.0 };
+        // No one turn outweighs all those before it, since it may have been long by accident.
+        let weight = length.min(self.target * MEMORY);
+        self.averages = self.blend(self.after_idling_until(began), turn, weight);
         self.last_turn_ended = ended;
     }
 
-    /// The average, once `sample` has held for the time `weight`. It forgets in about one target.
-    fn blend(&self, average: Duration, sample: Duration, weight: Duration) -> Duration {
-        let (old, new) = (self.target.as_nanos().max(1) as f32, weight.as_nanos() as f32);
-        let sum = average.as_nanos() as f32 * old + sample.as_nanos() as f32 * new;
-        Duration::from_nanos((sum / (old + new)) as u64)
+    fn after_idling_until(&self, now: Instant) -> Averages {
+        self.blend(self.averages, Averages::default(), now - self.last_turn_ended)
+    }
+
+    /// The averages, once `sample` has held for the time `length`.
+    fn blend(&self, averages: Averages, sample: Averages, length: Duration) -> Averages {
+        let weight = |targets: u32| length.div_duration_f32(length + self.target * targets);
+        // The floor keeps them clear of subnormal numbers, which are slow.
+        let mix = |old: f32, new: f32, weight: f32| (old + (new - old) * weight).max(f32::EPSILON);
+        Averages {
+            delay: mix(averages.delay, sample.delay, weight(MEMORY)),
+            utilization: mix(averages.utilization, sample.utilization, weight(MEMORY * MEMORY)),
+        }
     }
 }
 
@@ -67,9 +91,15 @@ mod tests {
 
     #[test]
     fn only_long_turns_that_are_crowded_and_recent_are_pressure() {
-        assert!((195..=200).contains(&pressure_after(&[(20, 0); 20], 100)));
+        assert!((195..=200).contains(&pressure_after(&[(20, 0); 100], 100)));
         assert!(pressure_after(&[(1, 0); 200], 100) <= 10);
         assert!(pressure_after(&[(500, 0)], 8) <= 50);
         assert!(pressure_after(&[(20, 100); 20], 100) <= 15);
+    }
+
+    #[test]
+    fn a_worker_that_loses_its_core_now_and_then_is_under_little_pressure() {
+        let turns = [vec![(1, 1); 100], vec![(50, 0)]].concat();
+        assert!(pressure_after(&turns.repeat(5), 1000) <= 100);
     }
 }

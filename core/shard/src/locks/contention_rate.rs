@@ -15,8 +15,9 @@ const MAX_IDLE_WINDOWS: u32 = 48;
 /// hear of such keys too seldom to agree on them.
 const RANK_UNIT: Threshold = Threshold::new(32, 1);
 
-/// A shard keeps a key's rank for one or two such periods after that key was last wanted.
-const RANK_PERIOD: Duration = Duration::from_millis(500);
+/// A shard keeps a key's rank for one or two such periods after that key was last wanted. Each
+/// change in the order aborts the attempts in flight, so a stall or a lull must not cause one.
+const RANK_PERIOD: Duration = Duration::from_secs(10);
 
 /// One key's requests in the current window and in those before.
 #[derive(Default)]

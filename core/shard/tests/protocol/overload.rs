@@ -92,7 +92,7 @@ fn transactions_that_a_stalled_participant_holds_up_soon_leave_their_anchors_win
     harness.shard('b').stalls.log = true;
     (0..100).for_each(|_| _ = harness.send(TRANSFER));
     let other = harness.send("SET a2 1");
-    harness.pass(230);
+    harness.pass(30);
     assert_eq!((&*harness.answer(other), harness.sent(Prepare)), ("ok", 4));
 }
 

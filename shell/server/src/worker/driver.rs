@@ -200,7 +200,7 @@ impl Driver {
         while let Some((peer, count)) = self.dispatcher.peers.take_packet_count() {
             self.worker.note_packets(peer, count);
         }
-        let flush_began = self.worker.is_shedding(now).then(|| self.dispatcher.node.now());
+        let flush_began = self.worker.is_shedding().then(|| self.dispatcher.node.now());
         self.clients.flush(now);
         let refusing =
             flush_began.map_or(Duration::ZERO, |began| self.dispatcher.node.now() - began);
@@ -292,7 +292,7 @@ impl Driver {
     fn take_call_batch(&mut self, now: Instant) -> bool {
         let mut given = false;
         for _ in 0..CALLS_PER_CHECK {
-            let is_shedding = self.worker.is_shedding(now);
+            let is_shedding = self.worker.is_shedding();
             let mut refuses = |keys: &[&[u8]], is_read| {
                 self.worker.refuses(keys, is_read, !self.intake.is_behind(), now)
             };

@@ -42,19 +42,17 @@ impl Write {
             batches.iter_mut().for_each(|batch| batch.is_ordered = false);
         }
         for batch in batches.iter_mut().filter(|batch| batch.is_ordered) {
-            batch.rank = context.hot_keys.rank_of(batch.shard, now, context.tuning.hot_key_ttl);
+            batch.rank = context.hot_keys.rank_of(batch.shard);
         }
     }
 
     /// Whether the ranks that shards have reported since the attempt began give another order of
     /// locks. A shard reports its rank before it lets an attempt hold a hot key or wait for it.
-    pub(super) fn is_out_of_order(&self, context: &TaskContext, now: Instant) -> bool {
+    pub(super) fn is_out_of_order(&self, context: &TaskContext) -> bool {
         let mut ordered: SmallVec<[_; 4]> =
             self.shard_batches.batches.iter().filter(|batch| batch.is_ordered).collect();
         ordered.sort_unstable_by_key(|batch| batch.lock_order());
-        let rank_now = |batch: &ShardBatch| {
-            context.hot_keys.rank_of(batch.shard, now, context.tuning.hot_key_ttl)
-        };
+        let rank_now = |batch: &ShardBatch| context.hot_keys.rank_of(batch.shard);
         !ordered.iter().is_sorted_by_key(|batch| (rank_now(batch), batch.shard))
     }
 

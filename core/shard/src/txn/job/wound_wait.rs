@@ -24,8 +24,8 @@ const CONTENDED_QUEUE: Threshold = Threshold::new(4, 1);
 /// A job with no more locks than this is tried again whenever it wakes, since a guard may now fail.
 const FEW_LOCKS: Threshold = Threshold::new(16, 1);
 /// Exclusive holders go one at a time, so this many waiters keep a lock as busy as it can be.
-const EXCLUSIVE_QUEUE_TARGET: Threshold = Threshold::new(8, 2);
-/// A lock's delay target is for four anchors, and grows with further ones up to this many.
+const EXCLUSIVE_QUEUE_TARGET: Threshold = Threshold::new(4, 2);
+/// A lock's delay target is for two anchors, and grows with further ones up to this many.
 const MAX_ANCHORS_ALLOWED_FOR: usize = 20;
 
 /// Why a job must wait, in terms of the places of its lock requests.
@@ -198,14 +198,14 @@ impl Leader {
         let by_turns = Pressure::of_count(lock.exclusive_waiters(), EXCLUSIVE_QUEUE_TARGET.get());
         // A delegated counter serves one anchor at a time, however many wait for it. So each anchor
         // adds a delay that a shorter queue would not remove, and that would only make groups smaller.
-        let factor = lock.waiting_anchors().take(MAX_ANCHORS_ALLOWED_FOR).count().max(4);
+        let factor = lock.waiting_anchors().take(MAX_ANCHORS_ALLOWED_FOR).count().max(2);
         let writer = lock.first_writer().and_then(|attempt| self.intents.get(&attempt));
         let is_writer_old = writer.is_some_and(|intent| now - intent.arrived >= self.tuning.resend);
         Some(Contention {
             has_stalled_writer: is_writer_old && oldest.is_none(),
             key: self.cache[id.key].name.clone(),
             waiting: lock.queue_length() as u32,
-            pressure: Pressure::of(delay, self.tuning.lock_delay_target * factor as u32 / 4)
+            pressure: Pressure::of(delay, self.tuning.lock_delay_target * factor as u32 / 2)
                 .max(by_turns),
         })
     }
