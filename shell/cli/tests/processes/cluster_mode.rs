@@ -61,7 +61,7 @@ fn routed_generators_outlive_their_only_host_with_tls_and_users() {
     succeeds(cluster.workload(&format!("load peak --players 300 {}", routed(&cluster, 0))));
     assert!(fails(cluster.workload("run peak --routed")).contains("cluster-mode port"));
 
-    let styles = ["", "--async", "--multiplex --separate-reads --shared-connections --threads 2"];
+    let styles = ["", "--async", "--multiplex --separate-reads --shared-connections --threads 3"];
     let start = |(index, style)| {
         let run = format!("peak --rate 100 --duration 5 --give-up 60 --share {index}/3 {style}");
         Traffic::start(&cluster, &format!("{run} {}", routed(&cluster, 0)))

@@ -349,6 +349,20 @@ impl<T> Pool<T> {
                 ended(request, None, now);
             }
         }
+        if self.exchange.is_some() && !self.links.iter().any(Link::is_open) {
+            self.route_again(now);
+        }
+    }
+
+    /// All of this thread's hosts are down, so its requests must follow their slots to other threads.
+    fn route_again(&mut self, now: Instant) {
+        for kind in [Kind::Write, Kind::Read] {
+            let line = &mut self.lines[kind as usize];
+            let requests = std::mem::take(&mut line.for_any);
+            line.waiting -= requests.len();
+            self.unfinished -= requests.len();
+            requests.into_iter().for_each(|request| self.submit(request, now));
+        }
     }
 
     fn dispatch(&mut self, kind: Kind, now: Instant) {
