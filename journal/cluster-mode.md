@@ -19,7 +19,8 @@ With them, redis-py and ioredis were trading again 0.3 to 0.7 s after a kill, wh
 
 The first version had a hole, found by asking what a client sees in each fault. A node that is cut off from its peers but not from its clients answers `UNAVAILABLE`, which no stock client takes as a reason to fetch a map.
 Redis says `CLUSTERDOWN`, which makes go-redis resend whole pipelines. So a preferred leader whose shard has been silent for 2 seconds now names the next replica, and redirects to it.
-It cannot tell being cut off from the others having lost power. In that case the shard is unavailable anyway, and its clients wait for a dead node where they would have been refused at once.
+With a firewall between one node and its two peers, every stock client was trading again after 3.0 to 4.0 s in two runs, but for ioredis once after 8.2 s.
+The node cannot tell being cut off from the others having lost power. In that case the shard is unavailable anyway, and its clients wait for a dead node where they would have been refused at once.
 
 Writing the reply is the only cost. The first version formatted a node's entry for each of its replicas. Copying entries that are formatted once was four times as fast, in the `quick` profile:
 
@@ -53,6 +54,7 @@ The doubling is for ioredis, which never asks the server where a command's keys 
 - **Lettuce stalled for a minute after a kill.** It holds a dead node's commands until the node leaves `CLUSTER NODES`, which in Redis it never does. Leaving out the nodes that lead nothing cut that to 1.1 s.
 - go-redis does not fetch a map after a connection error, only when its map is 10 s old. It took 4.5 s, and 0.6 s with a call of `ReloadState`. The server has no honest way to prompt it.
 - ioredis and Lettuce wait for a frozen node unless they are given timeouts. [The guide](../docs/clients.md#cluster-mode-clients) has the settings and the times.
+- Jedis, node-redis, redis-py's asyncio client, `redis-cli --cluster check` and `redis-benchmark --cluster` each worked when tried once by hand. They are not in the tests.
 - The first test of routing waited for ever for one node's trades. CRC-16 puts the tags `p0` to `p23` on no shard of that node's, with the default number of shards.
 
 ## The generator
@@ -70,3 +72,8 @@ Forty one-thread nodes shared eight cores, and a four-thread generator offered `
 
 If each of eight threads wrote to each of 40 nodes every millisecond, a generator of 450,000 requests a second would put fewer than two in a packet. With `--shared-connections` each node belongs to one thread, and the others pass it their requests, which makes that 11.
 Having each thread invent only the requests for its own nodes would need no passing, but would even out the skew that the workload is meant to have.
+
+On four nodes the generator used 0.43 cores at 30,000 requests a second and 0.81 at 150,000, in the `quick` profile. That is 3 µs for each further request, so 450,000 should take under two cores besides their packets.
+
+Killing one of five nodes showed a bug in the passing. With five threads, the dead node's thread had no other connection, and 49 requests waited there until they were given up. Such a thread now routes its requests again.
+A frozen node still holds the requests that were sent to it in the second or so before the map changes, until their connection has been silent for 4 seconds. A stock client would wait as long.
