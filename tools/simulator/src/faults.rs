@@ -6,6 +6,7 @@
 //! number of disks may fail or seem damaged for a while, but one disk at most is lost for good
 //! before the cluster is whole again.
 
+pub mod deposed_leader;
 pub mod disk_copies;
 pub mod links;
 pub mod single;

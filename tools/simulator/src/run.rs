@@ -172,6 +172,10 @@ impl Run {
             self.degrade_a_machine()?;
             self.recover()?;
         }
+        if self.rng.chance(0.5) {
+            self.read_from_a_deposed_leader()?;
+            self.recover()?;
+        }
         self.race_slow_logs()?;
         self.recover()
     }
