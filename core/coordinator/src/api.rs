@@ -18,7 +18,11 @@ pub trait Directory: Send + Sync {
     fn shards(&self) -> u16;
     /// The nodes that hold the shard, the likeliest leader first.
     fn replicas(&self, shard: GroupId) -> Vec<NodeId>;
-    /// Whether the coordinator runs on this node. It only decides whom a read asks.
+    /// How many nodes the cluster has. It only decides whom a read asks.
+    fn nodes(&self) -> usize {
+        1
+    }
+    /// Whether the coordinator runs on this node. That too only decides whom a read asks.
     fn is_local(&self, _node: NodeId) -> bool {
         false
     }
@@ -94,6 +98,9 @@ pub struct Tuning {
     pub pin_renewal_interval: Duration,
     /// How often the coordinator checks all of these timers.
     pub sweep_interval: Duration,
+    /// In a cluster of more nodes than this, a read asks no follower on another node. So many links
+    /// are too quiet to share packets, and two more would cost more than the round trip is worth.
+    pub max_nodes_for_remote_acks: usize,
     /// A write of more bytes than this is large.
     pub large: usize,
     /// How many bytes of large writes may be under way, and how many of large replies.
@@ -136,6 +143,7 @@ impl Default for Tuning {
             hot_key_ttl: ms(3000),
             pin_renewal_interval: ms(1000),
             sweep_interval: ms(10),
+            max_nodes_for_remote_acks: 64,
             large: 128 << 10,
             large_bytes_limit: 2 << 20,
             initial_window: 16,

@@ -43,6 +43,10 @@ impl Directory for Routes {
         self.map.nodes_of(group)
     }
 
+    fn nodes(&self) -> usize {
+        self.map.members.len()
+    }
+
     fn is_local(&self, node: NodeId) -> bool {
         node == self.node
     }

@@ -1,13 +1,15 @@
 //! Which follower a read asks to confirm its shard's leader.
 //!
 //! The choice only affects speed. A follower on the coordinator's own node costs no packet, and
-//! otherwise each node is asked on behalf of the one before it in its replica set.
+//! otherwise each node is asked on behalf of the one before it in its replica set. In a very large
+//! cluster only a local follower is asked.
 
 use std::time::Duration;
 
 use tallyport_model::{GroupId, Instant, NodeId};
 
 use super::Routes;
+use crate::Tuning;
 
 /// How long a follower that has failed a read is passed over.
 const AVOIDANCE: Duration = Duration::from_secs(5);
@@ -30,10 +32,15 @@ impl Followers {
 impl Routes {
     /// There is none if the leader is on this node, since its own round is then as quick, and is
     /// shared by all of the node's coordinators.
-    pub fn follower_to_ask(&mut self, shard: GroupId, now: Instant) -> Option<NodeId> {
+    pub fn follower_to_ask(
+        &mut self,
+        shard: GroupId,
+        tuning: &Tuning,
+        now: Instant,
+    ) -> Option<NodeId> {
         let leader = self.leader(shard)?;
         if self.routes[usize::from(shard.0)].followers.leader != Some(leader) {
-            let order = self.order_followers(shard, leader);
+            let order = self.order_followers(shard, leader, tuning);
             let followers = &mut self.routes[usize::from(shard.0)].followers;
             (followers.leader, followers.order) = (Some(leader), order);
         }
@@ -49,13 +56,20 @@ impl Routes {
         followers.avoid_first_until = if is_first { now + AVOIDANCE } else { now };
     }
 
-    fn order_followers(&self, shard: GroupId, leader: NodeId) -> [Option<NodeId>; 2] {
-        let is_local = |node| self.directory.as_ref().is_some_and(|it| it.is_local(node));
+    fn order_followers(
+        &self,
+        shard: GroupId,
+        leader: NodeId,
+        tuning: &Tuning,
+    ) -> [Option<NodeId>; 2] {
+        let Some(directory) = &self.directory else { return [None; 2] };
+        let is_local = |node| directory.is_local(node);
         if is_local(leader) {
             return [None; 2];
         }
+        let may_be_remote = directory.nodes() <= tuning.max_nodes_for_remote_acks;
         let mut nodes = self.replicas(shard);
-        nodes.retain(|&node| node != leader);
+        nodes.retain(|&node| node != leader && (may_be_remote || is_local(node)));
         nodes.sort_by_key(|&node| (!is_local(node), node < leader, node));
         [0, 1].map(|place| nodes.get(place).copied())
     }

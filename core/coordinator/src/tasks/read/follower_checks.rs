@@ -63,7 +63,7 @@ impl FollowerChecks {
             check.has_failed = true;
             return Confirmation::ReadIndex;
         }
-        let Some(follower) = context.routes.follower_to_ask(shard, now) else {
+        let Some(follower) = context.routes.follower_to_ask(shard, &context.tuning, now) else {
             return Confirmation::ReadIndex;
         };
         let to = Address { node: follower, endpoint: Endpoint::Group(shard) };
