@@ -268,6 +268,8 @@ pub struct Share {
 }
 
 impl Share {
+    pub const WHOLE: Share = Share { index: 0, of: 1 };
+
     pub fn has(self, number: u32) -> bool {
         number % self.of == self.index
     }

@@ -28,15 +28,15 @@ pub fn check<E: Economy>(cluster: &Cluster, dataset: Dataset, options: &Options)
     let mut ids = IdCounts::default();
     // IDs come first, since asking settles those in doubt: nothing can land while the rest is read.
     findings.add("IDs", ask_outcomes(cluster, &dataset, options, &mut promises, &mut ids));
-    if let Some(rendezvous) = Rendezvous::new(cluster, options, "check") {
-        promises = pool_promises(rendezvous, promises, options.share)?;
+    if let Some(mut rendezvous) = Rendezvous::new(cluster, options, "promises") {
+        promises = Promises::merge(rendezvous.gather(&promises)?.unwrap_or_default());
     }
-    // Sums cannot be divided, so they fall to the first of those who share a check.
+    // What is small enough for one generator falls to the first of those who share a check.
     if options.share.index == 0 {
         findings.add("coins", sum_coins(&economy, cluster).and_then(conserved));
         economy.audit(cluster, promises, &mut findings);
     }
-    economy.audit_bulk(cluster, options.share, &mut findings);
+    economy.audit_bulk(cluster, options, &mut findings);
 
     let failure = findings.list.iter().find(|finding| !finding.ok);
     if options.json {
@@ -53,19 +53,6 @@ pub fn check<E: Economy>(cluster: &Cluster, dataset: Dataset, options: &Options)
         Some(Finding { subject, detail, .. }) => bail!("the check failed on {subject}: {detail}"),
         None => Ok(()),
     }
-}
-
-/// Gives share 0 what every generator was promised, once each of them has settled its own IDs.
-fn pool_promises(mut rendezvous: Rendezvous, own: Promises, share: Share) -> Result<Promises> {
-    rendezvous.post(&own)?;
-    let mut all = Promises::default();
-    if share.index == 0 {
-        for promises in rendezvous.collect::<Promises>()? {
-            all.serials.extend(promises.serials);
-            all.sold_out.extend(promises.sold_out);
-        }
-    }
-    Ok(all)
 }
 
 /// Counts every coin with a single `MGET`.

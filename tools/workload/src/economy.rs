@@ -73,10 +73,10 @@ pub trait Economy: Sized + Sync {
     /// Takes back a transaction that was dropped, and is known to have had no effect.
     fn withdraw(&self, _: Self::Job) {}
 
-    /// Checks everything but the coins and the IDs, on a cluster at rest.
-    fn audit(&self, cluster: &Cluster, promises: Promises, findings: &mut Findings);
-    /// Checks a share of the data that no run changes.
-    fn audit_bulk(&self, _: &Cluster, _: Share, _: &mut Findings) {}
+    /// Checks what one generator can check alone, apart from the coins and the IDs, on a cluster at rest.
+    fn audit(&self, _: &Cluster, _: Promises, _: &mut Findings) {}
+    /// Checks this generator's share of the rest.
+    fn audit_bulk(&self, _: &Cluster, _: &Options, _: &mut Findings) {}
 }
 
 #[derive(Clone, Copy)]

@@ -15,6 +15,17 @@ pub struct Promises {
     pub sold_out: BTreeSet<u32>,
 }
 
+impl Promises {
+    pub fn merge(parts: Vec<Promises>) -> Promises {
+        let mut all = Promises::default();
+        for part in parts {
+            all.serials.extend(part.serials);
+            all.sold_out.extend(part.sold_out);
+        }
+        all
+    }
+}
+
 pub struct Findings {
     pub list: Vec<Finding>,
     quiet: bool,

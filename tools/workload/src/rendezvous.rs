@@ -2,7 +2,7 @@
 //! which is the one thing that all of them can reach.
 //!
 //! Each generator posts a value, and whoever collects waits until all have. The generators of a run
-//! agree on its start in this way, and those of a check pass on what the cluster promised them.
+//! agree on its start in this way, and those of a check pass what they have found to share 0.
 
 use std::time::{Duration, Instant};
 
@@ -52,6 +52,13 @@ impl Rendezvous {
     pub fn collect<T: DeserializeOwned>(&mut self) -> Result<Vec<T>> {
         let posts = self.await_posts()?;
         posts.into_iter().map(|(index, parts)| self.read_value(index, parts)).collect()
+    }
+
+    /// Posts a value and waits for the others. Share 0 then gets every value, and the others none.
+    pub fn gather<T: Serialize + DeserializeOwned>(&mut self, value: &T) -> Result<Option<Vec<T>>> {
+        self.post(value)?;
+        self.await_posts()?;
+        (self.share.index == 0).then(|| self.collect()).transpose()
     }
 
     fn await_posts(&mut self) -> Result<Vec<(u32, usize)>> {

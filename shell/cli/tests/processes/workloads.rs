@@ -1,6 +1,6 @@
 //! The workloads run and check clean, and `workload check` fails when it should.
 
-use std::fs;
+use std::{fs, process::Command};
 
 use serde_json::Value;
 
@@ -108,11 +108,35 @@ fn generators_that_meet_at_a_rendezvous_start_together_and_pool_their_serial_num
     assert!(runs[0]["round_trip_ms"].is_object());
     assert!(fails(cluster.workload(&format!("run {first}"))).contains("used before"));
 
-    succeeds(cluster.workload(&with_share("check drop", 1)));
-    let check = succeeds(cluster.workload(&with_share("check drop", 0)));
+    let check = check_together(&cluster, "drop --rendezvous a", succeeds);
     assert_eq!(check["confirmed"], runs[0]["committed"]);
     let sold: u64 = runs.iter().map(|run| count(run, "committed")).sum();
     assert!(check.to_string().contains(&format!("each of {sold} was given out once")), "{check}");
+}
+
+/// Two generators share a check, and `expect` takes the first of them.
+fn check_together<T>(cluster: &Cluster, options: &str, expect: fn(Command) -> T) -> T {
+    let [first, second] =
+        [0, 1].map(|share| cluster.workload(&format!("check {options} --share {share}/2")));
+    std::thread::scope(|scope| {
+        scope.spawn(|| succeeds(second));
+        expect(first)
+    })
+}
+
+#[test]
+fn a_shared_check_catches_an_item_that_two_generators_both_find_or_that_neither_does() {
+    let cluster = Cluster::start(1);
+    succeeds(cluster.workload("load peak --players 20"));
+    check_together(&cluster, "peak --rendezvous whole", succeeds);
+    let mut client = tallyport_client::Client::new(cluster.hosts());
+    let item: Vec<u8> = client.insist(redis::cmd("HGET").arg("inv:{p0}").arg(7)).unwrap();
+    client.insist::<()>(redis::cmd("HSET").arg("inv:{p1}").arg(7).arg(item)).unwrap();
+    let complaint = check_together(&cluster, "peak --rendezvous twice", fails);
+    assert!(complaint.contains("item 7 is in two places"), "{complaint}");
+    client.insist::<()>(redis::cmd("DEL").arg("inv:{p1}")).unwrap();
+    let complaint = check_together(&cluster, "peak --rendezvous lost", fails);
+    assert!(complaint.contains("item 40 is nowhere"), "{complaint}");
 }
 
 #[test]

@@ -18,7 +18,7 @@ use super::{
 use crate::{
     args::{Options, Share},
     dataset::Dataset,
-    findings::{Findings, Promises},
+    findings::Findings,
     tag::Tag,
     wire::{Cluster, Command, Ending, Reply, Word, number, parse},
 };
@@ -212,12 +212,11 @@ impl Economy for Peak {
         }
     }
 
-    fn audit(&self, cluster: &Cluster, _: Promises, findings: &mut Findings) {
-        findings.add("items", self.count_items(cluster));
-    }
-
-    fn audit_bulk(&self, cluster: &Cluster, share: Share, findings: &mut Findings) {
-        findings.add("filler", self.compare_filler(cluster, share));
+    fn audit_bulk(&self, cluster: &Cluster, options: &Options, findings: &mut Findings) {
+        if let Some(verdict) = self.count_items(cluster, options).transpose() {
+            findings.add("items", verdict);
+        }
+        findings.add("filler", self.compare_filler(cluster, options.share));
     }
 }
 

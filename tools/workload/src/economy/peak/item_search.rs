@@ -1,11 +1,12 @@
 //! Looks in every place where one of `peak`'s items could be.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Error, Result, ensure};
 
 use super::{Endpoint, ITEM_BYTES, LISTINGS_PER_TAG, PLAYER, Peak, filler_key, listing_key};
 use crate::{
-    args::Share,
+    args::{Options, Share},
     economy::seen_items::SeenItems,
+    rendezvous::Rendezvous,
     tag::Tag,
     wire::{Cluster, Command, Kind, parse},
 };
@@ -20,11 +21,31 @@ impl Peak {
             }
             Ok(())
         };
-        self.search_inventories(cluster, found)?;
+        self.search_inventories(cluster, Share::WHOLE, found)?;
         self.search_listings(cluster, |item| share.has(item) && !seen_items.has(item.into()), found)
     }
 
-    pub(super) fn count_items(&self, cluster: &Cluster) -> Result<String> {
+    /// Only share 0 gives a verdict. With a rendezvous, every generator searches some of the places.
+    pub(super) fn count_items(
+        &self,
+        cluster: &Cluster,
+        options: &Options,
+    ) -> Result<Option<String>> {
+        let Some(mut rendezvous) = Rendezvous::new(cluster, options, "items") else {
+            let count_all = || self.items_in(cluster, Share::WHOLE)?.all_present();
+            return (options.share.index == 0).then(count_all).transpose();
+        };
+        let found = self.items_in(cluster, options.share).map_err(|error| format!("{error:#}"));
+        let Some(parts) = rendezvous.gather(&found)? else { return Ok(None) };
+        let all = SeenItems::new(self.items().into());
+        for part in parts {
+            all.add_disjoint(&part.map_err(Error::msg)?)?;
+        }
+        all.all_present().map(Some)
+    }
+
+    /// The items in a share of the inventories and of the listings.
+    fn items_in(&self, cluster: &Cluster, places: Share) -> Result<SeenItems> {
         let seen_items = SeenItems::new(self.items().into());
         let found = |item: u32, place: Endpoint| {
             ensure!(
@@ -34,9 +55,9 @@ impl Peak {
             );
             Ok(())
         };
-        self.search_inventories(cluster, found)?;
-        self.search_listings(cluster, |_| true, found)?;
-        seen_items.all_present()
+        self.search_inventories(cluster, places, found)?;
+        self.search_listings(cluster, |item| places.has(item / LISTINGS_PER_TAG), found)?;
+        Ok(seen_items)
     }
 
     pub(super) fn compare_filler(&self, cluster: &Cluster, share: Share) -> Result<String> {
@@ -54,9 +75,10 @@ impl Peak {
     fn search_inventories(
         &self,
         cluster: &Cluster,
+        share: Share,
         found: impl Fn(u32, Endpoint) -> Result<()> + Sync,
     ) -> Result<()> {
-        let players = Tag::all(PLAYER, self.dataset.players);
+        let players = Tag::all(PLAYER, self.dataset.players).filter(|it| share.has(it.number));
         let ask = |player: &Tag| Command::new(&[b"HGETALL", &player.inventory()]);
         cluster.sweep("reading inventories", Kind::Read, players, ask, |player, reply| {
             self.read_inventory(reply, |item| found(item, Endpoint::Held(player)))
