@@ -5,6 +5,7 @@ use std::{io::IsTerminal, path::PathBuf, time::Duration};
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use clap::value_parser;
+use tallyport_model::transport::DEFAULT_PACKET_RATE;
 use tallyport_server::{Config, ParallelCommits};
 use tracing_subscriber::EnvFilter;
 
@@ -76,6 +77,10 @@ pub struct Args {
     /// The most that the node sends, and receives, each second to move or rebuild replicas
     #[arg(long, default_value_t = ByteSize::mib(64))]
     copy_rate: ByteSize,
+    /// In a cluster of more than three, about how many packets a second to write to other nodes.
+    /// A higher rate makes requests quicker, if packets are cheap on your network
+    #[arg(long, default_value_t = DEFAULT_PACKET_RATE, value_parser = clap::value_parser!(u32).range(2000..))]
+    packet_rate: u32,
     /// Where the node notes how far --dir has been written: memory-backed, outside --dir, and kept
     /// when the process ends [default: /dev/shm/tallyport-UID]
     #[arg(long, value_name = "DIR")]
@@ -155,6 +160,7 @@ pub fn run(args: Args) -> Result<()> {
         zone: args.zone.unwrap_or_default(),
         dead_after: args.dead_after,
         copy_rate: args.copy_rate.as_u64(),
+        packet_rate: args.packet_rate,
         run_dir: args.run_dir,
         parallel_commits: match args.parallel_commits {
             When::Auto => ParallelCommits::Auto,

@@ -62,11 +62,10 @@ pub fn run_once(
     let shared = Arc::new(Shared {
         config: config.clone(),
         started_at: Instant::now(),
-        address_book: Arc::new(AddressBook::new(
-            name,
-            config.peer_advertise.clone(),
-            config.memory,
-        )),
+        address_book: Arc::new(
+            AddressBook::new(name, config.peer_advertise.clone(), config.memory)
+                .with_packet_rate(config.packet_rate),
+        ),
         copying: CopyBudget::new(config.copy_rate, chunk_bytes),
         disk,
         clients: Arc::new(ClientLoad::new(config.threads, shares.clients)),

@@ -10,7 +10,7 @@ mod round_trips;
 
 use std::time::Duration;
 
-use tallyport_model::{GroupId, Slot, request::Request};
+use tallyport_model::{GroupId, Slot, request::Request, transport::PacketBudget};
 use tallyport_node::Tuning;
 
 pub use self::{
@@ -44,7 +44,12 @@ struct MeasuredCluster {
 }
 
 impl MeasuredCluster {
-    fn form(nodes: usize, workers: u16, round_trip: Duration) -> Result<Self, Violation> {
+    fn form(
+        nodes: usize,
+        workers: u16,
+        round_trip: Duration,
+        packet_rate: u32,
+    ) -> Result<Self, Violation> {
         let mut rng = SeededRng::new(1);
         let mut setup = Setup::draw(&mut rng.fork());
         let tuning = Tuning::default();
@@ -58,7 +63,8 @@ impl MeasuredCluster {
             machine.disk = Disk::new(rng.fork(), DiskProfile::HEALTHY);
         }
         run.cluster.max_packets = u64::MAX;
-        run.cluster.network.metered = Some(MeteredNetwork::new(nodes, round_trip / 2));
+        let budget = PacketBudget { rate: packet_rate, links: nodes - 1 };
+        run.cluster.network.metered = Some(MeteredNetwork::new(budget, round_trip / 2));
         run.cluster.unchecked_answers = Some(Vec::new());
         run.form()?;
         run.recover()?;

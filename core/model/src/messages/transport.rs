@@ -22,12 +22,13 @@ use crate::{
 /// Twice the size at which a leader cuts an append.
 const BULK_MESSAGE: usize = 512 << 10;
 
-/// A node's paced links together are written about this often.
-const PACKET_INTERVAL: Duration = Duration::from_micros(100);
-/// In a fleet so large that this is reached, a link has too little traffic to gather anyway.
-const MAX_GAP: Duration = Duration::from_millis(4);
+/// A node's paced links together are written about this many times a second, unless it is told
+/// otherwise. That suits a network on which each packet costs tens of microseconds of CPU.
+pub const DEFAULT_PACKET_RATE: u32 = 7000;
+/// A link's gap grows no further beyond this many links, since each has too little to gather anyway.
+const MAX_LINKS: usize = 40;
 /// Every commit and read waits for Raft, whose traffic copysets keep to a few links.
-const MAX_GAP_FOR_RAFT: Duration = Duration::from_millis(1);
+const MAX_LINKS_FOR_RAFT: usize = 10;
 /// How many writes a link that has been quiet may make without a gap.
 const BURST: u32 = 3;
 /// How long a deferrable message waits for another's packet. After 40 ms, TCP would send a packet
@@ -57,7 +58,16 @@ impl QueueLimits {
     }
 }
 
-/// Decides when one link is written. `links` is always how many links its node paces.
+/// The packets that a node means to write in a second, and how many links share them.
+#[derive(Debug, Clone, Copy)]
+pub struct PacketBudget {
+    /// Packets a second, at least one.
+    pub rate: u32,
+    /// With none, no link is paced.
+    pub links: usize,
+}
+
+/// Decides when one link is written.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct WritePacer {
     /// When the writes so far would have ended, had each waited for its gap.
@@ -80,16 +90,16 @@ impl WritePacer {
     }
 
     /// When the next write is due.
-    pub fn due(&self, links: usize) -> Instant {
-        let burst = (self.gap(links) * BURST).as_nanos() as u64;
+    pub fn due(&self, budget: PacketBudget) -> Instant {
+        let burst = (self.gap(budget) * BURST).as_nanos() as u64;
         let paced = Instant(self.reserved_until.0.saturating_sub(burst));
         paced.max(self.deferred_until.unwrap_or_default())
     }
 
     /// Whether to write now. A little early will do, so that one wake-up serves several links.
-    pub fn admit(&mut self, links: usize, now: Instant) -> bool {
-        let gap = self.gap(links);
-        let is_due = self.due(links) <= now + gap / 2;
+    pub fn admit(&mut self, budget: PacketBudget, now: Instant) -> bool {
+        let gap = self.gap(budget);
+        let is_due = self.due(budget) <= now + gap / 2;
         if is_due {
             let reserved_until = self.reserved_until.max(now).min(now + gap * (BURST + 1)) + gap;
             *self = WritePacer { reserved_until, ..WritePacer::default() };
@@ -98,9 +108,9 @@ impl WritePacer {
     }
 
     /// The time between two writes, while the link is busy.
-    fn gap(&self, links: usize) -> Duration {
-        let longest = if self.carries_raft { MAX_GAP_FOR_RAFT } else { MAX_GAP };
-        (PACKET_INTERVAL * links as u32).min(longest)
+    fn gap(&self, budget: PacketBudget) -> Duration {
+        let most = if self.carries_raft { MAX_LINKS_FOR_RAFT } else { MAX_LINKS };
+        Duration::from_nanos(1_000_000_000 * budget.links.min(most) as u64 / u64::from(budget.rate))
     }
 }
 
@@ -182,10 +192,12 @@ mod tests {
     use super::*;
     use crate::{Slot, protocol::RequestId};
 
+    const FLEET: PacketBudget = PacketBudget { rate: DEFAULT_PACKET_RATE, links: 400 };
+
     #[test]
     fn a_quiet_link_does_not_wait() {
         let (mut write_pacer, now) = (WritePacer::default(), Instant(1_000_000_000));
-        assert!((0..BURST).all(|_| write_pacer.admit(400, now)));
+        assert!((0..BURST).all(|_| write_pacer.admit(FLEET, now)));
     }
 
     #[test]
@@ -194,10 +206,14 @@ mod tests {
         let attempt = RequestId::default().to_attempt();
         let resolved = Message::Shard(ToShard::Resolved { attempt, participant: Slot::of(b"a") });
         write_pacer.note_message(&resolved, false, now);
-        write_pacer.note_message(&resolved, true, now + MAX_GAP);
-        assert_eq!(write_pacer.due(400), now + MAX_DEFERRAL);
-        write_pacer.note_message(&Message::Shard(ToShard::LeaderPing), true, now + MAX_GAP);
-        write_pacer.note_message(&resolved, true, now + MAX_GAP);
-        assert!(write_pacer.admit(400, now + MAX_GAP));
+        write_pacer.note_message(&resolved, true, now + MAX_DEFERRAL / 2);
+        assert_eq!(write_pacer.due(FLEET), now + MAX_DEFERRAL);
+        write_pacer.note_message(
+            &Message::Shard(ToShard::LeaderPing),
+            true,
+            now + MAX_DEFERRAL / 2,
+        );
+        write_pacer.note_message(&resolved, true, now + MAX_DEFERRAL / 2);
+        assert!(write_pacer.admit(FLEET, now + MAX_DEFERRAL / 2));
     }
 }

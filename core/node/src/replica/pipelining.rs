@@ -10,7 +10,7 @@ use tallyport_model::Instant;
 
 /// This many may be in flight however close together they begin.
 const UNSPACED: u64 = 2;
-/// A busy link to a follower is written about this often, so any closer would leave no sooner.
+/// A busy link to a follower is written about once a millisecond, so much closer would gain nothing.
 const SPACING: Duration = Duration::from_micros(800);
 
 /// Spaces out one leader's entries, or its rounds.

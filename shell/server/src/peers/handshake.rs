@@ -10,7 +10,7 @@ use std::sync::{
 };
 
 use serde::{Deserialize, Serialize};
-use tallyport_model::{ClusterId, HashMap, NodeId, codec};
+use tallyport_model::{ClusterId, HashMap, NodeId, codec, transport::DEFAULT_PACKET_RATE};
 
 use super::{
     Lane, LinkError,
@@ -44,6 +44,8 @@ pub struct Hello {
 /// Who this node is and where the others are: what all its threads' links have in common.
 pub struct AddressBook {
     pub node: NodeId,
+    /// How many packets a second its paced links write between them.
+    pub(super) packet_rate: u32,
     address: String,
     cluster: OnceLock<ClusterId>,
     addresses: RwLock<HashMap<NodeId, PeerAddress>>,
@@ -71,7 +73,20 @@ impl AddressBook {
         let (cluster, addresses, known) = Default::default();
         let frame_budget = ReceiveBudget::for_node_with(memory);
         let fragment_budget = ReceiveBudget::for_node_with(memory);
-        AddressBook { node, address, cluster, addresses, known, frame_budget, fragment_budget }
+        AddressBook {
+            node,
+            packet_rate: DEFAULT_PACKET_RATE,
+            address,
+            cluster,
+            addresses,
+            known,
+            frame_budget,
+            fragment_budget,
+        }
+    }
+
+    pub fn with_packet_rate(self, packet_rate: u32) -> AddressBook {
+        AddressBook { packet_rate, ..self }
     }
 
     pub fn cluster(&self) -> Option<ClusterId> {

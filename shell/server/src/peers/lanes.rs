@@ -10,7 +10,7 @@
 //! entries flow, a leader sends no heartbeats, so the twin adds no packets to a busy node's work.
 
 use serde::{Deserialize, Serialize};
-use tallyport_model::{Endpoint, Envelope, Message};
+use tallyport_model::{Endpoint, Envelope, Message, transport::PacketBudget};
 
 /// Up to this many peers, every worker has links of its own and writes to them on every turn.
 const FEW_PEERS: usize = 2;
@@ -61,9 +61,10 @@ impl Lane {
         ((rank * usize::from(self.of) + usize::from(self.number)) % usize::from(workers)) as u16
     }
 
-    /// How many links share the node's [packets](tallyport_model::transport::WritePacer).
-    pub fn paced_links(self, peers: usize) -> usize {
-        if peers <= FEW_PEERS { 0 } else { peers * usize::from(self.of) }
+    /// What a link of this lane shares with the others, on a node that writes `rate` packets a second.
+    pub fn packet_budget(self, rate: u32, peers: usize) -> PacketBudget {
+        let links = if peers <= FEW_PEERS { 0 } else { peers * usize::from(self.of) };
+        PacketBudget { rate, links }
     }
 }
 
@@ -116,9 +117,10 @@ mod tests {
         for peers in [4, 14, 39] {
             let mut packets = 0;
             for lane in lanes(peers) {
-                let (mut write_pacer, links) = (WritePacer::default(), lane.paced_links(peers));
+                let (mut write_pacer, budget) =
+                    (WritePacer::default(), lane.packet_budget(10_000, peers));
                 let turns = (0..100_000).map(|turn| Instant(turn * 10_000));
-                packets += peers * turns.filter(|&now| write_pacer.admit(links, now)).count();
+                packets += peers * turns.filter(|&now| write_pacer.admit(budget, now)).count();
             }
             assert!((10_000..10_200).contains(&packets), "{packets} to {peers} peers");
         }

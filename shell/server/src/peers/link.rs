@@ -113,12 +113,14 @@ impl Link {
 
     /// When what is unsent should be written.
     pub fn due(&self, address_book: &AddressBook) -> Instant {
-        self.write_pacer.due(self.lane.paced_links(address_book.peers()))
+        self.write_pacer
+            .due(self.lane.packet_budget(address_book.packet_rate, address_book.peers()))
     }
 
     /// Whether to [`flush`](Link::flush) now, or to let more gather.
     pub fn admit_write(&mut self, address_book: &AddressBook, now: Instant) -> bool {
-        self.write_pacer.admit(self.lane.paced_links(address_book.peers()), now)
+        self.write_pacer
+            .admit(self.lane.packet_budget(address_book.packet_rate, address_book.peers()), now)
     }
 
     /// Writes what it can, and says whether it could write more at once.

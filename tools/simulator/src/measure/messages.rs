@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, fmt, time::Duration};
 use tallyport_model::{
     GroupId,
     request::{Answer, Outcome, Request, Ticket},
+    transport::DEFAULT_PACKET_RATE,
 };
 use tallyport_node::Input;
 
@@ -45,6 +46,9 @@ pub struct FleetLoad {
     /// Microseconds for a packet to go to another node and back.
     #[arg(long, default_value_t = 3000)]
     round_trip: u64,
+    /// As for a real node.
+    #[arg(long, default_value_t = DEFAULT_PACKET_RATE, value_parser = clap::value_parser!(u32).range(1..))]
+    packet_rate: u32,
     /// Draw from this many players by Zipf 0.6, so that requests meet [default: they never do].
     #[arg(long)]
     players: Option<u32>,
@@ -80,7 +84,8 @@ pub struct MessageCounts {
 
 /// Runs the load, and counts what it sends.
 pub fn count_messages(load: FleetLoad) -> Result<MessageCounts, Violation> {
-    let mut cluster = MeasuredCluster::form(load.nodes, load.workers, load.round_trip())?;
+    let mut cluster =
+        MeasuredCluster::form(load.nodes, load.workers, load.round_trip(), load.packet_rate)?;
     cluster.note_neighbours();
     cluster.offer(load, millis(load.warm_up))?;
     cluster.offer(load, millis(load.length))

@@ -11,7 +11,7 @@ use tallyport_model::{
     Envelope, HashMap, HashSet, Instant, Message,
     protocol::{ToCoordinator, ToShard},
     replication::Body,
-    transport::WritePacer,
+    transport::{PacketBudget, WritePacer},
 };
 
 use crate::{cluster::Packet, rng::Time};
@@ -32,7 +32,7 @@ pub struct Count {
 }
 
 pub struct MeteredNetwork {
-    nodes: usize,
+    budget: PacketBudget,
     latency: Duration,
     /// The pairs of machines that hold a shard together.
     pub neighbours: HashSet<(usize, usize)>,
@@ -63,9 +63,9 @@ enum Variant {
 }
 
 impl MeteredNetwork {
-    pub fn new(nodes: usize, latency: Duration) -> MeteredNetwork {
+    pub fn new(budget: PacketBudget, latency: Duration) -> MeteredNetwork {
         let (neighbours, links, writes, counts) = Default::default();
-        MeteredNetwork { nodes, latency, neighbours, links, writes, counts }
+        MeteredNetwork { budget, latency, neighbours, links, writes, counts }
     }
 
     /// Counts a message of this many bytes, and queues it on its link.
@@ -90,8 +90,8 @@ impl MeteredNetwork {
         let link = self.links.entry(id).or_default();
         link.pacer.note_message(&envelope.message, !link.unsent.is_empty(), Instant(now.0));
         link.unsent.push(packet);
-        let is_due_now = { link.pacer }.admit(self.nodes - 1, Instant(now.0));
-        let due = if is_due_now { now } else { Time(link.pacer.due(self.nodes - 1).0) };
+        let is_due_now = { link.pacer }.admit(self.budget, Instant(now.0));
+        let due = if is_due_now { now } else { Time(link.pacer.due(self.budget).0) };
         if let Some((earlier_plan, _)) = link.next_write.replace((due, kind)) {
             self.writes.remove(&(earlier_plan, id));
         }
@@ -106,7 +106,7 @@ impl MeteredNetwork {
     pub fn write(&mut self, now: Time) -> (Time, Vec<Packet>) {
         let (_, id) = self.writes.pop_first().expect("a link is due");
         let link = self.links.get_mut(&id).expect("links are never removed");
-        link.pacer.admit(self.nodes - 1, Instant(now.0));
+        link.pacer.admit(self.budget, Instant(now.0));
         let kind = link.next_write.take().map(|(_, kind)| kind);
         if let Some((_, count)) = kind.and_then(|kind| self.counts.get_mut(&kind)) {
             count.packets += 1;

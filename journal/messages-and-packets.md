@@ -1,0 +1,1 @@
+# Messages and packets between nodes
