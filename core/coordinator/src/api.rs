@@ -62,7 +62,7 @@ pub enum ParallelCommits {
     /// Unless all of its shards have lately answered quickly, or have been short of processor time.
     #[default]
     Auto,
-    /// Whenever it can.
+    /// Unless a key is known to be hot.
     Always,
     /// Never.
     Never,

@@ -43,6 +43,8 @@ pub enum Extra {
     Volumes,
     FalseClocks,
     LittleMemory,
+    /// Every transaction that can is a parallel commit, though the nodes are near each other.
+    ParallelCommits,
 }
 
 pub struct Cluster {
@@ -54,7 +56,7 @@ pub struct Cluster {
     processes: Vec<Option<Child>>,
     binary: PathBuf,
     dir: PathBuf,
-    extra: Extra,
+    pub extra: Extra,
     first_port: u16,
     _ports: File,
 }
@@ -139,6 +141,9 @@ impl Cluster {
         command.args(["--listen", &self.host(node), "--peer-listen", &self.address(node, 1)]);
         command.args(["--peer-advertise", &self.address(node, 2), "--join", &join.join(",")]);
         command.args(["--cluster-listen", &self.cluster_mode_host(node)]);
+        if self.extra == Extra::ParallelCommits {
+            command.args(["--parallel-commits", "always"]);
+        }
         // As under `dev`, it dies with its parent, however that ends.
         command.env("TALLYPORT_STARTED_BY_DEV", "1");
         command.arg("--dir").arg(self.data(node));

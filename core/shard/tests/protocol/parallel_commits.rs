@@ -50,7 +50,8 @@ fn shards_that_answer_quickly_get_two_rounds() {
 
 #[test]
 fn a_counter_that_is_read_back_gets_two_rounds() {
-    let mut harness = parallel();
+    let mut harness = Harness::tuned(|it| it.coordinator.parallel_commits = ParallelCommits::Auto);
+    harness.pass(2000);
     assert_eq!((harness.run("ID a7, ADD b 1, GET b"), harness.sent(Voted)), ("ok".into(), 0));
 }
 

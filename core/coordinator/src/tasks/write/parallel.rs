@@ -33,13 +33,16 @@ impl Write {
     pub(super) fn parallel_anchor(&self, context: &TaskContext, now: Instant) -> Option<usize> {
         let (batches, tuning) = (&self.shard_batches.batches, &context.tuning);
         let is_worthwhile = match tuning.parallel_commits {
-            ParallelCommits::Auto => batches.iter().any(|it| context.routes.is_far(it.shard, now)),
+            // A counter that is read back may be hot, though this coordinator has not been told so.
+            ParallelCommits::Auto => {
+                batches.iter().any(|batch| context.routes.is_far(batch.shard, now))
+                    && !batches.iter().any(|batch| reads_back_counter(&batch.steps))
+            }
             ParallelCommits::Always => true,
             ParallelCommits::Never => false,
         };
         let needs_two_rounds = |batch: &ShardBatch| {
             context.hot_keys.includes_any(&batch.steps, now, tuning.hot_key_ttl)
-                || reads_back_counter(&batch.steps)
                 || context.routes.is_full(batch.shard, now)
         };
         self.receipt.filter(|_| {
