@@ -28,6 +28,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [counter-delegation](counter-delegation.md) | Numbering two hot items in one transaction without taking turns. |
 | [numbered-bundles](numbered-bundles.md) | Why delegated counters slowed as the cluster grew, and how their turns were shortened. |
 | [guard-checks](guard-checks.md) | Refusing the losers of a race without making them queue. |
+| [parallel-commits](parallel-commits.md) | Committing in one round of consensus, and starting without a ping. |
 | [anchor-confirmation](anchor-confirmation.md) | Keeping a lost majority from blocking keys on healthy shards. |
 | [retention](retention.md) | Forgetting old outcomes without ever running an ID twice. |
 | [pinned-snapshots](pinned-snapshots.md) | Holding one moment for hours, for audits and backups. |

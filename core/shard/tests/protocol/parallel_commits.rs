@@ -65,7 +65,7 @@ fn recovery_commits_what_the_client_was_told_with_the_same_outputs() {
     "abc".chars().for_each(|shard| drop(harness.fail_over(shard)));
     harness.pass(1500);
     assert_eq!(harness.report('c').open_intents, 0);
-    let again = harness.send(line);
+    let again = harness.send("OUTCOME a7");
     assert_eq!([harness.wait(again), harness.outputs(again)], ["ok", "10 10 1"]);
 }
 
@@ -201,6 +201,8 @@ fn withdrawn_after_recovery(harness: &mut Harness) -> Vec<Letter> {
 }
 
 fn assert_recovered_once(harness: &mut Harness, withdrawals: &[Letter]) {
+    // Another attempt would hide the loss of this one.
+    harness.delay(Prepare);
     harness.deliver(withdrawals);
     harness.kill_coordinator();
     harness.pass(50);
