@@ -83,4 +83,40 @@ The simulator draws the protocol for each seed, and its single-fault drills give
 
 ## When to use it
 
-PLACEHOLDER
+A parallel commit gives the anchor an intent, a second log entry and a `Resolve`. It saves the anchor's ping and the readers' lookups.
+`--parallel-commits` chooses between the two protocols in one binary, so each pair below is the same build. Latencies are in ms.
+
+**On one machine** the second round costs about a millisecond. These are runs of `peak` for 10 s on three nodes and nine cores, with `ASYNC`, taken in turn while other work shared the disk.
+
+| | CPU µs a commit at 30,000/s, pinned | median trade | CPU µs a commit at 25,000/s, not pinned | simulated capacity, a second |
+|---|---|---|---|---|
+| `never` | 245, 247 | 3.3, 3.6 | void, 247 | 18,818 |
+| `auto` | 244, 252 | 2.9, 3.0 | 226, 232 | 19,104 |
+| `always` | 247, 251 | 2.3, 2.0 | 233, 228 | 16,452 |
+
+Pinned workers poll, which hides a difference in work. The last column is `simulate run --overload --from 8 --seeds 1`, whose cores are the limit. With `auto`, about one trade in 600 was a parallel commit.
+
+**On 40 machines,** with a bare round trip of 4 to 6 ms, at 60,000 routed trades a second. These are single runs of 7 s, as median / p99.
+
+| | trades, `ASYNC` | reads | trades, stock connections | reads |
+|---|---|---|---|---|
+| `never` | 45 / 165 | 19 / 98 | 62 / 222 | 31 / 192 |
+| `auto` | **35 / 119** | 20 / 105 | **46 / 159** | 36 / 182 |
+
+Trades gain a quarter. The slowest 2% of reads wait 32 to 60 ms for an intent instead of 15 to 28, but they send no lookups, and their totals are alike.
+At 600,000 a second about a third of reads met an intent, so a read took as long as a trade. There was no clean comparison at that rate.
+
+So neither protocol wins everywhere, and the coordinator chooses for each transaction. It takes two rounds if, in the last second, every one of the transaction's shards has logged a write within 2 ms or has reported a busy worker.
+One quick answer is enough, since load lengthens the typical answer long before the quickest. A rule on the average would turn to the dearer protocol just as the processors ran out.
+Hot keys, and counters that are read back, always take two rounds, in which the anchor holds nothing.
+
+## Messages
+
+A trade on a cold route loses a ping, a pong and a ReadIndex round for each of its shards. A routed trade's messages to its anchor stay inside the node.
+What is left between nodes is four for each other shard: `Prepare`, `Voted`, `Resolve` and `Resolved`.
+
+| considered | why it was not built |
+|---|---|
+| The coordinator resolves the participants itself, which frees their keys a round sooner. | Recovery could then find a participant that had resolved and forgotten the attempt, and would take that for a "no". |
+| No `Resolved`: collect records below the oldest open intent in the cluster. | That is a central computation, and one lost shard would stop the collection everywhere. |
+| One `Resolved` for many attempts. | Among 400 nodes, two shards seldom share a second trade within a second. It can only share packets with other traffic. |

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Address, GroupId, NodeId,
+    Address, GroupId, NodeId, Pressure,
     event::Event,
     protocol::ToShard,
     request::{Answer, Ticket},
@@ -90,6 +90,8 @@ pub struct Tuning {
     pub parallel_commits: ParallelCommits,
     /// A shard that logs a write within this time is near enough for a second round to matter little.
     pub near_latency: Duration,
+    /// At this pressure a shard has no processor time to spare for avoiding a second round.
+    pub busy_pressure: Pressure,
     /// How long `OUTCOME` lets a transaction that may be under way finish, before it fences the ID.
     pub fence_delay: Duration,
     /// How long a key counts as hot after a shard last said so.
@@ -139,6 +141,7 @@ impl Default for Tuning {
             majority_ttl: ms(5),
             parallel_commits: ParallelCommits::Auto,
             near_latency: ms(2),
+            busy_pressure: Pressure(20),
             fence_delay: ms(100),
             hot_key_ttl: ms(3000),
             pin_renewal_interval: ms(1000),

@@ -283,7 +283,7 @@ impl Coordinator {
             | ToCoordinator::Voted { attempt, .. } => {
                 routes.heard(shard, from.node, false, now);
                 routes.note_majority(shard, now);
-                if pressure.ratio() >= 1.0 {
+                if pressure >= tuning.busy_pressure {
                     routes.note_near(shard, now);
                 }
                 if let Some(index) = self.note_reply(attempt.into(), shard, pressure, true, now) {
