@@ -816,3 +816,10 @@ None of these could be caused by a client. The tests are `tools/simulator/tests/
 - **Fix.** A timed write counts as at least a microsecond. That changes every run, so the fix was also tried switched on only from the start of this fault, which keeps the seed's run. The node was then found slow after 2.0 s.
   The gap that was first guessed is closed too. If no neighbour writes half as much, their times are scaled up by the ratio of the loads.
 - **Test.** `a_write_that_takes_no_measurable_time_is_reported`, and `a_disk_is_slow_beside_disks_that_write_little_if_its_load_cannot_explain_it`.
+
+## A transaction was answered `OVERLOADED`, and then committed
+
+- **Symptom.** `NoEffect` in about one simulator seed in 200, within the hour in which parallel commits and a new admission rule were merged. Each had passed alone.
+- **Cause.** A slow node sheds a write that is between attempts, and knew one by the stage under which its time is reported. A parallel commit that was withdrawing its votes reported the same stage. It was shed before the withdrawal had left, and its anchor later recovered it.
+- **Fix.** The rule now goes by the protocol's own phase. And whoever gives up on a write while an attempt is under way now gets `UNKNOWN`, so no caller can make this mistake again.
+- **Test.** `a_transaction_whose_votes_are_being_withdrawn_cannot_be_shed`.

@@ -79,6 +79,7 @@ The simulator draws the protocol for each seed, and its single-fault drills give
 
 - **A withdrawal was sent once.** If every route of a transaction was out of date, the withdrawal went to the same wrong nodes as the `Prepare`, and the client got `UNKNOWN` with no fault at all.
   Two simulator seeds of the first 1,600 failed for it. It is now repeated until it is answered. The test is `a_withdrawal_that_is_lost_is_sent_again`.
+- **A withdrawing transaction was shed as if it were between attempts,** by an admission rule that was written at the same time. That was [a wrong answer](bugs.md#a-transaction-was-answered-overloaded-and-then-committed), which the simulator found once the two were merged.
 - **The fault harness never made a parallel commit,** even with `always`, and passed. Its transfers read their counters back, which ruled them out. `always` now includes those, and three scenarios use it.
 
 ## When to use it

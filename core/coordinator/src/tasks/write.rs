@@ -148,14 +148,18 @@ impl Write {
 
     /// Whether an attempt has been abandoned, and the next has yet to start.
     pub fn is_between_attempts(&self) -> bool {
-        self.first_start_ts.is_some() && self.stage() == RequestStage::Backoff
+        self.first_start_ts.is_some()
+            && self.unproven_failure.is_none()
+            && matches!(self.phase, Phase::Idle { .. })
     }
 
     pub fn stage(&self) -> RequestStage {
         match self.phase {
             _ if self.unproven_failure.is_some() => RequestStage::Read,
-            Phase::Idle { .. } | Phase::Withdrawing { .. } => RequestStage::Backoff,
-            Phase::Preparing { .. } | Phase::Voting { .. } => RequestStage::Prepare,
+            Phase::Idle { .. } => RequestStage::Backoff,
+            Phase::Preparing { .. } | Phase::Voting { .. } | Phase::Withdrawing { .. } => {
+                RequestStage::Prepare
+            }
             Phase::Deciding(_) => RequestStage::Decide,
         }
     }

@@ -136,8 +136,12 @@ impl Write {
             .unwrap_or(Progress::Done(Answer::Final(Outcome::Aborted(error))))
     }
 
-    /// Ends an idle transaction with an error, unless another copy of the request has an outcome.
+    /// Ends a transaction with an error, unless another copy of the request has an outcome.
     pub fn give_up(&self, error: Answer, context: &TaskContext) -> Progress {
+        // The error says "no effect", which nobody can know while an attempt is under way.
+        if self.phase.attempt().is_some() {
+            return Progress::Done(Answer::Unknown);
+        }
         self.finalize(Purpose::CheckReceipt(error.clone()), context)
             .unwrap_or(Progress::Done(error))
     }

@@ -182,3 +182,22 @@ impl Write {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tallyport_model::{Timestamp, request::Answer};
+
+    use super::*;
+    use crate::Tuning;
+
+    #[test]
+    fn a_transaction_whose_votes_are_being_withdrawn_cannot_be_shed() {
+        let context = TaskContext::new(1, Tuning::default());
+        let mut write = Write::new(Vec::new(), None, 2, Instant(0));
+        write.first_start_ts = Some(Timestamp(1));
+        write.withdraw(Attempt::default());
+        assert!(!write.is_between_attempts());
+        let progress = write.shed(Answer::Overloaded, &context);
+        assert!(matches!(progress, Progress::Done(Answer::Unknown)));
+    }
+}
