@@ -10,6 +10,7 @@ mod cursor;
 mod keys;
 mod options;
 mod read;
+mod receipt_bound;
 pub(crate) mod reclaim;
 mod run;
 mod stage;
@@ -33,7 +34,7 @@ use tallyport_model::{
 };
 
 pub(crate) use self::writer::{Job, write};
-use self::{activity::Activity, keys::Family, stage::Stages};
+use self::{activity::Activity, keys::Family, receipt_bound::ReceiptBound, stage::Stages};
 use crate::{
     Config, OpenError, config::Access, directory::Directory, error::DiskError, fs_util,
     layout::ENGINE, space::Space,
@@ -50,6 +51,7 @@ const STALL_TIMEOUT: Duration = Duration::from_millis(200);
 pub(crate) struct Engine {
     db: DB,
     stages: Stages,
+    receipt_bound: ReceiptBound,
     cache: Cache,
     space: Arc<Space>,
     /// Made once, since every transaction uses it.
@@ -84,7 +86,9 @@ impl Engine {
             _ => OpenError::from_library(error),
         })?;
         let without_io = reading(ReadTier::BlockCache);
+        let receipts = db.cf_handle(Family::Receipts.name()).expect("opened with every family");
         let engine = Engine {
+            receipt_bound: ReceiptBound::recover(&db, receipts),
             db,
             stages: Stages::new(config.write_buffer),
             cache,

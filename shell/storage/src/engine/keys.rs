@@ -18,6 +18,9 @@ pub const OWNER: &[u8] = &[2];
 /// The bytes of a row's key that come before its name.
 pub const ROW_HEADER: usize = 3;
 
+/// What the names of receipts start with, if a time of six bytes follows.
+pub const TIMED_RECEIPTS: &[u8] = &[2, 1];
+
 /// A column family.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Family {
@@ -80,6 +83,18 @@ pub fn set_row(key: &mut Vec<u8>, group: GroupId, name: &[u8]) {
     key.clear();
     key.extend_from_slice(&[ROW, high, low]);
     key.extend_from_slice(name);
+}
+
+/// The group and the name in a row's key.
+pub fn parse_row(key: &[u8]) -> Option<(GroupId, &[u8])> {
+    let [ROW, high, low, name @ ..] = key else { return None };
+    Some((GroupId(u16::from_be_bytes([*high, *low])), name))
+}
+
+/// The time in a receipt's name, if it has one. It never falls from one such name to the next.
+pub fn receipt_time(name: &[u8]) -> Option<u64> {
+    let rest = name.strip_prefix(TIMED_RECEIPTS)?;
+    Some((0..6).fold(0, |time, index| time << 8 | u64::from(*rest.get(index).unwrap_or(&0))))
 }
 
 /// The first key after all rows whose names start with `prefix`.

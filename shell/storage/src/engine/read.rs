@@ -231,6 +231,9 @@ impl Engine {
         {
             return Ok(answer(outcome.value()));
         }
+        if self.receipt_bound.excludes(name) {
+            return Ok(Vec::new());
+        }
         let family = self.family(Family::of(name));
         Ok(answer(self.db.get_pinned_cf_opt(family, keys::row(group, name), options)?.as_deref()))
     }

@@ -307,3 +307,31 @@ fn nothing_is_applied_after_a_malformed_entry() {
     harness.checkpoint(2, 1, vec![]);
     assert_eq!(harness.all_rows(1), []);
 }
+
+#[test]
+fn a_receipt_is_found_whatever_its_time_and_wherever_it_is() {
+    let dir = scratch();
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut stored = Vec::<(u16, Vec<u8>)>::new();
+    let assert_all_found = |harness: &mut Harness, stored: &[(u16, Vec<u8>)]| {
+        for (group, name) in stored {
+            assert_eq!(harness.load(*group, Query::Row(name[..].into())), [row(name, b"")]);
+        }
+    };
+    for (index, latest_in) in (1..).zip([0, 256, MAP, 1, 0]) {
+        let mut harness = Harness::open(dir.path());
+        assert_all_found(&mut harness, &stored);
+        for group in [0, 1, 256, MAP] {
+            let time = if group == latest_in { 10 * index as u8 } else { random.u8(..10) };
+            // The others lie just before and just after the receipts that have a time.
+            let names = [vec![2, 1, 0, 0, 0, time, 0, 0, 7], vec![2, 0, 9], vec![2, 2], vec![3, 0]];
+            harness.append(group, Discard::Nothing, vec![]);
+            harness.checkpoint(group, index, vec![body(names.iter().map(|name| put(name, b"")))]);
+            stored.extend(names.map(|name| (group, name)));
+            assert_all_found(&mut harness, &stored);
+            // Opening a snapshot moves the staged rows to RocksDB.
+            harness.ask(group, DiskOp::OpenSnapshot { snapshot: 1 });
+            assert_all_found(&mut harness, &stored);
+        }
+    }
+}
