@@ -155,7 +155,11 @@ impl ReplicaSet {
     }
 
     pub fn deadline(&self, now: Instant) -> Option<Instant> {
-        if self.touched.is_empty() { self.timers.first().map(|timer| timer.0) } else { Some(now) }
+        if self.touched.is_empty() { self.next_timer() } else { Some(now) }
+    }
+
+    pub fn next_timer(&self) -> Option<Instant> {
+        self.timers.first().map(|timer| timer.0)
     }
 
     /// Drops the replicas that `view` does not list, and starts those that it does. A shard's replica

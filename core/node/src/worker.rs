@@ -127,8 +127,7 @@ impl Worker {
         if self.replica_set.is_disk_full() {
             metrics_sampler.abandon_timed_write();
         }
-        if let Some(metrics) =
-            metrics_sampler.sample(now, self.replica_set.iter().next().is_some(), cpu_time)
+        if let Some(metrics) = metrics_sampler.sample(now, self.replica_set.next_timer(), cpu_time)
         {
             router.tell_supervisor(WorkerReport::NodeMetrics(metrics));
         }

@@ -42,11 +42,18 @@ use crate::{
     write::{LogWriter, WriteId},
 };
 
+/// A group whose log has not grown for this long may be [idle](Group::is_idle).
+const IDLE_AFTER: Duration = Duration::from_millis(300);
+
 /// One replica of a Raft group. Give it its inputs, then a [`turn`](Group::turn), then take its
 /// [`effects`](Group::effects).
 pub struct Group {
     ctx: Context,
     next_tick: Instant,
+    /// The end of the log, and this replica's age when it was first seen there.
+    log_end: (u64, Instant),
+    /// Whether the last turn left the group [idle](Group::is_idle), so that its ticks may wait.
+    was_idle: bool,
     /// The number of the heartbeat interval in which this replica last sent heartbeats.
     last_heartbeat: u64,
     wants_turn: bool,
@@ -111,10 +118,7 @@ impl Group {
         if now < self.deadline() || self.disk_status.is_stopped() {
             return;
         }
-        if now >= self.next_tick {
-            self.next_tick = tick_after(now, &self.ctx.tuning);
-            self.tick(now);
-        }
+        self.tick_if_due(now);
         self.campaign_if_due();
         self.widen_read_index_if_due(now);
         self.apply();
@@ -123,6 +127,7 @@ impl Group {
         self.shorten_tail();
         self.fetch_if_needed();
         self.wants_turn = false;
+        self.was_idle = self.is_idle();
     }
 
     /// When the next turn is due. It is already past while inputs await one.
@@ -131,12 +136,59 @@ impl Group {
             _ if self.disk_status.is_stopped() => Instant(u64::MAX),
             _ if self.wants_turn => Instant(0),
             Some(due) => self.next_tick.min(due),
+            None if self.was_idle && self.is_idle() => {
+                let interval = self.ctx.heartbeat_interval().as_nanos() as u64;
+                Instant(self.next_tick.0.next_multiple_of(interval))
+            }
             None => self.next_tick,
         }
     }
 
+    /// Whether the group has a settled leader, and has logged nothing for a while. Its ticks then run
+    /// together once in each heartbeat interval, which spares the thread two wake-ups in three.
+    fn is_idle(&self) -> bool {
+        let ctx = &self.ctx;
+        ctx.age - self.log_end.1 >= IDLE_AFTER
+            && ctx.committed() == self.log_end.0
+            && ctx.last_index() == self.log_end.0
+            && ctx.leader().is_some()
+            && matches!(self.disk_status, DiskStatus::Verified)
+            && self.transfer.transferee().is_none()
+            && !self.is_transferring_leadership()
+            && !self.slow_nodes.hosts_leader(ctx)
+            && (self.leadership.is_some()
+                || ctx.raft.election_elapsed <= 2 * ctx.tuning.heartbeat_ticks)
+    }
+
+    /// Runs the ticks that an idle group has put off. Those that a pause made it miss are skipped,
+    /// so that a pause does not end in an election.
+    fn tick_if_due(&mut self, now: Instant) {
+        if now < self.next_tick {
+            return;
+        }
+        let tuning = &self.ctx.tuning;
+        let missed = ((now - self.next_tick).as_nanos() / tuning.tick.as_nanos()) as usize;
+        let deferred = if self.was_idle { missed.min(tuning.heartbeat_ticks - 1) } else { 0 };
+        self.next_tick = tick_after(now, tuning);
+        let has_just_heard =
+            self.wants_turn && self.leadership.is_none() && self.ctx.raft.election_elapsed == 0;
+        // These only advance the timers, since the owner must get a turn between two of a tick's actions.
+        for _ in 0..deferred {
+            self.ctx.age = self.ctx.age + self.ctx.tuning.tick;
+            self.tick_election();
+            // The leader's message may have come after these ticks were due.
+            if has_just_heard {
+                self.ctx.raft.election_elapsed = 0;
+            }
+        }
+        self.tick(now);
+    }
+
     fn tick(&mut self, now: Instant) {
         self.ctx.age = self.ctx.age + self.ctx.tuning.tick;
+        if self.log_end.0 != self.ctx.last_index() {
+            self.log_end = (self.ctx.last_index(), self.ctx.age);
+        }
         self.applier.tick();
         self.tick_recovery();
         self.announce_incarnations();

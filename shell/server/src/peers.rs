@@ -41,6 +41,8 @@ use crate::net::socket::Socket;
 pub const FIRST_TOKEN: usize = 1 << 30;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A check waits this long for a turn that would happen anyway, such as one for Raft's heartbeats.
+const CHECK_SLACK: Duration = Duration::from_millis(150);
 const MIN_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// A peer that nobody has dialled for this long starts with a clean record.
@@ -288,7 +290,7 @@ impl Peers {
             return Some(Instant(0));
         }
         let gathering = self.to_flush.iter().filter_map(|&key| self.links.get(key));
-        let check = (!self.links.is_empty()).then_some(self.next_check);
+        let check = (!self.links.is_empty()).then_some(self.next_check + CHECK_SLACK);
         gathering.map(|link| link.due(&self.address_book)).chain(check).min()
     }
 

@@ -80,26 +80,26 @@ impl MetricsSampler {
     }
 
     /// Takes a sample if one is due, and returns a report if one is due and has anything to say.
-    /// Unless the worker `has_ticks`, nothing wakes it for the sample, so it is not late.
+    /// The worker is not late before `next_timer`, since nothing else need wake it for the sample.
     pub fn sample(
         &mut self,
         now: Instant,
-        has_ticks: bool,
+        next_timer: Option<Instant>,
         cpu_time: impl FnOnce() -> Duration,
     ) -> Option<NodeMetrics> {
         if self.sampled.is_some_and(|(at, _)| now < next_sample(at)) {
             return None;
         }
         let cpu = cpu_time();
-        let Some(last) = self.sampled.replace((now, cpu)).filter(|_| has_ticks) else {
+        let Some((last, timer)) = self.sampled.replace((now, cpu)).zip(next_timer) else {
             *self = MetricsSampler { reported: (now, cpu), ..MetricsSampler::default() };
-            self.sampled = has_ticks.then_some((now, cpu));
+            self.sampled = next_timer.map(|_| (now, cpu));
             return None;
         };
         let ran_for = |percent, (at, used): (Instant, Duration)| {
             cpu.saturating_sub(used) * 100 >= (now - at) * percent
         };
-        let stall = now - next_sample(last.0);
+        let stall = now - next_sample(last.0).max(timer);
         if stall >= MIN_STALL && ran_for(WORKING_PERCENT, last) {
             self.metrics.working = self.metrics.working.max(stall.into());
         } else if stall >= MIN_STALL {
@@ -184,11 +184,14 @@ impl WorkerSamples {
 mod tests {
     use super::*;
 
+    /// A timer that is always due, as in a busy worker.
+    const TIMER: Option<Instant> = Some(Instant(0));
+
     /// The report of a worker that takes no sample for 300 ms, and runs for `ran` of that time.
     fn after_a_stall(ran: Duration) -> NodeMetrics {
         let mut sampler = MetricsSampler::default();
-        assert_eq!(sampler.sample(Instant(0), true, || Duration::ZERO), None);
-        sampler.sample(Instant(300_000_000), true, || ran).expect("a stall is worth a report")
+        assert_eq!(sampler.sample(Instant(0), TIMER, || Duration::ZERO), None);
+        sampler.sample(Instant(300_000_000), TIMER, || ran).expect("a stall is worth a report")
     }
 
     #[test]
@@ -204,34 +207,34 @@ mod tests {
     #[test]
     fn one_long_write_is_not_hidden_by_many_short_ones() {
         let (mut sampler, mut now) = (MetricsSampler::default(), Instant(0));
-        sampler.sample(now, true, || Duration::ZERO);
+        sampler.sample(now, TIMER, || Duration::ZERO);
         for (write, millis) in (0..).zip([1; 50].into_iter().chain([200])) {
             sampler.timed_write = Some((GroupId(0), write, now));
             now = now + Duration::from_millis(millis);
             sampler.note_appended(GroupId(0), write, now);
         }
-        let metrics = sampler.sample(now, true, || Duration::ZERO).expect("there were writes");
+        let metrics = sampler.sample(now, TIMER, || Duration::ZERO).expect("there were writes");
         assert!(metrics.sync > Some(Duration::from_millis(150).into()), "{metrics:?}");
     }
 
     #[test]
     fn a_write_that_takes_no_measurable_time_is_reported() {
         let mut sampler = MetricsSampler::default();
-        sampler.sample(Instant(0), true, || Duration::ZERO);
+        sampler.sample(Instant(0), TIMER, || Duration::ZERO);
         sampler.timed_write = Some((GroupId(0), 1, Instant(5)));
         sampler.note_appended(GroupId(0), 1, Instant(5));
-        let metrics = sampler.sample(Instant(200_000_000), true, || Duration::ZERO);
+        let metrics = sampler.sample(Instant(200_000_000), TIMER, || Duration::ZERO);
         assert!(metrics.is_some_and(|metrics| metrics.sync.is_some()), "{metrics:?}");
     }
 
     /// What is reported after each peer was sent so many packets, of which so many were repeats.
     fn retransmitted_share(peers: &[(u32, u32)]) -> Option<u32> {
         let mut sampler = MetricsSampler::default();
-        sampler.sample(Instant(0), true, || Duration::ZERO);
+        sampler.sample(Instant(0), TIMER, || Duration::ZERO);
         for (peer, &(sent, retransmitted)) in (1..).zip(peers) {
             sampler.note_packets(NodeId(peer), PacketCount { sent, retransmitted });
         }
-        sampler.sample(Instant(200_000_000), true, || Duration::ZERO)?.retransmitted
+        sampler.sample(Instant(200_000_000), TIMER, || Duration::ZERO)?.retransmitted
     }
 
     #[test]
@@ -245,10 +248,13 @@ mod tests {
     fn an_idle_worker_reports_nothing() {
         let mut sampler = MetricsSampler::default();
         for tick in 0..100 {
-            assert_eq!(sampler.sample(Instant(tick * 50_000_100), true, || Duration::ZERO), None);
+            assert_eq!(sampler.sample(Instant(tick * 50_000_100), TIMER, || Duration::ZERO), None);
         }
         for second in 6..10 {
-            assert_eq!(sampler.sample(Instant(second << 30), false, || Duration::ZERO), None);
+            assert_eq!(sampler.sample(Instant(second << 30), None, || Duration::ZERO), None);
+        }
+        for heartbeat in (100..200).map(|number| Instant(number * 150_000_000)) {
+            assert_eq!(sampler.sample(heartbeat, Some(heartbeat), || Duration::ZERO), None);
         }
     }
 }

@@ -168,6 +168,8 @@ impl Group {
         let group = Group {
             ctx,
             next_tick,
+            log_end: Default::default(),
+            was_idle: false,
             last_heartbeat: 0,
             wants_turn: true,
             writer,

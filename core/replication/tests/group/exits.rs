@@ -1,5 +1,7 @@
 //! Followers that are told of the end of their leader's process do not wait for the election timeout.
 
+use std::time::Duration;
+
 use crate::harness::{Harness, replica};
 
 fn settled(seed: u64) -> Harness {
@@ -31,4 +33,32 @@ fn false_alarms_on_one_follower_depose_nobody() {
         harness.run(30);
     }
     assert_eq!((harness.leader(), harness.report(0).term), (Some(0), term));
+}
+
+#[test]
+fn an_idle_group_wakes_only_for_heartbeats_and_still_replaces_a_silent_leader() {
+    let mut harness = settled(1);
+    harness.run(1000);
+    let interval = harness.tuning.tick * harness.tuning.heartbeat_ticks as u32;
+    for node in (0..3).cycle().take(100) {
+        harness.run(10);
+        assert_eq!(harness.group(node).deadline().0 % interval.as_nanos() as u64, 0);
+    }
+    harness.isolate(0);
+    harness.run(500);
+    assert_eq!((harness.report(1).leader, harness.report(1).term), (Some(replica(0)), 2));
+    harness.within(1000, |harness| harness.leader().is_some_and(|leader| leader != 0));
+}
+
+#[test]
+fn an_idle_leader_gives_its_owner_a_turn_before_it_starts_a_transfer() {
+    let mut harness = settled(1);
+    harness.tuning.warm_up = Duration::ZERO;
+    (0..3).for_each(|node| harness.restart(node));
+    harness.set_target(&[0, 1, 2], Some(0));
+    harness.within(10_000, |harness| harness.leader() == Some(0));
+    harness.run(10_000);
+    harness.transferees_are_ready = false;
+    harness.set_target(&[0, 1, 2], Some(1));
+    harness.within(10_000, |harness| harness.group(0).is_transfer_due());
 }
