@@ -47,6 +47,7 @@ const MAX_PENDING_PEERS: usize = 1024;
 const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
 /// How soon to accept again after running out of file descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// Under a flood a port's queue is never empty, so one pass takes only this many from it.
 const ACCEPTS_PER_PASS: usize = 32;
 
@@ -119,6 +120,22 @@ impl Acceptor {
             )?;
         }
         Ok(())
+    }
+
+    /// Serves only peers until the node `is_ready`, or for `timeout`, and then takes clients too.
+    pub fn take_clients_when(
+        &mut self,
+        node: &Arc<Shared>,
+        timeout: Duration,
+        is_ready: impl Fn() -> bool,
+    ) -> Result<()> {
+        let (deadline, mut deferred) = (Instant::now() + timeout, VecDeque::new());
+        while !self.takes_clients && !is_ready() && Instant::now() < deadline {
+            deferred.extend(self.serve(node, Instant::now() + READINESS_POLL_INTERVAL));
+        }
+        deferred.append(&mut self.notices);
+        self.notices = deferred;
+        self.take_clients()
     }
 
     pub fn mailbox(&self) -> Arc<Mailbox<Notice>> {

@@ -36,6 +36,9 @@ use crate::{
 
 /// How long a node that leads nothing stays, to point other nodes' coordinators at its successors.
 const SHUTDOWN_DELAY: Duration = Duration::from_millis(400);
+/// A restarted node refuses clients until it has heard from its shards' leaders, since they are better
+/// served by another node meanwhile. It waits for no longer than this.
+pub const LEADER_SEARCH_TIMEOUT: Duration = Duration::from_millis(600);
 /// A little over the time within which every request is answered.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(3200);
 
@@ -110,9 +113,12 @@ pub fn run_once(
             "these files have been replaced by an older copy since this machine started"
         );
     }
+    let is_rejoining = !recovered.replicas.is_empty() && !has_moved;
     drop(recovered);
     drivers[0].apply_recovered_state();
-    acceptor.take_clients()?;
+    if !is_rejoining {
+        acceptor.take_clients()?;
+    }
 
     // Run the threads. The scope ends when all of them have exited.
     let watchdog = &TurnWatchdog::default();
@@ -145,10 +151,14 @@ pub fn run_once(
             let thread = std::thread::Builder::new().name("scheduling".into());
             thread.spawn_scoped(scope, monitor).map(|_| monitoring)
         };
-        let ending = started.map(|()| supervise(&shared, acceptor));
+        let ending = started.context("use fewer --threads").and_then(|()| {
+            acceptor
+                .take_clients_when(&shared, LEADER_SEARCH_TIMEOUT, || shared.knows_leaders())?;
+            Ok(supervise(&shared, acceptor))
+        });
         shared.tls_handshaker.send(None);
         shared.broadcast(|| Mail::Exit);
-        ending.context("use fewer --threads")
+        ending
     })
     .inspect(|_| {
         acceptor.forget_workers();

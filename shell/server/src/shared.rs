@@ -55,6 +55,16 @@ impl Shared {
         tallyport_model::Instant(self.started_at.elapsed().as_nanos() as u64)
     }
 
+    /// Whether the node runs replicas, and each had a leader when its worker last reported.
+    pub fn knows_leaders(&self) -> bool {
+        let counts = self.worker_metrics.iter().map(|metrics| {
+            let metrics = metrics.lock().expect("a panic stops the node");
+            (metrics.replicas, metrics.leaderless)
+        });
+        counts.clone().any(|(replicas, _)| replicas > 0)
+            && counts.into_iter().all(|(_, leaderless)| leaderless == 0)
+    }
+
     pub fn mailbox(&self, worker: u16) -> &Mailbox<Mail> {
         &self.mailboxes[usize::from(worker)]
     }

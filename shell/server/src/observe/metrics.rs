@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use tallyport_model::{Blob, GroupId, HashMap, Instant};
 use tallyport_node::{Counters, Latency, Report, ShardCounters, Worker};
 
+use crate::lifecycle::LEADER_SEARCH_TIMEOUT;
+
 const PUBLISH_INTERVAL: Duration = Duration::from_millis(250);
 const RATE_INTERVAL: Duration = Duration::from_secs(1);
 /// How many of the hottest keys are shown, and how much of each.
@@ -72,7 +74,10 @@ impl MetricsPublisher {
         published: &Mutex<WorkerMetrics>,
         now: Instant,
     ) {
-        if now - self.latest.at >= PUBLISH_INTERVAL {
+        // A node that is starting takes clients as soon as these metrics show its leaders.
+        let is_starting = now < Instant(0) + LEADER_SEARCH_TIMEOUT
+            && (self.latest.replicas == 0 || self.latest.leaderless > 0);
+        if is_starting || now - self.latest.at >= PUBLISH_INTERVAL {
             self.read(worker.report(), now);
             published.lock().expect("a panic stops the node").clone_from(&self.latest);
         }
