@@ -163,6 +163,13 @@ pub enum DiskOp {
         /// Which rows to read.
         query: Query,
     },
+    /// The same as a `Load`, for rows that no request is waiting for. It runs in the background.
+    Prefetch {
+        /// The caller's number for this query, which the completion repeats.
+        load: u64,
+        /// Which rows to read.
+        query: Query,
+    },
 
     /// Engine, in order with its writes: takes a snapshot of the group's rows. Answered by
     /// [`DiskCompletion::SnapshotOpened`]. A snapshot is named by its group and its number.

@@ -47,6 +47,8 @@ pub(crate) struct ReplicaSet {
     disk_usage: Arc<DiskUsage>,
     slow_nodes: Vec<NodeId>,
     pub log_budget: LogBudget,
+    /// See [`Worker::take_engine_lag`](crate::Worker::take_engine_lag).
+    pub engine_lags: bool,
 }
 
 /// A running replica, with the scheduler's state for it.
@@ -77,6 +79,7 @@ impl ReplicaSet {
             disk_usage: Arc::default(),
             slow_nodes: Vec::new(),
             log_budget: LogBudget::default(),
+            engine_lags: false,
         }
     }
 
@@ -144,6 +147,7 @@ impl ReplicaSet {
             let slot = self.running.get_mut(&group).expect("only the running are touched");
             slot.touched = false;
             slot.within_budget(&mut self.log_budget, |replica| replica.flush(ctx, quick_load));
+            self.engine_lags |= slot.replica.raft.engine_lags(self.log_budget.is_nearly_spent());
             let deadline = slot.replica.deadline();
             if slot.timer.is_none_or(|timer| deadline < timer) {
                 if let Some(later) = slot.timer.replace(deadline) {

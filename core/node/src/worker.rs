@@ -231,6 +231,12 @@ impl Worker {
         self.ctx.metrics_sampler.note_packets(peer, count);
     }
 
+    /// Whether the engine has lagged, since the last call, so far that a shard will soon have to stop
+    /// committing. The driver may then give it more processor time. Calling it is optional.
+    pub fn take_engine_lag(&mut self) -> bool {
+        std::mem::take(&mut self.replica_set.engine_lags)
+    }
+
     /// Changes what the leaders' caches may hold between them, which at first is `Config::memory`.
     pub fn set_cache_allowance(&mut self, bytes: usize) {
         self.cache_allowance = bytes;

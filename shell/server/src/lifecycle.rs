@@ -26,6 +26,7 @@ use crate::{
     peers::{AddressBook, CopyBudget},
     resources::{
         activity::WorkerActivity,
+        disposer::Disposer,
         memory::{self, MemoryMonitor, Shares},
     },
     shared::Shared,
@@ -76,6 +77,7 @@ pub fn run_once(
         tls_handshaker: tls_handshaker.mailbox(),
         authenticator: Arc::new(Authenticator::start(config, mailboxes.clone())?),
         activity: Arc::new(WorkerActivity::new(config.threads)),
+        disposer: Disposer::start()?,
         console_requests: ConsoleRequests::default(),
         slow_log: Arc::new(SlowLog::new(config.threads)),
         events: EventLog::default(),
@@ -199,7 +201,6 @@ fn supervise(shared: &Arc<Shared>, acceptor: &mut Acceptor) -> Option<Stop> {
                 data_files::delete_quarantined(&shared.config.dir, cluster);
             }
             Some(Notice::Event(event)) => shared.events.record(event),
-            Some(Notice::Dispose(garbage)) => drop(garbage),
             Some(Notice::Terminate | Notice::ClientsClosed) => {}
             None => {
                 let (now, resident) = (Instant::now(), memory::resident().unwrap_or(0));

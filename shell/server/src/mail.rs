@@ -51,8 +51,6 @@ pub enum Notice {
     ClientsClosed,
     /// An event for the log. Writing the log may block, which no worker may do.
     Event(Event),
-    /// A value so large that freeing it would delay a worker.
-    Dispose(Box<dyn std::any::Any + Send>),
 }
 
 /// A connection that the acceptor has admitted.

@@ -22,6 +22,7 @@ use crate::{
     peers::{AddressBook, CopyBudget},
     resources::{
         activity::WorkerActivity,
+        disposer::Disposer,
         memory::{self, Shares},
     },
 };
@@ -38,6 +39,7 @@ pub struct Shared {
     pub tls_handshaker: Arc<Mailbox<Option<PendingClient>>>,
     pub authenticator: Arc<Authenticator>,
     pub activity: Arc<WorkerActivity>,
+    pub disposer: Disposer,
     pub console_requests: ConsoleRequests,
     pub slow_log: Arc<SlowLog>,
     pub events: EventLog,

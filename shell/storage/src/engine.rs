@@ -203,6 +203,16 @@ impl Engine {
         self.total(properties::CURRENT_SUPER_VERSION_NUMBER)
     }
 
+    pub fn compaction_lags(&self) -> bool {
+        let in_level_zero = |family| {
+            self.db
+                .property_int_value_cf(self.family(family), c"rocksdb.num-files-at-level0")
+                .ok()?
+        };
+        let most = Family::ALL.into_iter().filter_map(in_level_zero).max();
+        most.is_some_and(|files| 2 * files >= options::LEVEL_ZERO_LIMIT as u64)
+    }
+
     pub fn size(&self) -> u64 {
         self.total(properties::TOTAL_SST_FILES_SIZE) + self.total(c"rocksdb.total-blob-file-size")
     }

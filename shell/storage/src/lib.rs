@@ -8,6 +8,7 @@
 //! | log writer | `log` | writes all that is queued with one write and one fsync (group commit) |
 //! | engine writer | `engine` | applies checkpoints, and has a second thread that reads snapshots |
 //! | readers, fetchers | `reader` | load the rows that missed the cache, and old log entries |
+//! | prefetcher | `reader` | loads rows that no request is waiting for |
 //! | maintenance | `maintenance` | flushes the engine, trims the log and watches free space |
 //! | reclaimer | `engine::reclaim` | compacts deleted rows away |
 //! | delete scheduler | `delete_scheduler` | frees obsolete files in small steps |
@@ -40,9 +41,8 @@ mod watermarks;
 
 use std::{
     iter::repeat_n,
-    sync::{Arc, Mutex},
+    sync::Arc,
     thread::{self, JoinHandle},
-    time::{Duration, Instant},
 };
 
 use crossbeam_channel::{Sender, unbounded};
@@ -66,14 +66,19 @@ use crate::{
 };
 
 /// The name prefixes of the threads that no request normally waits for.
-pub const BACKGROUND_THREADS: [&str; 6] =
-    ["rocksdb:", "disk-engine", "disk-maint", "disk-reclaimer", "disk-deleter", "disk-fetcher"];
+pub const BACKGROUND_THREADS: [&str; 8] = [
+    "rocksdb:",
+    "disk-engine",
+    "disk-copier",
+    "disk-maint",
+    "disk-reclaimer",
+    "disk-deleter",
+    "disk-fetcher",
+    "disk-prefetch",
+];
 
 /// The name of the thread that writes the log, for which every commit waits.
 pub const LOG_THREAD: &str = "disk-log";
-
-/// The name of the threads that load the rows for which requests are waiting.
-pub const READER_THREAD: &str = "disk-reader";
 
 /// An open data directory. Dropping it finishes the queued writes and flushes the engine.
 pub struct Disk {
@@ -83,6 +88,8 @@ pub struct Disk {
     reads: Producer<(Requester, reader::Job)>,
     /// Fetches have their own threads, since raft-engine keeps a whole write in memory for each thread.
     fetches: Producer<(Requester, reader::Job)>,
+    /// These have a single thread, since several would crowd the log's thread off its core.
+    prefetches: Producer<(Requester, reader::Job)>,
     _stop_background: Sender<()>,
     _threads: Threads,
     shared: Arc<Shared>,
@@ -109,8 +116,6 @@ struct Shared {
     config: Config,
     log: Log,
     engine: Engine,
-    /// When the checkpoint that the engine is working on was queued.
-    checkpoint_queued_at: Mutex<Option<Instant>>,
     space: Arc<Space>,
     notifier: Arc<Notifier>,
     /// An error says why there is none.
@@ -127,10 +132,22 @@ impl Shared {
 
     /// Reports how a read went. Damage that a read meets stops only the replica that asked.
     fn answer_read(&self, requester: Requester, result: Result<DiskCompletion, DiskError>) {
+        self.notifier.notify(self.read_event(requester, result));
+    }
+
+    /// The event that reports a read, unless its failure has stopped the whole disk.
+    fn read_event(
+        &self,
+        requester: Requester,
+        result: Result<DiskCompletion, DiskError>,
+    ) -> Option<DiskEvent> {
         match result {
-            Ok(done) => self.notifier.notify([requester.answer(done)]),
-            Err(error @ DiskError::Failed(_)) => self.fail(error),
-            Err(damage) => self.notifier.notify([damage.into_event(requester.group)]),
+            Ok(done) => Some(requester.answer(done)),
+            Err(error @ DiskError::Failed(_)) => {
+                self.fail(error);
+                None
+            }
+            Err(damage) => Some(damage.into_event(requester.group)),
         }
     }
 }
@@ -167,6 +184,7 @@ impl Disk {
         let (engine_jobs, engine_queue) = unbounded();
         let (reads, read_queue) = queue::new();
         let (fetches, fetch_queue) = queue::new();
+        let (prefetches, prefetch_queue) = queue::new();
         let (_stop_background, stop) = unbounded();
         let (maintenance_tasks, maintenance_queue) = unbounded();
         let log_maintenance_tasks = maintenance_tasks.clone();
@@ -187,6 +205,7 @@ impl Disk {
         let dir = config.dir.join(layout::ENGINE);
         threads
             .spawn("deleter", move |shared| delete_scheduler::run(&dir, &shared.space, &stop))?;
+        threads.spawn("prefetch", move |shared| reader::run_in_batches(shared, &prefetch_queue))?;
         let readers = repeat_n(("reader", read_queue), config.readers.max(1));
         for (name, queue) in readers.chain(repeat_n(("fetcher", fetch_queue), config.fetchers())) {
             threads.spawn(name, move |shared| reader::run(shared, &queue))?;
@@ -197,6 +216,7 @@ impl Disk {
                 engine_jobs,
                 reads,
                 fetches,
+                prefetches,
                 _stop_background,
                 _threads: threads,
                 shared,
@@ -235,13 +255,14 @@ impl Disk {
             DiskOp::Load { load, query } => {
                 return self.reads.push((requester, reader::Job::Load { load, query }));
             }
+            DiskOp::Prefetch { load, query } => {
+                return self.prefetches.push((requester, reader::Job::Load { load, query }));
+            }
             DiskOp::Fetch { fetch, first, last, max_bytes } => {
                 let job = reader::Job::Fetch { fetch, range: first..=last, max_bytes };
                 return self.fetches.push((requester, job));
             }
-            DiskOp::Checkpoint { bodies, applied } => {
-                Job::Checkpoint { bodies, applied, queued_at: Instant::now() }
-            }
+            DiskOp::Checkpoint { bodies, applied } => Job::Checkpoint { bodies, applied },
             DiskOp::OpenSnapshot { snapshot } => Job::OpenSnapshot { snapshot },
             DiskOp::ReadSnapshot { snapshot, after, max_bytes } => {
                 Job::ReadSnapshot { snapshot, after, max_bytes }
@@ -267,10 +288,9 @@ impl Disk {
         self.shared.engine.try_load(group, query)
     }
 
-    /// How long the oldest unfinished checkpoint has waited.
-    pub fn engine_lag(&self) -> Duration {
-        let queued_at = *self.shared.checkpoint_queued_at.lock().expect("not poisoned");
-        queued_at.map_or(Duration::ZERO, |queued_at| queued_at.elapsed())
+    /// Whether compaction is halfway to being so far behind that the engine's writes must wait.
+    pub fn compaction_lags(&self) -> bool {
+        self.shared.engine.compaction_lags()
     }
 
     /// Why no evidence is kept for this disk, if none is. Every start must then ask the other nodes.

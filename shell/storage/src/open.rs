@@ -69,16 +69,7 @@ pub(crate) fn recover(
         ..Recovered::default()
     };
     Ok((
-        Shared {
-            config: config.clone(),
-            log,
-            engine,
-            checkpoint_queued_at: Default::default(),
-            space,
-            notifier,
-            evidence,
-            directory,
-        },
+        Shared { config: config.clone(), log, engine, space, notifier, evidence, directory },
         writer,
         recovered,
     ))

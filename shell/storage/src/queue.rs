@@ -63,6 +63,12 @@ impl<T> Queue<T> {
         self.lock().jobs.pop_front()
     }
 
+    /// Takes the oldest jobs, without waiting for any.
+    pub fn take_at_most(&self, count: usize) -> Vec<T> {
+        let jobs = &mut self.lock().jobs;
+        jobs.drain(..count.min(jobs.len())).collect()
+    }
+
     fn lock(&self) -> MutexGuard<'_, State<T>> {
         self.state.lock().expect("not poisoned")
     }

@@ -149,7 +149,10 @@ impl Disk {
             DiskOp::Append(_) => {
                 self.queue_for_log(DiskRequest::Replica { group, replica, work }, now)
             }
-            DiskOp::Fetch { .. } | DiskOp::Load { .. } | DiskOp::ReadSnapshot { .. } => {
+            DiskOp::Fetch { .. }
+            | DiskOp::Load { .. }
+            | DiskOp::Prefetch { .. }
+            | DiskOp::ReadSnapshot { .. } => {
                 self.queue_read(Read::Asked(group, replica, work), now);
             }
             _ => {
@@ -374,7 +377,7 @@ impl Disk {
                 fetch,
                 entries: self.contents.log.fetch(group, first, last, max_bytes),
             },
-            DiskOp::Load { load, query } => {
+            DiskOp::Load { load, query } | DiskOp::Prefetch { load, query } => {
                 DiskCompletion::Loaded { load, rows: self.load(group, &query) }
             }
             DiskOp::ReadSnapshot { snapshot, after, max_bytes } => {

@@ -141,7 +141,9 @@ impl LeaderState {
             let shard::Effect::Load { load, query } = effect else {
                 unreachable!("a standby only loads")
             };
-            self.load_from_disk(LoadPurpose::Leader(load), query, ctx);
+            self.last_load += 1;
+            self.loads.insert(self.last_load, LoadPurpose::Leader(load));
+            self.submit_to_disk(DiskOp::Prefetch { load: self.last_load, query }, ctx);
         }
     }
 

@@ -19,6 +19,10 @@ impl LogBudget {
         self.used
     }
 
+    pub fn is_nearly_spent(&self) -> bool {
+        self.used > self.limit / 4 * 3
+    }
+
     /// Tells a replica, before it does anything, whether there is memory to spare.
     pub fn constrain(&self, replica: &mut Replica) {
         replica.raft.constrain((self.used > self.limit).then_some(self.share));

@@ -207,6 +207,17 @@ impl Group {
         self.memory_limit.is_keeping_up(&self.ctx, &self.writer, &self.applier)
     }
 
+    /// Whether the engine is slow, and this replica is nearing a limit that would hold it up: on its
+    /// backlog, on a checkpoint's time, or on the memory that the owner says `is_short`. A shard with a
+    /// hot key fills its backlog in a second, so a quarter of that is already near.
+    pub fn engine_lags(&self, is_short: bool) -> bool {
+        let (wait, tuning) = (self.applier.longest_wait(self.ctx.age), &self.ctx.tuning);
+        wait >= tuning.checkpoint_interval
+            && (is_short
+                || 4 * self.applier.unstored_bytes() >= self.memory_limit.backlog_limit(&self.ctx)
+                || 2 * wait >= tuning.engine_stall_timeout)
+    }
+
     /// Says whether the disk has only its reserve left.
     pub fn set_disk_full(&mut self, full: bool) {
         self.disk_space.is_full = full;

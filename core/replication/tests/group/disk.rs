@@ -127,7 +127,10 @@ impl Disk {
                 self.flushed = self.engine.clone();
                 return Some(DiskCompletion::Installed { index });
             }
-            DiskOp::Load { .. } | DiskOp::LoadSnapshot { .. } | DiskOp::Drop => {
+            DiskOp::Load { .. }
+            | DiskOp::Prefetch { .. }
+            | DiskOp::LoadSnapshot { .. }
+            | DiskOp::Drop => {
                 unreachable!("a running group asks for none of these")
             }
         }

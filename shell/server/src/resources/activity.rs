@@ -5,17 +5,25 @@ use std::{
     time::Duration,
 };
 
-/// The workers' total working time, and whether they are pinned to cores.
+/// The workers' total working time, and a flag in each direction.
 pub struct WorkerActivity {
     count: usize,
     working_nanos: AtomicU64,
-    pub are_pinned: AtomicBool,
+    /// Whether each worker has a core to itself, and enough work to be worth polling for.
+    pub may_poll: AtomicBool,
+    /// Whether a worker has found the engine lagging since the monitor last looked.
+    pub engine_lags: AtomicBool,
 }
 
 #[cfg_attr(not(target_os = "linux"), expect(dead_code))]
 impl WorkerActivity {
     pub fn new(workers: u16) -> WorkerActivity {
-        WorkerActivity { count: workers.into(), working_nanos: 0.into(), are_pinned: false.into() }
+        WorkerActivity {
+            count: workers.into(),
+            working_nanos: 0.into(),
+            may_poll: false.into(),
+            engine_lags: false.into(),
+        }
     }
 
     pub fn count(&self) -> usize {

@@ -3,16 +3,19 @@
 //! A request passes through several workers and two logs, so its latency is mostly the time that
 //! those threads wait for a core. A busy node that has its cores to itself therefore *pins* each
 //! worker to a core, and keeps the log's thread and the engine's threads on the remaining ones.
-//! Pinned workers [poll](crate::worker::pacing) instead of sleeping. Both would harm a neighbour and waste a
-//! quota, so the monitor measures who is using the cores, and undoes them within a second.
+//! Pinned workers that are busy enough [poll](crate::worker::pacing) instead of sleeping. Both would
+//! harm a neighbour and waste a quota, so the monitor measures who is using the cores, and undoes
+//! them within a second.
 //!
 //! The engine's threads must also give way to the log's. Linux's *idle* class does that best, but a
 //! thread in it starves on a busy machine. So they are in it only while some time is left for them,
 //! and only if the process has the right to take them out again.
 //!
-//! Flushes and compactions come in bursts, which can fill the remaining cores for seconds. An engine
-//! that lags would soon stop its shards from committing, so until it has caught up its threads may
-//! run on every core, and leave the idle class.
+//! Flushes and compactions come in bursts, which can fill the remaining cores for seconds. When the
+//! engine lags so far that a shard would soon stop committing, its threads may run on every core, and
+//! leave the idle class. That lengthens the tail of reads, so it waits until then. Meanwhile the
+//! workers sleep between turns: a thread that wakes usually preempts the engine's, whereas one that
+//! has yielded waits for the scheduler's next tick, which may be 4 ms away.
 
 mod cores;
 mod threads;
@@ -39,8 +42,11 @@ const LEAST_BUSY: f64 = 0.05;
 /// The cores' worth that must be left for threads in the idle class. To enter it takes twice as much.
 const LEAST_SPARE: f64 = 0.2;
 /// Workers are pinned once they work for this share of the time, and until they work for the second.
-const PIN_AT_UTILIZATION: f64 = 0.45;
-const UNPIN_AT_UTILIZATION: f64 = 0.3;
+const PIN_AT_UTILIZATION: f64 = 0.15;
+const UNPIN_AT_UTILIZATION: f64 = 0.08;
+/// The same for polling, which takes the whole of each worker's core.
+const POLL_AT_UTILIZATION: f64 = 0.45;
+const STOP_POLLING_AT_UTILIZATION: f64 = 0.3;
 /// The cores are the node's own while all else takes less than this fraction of what the node takes.
 /// That leaves room for the kernel's work on the node's behalf. Two nodes cannot both pass this test.
 const OTHERS_SHARE_MAX: f64 = 0.2;
@@ -49,8 +55,7 @@ const OTHERS_SHARE_MAX: f64 = 0.2;
 const OTHERS_CORES_MAX: f64 = 0.6;
 /// Pinning changes only after this many looks in a row have called for it.
 const LOOKS_TO_CHANGE: u32 = 3;
-/// The engine lags once a checkpoint has waited this long, and for the second time afterwards.
-const ENGINE_LAG_MAX: Duration = Duration::from_millis(400);
+/// The engine counts as lagging for this long after the last sign of it.
 const CATCH_UP_TIME: Duration = Duration::from_secs(1);
 
 /// How the node's cores were used since the last look, in cores.
@@ -73,6 +78,11 @@ impl Usage {
             && self.others < (self.own * OTHERS_SHARE_MAX).min(OTHERS_CORES_MAX)
     }
 
+    fn calls_for_polling(&self, is_polling: bool) -> bool {
+        self.utilization
+            >= if is_polling { STOP_POLLING_AT_UTILIZATION } else { POLL_AT_UTILIZATION }
+    }
+
     /// What the engine's threads take at ordinary priority was not spare: they may have had to
     /// compete for it.
     fn allows_idle_class(&self, is_in_it: bool) -> bool {
@@ -87,26 +97,30 @@ impl Usage {
 pub fn monitor(workers: &WorkerActivity, disk: &Disk, may_pin: bool, stop: &Receiver<()>) {
     let rest = |time| stop.recv_timeout(time) == Err(RecvTimeoutError::Timeout);
     // Threads name themselves as they start.
-    if !rest(IDLE_INTERVAL) {
+    if !rest(BUSY_INTERVAL) {
         return;
     }
     let mut threads = Threads::default();
     let may_use_idle_class = threads::may_leave_idle_class();
-    let (mut metrics, mut pinning) = (UsageMeter::default(), Debounced::default());
-    let (mut interval, mut lags_until) = (IDLE_INTERVAL, Instant::now());
+    let (mut pinning, mut polling) = (Debounced::default(), Debounced::default());
+    let (mut interval, mut lags_until) = (BUSY_INTERVAL, Instant::now());
+    let mut meter = UsageMeter::default();
+    meter.read(workers, &mut threads);
     while rest(interval) {
-        let busy = metrics.read(workers, &mut threads);
+        let busy = meter.read(workers, &mut threads);
         interval = if busy.is_some() { BUSY_INTERVAL } else { IDLE_INTERVAL };
+        if workers.engine_lags.swap(false, Relaxed) || busy.is_some() && disk.compaction_lags() {
+            lags_until = Instant::now() + CATCH_UP_TIME;
+        }
+        let engine_lags = Instant::now() < lags_until;
+
         let (cores, usage) = busy.unwrap_or_default();
         let is_possible = may_pin && cores.can_dedicate(workers.count());
         let pins = pinning.update(is_possible && usage.calls_for_pinning(pinning.value));
         let pins = pins && is_possible;
+        let polls = polling.update(usage.calls_for_polling(polling.value));
         threads.place(pins.then_some(&cores), workers.count());
-        workers.are_pinned.store(pins, Relaxed);
-        if disk.engine_lag() > ENGINE_LAG_MAX {
-            lags_until = Instant::now() + CATCH_UP_TIME;
-        }
-        let engine_lags = Instant::now() < lags_until;
+        workers.may_poll.store(pins && polls && !engine_lags, Relaxed);
         threads.share_workers_cores(engine_lags);
         let yields = !engine_lags && usage.allows_idle_class(threads.are_in_idle_class());
         threads.set_idle_class(may_use_idle_class && yields);
@@ -191,7 +205,8 @@ mod tests {
             assert!(!Usage { others: 3.0, idle: 26.0, ..alone }.calls_for_pinning(is_pinned));
             assert!(!Usage { own: 6.2, others: 0.8, ..alone }.calls_for_pinning(is_pinned));
             // Polling keeps the cores busy, but is not work.
-            assert!(!Usage { utilization: 0.1, ..alone }.calls_for_pinning(is_pinned));
+            assert!(!Usage { utilization: 0.05, ..alone }.calls_for_pinning(is_pinned));
+            assert!(!Usage { utilization: 0.1, ..alone }.calls_for_polling(is_pinned));
         }
     }
 

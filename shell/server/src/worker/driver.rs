@@ -5,7 +5,12 @@
 //! more each turn holds and the less each request costs. Mail between siblings needs neither, and
 //! most requests cross from one to another twice, so it is exchanged at every stage of a turn.
 
-use std::{collections::hash_map::Entry, io, sync::Arc, time::Duration};
+use std::{
+    collections::hash_map::Entry,
+    io,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use mio::Events;
 use tallyport_model::{
@@ -143,6 +148,9 @@ impl Driver {
             self.intake.end_turn(ended - now, refusing);
             // Starting less work would not shorten the time that refusals take, so it is not pressure.
             self.worker.end_turn(now, now + (ended - now).saturating_sub(refusing));
+            if self.worker.take_engine_lag() {
+                self.dispatcher.node.activity.engine_lags.store(true, Relaxed);
+            }
             self.pacer.end_turn(now, ended);
         }
     }
@@ -394,7 +402,7 @@ impl Dispatcher {
                 clients.enforce(self.node.authenticator.policy());
                 self.update_addresses(map);
             }
-            Effect::Dispose(garbage) => self.node.acceptor.send(Notice::Dispose(garbage)),
+            Effect::Dispose(garbage) => self.node.disposer.dispose(garbage),
             Effect::Event(event) => self.node.acceptor.send(Notice::Event(event)),
             Effect::DeleteQuarantined(id) => self.node.acceptor.send(Notice::DeleteQuarantined(id)),
             Effect::Delivered(_) => unreachable!("no echo was asked for"),

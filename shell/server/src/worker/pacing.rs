@@ -97,7 +97,7 @@ impl Pacer {
         let window = ended - self.window_began;
         if window >= SAMPLE_INTERVAL {
             self.is_busy = TURN_INTERVAL * self.inputs >= window * BUSY_INPUTS;
-            self.polls = self.activity.are_pinned.load(Relaxed);
+            self.polls = self.activity.may_poll.load(Relaxed);
             self.activity.add_working_time(self.worked);
             (self.window_began, self.inputs, self.worked) = (ended, 0, Duration::ZERO);
         }
@@ -131,7 +131,7 @@ mod tests {
         let (mut pacer, for_ever) = (Pacer::new(activity.clone()), Duration::MAX);
         pacer.end_turn(Instant(0), Instant(0) + SAMPLE_INTERVAL);
         assert!(!pacer.poll(for_ever, || unreachable!()));
-        activity.are_pinned.store(true, Relaxed);
+        activity.may_poll.store(true, Relaxed);
         pacer.end_turn(Instant(0) + SAMPLE_INTERVAL, Instant(0) + 2 * SAMPLE_INTERVAL);
         assert!(pacer.poll(for_ever, || true));
         assert!(!pacer.poll(for_ever, || false));

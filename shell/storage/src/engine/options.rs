@@ -21,7 +21,7 @@ const BLOB_BYTES: u64 = 1024;
 /// A hash of a few kilobytes usually lies in one block of this size, and so takes one read.
 const CONTENTS_BLOCK_BYTES: usize = 8 << 10;
 /// With this many files in level 0, writes wait for a compaction.
-const LEVEL_ZERO_LIMIT: i32 = 24;
+pub const LEVEL_ZERO_LIMIT: i32 = 24;
 
 pub fn cache(config: &Config) -> Cache {
     // This kind takes no lock on a hit. Zero lets it size its own table as it fills.

@@ -1,6 +1,6 @@
 //! The engine's writer is the only thread that changes rows, so it orders each group's writes and snapshots.
 
-use std::{sync::Arc, thread, time::Instant};
+use std::{sync::Arc, thread};
 
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, unbounded};
@@ -19,7 +19,7 @@ const JOBS_PER_BATCH: usize = 16;
 
 /// The engine's share of [`DiskOp`](tallyport_model::disk::DiskOp).
 pub(crate) enum Job {
-    Checkpoint { bodies: Vec<Bytes>, applied: Applied, queued_at: Instant },
+    Checkpoint { bodies: Vec<Bytes>, applied: Applied },
     OpenSnapshot { snapshot: u64 },
     ReadSnapshot { snapshot: u64, after: Option<Blob>, max_bytes: usize },
     LoadSnapshot { snapshot: u64, load: u64, query: Query },
@@ -72,9 +72,6 @@ pub(crate) fn write(
                 }
             }
             shared.notifier.notify(writer.events.drain(..));
-            if jobs.is_empty() {
-                *shared.checkpoint_queued_at.lock().expect("not poisoned") = None;
-            }
         }
     });
 }
@@ -99,8 +96,7 @@ impl Writer<'_> {
     fn perform(&mut self, requester: Requester, job: Job) -> Result<(), DiskError> {
         let (engine, group) = (&self.shared.engine, requester.group);
         let _activity = match &job {
-            Job::Checkpoint { applied, queued_at, .. } => {
-                *self.shared.checkpoint_queued_at.lock().expect("not poisoned") = Some(*queued_at);
+            Job::Checkpoint { applied, .. } => {
                 Some(activity::enter_replica(group, applied.position.index))
             }
             _ => None,

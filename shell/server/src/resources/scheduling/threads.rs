@@ -8,13 +8,14 @@ use rustix::{
     process::{Pid, getpriority_process, setpriority_process},
     thread::{CpuSet, sched_setaffinity},
 };
-use tallyport_storage::{BACKGROUND_THREADS, LOG_THREAD, READER_THREAD};
+use tallyport_storage::{BACKGROUND_THREADS, LOG_THREAD};
 
 use super::Cores;
+use crate::resources::disposer;
 
-/// The time slice of the threads that requests wait for. Since Linux 6.12, a thread that wakes may
-/// preempt one whose slice is longer, and a reader soon gives back a core that it took from a worker.
-const SHORT_SLICE: Duration = Duration::from_micros(100);
+/// The time slice that the log's thread asks for. Since Linux 6.12, a thread that wakes may preempt
+/// one whose slice is longer.
+const LOG_SLICE: Duration = Duration::from_micros(100);
 /// Linux preempts only for a thread that has had less than its share of the core, so the log's
 /// share must be large. At this niceness the engine still gets a tenth of a busy core.
 const BACKGROUND_NICENESS: i32 = 10;
@@ -23,21 +24,20 @@ const BACKGROUND_NICENESS: i32 = 10;
 enum Role {
     Worker(usize),
     Log,
-    /// Readers are never pinned, since a burst of loads may need every core.
-    Reader,
     Background,
-    /// It holds locks that workers need, so it keeps its priority.
+    /// These threads hold the allocator's locks, which workers need, so they keep their priority.
     Allocator,
 }
 
 impl Role {
-    /// The other threads are left as they are.
+    /// The other threads are never pinned. The disk's readers, above all, may need every core.
     fn of(name: &str) -> Option<Role> {
         match name.strip_prefix("worker-") {
             Some(index) => index.parse().ok().map(Role::Worker),
-            None if name.starts_with("jemalloc") => Some(Role::Allocator),
+            None if name.starts_with("jemalloc") || name == disposer::THREAD => {
+                Some(Role::Allocator)
+            }
             None if name == LOG_THREAD => Some(Role::Log),
-            None if name == READER_THREAD => Some(Role::Reader),
             None => {
                 BACKGROUND_THREADS.iter().any(|it| name.starts_with(it)).then_some(Role::Background)
             }
@@ -62,11 +62,7 @@ impl Threads {
     pub fn background_time(&mut self) -> Option<Duration> {
         if self.found.is_empty() {
             self.found = find();
-            for &(thread, role) in &self.found {
-                if matches!(role, Role::Worker(_) | Role::Log | Role::Reader) {
-                    set_slice(thread, SHORT_SLICE);
-                }
-            }
+            self.with_role(Role::Log).for_each(|log| set_slice(log, LOG_SLICE));
         }
         let of_thread = |thread: Pid| {
             let path = format!("/proc/self/task/{}/schedstat", thread.as_raw_pid());
@@ -95,7 +91,6 @@ impl Threads {
             match role {
                 Role::Worker(index) => confine(thread, &dedicated[index..=index]),
                 Role::Log | Role::Background | Role::Allocator => confine(thread, rest),
-                Role::Reader => {}
             }
         }
         // This cannot be undone without a privilege, so it waits until the cores prove to be ours.
