@@ -1,6 +1,6 @@
 # Pinned snapshots, backup and restore
 
-**Conclusion.** A long-lived snapshot is an engine snapshot and a small patch, so it takes no growing memory and slows no transaction. A change of leader still loses it, and a backup then starts again.
+**Conclusion.** A long-lived snapshot is an engine snapshot and a small patch, so it takes no growing memory and slows no transaction. A change of leader still loses it, so a backup [no longer depends on one](continuous-backup.md).
 The simulator has [since learnt to restore backups](larger-workloads.md).
 
 ## The problem

@@ -71,10 +71,7 @@ impl Task {
             Request::KeyScanPinned(pin, scope) => {
                 Task::KeyScan(KeyScanTask::new(scope, Some(pin), shards))
             }
-            Request::Pin => Task::Broadcast(Broadcast::pin(shards, Vec::new()).into()),
-            Request::PinPartial { without } => {
-                Task::Broadcast(Broadcast::pin(shards, without).into())
-            }
+            Request::Pin => Task::Broadcast(Broadcast::pin(shards).into()),
             Request::ReadPinned(pin, steps) => {
                 Task::Broadcast(Broadcast::read(pin, steps, shards).into())
             }

@@ -9,6 +9,7 @@
 
 #![warn(missing_docs)]
 
+pub mod backup;
 pub mod codec;
 mod diagnostics;
 pub mod disk;

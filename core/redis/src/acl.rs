@@ -185,7 +185,7 @@ impl Access {
             // Pins are few, and backups need them.
             Request::Pin => Err(login.lacks("pin a snapshot of all keys")),
             Request::Unpin(_) | Request::Outages => Ok(()),
-            Request::Control { .. } | Request::PinPartial { .. } => self.require_admin(),
+            Request::Control { .. } => self.require_admin(),
             Request::History(request) => match &**request {
                 HistoryRequest::Configure(_) => self.require_admin(),
                 // The reply leaves out the other keys that the user may not read.

@@ -215,10 +215,7 @@ fn confine(request: Request, pin: Pin) -> Result<Request> {
     match request {
         Request::Read(steps) => Ok(Request::ReadPinned(pin, steps)),
         Request::KeyScan(scope) => Ok(Request::KeyScanPinned(pin, scope)),
-        Request::Control {
-            control: ControlRequest::Export(..) | ControlRequest::Retain(None),
-            ..
-        } => Ok(request),
+        Request::Control { control: ControlRequest::Retain(None), .. } => Ok(request),
         _ => Err("ERR only keys can be read inside a snapshot; send SNAPSHOT END first".into()),
     }
 }

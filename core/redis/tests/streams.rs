@@ -102,7 +102,6 @@ impl Harness {
             Request::Abort { fault, .. } => Answer::Final(Outcome::Aborted(*fault)),
             Request::Outcome { .. } => Answer::Unknown,
             Request::Pin
-            | Request::PinPartial { .. }
             | Request::Unpin(_)
             | Request::ReadPinned(..)
             | Request::KeyScanPinned(..)

@@ -12,9 +12,11 @@
 //! | [`queries`] | serving requests, and the resolved timestamp |
 //! | [`scan`], [`seek`], [`key_walk`] | reading by position, by wall time and by key |
 //! | [`gc`] | deleting pages after the retention period |
+//! | [`leases`] | recording and keeping changes for a backup |
 
 mod gc;
 mod key_walk;
+mod leases;
 mod pages;
 mod queries;
 mod record;
@@ -31,7 +33,7 @@ use tallyport_model::{
 };
 
 pub use self::record::{MAX_OLD_VALUE_BYTES, Origin, recorded_bytes};
-use self::{gc::Gc, pages::Pages, queries::Queries};
+use self::{gc::Gc, leases::Leases, pages::Pages, queries::Queries};
 use crate::{Leader, outbox::Outbox, row_keys};
 
 /// The part of the state that is logged. See [`HistoryStatus`] for most of the fields.
@@ -48,6 +50,7 @@ struct Settings {
     rebuilt_in: u64,
     /// No page is in an earlier bucket. With `None`, there are no pages at all.
     first_bucket: Option<TimeBucket>,
+    leases: Leases,
 }
 
 pub struct History {
@@ -75,6 +78,12 @@ impl History {
         self.settings.retain_seconds > 0
     }
 
+    /// Whether changes are recorded, for history or only for a backup.
+    #[inline]
+    pub fn is_recording(&self) -> bool {
+        self.is_on() || !self.settings.leases.is_empty()
+    }
+
     #[inline]
     pub fn deadline(&self) -> Option<Instant> {
         self.settings.first_bucket?;
@@ -91,6 +100,7 @@ impl History {
             complete_after: complete_after.max(kept_after),
             complete_since: self.settings.complete_since.max(retained_since),
             is_interrupted,
+            rebuilt_in: self.settings.rebuilt_in,
             clock: clock.reading(),
         }
     }
@@ -105,7 +115,7 @@ impl History {
 
     /// Makes history begin after all that has been written, because some of that has no record.
     pub fn restart(&mut self, clock: &Clock, outbox: &mut Outbox) {
-        if self.is_on() {
+        if self.is_recording() {
             self.truncate(clock.reading(), clock.wall(), outbox);
         }
     }
@@ -114,7 +124,8 @@ impl History {
 impl Leader {
     /// Turns history on or off, or changes its retention period.
     fn configure_history(&mut self, request_id: RequestId, seconds: u32, clock: &mut Clock) {
-        let (was_on, settings) = (self.history.is_on(), &mut self.history.settings);
+        let (was_on, was_recording) = (self.history.is_on(), self.history.is_recording());
+        let settings = &mut self.history.settings;
         // The reply carries this clock, so a command that seemed earlier is later when sent again.
         clock.observe(settings.set_by.issued_at);
         if request_id <= settings.set_by {
@@ -124,19 +135,29 @@ impl Leader {
         if std::mem::take(&mut settings.is_interrupted) {
             (settings.complete_after, settings.complete_since) = (clock.reading(), clock.wall());
         }
-        if was_on != (seconds > 0) {
-            // Every commit that has been applied here is below this.
-            settings.kept_after = clock.issue();
-        }
         if !was_on && seconds > 0 {
-            settings.first_bucket.get_or_insert(TimeBucket::of(clock.reading()));
+            settings.complete_after = clock.reading();
             if self.txn_records.marks().highest_commit > Timestamp(0) {
                 settings.complete_since = clock.wall();
             }
         }
-        self.outbox.put(row_keys::HISTORY, settings);
-        self.cache.records_history = self.history.is_on();
+        self.log_history_settings(was_recording, clock);
         self.history.gc.expedite();
+    }
+
+    /// Logs a change to the settings, which may start or stop the recording.
+    fn log_history_settings(&mut self, was_recording: bool, clock: &mut Clock) {
+        let (is_recording, settings) = (self.history.is_recording(), &mut self.history.settings);
+        if was_recording != is_recording {
+            // Every commit that has been applied here is below this.
+            settings.kept_after = clock.issue();
+            self.history.gc.expedite();
+        }
+        if is_recording {
+            settings.first_bucket.get_or_insert(TimeBucket::of(clock.reading()));
+        }
+        self.outbox.put(row_keys::HISTORY, settings);
+        self.cache.records_history = is_recording;
     }
 
     /// Tells the leader that its shard was rebuilt from one replica in this term. It may have lost
@@ -153,8 +174,9 @@ impl Leader {
 
     /// Does what is due for queries and for the retention period.
     #[inline]
-    pub(crate) fn tick_history(&mut self, clock: &Clock) {
+    pub(crate) fn tick_history(&mut self, clock: &mut Clock) {
         if self.history.deadline().is_some_and(|due| due <= clock.now()) {
+            self.expire_history_leases(clock);
             self.resume_history_queries(clock);
             self.poll_history_gc(clock);
         }

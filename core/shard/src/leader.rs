@@ -165,7 +165,7 @@ impl Leader {
             };
             recovered.map_err(|error| error.in_row(name))?;
         }
-        leader.cache.records_history = leader.history.is_on();
+        leader.cache.records_history = leader.history.is_recording();
         if followed > BatchId::NONE {
             // Once its first batch is stored, so is all that it inherited. The first reads would
             // need one anyway, for the read-timestamp bound.

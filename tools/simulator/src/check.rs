@@ -63,6 +63,7 @@ pub fn check(history: &History) -> Verdict {
     }
     replay.check_pipeline_order()?;
     replay.check_feed()?;
+    history.restored_states.iter().try_for_each(|state| replay.check_restored(state))?;
     strict::check(&history.calls, replay.events)
 }
 

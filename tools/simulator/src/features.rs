@@ -34,6 +34,8 @@ pub struct Features {
     pub history: bool,
     /// Operators also turn it off and on, and set a retention period of a second.
     pub history_changes: bool,
+    /// A continuous backup is taken during the storms.
+    pub backup: bool,
     /// Which [thresholds](tallyport_model::Threshold) are small.
     pub small_thresholds: u64,
 }
@@ -58,6 +60,7 @@ impl Features {
             overload: !large_values && rng.chance(0.15),
             history,
             history_changes: history && some.is_multiple_of(3),
+            backup: some % 7 < 4,
             small_thresholds: if large_values { 0 } else { rng.pick(&[0, some, some, u64::MAX]) },
         }
     }
@@ -91,6 +94,7 @@ impl Features {
             (self.overload, "feature: overload"),
             (self.history, "feature: history"),
             (self.history_changes, "feature: history changes"),
+            (self.backup, "feature: backup"),
             (self.small_thresholds != 0, "feature: small thresholds"),
         ];
         features

@@ -13,6 +13,7 @@ use tallyport_model::{
 };
 
 use crate::{
+    backup::RestoredState,
     rng::Time,
     setup::Setup,
     statement::{Reply, Statement},
@@ -113,6 +114,8 @@ pub struct History {
     pub judged: usize,
     /// When the last reading of the whole change feed began.
     pub feed_audited: Time,
+    /// What a backup would have restored, at several moments.
+    pub restored_states: Vec<RestoredState>,
     attempts: HashMap<Attempt, usize>,
     commits: BTreeMap<(Timestamp, Attempt), Time>,
     /// The most that any worker's clock has shown, and what that was at each answer.
@@ -157,6 +160,7 @@ impl History {
         self.commits.retain(|&(committed, _), _| committed <= at);
         self.elections.clear();
         self.has_steady_clocks = false;
+        self.restored_states.clear();
         (self.judged, self.shards, self.skew) = (self.calls.len(), shards, self.skew.max(skew));
     }
 

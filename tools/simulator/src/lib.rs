@@ -14,8 +14,9 @@
 //! | `fault_kinds`, `faults` | the faults that are injected, at random or one at a time |
 //! | `history`, `check`, `feed_audit`, `budgets`, `promise` | what clients saw, and whether the promises allow it |
 //! | `measure` | how many round trips, messages and packets a request costs |
-//! | `overload`, `disaster`, `restore`, `fuzz`, `scenarios` | overload, a lost majority, backups, bad input and scripted faults |
+//! | `overload`, `disaster`, `backup`, `restore`, `fuzz`, `scenarios` | overload, a lost majority, backups, bad input and scripted faults |
 
+mod backup;
 mod bandwidth;
 mod budgets;
 mod campaign;

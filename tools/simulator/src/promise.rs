@@ -26,6 +26,8 @@ pub enum Promise {
     PipelineOrder,
     /// The change feed and each key's history hold the true commits, whole, in order and with no gap.
     WholeFeed,
+    /// A backup never starts again, and restores exactly the keys and outcomes of the chosen moment.
+    WholeBackup,
     /// The reason given for an abort was true while the request ran: no false "sold out".
     TrueReasons,
     /// `UNAVAILABLE`, `OVERLOADED` and `MOVED` mean that nothing happened.

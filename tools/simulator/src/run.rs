@@ -136,10 +136,7 @@ impl Run {
             .opening()
             .into_iter()
             .try_for_each(|request| self.retry_until_final(request))?;
-        for _ in 0..self.rng.pick(&[1, 1, 2]) {
-            self.storm()?;
-            self.recover()?;
-        }
+        self.run_storms()?;
         if self.cluster.setup.features.faults {
             self.run_single_faults()?;
         }
@@ -208,9 +205,23 @@ impl Run {
         })
     }
 
-    fn storm(&mut self) -> Verdict {
-        self.begin_storm();
-        self.pass(self.storm_until - self.cluster.now)
+    fn run_storms(&mut self) -> Verdict {
+        let mut backup = self.cluster.setup.features.backup.then(|| self.new_backup());
+        for _ in 0..self.rng.pick(&[1, 1, 2]) {
+            self.begin_storm();
+            match &mut backup {
+                Some(backup) => {
+                    self.pass(millis(300))?;
+                    self.follow_until(backup, self.storm_until)?;
+                }
+                None => self.pass(self.storm_until - self.cluster.now)?,
+            }
+            self.recover()?;
+        }
+        if let Some(backup) = backup {
+            self.cluster.history.restored_states = self.finish_backup(backup)?.into();
+        }
+        Ok(())
     }
 
     pub fn begin_storm(&mut self) {

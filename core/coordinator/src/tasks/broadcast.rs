@@ -30,8 +30,6 @@ pub struct Broadcast {
     pub request_id: Option<RequestId>,
     awaited: BTreeMap<GroupId, Option<Sent>>,
     responses: BTreeMap<GroupId, ControlResponse>,
-    /// The shards that a partial pin leaves out.
-    without: Vec<GroupId>,
 }
 
 enum Purpose {
@@ -50,14 +48,8 @@ enum Purpose {
 }
 
 impl Broadcast {
-    pub fn pin(shards: u16, without: Vec<GroupId>) -> Broadcast {
-        Broadcast::all_but(Purpose::Open, shards, without)
-    }
-
-    fn all_but(purpose: Purpose, shards: u16, without: Vec<GroupId>) -> Broadcast {
-        let broadcast =
-            Broadcast::new(purpose, all(shards).filter(|shard| !without.contains(shard)));
-        Broadcast { without, ..broadcast }
+    pub fn pin(shards: u16) -> Broadcast {
+        Broadcast::new(Purpose::Open, all(shards))
     }
 
     pub fn read(pin: Pin, steps: Vec<Step>, shards: u16) -> Broadcast {
@@ -79,13 +71,7 @@ impl Broadcast {
 
     fn new(purpose: Purpose, shards: impl Iterator<Item = GroupId>) -> Broadcast {
         let awaited = shards.map(|shard| (shard, None)).collect();
-        Broadcast {
-            purpose,
-            request_id: None,
-            awaited,
-            responses: BTreeMap::new(),
-            without: Vec::new(),
-        }
+        Broadcast { purpose, request_id: None, awaited, responses: BTreeMap::new() }
     }
 
     /// The steps of a pinned read. Making a pin and an operator's orders have none, and are never
@@ -128,13 +114,7 @@ impl Broadcast {
         let request_id = *self.request_id.get_or_insert_with(|| context.new_request_id(clock));
         for (&shard, sent) in &mut self.awaited {
             if context.is_due(shard, *sent, now) {
-                let control = Box::new(match self.purpose.control(request_id, shard) {
-                    ControlRequest::FixPin(pin) if !self.without.is_empty() => {
-                        let (shards, without) = (context.routes.shards(), self.without.clone());
-                        ControlRequest::FixPartialPin { pin, shards, without }
-                    }
-                    control => control,
-                });
+                let control = Box::new(self.purpose.control(request_id, shard));
                 *sent = context.send(shard, ToShard::Control { request_id, control }, now);
             }
         }
@@ -210,10 +190,7 @@ impl Broadcast {
                 return Progress::Done(snapshot.unwrap_or(Answer::Unavailable));
             }
             Purpose::Open => {
-                // With every shard left out, none was asked.
-                let Some(id) = self.request_id.map(PinId) else {
-                    return Progress::Done(Answer::Unavailable);
-                };
+                let id = PinId(self.request_id.expect("the shards have answered a request"));
                 let highest =
                     responses.try_fold(id.0.issued_at, |highest, (_, response)| match response {
                         ControlResponse::Clock(clock) => Ok(highest.max(clock)),
@@ -240,8 +217,7 @@ impl Broadcast {
                 Purpose::Open
             }
         };
-        *self =
-            Broadcast::all_but(next, context.routes.shards(), std::mem::take(&mut self.without));
+        *self = Broadcast::new(next, all(context.routes.shards()));
         self.poll(deadline, false, context, clock)
     }
 

@@ -169,6 +169,7 @@ fn combine(a: HistoryStatus, b: HistoryStatus) -> HistoryStatus {
         complete_after: a.complete_after.max(b.complete_after),
         complete_since: a.complete_since.max(b.complete_since),
         is_interrupted: a.is_interrupted || b.is_interrupted,
+        rebuilt_in: a.rebuilt_in.max(b.rebuilt_in),
         clock: a.clock.max(b.clock),
     }
 }

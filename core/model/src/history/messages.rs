@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{ChangeRecord, Cursor, KeyCursor, Partition, Position, Transaction};
-use crate::{Blob, Slot, Timestamp, step::UnixMillis};
+use crate::{Blob, Slot, Timestamp, backup::ExcludedShards, step::UnixMillis};
 
 /// A client's request to a coordinator.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -85,6 +85,8 @@ pub struct HistoryStatus {
     pub complete_since: UnixMillis,
     /// Whether a shard has been rebuilt since history was last enabled.
     pub is_interrupted: bool,
+    /// The term of the last rebuild, or 0 if there has been none.
+    pub rebuilt_in: u64,
     /// The leader's clock, or the highest of all.
     pub clock: Timestamp,
 }
@@ -118,6 +120,8 @@ pub enum Selection {
     Partition(Partition),
     /// Those of transactions that are known to have committed. The positions are in order.
     Only(Vec<Position>),
+    /// For a backup: all of them up to this timestamp, to which the shard's clock is raised.
+    Through(Timestamp, ExcludedShards),
 }
 
 /// A shard's answer to a [`ShardQuery`].

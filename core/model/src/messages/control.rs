@@ -7,7 +7,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, GroupId, Slot, Timestamp,
+    Blob, Slot, Timestamp,
+    backup::{Export, Lease, LeaseGrant},
     history::{ShardQuery, ShardReport},
     key_scan::Scope,
     step::{Output, Step, UnixMillis},
@@ -18,6 +19,18 @@ use crate::{
 /// Names a [`Pin`] by the request that opened it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PinId(pub RequestId);
+
+impl PinId {
+    /// The name of the pin from which a leader serves this backup. No request has this ID.
+    pub fn of_backup(backup: u64) -> PinId {
+        PinId(RequestId { issued_at: Timestamp(0), incarnation: backup })
+    }
+
+    /// Whether it is a backup's pin, rather than a client's.
+    pub fn is_backup(self) -> bool {
+        self.0.issued_at == Timestamp(0)
+    }
+}
 
 /// A cluster-wide snapshot that stays readable until it is released.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,24 +56,17 @@ pub enum ControlRequest {
     Read(Pin, Vec<Step>),
     /// Answered as any other key scan, unless the pin is lost.
     KeyScan(Pin, Scope),
-    /// The [`Page`] that starts at this bookmark. The first has an empty one.
-    Export(Pin, Blob),
+    /// Answered with a [`Page`] from the backup's own pin. A leader that has no such pin makes one,
+    /// and answers `Done` instead, or `Lost` or `Full` if it cannot. It must then be asked again.
+    Export(Export),
     /// One phase of restoring the backup with this ID.
     Restore(u64, RestorePhase),
     /// Report the retention, having changed it if a new one is given.
     Retain(Option<Retention>),
     /// As `Read`, but if the reply would be large, report that it is [large](ControlResponse::Large).
     ReadIfSmall(Pin, Vec<Step>),
-    /// As `Fix`, for a snapshot that leaves out some of the cluster's `shards`. It does not wait for
-    /// the intents whose transaction records are on those.
-    FixPartialPin {
-        /// The pin to fix.
-        pin: Pin,
-        /// How many shards the cluster has.
-        shards: u16,
-        /// The shards that are left out.
-        without: Vec<GroupId>,
-    },
+    /// Keep the change log for a backup.
+    Lease(Lease),
     /// A question about the shard's change log.
     History(ShardQuery),
 }
@@ -125,11 +131,15 @@ pub enum ControlResponse {
     },
     /// The answer to a `History`.
     History(Box<ShardReport>),
+    /// The answer to a `Lease`.
+    Leased(Box<LeaseGrant>),
 }
 
 /// A part of one shard's contents at a pinned snapshot.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page {
+    /// The snapshot's timestamp.
+    pub at: Timestamp,
     /// The entries, in the order in which they are stored.
     pub entries: Vec<Entry>,
     /// The bookmark of the next page, unless this is the last.

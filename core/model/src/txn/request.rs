@@ -49,12 +49,6 @@ pub enum Request {
     KeyScan(Scope),
     /// Pins a snapshot, which the coordinator keeps alive until it is told to `Unpin` it.
     Pin,
-    /// As `Pin`, but without these shards, for a backup while they are down. A transaction that
-    /// involves one of them may be seen in part.
-    PinPartial {
-        /// The shards to leave out.
-        without: Vec<GroupId>,
-    },
     /// Releases a pin.
     Unpin(Pin),
     /// As `Read`, on a pinned snapshot.

@@ -1,7 +1,7 @@
 //! Pinned snapshots, and the operator's commands for backups and for old outcomes.
 
 use tallyport_model::{
-    GroupId, codec,
+    codec,
     control::{ControlRequest, ControlResponse, Retention},
     request::{Answer, Request},
 };
@@ -16,10 +16,8 @@ use crate::{
 };
 
 pub const COMMANDS: &[Command] = &[
-    Command::new("snapshot", -2, Keys::None, Alone(snapshot)).doc(
-        "(BEGIN [WITHOUT shard...] | END | TOKEN)",
-        "Pins one moment, which this connection's reads then see.",
-    ),
+    Command::new("snapshot", -2, Keys::None, Alone(snapshot))
+        .doc("(BEGIN | END)", "Pins one moment, which this connection's reads then see."),
     Command::new("retention", -1, Keys::None, Alone(retention))
         .doc("[seconds]", "Returns or sets how long outcomes are kept. 0 means for ever."),
     Command::new("archive", -2, Keys::None, Alone(archive))
@@ -30,36 +28,19 @@ const NO_PIN: &str = "ERR no snapshot has begun on this connection";
 
 fn snapshot(client: &mut Client, arguments: Arguments) -> Result {
     let verb = &arguments[0];
-    if is(verb, "BEGIN") {
+    if arguments.len() > 1 {
+        Err(Error::arity("snapshot"))
+    } else if is(verb, "BEGIN") {
         if client.pin.is_some() {
             return Err("ERR a snapshot has already begun on this connection".into());
         }
-        client.request(pin_request(arguments.skip(1))?, Awaited::Pin)
-    } else if arguments.len() > 1 {
-        Err(Error::arity("snapshot"))
+        client.request(Request::Pin, Awaited::Pin)
     } else if is(verb, "END") {
         client.pin.ok_or(NO_PIN)?;
         client.replies.ok();
         release(client)
-    } else if is(verb, "TOKEN") {
-        client.replies.bulk(codec::encode(&client.pin.ok_or(NO_PIN)?));
-        Ok(())
     } else {
         Err(Error::unknown_subcommand("SNAPSHOT", verb))
-    }
-}
-
-fn pin_request(options: Arguments) -> Result<Request> {
-    match options.len() {
-        0 => Ok(Request::Pin),
-        2.. if is(&options[0], "WITHOUT") => {
-            let shard = |word| -> Result<GroupId> {
-                Ok(GroupId(integer(word)?.try_into().map_err(|_| "ERR there is no such shard")?))
-            };
-            let without = options.skip(1).iter().map(shard).collect::<Result<_>>()?;
-            Ok(Request::PinPartial { without })
-        }
-        _ => Err(Error::arity("snapshot")),
     }
 }
 

@@ -9,6 +9,8 @@
 //!    has a read-timestamp bound that keeps every successor above it.
 //! 4. The engine's view is frozen. It may also hold later commits, but all of those are still in
 //!    memory, and undoing them gives the patch. Versions can be forgotten again.
+//!
+//! A backup's pin is of this shard alone. It is opened and fixed at once, at this leader's clock.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -28,7 +30,8 @@ use crate::{
     row_keys::{self, Space},
 };
 
-/// Further pins are refused. Each keeps the engine from discarding what is overwritten.
+/// Clients may hold so many pins, and backups as many more, so that neither can block the other.
+/// Each keeps the engine from discarding what is overwritten.
 const MAX_PINS: usize = 8;
 /// A pin whose patch would be larger is lost, and its coordinator tries again.
 const MAX_PATCH_BYTES: usize = 128 << 20;
@@ -96,11 +99,19 @@ impl Pins {
         }
     }
 
-    /// Begins to keep versions for a pin. [`Pins::report_clock`] answers the caller.
-    pub fn open(&mut self, caller: Caller, id: PinId, clock: &Clock, ctx: &mut Context) {
-        if self.len() >= MAX_PINS && !self.held.contains_key(&id) {
+    /// The pin with this name, if it has been given its timestamp.
+    pub fn find(&self, id: PinId) -> Option<Pin> {
+        self.held.get(&id)?.fixed.map(|(at, _)| Pin { id, at })
+    }
+
+    /// Begins to keep versions for a pin, and returns whether there was room for it. If so,
+    /// [`Pins::report_clock`] answers the caller, unless the pin is a backup's.
+    pub fn open(&mut self, caller: Caller, id: PinId, clock: &Clock, ctx: &mut Context) -> bool {
+        let alike = self.held.keys().filter(|other| other.is_backup() == id.is_backup());
+        if alike.count() >= MAX_PINS && !self.held.contains_key(&id) {
             coverage::reached("a shard holds too many pins");
-            return ctx.outbox.send(caller.reply(ControlResponse::Full));
+            ctx.outbox.send(caller.reply(ControlResponse::Full));
+            return false;
         }
         let held = self.held.entry(id).or_insert(PinEntry {
             opened_at: clock.now(),
@@ -111,8 +122,9 @@ impl Pins {
             fixed: None,
             state: PinState::Open,
         });
-        held.opener = Some(caller);
+        held.opener = (!id.is_backup()).then_some(caller);
         self.hold_versions(ctx.cache);
+        true
     }
 
     /// Whether any pin is waiting for overdue keys to be deleted.
@@ -158,8 +170,10 @@ impl Pins {
             return false;
         };
         let is_open = matches!(held.state, PinState::Open);
-        if is_open {
+        if is_open || pin.id.is_backup() {
             held.fixed = Some((pin.at, caller));
+        }
+        if is_open {
             held.state = PinState::Draining(intents.collect());
         }
         is_open

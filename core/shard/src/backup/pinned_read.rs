@@ -203,21 +203,24 @@ impl PinnedReads {
         Ok(None)
     }
 
-    /// Takes the rows for a [`LoadFor::Export`].
+    /// Takes the rows for a [`LoadFor::Export`]. The pin is released with the last page.
     pub fn export_loaded(
         &mut self,
         index: u32,
         rows: Vec<Row>,
-        pins: &Pins,
-        outbox: &mut Outbox,
+        pins: &mut Pins,
+        ctx: &mut Context,
     ) -> Result<(), Malformed> {
         let PinnedRead { caller, pin, task: Task::Export(range) } =
             self.waiting.remove(index as usize)
         else {
             unreachable!("only an export asks for a page")
         };
-        let page = pins.frozen(pin).map(|frozen| frozen.page(&range, rows)).transpose()?;
-        outbox.send(caller.reply(page.map_or(ControlResponse::Lost, ControlResponse::Page)));
+        let page = pins.frozen(pin).map(|frozen| frozen.page(pin.at, &range, rows)).transpose()?;
+        if page.as_ref().is_some_and(|page| page.next.is_none()) {
+            pins.release(pin.id, ctx);
+        }
+        ctx.outbox.send(caller.reply(page.map_or(ControlResponse::Lost, ControlResponse::Page)));
         Ok(())
     }
 }
@@ -267,14 +270,17 @@ impl PinnedSnapshot {
         merged.into_iter().filter_map(|(name, value)| Some(Row { name, value: value? })).collect()
     }
 
-    fn page(&self, range: &Range, rows: Vec<Row>) -> Result<Page, Malformed> {
+    fn page(&self, at: Timestamp, range: &Range, rows: Vec<Row>) -> Result<Page, Malformed> {
         let last =
             rows.last().filter(|_| Range::is_full(range.limit, &rows)).map(|row| row.name.clone());
         let mut next = match &last {
             Some(name) => Some(Blob::new(&row_keys::successor(name))),
             None => Some(Space::Receipts.prefix()).filter(|receipts| *receipts != range.prefix),
         };
-        let mut rows = self.apply_patch_to_range(range, rows, last.as_ref()).into_iter();
+        let mut rows = self.apply_patch_to_range(range, rows, last.as_ref()).into_iter().peekable();
+        // The last page may have come from an earlier pin, and ended with the head of a key that has
+        // since become a long string. The change log has that string.
+        rows.next_if(|row| matches!(row_keys::parse_row(&row.name), Ok((_, KeyRow::LongString))));
         let (mut entries, mut bytes) = (Vec::new(), 0);
         while let Some(row) = rows.next() {
             // The patch may bring back far more than a page, and a page may end between a head and
@@ -287,7 +293,7 @@ impl PinnedSnapshot {
             bytes += codec::encoded_size(&entry);
             entries.push(entry);
         }
-        Ok(Page { entries, next, retention_cutoff: self.retention_cutoff })
+        Ok(Page { at, entries, next, retention_cutoff: self.retention_cutoff })
     }
 }
 

@@ -23,6 +23,8 @@ use crate::{
 const PAGES: Threshold = Threshold::new(256, 4);
 /// The longest that a page outlives the retention period.
 const MAX_INTERVAL: Duration = Duration::from_secs(10);
+/// The interval while changes are recorded only for a backup.
+const LEASE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Gc {
@@ -77,8 +79,9 @@ impl Leader {
             let is_old = time.saturating_add(period.as_millis() as i64) < clock.wall()
                 && bucket.end() + period < clock.reading();
             let is_given_up =
-                !self.history.is_on() || bucket.end() <= self.history.settings.kept_after;
-            has_young_page = bucket.end() > complete || !(is_old || is_given_up);
+                !self.history.is_recording() || bucket.end() <= self.history.settings.kept_after;
+            let is_needed = !is_old || self.history.settings.leases.need(bucket.end());
+            has_young_page = bucket.end() > complete || (is_needed && !is_given_up);
             if has_young_page || self.outbox.size() > self.tuning.max_batch_bytes / 2 {
                 break;
             }
@@ -89,12 +92,15 @@ impl Leader {
             self.history.settings.first_bucket = Some(bucket);
             self.history.truncate(bucket.end(), time, &mut self.outbox);
         }
-        if rows.is_empty() && !self.history.is_on() && complete >= self.history.settings.kept_after
+        if rows.is_empty()
+            && !self.history.is_recording()
+            && complete >= self.history.settings.kept_after
         {
             self.history.settings.first_bucket = None;
             self.outbox.put(row_keys::HISTORY, &self.history.settings);
-        } else if self.history.is_on() && (has_young_page || rest.is_none()) {
-            self.history.gc.due = clock.now() + (period / 8).min(MAX_INTERVAL);
+        } else if self.history.is_recording() && (has_young_page || rest.is_none()) {
+            let interval = if self.history.is_on() { period / 8 } else { LEASE_INTERVAL };
+            self.history.gc.due = clock.now() + interval.min(MAX_INTERVAL);
         }
         Ok(())
     }

@@ -74,10 +74,15 @@ impl Leader {
     pub(crate) fn query_history(&mut self, caller: Caller, query: ShardQuery, clock: &mut Clock) {
         // An idle shard would otherwise hold the feed back for as long as its clock was behind.
         clock.observe(caller.request_id.issued_at);
+        if let ShardQuery::Scan { selection: Selection::Through(last, _), .. } = query {
+            clock.observe(last);
+        }
         if let ShardQuery::Configure(seconds) = query {
             self.configure_history(caller.request_id, seconds, clock);
         }
-        if matches!(query, ShardQuery::Configure(_) | ShardQuery::Status) || !self.history.is_on() {
+        if matches!(query, ShardQuery::Configure(_) | ShardQuery::Status)
+            || !self.history.is_recording()
+        {
             return self.report_history(caller, QueryResult::None, clock);
         }
         if self.history.queries.has_room_for(caller) {
@@ -99,6 +104,13 @@ impl Leader {
                     positions.iter().any(|chosen| Position::of(*attempt, chosen.at) == *chosen)
                 };
                 intents.map(|(&attempt, _)| attempt).filter(is_chosen).collect()
+            }
+            // The clock has passed `last`, so whatever prepares from now on commits after it.
+            ShardQuery::Scan { selection: Selection::Through(last, excluded), .. } => {
+                let awaited = intents.filter(|(attempt, intent)| {
+                    attempt.start_ts <= *last && !excluded.contains(intent.anchor)
+                });
+                awaited.map(|(&attempt, _)| attempt).collect()
             }
             _ => Vec::new(),
         }
@@ -125,6 +137,7 @@ impl Leader {
                 let through = match &selection {
                     Selection::Partition(_) => Position::end_of(self.resolved_timestamp(clock)),
                     Selection::Only(positions) => positions.last().copied().unwrap_or_default(),
+                    Selection::Through(last, _) => Position::end_of(*last),
                 };
                 let scan = Scan::new(after, through, selection, max_bytes);
                 let range = scan.start();
@@ -146,7 +159,7 @@ impl Leader {
     }
 
     /// Every commit at or below this has been applied here. It may be revealed only once the
-    /// read-timestamp bound covers it, as [`Leader::report_history`] makes sure.
+    /// read-timestamp bound covers it, as [`Leader::reply_once_confirmed`] makes sure.
     pub(super) fn resolved_timestamp(&self, clock: &Clock) -> Timestamp {
         // An attempt never commits below its start, whatever its anchor decides.
         let starts = self.intents.keys().map(|attempt| attempt.start_ts.0.saturating_sub(1));
@@ -194,12 +207,21 @@ impl Leader {
         Ok(())
     }
 
-    /// Answers once the log has committed all that was read, and a majority has confirmed this leader.
     fn report_history(&mut self, caller: Caller, result: QueryResult, clock: &Clock) {
+        let report = Box::new(ShardReport { status: self.history.status(clock), result });
+        self.reply_once_confirmed(caller, ControlResponse::History(report), clock);
+    }
+
+    /// Answers once the log has committed all that was read, and a majority has confirmed this leader.
+    pub(super) fn reply_once_confirmed(
+        &mut self,
+        caller: Caller,
+        response: ControlResponse,
+        clock: &Clock,
+    ) {
         self.txn_records.cover(clock.reading(), &self.tuning, &mut self.outbox);
         let open = self.outbox.open_batch();
         let batch = if self.unlogged_bytes() > 0 { open } else { open.previous() };
-        let report = Box::new(ShardReport { status: self.history.status(clock), result });
-        self.outbox.send_confirmed(batch, caller.reply(ControlResponse::History(report)));
+        self.outbox.send_confirmed(batch, caller.reply(response));
     }
 }

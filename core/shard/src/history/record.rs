@@ -12,7 +12,7 @@ use tallyport_model::{
     },
     integer,
     protocol::Attempt,
-    request::Receipt,
+    request::{Outcome, Receipt},
 };
 
 use crate::{
@@ -75,6 +75,10 @@ impl Leader {
         clock: &Clock,
     ) {
         if self.is_recorded(stamp.at) {
+            if matches!(receipt.outcome, Outcome::Aborted(_)) {
+                // This is no commit, so nothing else keeps a successor's clock above its record.
+                self.txn_records.cover(stamp.at, &self.tuning, &mut self.outbox);
+            }
             let receipt = plan.receipt.map(|id| (self.cache[id].name.clone(), receipt.clone()));
             let (position, time) = (Position::of(attempt, stamp.at), clock.wall_at(stamp.at));
             let part = Transaction { position, time, receipt, keys: Vec::new() };
@@ -85,7 +89,7 @@ impl Leader {
 
     #[inline]
     fn is_recorded(&self, at: Timestamp) -> bool {
-        self.history.is_on() && at > self.history.settings.kept_after
+        self.history.is_recording() && at > self.history.settings.kept_after
     }
 
     fn record_writes(

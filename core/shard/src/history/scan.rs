@@ -3,7 +3,7 @@
 use tallyport_model::{
     Blob, Threshold,
     codec::{self, Malformed},
-    history::{Position, QueryResult, Selection, TimeBucket},
+    history::{Partition, Position, QueryResult, Selection, TimeBucket},
     rows::Range,
 };
 
@@ -59,7 +59,7 @@ impl Scan {
         // Only the buckets before the last page's are sure to be complete.
         self.loads += 1;
         let complete = Position::end_of(row_keys::parse_history_page(&rest)?.0.before());
-        let is_feed = matches!(self.selection, Selection::Partition(_));
+        let is_feed = !matches!(self.selection, Selection::Only(_));
         if is_feed && self.loads >= MAX_LOADS.get() && complete > self.after {
             self.through = self.through.min(complete);
         }
@@ -90,7 +90,7 @@ impl Scan {
     fn wants(&self, position: Position) -> bool {
         (self.after < position && position <= self.through)
             && match &self.selection {
-                Selection::Partition(_) => true,
+                Selection::Partition(_) | Selection::Through(..) => true,
                 Selection::Only(positions) => positions.binary_search(&position).is_ok(),
             }
     }
@@ -99,6 +99,7 @@ impl Scan {
     fn first_wanted(&self, from: TimeBucket) -> Option<TimeBucket> {
         let bucket = match &self.selection {
             Selection::Partition(partition) => partition.first_from(from),
+            Selection::Through(..) => from,
             Selection::Only(positions) => {
                 let place = positions.partition_point(|it| TimeBucket::of(it.at) < from);
                 TimeBucket::of(positions.get(place)?.at)
@@ -109,7 +110,10 @@ impl Scan {
 
     fn range_from(&self, name: RowName) -> Option<Range> {
         let bucket = self.first_wanted(row_keys::history_bucket_of(&name)?)?;
-        let is_dense = matches!(self.selection, Selection::Partition(it) if it.count <= 1);
+        let is_dense = matches!(
+            self.selection,
+            Selection::Partition(Partition { count: ..=1, .. }) | Selection::Through(..)
+        );
         let limit = if is_dense { DENSE_ROWS } else { SPARSE_ROWS };
         Some(pages::pages_from(&name.max(row_keys::history_bucket(bucket)), limit.get()))
     }

@@ -2,8 +2,9 @@
 
 use tallyport_model::{
     Clock, Instant, Slot,
+    backup::Export,
     codec::Malformed,
-    control::{ControlRequest, ControlResponse, Pin},
+    control::{ControlRequest, ControlResponse, Pin, PinId},
     key_scan::Scope,
     rows::Row,
 };
@@ -29,7 +30,7 @@ macro_rules! context {
 }
 
 impl Leader {
-    /// Serves a request about a pin, a restore, history or the retention of outcomes.
+    /// Serves a request about a pin, a backup, a restore, history or the retention of outcomes.
     pub(super) fn handle_control(
         &mut self,
         caller: Caller,
@@ -39,7 +40,9 @@ impl Leader {
         let batch_is_full = self.batch_is_full();
         let ctx = context!(self);
         match control {
-            ControlRequest::OpenPin(_) if self.restoration.is_under_way() => {
+            ControlRequest::OpenPin(_) | ControlRequest::Export(_)
+                if self.restoration.is_under_way() =>
+            {
                 ctx.outbox.send(caller.reply(ControlResponse::Occupied));
             }
             ControlRequest::OpenPin(name) => {
@@ -47,9 +50,6 @@ impl Leader {
                 self.answer_open_pins(clock);
             }
             ControlRequest::FixPin(pin) => self.fix_pin(caller, pin, |_| true, clock),
-            ControlRequest::FixPartialPin { pin, shards, without } => {
-                self.fix_pin(caller, pin, |anchor| !without.contains(&anchor.shard(shards)), clock);
-            }
             ControlRequest::RenewPin(name) => {
                 self.pins.renew(name, clock.now());
                 ctx.outbox.send(caller.reply(ControlResponse::Done));
@@ -70,9 +70,8 @@ impl Leader {
             ControlRequest::KeyScan(pin, scope) => {
                 self.scans.scan_pinned(caller, pin, scope, &self.pins, ctx.outbox)
             }
-            ControlRequest::Export(pin, bookmark) => {
-                self.pinned_reads.export(caller, pin, bookmark, &self.pins, ctx.outbox);
-            }
+            ControlRequest::Export(export) => self.export(caller, export, clock),
+            ControlRequest::Lease(lease) => self.lease_history(caller, lease, clock),
             ControlRequest::Restore(backup, phase) => {
                 let target = RestoreTarget {
                     txn_records: &mut self.txn_records,
@@ -90,6 +89,19 @@ impl Leader {
             ControlRequest::Retain(retention) => {
                 self.receipt_gc.configure(caller, retention, clock, ctx.outbox)
             }
+        }
+    }
+
+    /// Serves a page from the backup's pin, or else makes that pin.
+    fn export(&mut self, caller: Caller, export: Export, clock: &mut Clock) {
+        let Export { backup, bookmark, excluded } = export;
+        let id = PinId::of_backup(backup);
+        let pin = self.pins.find(id).unwrap_or(Pin { id, at: clock.reading() });
+        if self.pins.frozen(pin).is_some() {
+            self.pins.renew(id, clock.now());
+            self.pinned_reads.export(caller, pin, bookmark, &self.pins, &mut self.outbox);
+        } else if self.pins.open(caller, id, clock, context!(self)) {
+            self.fix_pin(caller, pin, |anchor| !excluded.contains(anchor), clock);
         }
     }
 
@@ -165,7 +177,7 @@ impl Leader {
                 Ok(())
             }
             LoadFor::Export(index) => {
-                self.pinned_reads.export_loaded(index, rows, &self.pins, &mut self.outbox)
+                self.pinned_reads.export_loaded(index, rows, &mut self.pins, context!(self))
             }
             LoadFor::ExpiryIndex => {
                 self.expiry_index_loaded(&rows, clock)?;

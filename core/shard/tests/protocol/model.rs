@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use fastrand::Rng;
 use tallyport_model::{
     Blob, GroupId,
+    backup::{ExcludedShards, Export},
     control::{Content, ControlRequest, ControlResponse},
     request::{Answer, Request},
     step::{self, Conditions, Kind, Lifetime, Op, Output, ReadOp, Step, WriteOp},
@@ -165,12 +166,18 @@ fn overtake_a_read(harness: &mut Harness, random: &mut Rng, model: &mut Model) {
 fn check_pin(harness: &mut Harness, random: &mut Rng, model: &mut Model) {
     harness.shard('d').stalls.engine = true;
     let (pin, mut then) = (harness.send("PIN"), model.clone());
+    let export = |bookmark| {
+        let export = Export { backup: 1, bookmark, excluded: ExcludedShards::default() };
+        Request::Control { shard: Some(GroupId(3)), control: ControlRequest::Export(export) }
+    };
+    let backup_pin = harness.submit(export(Blob::default()));
     let ops = writes(random)
         .into_iter()
         .filter(|(key, op)| *key != SET || !matches!(op, Op::Delete { .. }));
     run(harness, Request::Write { steps: steps(ops), idempotency_key: None }, model);
     harness.shard('d').stalls.engine = false;
     assert_eq!(harness.wait(pin), "pinned");
+    assert_eq!(harness.wait(backup_pin), "[Done]");
     write(harness, random, model);
     let pin = harness.last_pin().expect("it was just made");
     for _ in 0..6 {
@@ -178,10 +185,7 @@ fn check_pin(harness: &mut Harness, random: &mut Rng, model: &mut Model) {
     }
     let (mut bookmark, mut found) = (Some(Blob::default()), Model::default());
     while let Some(from) = bookmark {
-        let export = harness.submit(Request::Control {
-            shard: Some(GroupId(3)),
-            control: ControlRequest::Export(pin, from),
-        });
+        let export = harness.submit(export(from));
         let Answer::Control(mut reports) = harness.wait_for_answer(export) else {
             panic!("no page")
         };

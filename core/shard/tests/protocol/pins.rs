@@ -47,19 +47,6 @@ fn a_pin_waits_for_the_intents_that_may_commit_below_it() {
 }
 
 #[test]
-fn a_partial_pin_needs_neither_a_dead_shard_nor_the_intents_that_it_anchors() {
-    let mut harness = Harness::new();
-    harness.prepare(TRANSFER);
-    harness.kill_coordinator();
-    harness.shard('a').stalls.log = true;
-    assert_eq!(harness.run("PIN WITHOUT a"), "pinned");
-    assert_eq!(harness.run("PINNED GET b"), "10");
-    assert_eq!(harness.report('b').open_intents, 1);
-    harness.shard('a').stalls.log = false;
-    harness.kill_coordinator();
-}
-
-#[test]
 fn what_commits_while_a_pin_is_being_made_is_undone_however_long_that_takes() {
     let mut harness = Harness::new();
     harness.shard('b').stalls.engine = true;
@@ -167,22 +154,6 @@ fn a_key_that_falls_due_after_a_pin_stays_in_it() {
     assert_eq!(harness.run("PIN"), "pinned");
     harness.pass(1000);
     assert_eq!([harness.run("PINNED GET b"), harness.run("GET b")], ["10", "nil"]);
-    harness.kill_coordinator();
-}
-
-#[test]
-fn a_partial_pin_does_not_wait_for_an_overdue_key_that_a_dead_shard_holds() {
-    let mut harness = Harness::new();
-    let soon = harness.shard('b').clock.wall() + 100;
-    assert_eq!(harness.run(&format!("EXPIRE b {soon}")), "ok");
-    harness.prepare(TRANSFER);
-    harness.kill_coordinator();
-    harness.shard('a').stalls.log = true;
-    for _ in 0..3 {
-        harness.pass(1200);
-        assert_eq!(harness.run("PIN WITHOUT a"), "pinned");
-    }
-    harness.shard('a').stalls.log = false;
     harness.kill_coordinator();
 }
 

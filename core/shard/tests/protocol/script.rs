@@ -28,9 +28,6 @@ pub fn key(name: &str) -> Blob {
 pub fn operation(line: &str, pin: Option<Pin>) -> Option<Request> {
     Some(match line.split(' ').collect::<Vec<_>>()[..] {
         ["PIN"] => Request::Pin,
-        ["PIN", "WITHOUT", name] => {
-            Request::PinPartial { without: vec![Slot::of(&key(name)).shard(SHARDS)] }
-        }
         ["UNPIN"] => Request::Unpin(pin?),
         ["PINNED", ..] => match request(line.strip_prefix("PINNED ")?, Timestamp(0)) {
             Request::Read(steps) => Request::ReadPinned(pin?, steps),

@@ -1,46 +1,77 @@
-//! Taking a backup: one connection holds a snapshot, while others page through its shards.
+//! Taking a backup: lease every shard's change log, copy the pages, and then copy the changes up to a
+//! checkpoint, once or again and again.
+//!
+//! All of a backup's state is in its manifest, so the same command resumes one that was stopped.
 
 use std::{
-    fs::DirBuilder,
-    os::unix::fs::DirBuilderExt,
-    path::{Path, PathBuf},
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
-    thread::sleep,
-    time::{Duration, Instant, SystemTime},
+    hash::{BuildHasher, RandomState},
+    mem,
+    path::PathBuf,
+    sync::{
+        Mutex, MutexGuard,
+        mpsc::{self, RecvTimeoutError},
+    },
+    thread::{self, sleep},
+    time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail, ensure};
-use tallyport_client::{Client, redis};
-use tallyport_model::{
-    Blob, codec,
-    control::{ControlRequest, ControlResponse, Pin},
-    placement::{Condition, Overview},
-    step::UnixMillis,
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use bytesize::ByteSize;
+use signal_hook::{
+    consts::{SIGINT, SIGTERM},
+    iterator::Signals,
 };
-use xxhash_rust::xxh3::xxh3_64;
+use tallyport_model::{
+    Blob, GroupId, Timestamp,
+    backup::{ExcludedShards, Export, Lease, LeaseGrant, LogGap, ShardCopy, changes_request},
+    codec,
+    control::{ControlRequest, ControlResponse, Page},
+    history::Position,
+    placement::{Condition, Overview},
+};
 
 use super::{
-    Cluster, add_advice, describe,
-    format::{FileSummary, Manifest, PageWriter},
-    send_control,
+    ClusterArgs,
+    cluster::{Cluster, Stopped},
+    format::{
+        self, CHANGES, Checkpoint, FILE_BYTES, MANIFEST, Manifest, PARTIAL, Pages, Segment, Series,
+        ShardFiles,
+    },
+    format_time,
+    jobs::Stage,
+    store::Store,
 };
-use crate::admin::{Admin, POLL_INTERVAL};
+use crate::{
+    admin::{Admin, POLL_INTERVAL},
+    progress::Progress,
+};
 
-/// A snapshot is lost when any shard changes its leader. This many are tried.
-const TRIES: usize = 5;
 /// A shard that has had no leader for this long is not merely holding an election.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long the shards keep their changes for a backup that has stopped, if history is off.
+const LEASE_SECONDS: u32 = 300;
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(20);
+/// How often the manifest is written while pages are being copied.
+const SAVE_INTERVAL: Duration = Duration::from_secs(5);
+/// After a signal, a continuous backup has this long to reach a last checkpoint.
+const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct BackupArgs {
-    /// A directory that is new or empty
+    /// A directory or s3://BUCKET/PREFIX that is empty, or that holds a backup to resume
     #[arg(long, value_name = "DIR")]
     to: PathBuf,
-    /// Exit with 0, and not 3, if shards are down and the backup has only the others
+    /// After the snapshot, go on copying changes until stopped, for `restore --until`
     #[arg(long)]
+    follow: bool,
+    /// How often --follow makes a checkpoint, such as 500ms or 1m
+    #[arg(long, value_name = "PERIOD", default_value = "1s")]
+    interval: humantime::Duration,
+    /// Exit with 0, and not 3, if shards are down and the backup has only the others
+    #[arg(long, conflicts_with = "follow")]
     allow_partial: bool,
     #[command(flatten)]
-    cluster: Cluster,
+    cluster: ClusterArgs,
 }
 
 /// The backup was written and can be restored, but a script must not take it for a complete one.
@@ -52,86 +83,390 @@ impl Partial {
     pub const EXIT_CODE: u8 = 3;
 }
 
-#[derive(Debug, thiserror::Error)]
-#[error("a shard lost the snapshot, as it does when its leader changes; try again when calm")]
-struct SnapshotLost;
+/// One run of the command.
+struct Backup {
+    cluster: Cluster,
+    store: Store,
+    jobs: u8,
+    id: u64,
+    writer: u32,
+    /// The shards that are copied, and those that are not.
+    shards: Vec<usize>,
+    excluded: ExcludedShards,
+    /// The manifest, and when it was last written. Its checkpoints are always durable.
+    manifest: Mutex<(Manifest, Instant)>,
+}
 
-pub fn backup(BackupArgs { to, allow_partial, cluster }: BackupArgs) -> Result<()> {
-    let created = DirBuilder::new().recursive(true).mode(0o700).create(&to);
-    created.with_context(|| format!("cannot create {}", to.display()))?;
-    ensure!(to.read_dir()?.next().is_none(), "{} is not empty; give --to a new one", to.display());
-    let mut tries = 1;
-    let manifest = loop {
-        match copy_snapshot(&cluster, &to) {
-            Err(error) if error.is::<SnapshotLost>() && tries < TRIES => tries += 1,
-            result => break result?.write(&to)?,
-        }
-        println!("... the snapshot was lost; starting again, try {tries} of {TRIES}");
-    };
-    println!("backed up {} to {}", describe(&manifest), to.display());
-    if let Some(warning) = manifest.warning() {
+pub fn backup(args: BackupArgs) -> Result<()> {
+    let backup = Backup::open(&args)?;
+    let mut signals = Signals::new([SIGINT, SIGTERM])?;
+    let (signals_handle, (running, ended)) = (signals.handle(), mpsc::channel::<()>());
+    let result = thread::scope(|scope| {
+        let backup = &backup;
+        scope.spawn(move || signals.forever().for_each(|_| backup.stop()));
+        scope.spawn(move || backup.renew_leases(|| ended.recv_timeout(RENEWAL_INTERVAL)));
+        let result = backup.run(args.follow.then_some(*args.interval));
+        signals_handle.close();
+        drop(running);
+        result
+    });
+    result.with_context(|| format!("the backup to {} did not go on", backup.store))?;
+    if let Some(warning) = backup.manifest().0.warning() {
         println!("{warning}");
-        ensure!(allow_partial, Partial);
+        ensure!(args.allow_partial, Partial);
     }
     Ok(())
 }
 
-/// Returns how many shards there are, and those that stay without a leader.
-fn find_down_shards(cluster: &Cluster) -> Result<(usize, Vec<u16>)> {
+impl Backup {
+    /// Begins a new backup, or finds the one to resume.
+    fn open(args: &BackupArgs) -> Result<Backup> {
+        let store = Store::open(args.to.clone())?;
+        let existing = find_backup_to_resume(&store, args.follow)?;
+        let (overview, down) = find_down_shards(&args.cluster, existing.is_none())?;
+        let mut cluster = Cluster::new(&args.cluster.host)?;
+        cluster.add_fallback_hosts(&overview.status);
+        cluster.waits_for_ever = args.follow;
+        let (writer, is_new) = (random() as u32, existing.is_none());
+        let manifest = existing.unwrap_or_else(|| {
+            let files = ShardFiles { copy: ShardCopy::default(), pages: Series::default() };
+            let shards =
+                (0..overview.shards.len()).map(|it| (!down.contains(&it)).then(|| files.clone()));
+            let (cluster, changes) = (overview.status.cluster.clone(), Series::default());
+            Manifest { id: random(), cluster, shards: shards.collect(), changes, checkpoints: None }
+        });
+        ensure!(
+            manifest.cluster == overview.status.cluster,
+            "{store} is not empty, and holds a backup of another cluster; give --to a new one"
+        );
+        let missing = manifest.missing_shards();
+        ensure!(
+            missing.is_empty() || !args.follow,
+            "a continuous backup needs every shard, and this one would lack {}",
+            crate::shards::list(&missing)
+        );
+        let total = manifest.shards.len();
+        let backup = Backup {
+            cluster,
+            store,
+            jobs: args.cluster.jobs,
+            id: manifest.id,
+            writer,
+            shards: (0..total).filter(|&shard| manifest.shards[shard].is_some()).collect(),
+            excluded: ExcludedShards {
+                shards: missing.into_iter().map(GroupId).collect(),
+                total: total as u16,
+            },
+            manifest: Mutex::new((manifest, Instant::now())),
+        };
+        if is_new {
+            backup.begin()?
+        } else {
+            backup.resume()?
+        }
+        Ok(backup)
+    }
+
+    fn begin(&self) -> Result<()> {
+        let grants = self.for_each_shard(&self.stage(), |shard| self.take_lease(shard))?;
+        let manifest = &mut self.manifest().0;
+        for (files, grant) in manifest.shards.iter_mut().flatten().zip(grants) {
+            files.copy = ShardCopy::new(grant);
+        }
+        manifest.write(&self.store, self.writer)?;
+        let warning = manifest.warning();
+        warning.map_or(Ok(()), |it| self.store.write(PARTIAL, format!("{it}\n").into()))
+    }
+
+    fn resume(&self) -> Result<()> {
+        self.read_clocks(&self.stage())?;
+        println!("... resuming the backup in {}", self.store);
+        Ok(())
+    }
+
+    /// Copies the pages, and makes a checkpoint. With an `interval`, it goes on making them.
+    fn run(&self, interval: Option<Duration>) -> Result<()> {
+        let stage = self.stage();
+        let copied = self.for_each_shard(&stage, |shard| self.copy_pages(shard, &stage));
+        if let Err(error) = copied.and_then(|_| self.make_checkpoint(&stage)) {
+            self.manifest().0.write(&self.store, self.writer).ok();
+            let advice = "run the same command to resume it";
+            return Err(if error.is::<Stopped>() { anyhow!("{error}; {advice}") } else { error });
+        }
+        drop(stage);
+        println!("backed up {} to {}", self.describe(), self.store);
+        match interval {
+            Some(interval) => self.follow(interval),
+            None => {
+                let lease = Lease { backup: self.id, keep_after: Timestamp(0), seconds: 0 };
+                let release = |shard| {
+                    self.cluster.notify(shard, ControlRequest::Lease(lease));
+                    Ok(())
+                };
+                self.for_each_shard(&self.stage(), release).map(drop)
+            }
+        }
+    }
+
+    /// Makes checkpoints until one has been begun after a signal, or until there is no time left.
+    fn follow(&self, interval: Duration) -> Result<()> {
+        let is_stopping = || self.cluster.stop_at.get().is_some();
+        let (mut progress, mut began, mut is_last) = (Progress::new(), Instant::now(), false);
+        while !is_last {
+            while began.elapsed() < interval && !is_stopping() {
+                sleep(POLL_INTERVAL.min(interval.saturating_sub(began.elapsed())));
+            }
+            (began, is_last) = (Instant::now(), is_stopping());
+            match self.make_checkpoint(&self.stage()) {
+                Err(error) if error.is::<Stopped>() => break,
+                result => result?,
+            }
+            progress.show(format!("following, with {}", self.describe()));
+        }
+        drop(progress);
+        println!("stopped, with {}", self.describe());
+        Ok(())
+    }
+
+    fn stop(&self) {
+        let is_following = self.manifest().0.checkpoints.is_some();
+        let timeout = if is_following { STOP_TIMEOUT } else { Duration::ZERO };
+        self.cluster.stop_at.get_or_init(|| Instant::now() + timeout);
+    }
+
+    fn describe(&self) -> String {
+        let manifest = &self.manifest().0;
+        let [_, latest] = manifest.checkpoints.expect("one has been made");
+        let partial = if self.excluded.shards.is_empty() { "" } else { " (PARTIAL)" };
+        let (bytes, shards) = (ByteSize(manifest.bytes()), self.shards.len());
+        format!("{bytes} of {shards} shards{partial} as of {}", format_time(latest.time))
+    }
+
+    /// Copies the rest of one shard's pages.
+    fn copy_pages(&self, shard: usize, stage: &Stage) -> Result<()> {
+        let (mut files, _) = self.progress_of(shard);
+        let (mut pages, mut bytes) = (Pages::new(), 0);
+        while let Some(bookmark) = files.copy.bookmark() {
+            let page = self.export(shard, bookmark)?;
+            files.copy.add_page(&page);
+            let size = codec::encoded_size(&page.entries);
+            stage.add_bytes(size);
+            bytes += size;
+            pages.push((page.at, page.entries));
+            if bytes >= FILE_BYTES || page.next.is_none() {
+                let name = files.pages.push(&format::shard_series(shard), self.writer);
+                files.pages.bytes +=
+                    format::write_file(&self.store, self.id, &name, &pages)? as u64;
+                (pages, bytes) = (Pages::new(), 0);
+                self.record_pages(shard, files.clone())?;
+            }
+        }
+        Ok(())
+    }
+
+    fn export(&self, shard: usize, bookmark: Blob) -> Result<Page> {
+        let export = Export { backup: self.id, bookmark, excluded: self.excluded.clone() };
+        loop {
+            match self.cluster.send(shard, ControlRequest::Export(export.clone()))? {
+                ControlResponse::Page(page) => return Ok(page),
+                ControlResponse::Done => {}
+                ControlResponse::Lost | ControlResponse::Full => sleep(POLL_INTERVAL),
+                ControlResponse::Occupied => bail!("the cluster is being restored"),
+                other => return Err(unexpected(shard, other)),
+            }
+        }
+    }
+
+    fn record_pages(&self, shard: usize, files: ShardFiles) -> Result<()> {
+        let (manifest, written) = &mut *self.manifest();
+        manifest.shards[shard] = Some(files);
+        if written.elapsed() >= SAVE_INTERVAL {
+            manifest.write(&self.store, self.writer)?;
+            *written = Instant::now();
+        }
+        Ok(())
+    }
+
+    /// Copies every shard's changes up to now, and then says so in the manifest.
+    fn make_checkpoint(&self, stage: &Stage) -> Result<()> {
+        let checkpoint = self.read_clocks(stage)?;
+        let open = OpenSegment { series: self.manifest().0.changes.clone(), ..Default::default() };
+        let open = Mutex::new(open);
+        self.for_each_shard(stage, |shard| self.copy_changes(shard, checkpoint, &open, stage))?;
+        self.write_segment(&open, 1, checkpoint)?;
+
+        let manifest = &mut self.manifest().0;
+        let first = manifest.checkpoints.map_or(checkpoint, |[first, _]| first);
+        let changes = open.into_inner().expect("no holder panics").series;
+        let next = Manifest { changes, checkpoints: Some([first, checkpoint]), ..manifest.clone() };
+        next.write(&self.store, self.writer)?;
+        *manifest = next;
+        Ok(())
+    }
+
+    /// Renews the leases, and chooses a checkpoint above every page and every acknowledged commit.
+    fn read_clocks(&self, stage: &Stage) -> Result<Checkpoint> {
+        let of_shard = |shard| {
+            let LeaseGrant { status, wall, retention_cutoff } = self.take_lease(shard)?;
+            let (ShardFiles { copy, .. }, after) = self.progress_of(shard);
+            copy.check(status, Position::end_of(after)).map_err(|gap| explain(shard, gap))?;
+            let at = status.clock.max(copy.newest()).max(after);
+            Ok(Checkpoint { at, time: wall, retention_cutoff })
+        };
+        let combine = |a: Checkpoint, b: Checkpoint| Checkpoint {
+            at: a.at.max(b.at),
+            time: a.time.min(b.time),
+            retention_cutoff: a.retention_cutoff.max(b.retention_cutoff),
+        };
+        let all = self.for_each_shard(stage, of_shard)?;
+        Ok(all.into_iter().reduce(combine).expect("a backup has a shard"))
+    }
+
+    fn copy_changes(
+        &self,
+        shard: usize,
+        checkpoint: Checkpoint,
+        open: &Mutex<OpenSegment>,
+        stage: &Stage,
+    ) -> Result<()> {
+        let (ShardFiles { copy, .. }, after) = self.progress_of(shard);
+        let mut after = Position::end_of(after);
+        while after < Position::end_of(checkpoint.at) {
+            let request = changes_request(after, checkpoint.at, self.excluded.clone());
+            let report = match self.cluster.send(shard, request)? {
+                ControlResponse::History(report) => *report,
+                other => return Err(unexpected(shard, other)),
+            };
+            let changes;
+            (changes, after) = copy.changes_in(report, after).map_err(|gap| explain(shard, gap))?;
+            if !changes.is_empty() {
+                let size = codec::encoded_size(&changes);
+                stage.add_bytes(size);
+                let mut open = open.lock().expect("no holder panics");
+                open.bytes += size;
+                open.segment.changes.push((shard, changes));
+            }
+            self.write_segment(open, FILE_BYTES, checkpoint)?;
+        }
+        Ok(())
+    }
+
+    /// Writes the open segment, if it has at least so many bytes.
+    fn write_segment(
+        &self,
+        open: &Mutex<OpenSegment>,
+        least_bytes: usize,
+        Checkpoint { retention_cutoff, .. }: Checkpoint,
+    ) -> Result<()> {
+        let lock = || open.lock().expect("no holder panics");
+        let (name, segment) = match &mut *lock() {
+            open if open.bytes < least_bytes => return Ok(()),
+            open => {
+                open.bytes = 0;
+                (open.series.push(CHANGES, self.writer), mem::take(&mut open.segment))
+            }
+        };
+        let segment = Segment { retention_cutoff, ..segment };
+        let size = format::write_file(&self.store, self.id, &name, &segment)?;
+        lock().series.bytes += size as u64;
+        Ok(())
+    }
+
+    fn take_lease(&self, shard: usize) -> Result<LeaseGrant> {
+        match self.cluster.send(shard, self.lease_request(shard))? {
+            ControlResponse::Leased(grant) => Ok(*grant),
+            ControlResponse::Full => bail!("too many backups have begun in the last few minutes"),
+            other => Err(unexpected(shard, other)),
+        }
+    }
+
+    /// Keeps every lease alive while pages are copied, and while one shard holds a checkpoint up.
+    fn renew_leases(&self, wait: impl Fn() -> Result<(), RecvTimeoutError>) {
+        while wait() == Err(RecvTimeoutError::Timeout) {
+            for &shard in &self.shards {
+                self.cluster.notify(shard, self.lease_request(shard));
+            }
+        }
+    }
+
+    fn lease_request(&self, shard: usize) -> ControlRequest {
+        let (_, keep_after) = self.progress_of(shard);
+        ControlRequest::Lease(Lease { backup: self.id, keep_after, seconds: LEASE_SECONDS })
+    }
+
+    /// A shard's pages so far, and the timestamp after which the backup lacks its changes.
+    fn progress_of(&self, shard: usize) -> (ShardFiles, Timestamp) {
+        let manifest = &self.manifest().0;
+        let files = manifest.shards[shard].clone().expect("the shard is not left out");
+        let after = manifest.checkpoints.map_or(files.copy.start, |[_, latest]| latest.at);
+        (files, after)
+    }
+
+    fn manifest(&self) -> MutexGuard<'_, (Manifest, Instant)> {
+        self.manifest.lock().expect("no holder panics")
+    }
+
+    fn stage(&self) -> Stage {
+        Stage::new("copied", self.jobs, None)
+    }
+
+    fn for_each_shard<T: Send>(
+        &self,
+        stage: &Stage,
+        job: impl Fn(usize) -> Result<T> + Sync,
+    ) -> Result<Vec<T>> {
+        stage.run(self.shards.len(), "shards", |place| job(self.shards[place]))
+    }
+}
+
+/// The changes that have yet to be written, and the segments that have been.
+#[derive(Default)]
+struct OpenSegment {
+    segment: Segment,
+    bytes: usize,
+    series: Series,
+}
+
+/// Returns `None` if the store is empty. A finished backup is resumed only by `--follow`.
+fn find_backup_to_resume(store: &Store, follow: bool) -> Result<Option<Manifest>> {
+    let not_empty = || format!("{store} is not empty; give --to a new one");
+    let Some(text) = store.read(MANIFEST)? else {
+        ensure!(store.prepare()?, not_empty());
+        return Ok(None);
+    };
+    let manifest = Manifest::decode(&text).with_context(not_empty)?;
+    ensure!(follow || manifest.checkpoints.is_none(), not_empty());
+    Ok(Some(manifest))
+}
+
+/// Returns the cluster's state and, for a new backup, the shards that stay without a leader.
+fn find_down_shards(cluster: &ClusterArgs, is_new: bool) -> Result<(Overview, Vec<usize>)> {
     let (mut admin, began) = (Admin::with_retries(cluster.host.client()?), Instant::now());
     loop {
-        let Overview { status, shards, .. } = admin.overview()?;
-        let down = (0..).zip(&shards).filter(|(_, item)| item.condition == Condition::Unavailable);
-        let down: Vec<u16> = down.map(|(shard, _)| shard).collect();
+        let overview = admin.overview()?;
+        let Overview { status, shards, .. } = &overview;
+        let is_down = |shard: &usize| is_new && shards[*shard].condition == Condition::Unavailable;
+        let down: Vec<usize> = (0..shards.len()).filter(is_down).collect();
         if down.is_empty() && !shards.is_empty() || began.elapsed() >= ELECTION_TIMEOUT {
             ensure!(down.len() < shards.len(), "no shard can be backed up: {}", status.verdict);
-            return Ok((shards.len(), down));
+            return Ok((overview, down));
         }
         sleep(POLL_INTERVAL);
     }
 }
 
-fn copy_snapshot(cluster: &Cluster, dir: &Path) -> Result<Manifest> {
-    // The snapshot lasts for as long as this connection does.
-    let mut holder = cluster.host.client()?;
-    let (shards, down) = find_down_shards(cluster)?;
-    let mut begin = redis::cmd("SNAPSHOT");
-    begin.arg("BEGIN").arg((!down.is_empty()).then_some("WITHOUT")).arg(&down);
-    holder.insist::<()>(&begin).map_err(add_advice)?;
-    let token: Vec<u8> = holder.call(redis::cmd("SNAPSHOT").arg("TOKEN")).map_err(add_advice)?;
-    let (pin, id) = (codec::decode(&token)?, xxh3_64(&token));
-    let taken = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
-    let copied = cluster.in_parallel(("copied", None), shards, |client, shard, bytes| {
-        let file = PageWriter::create(dir, id, shard)?;
-        match down.contains(&(shard as u16)) {
-            true => Ok((file.finish()?, 0)),
-            false => copy_shard(client, pin, shard, file, bytes),
-        }
-    })?;
-    let retention_cutoff =
-        copied.iter().map(|(_, retention_cutoff)| *retention_cutoff).max().unwrap_or_default();
-    let files = copied.into_iter().map(|(summary, _)| summary).collect();
-    Ok(Manifest { id, taken, retention_cutoff, files, partial_without_shards: down })
+fn explain(shard: usize, gap: LogGap) -> anyhow::Error {
+    let cause = match gap {
+        LogGap::Truncated => "no longer has the changes that the backup lacks",
+        LogGap::Rebuilt => "was recovered, and may have lost changes",
+    };
+    anyhow!("shard {shard} {cause}; keep this backup if it was finished, and give --to a new one")
 }
 
-fn copy_shard(
-    client: &mut Client,
-    pin: Pin,
-    shard: usize,
-    mut file: PageWriter,
-    bytes: &AtomicU64,
-) -> Result<(FileSummary, UnixMillis)> {
-    let mut cursor = Blob::default();
-    loop {
-        let page = match send_control(client, Some(shard), ControlRequest::Export(pin, cursor))?
-            .pop()
-        {
-            Some(ControlResponse::Page(page)) => page,
-            Some(ControlResponse::Lost) => bail!(SnapshotLost),
-            other => bail!("shard {shard} answered {other:?}; use the release that the node runs"),
-        };
-        bytes.fetch_add(file.append(&page.entries)? as u64, Relaxed);
-        let Some(next) = page.next else { return Ok((file.finish()?, page.retention_cutoff)) };
-        cursor = next;
-    }
+fn unexpected(shard: usize, response: ControlResponse) -> anyhow::Error {
+    anyhow!("shard {shard} answered {response:?}; use the release that the node runs")
+}
+
+fn random() -> u64 {
+    RandomState::new().hash_one(())
 }

@@ -1,105 +1,147 @@
-//! A backup on disk: a file of pages for each shard, and a manifest.
+//! The files of a backup.
 //!
 //! ```text
-//! shard-00000.pages   length, checksum, entries | length, checksum, entries | ...
-//! manifest.json       the format's version, and each file's length and last checksum
-//! PARTIAL             only if shards were left out: says so to whoever lists the directory
+//! manifest.json                    which files belong to the backup, and what they cover
+//! shard-00007-000000002-WRITER     the third file of shard 7's pages
+//! changes-000000041-WRITER         the 42nd segment of the changes of all shards
+//! PARTIAL                          only if shards were left out: says so to whoever lists the files
 //! ```
 //!
-//! Each page's checksum is seeded with the one before, and the first with the backup's ID and the
-//! shard's number. So a page that is changed, moved, missing or from another backup is noticed
-//! before it is used. The manifest is written last, once all else is synced: a backup that has
-//! none is unfinished.
-
-use std::{
-    fs::{self, File},
-    io::{Read, Write},
-    os::unix::fs::OpenOptionsExt,
-    path::{Path, PathBuf},
-};
+//! Only the manifest is ever replaced, atomically and after the files that it names. So a backup can
+//! be stopped, or read, at any moment. Each run of the command has its own `WRITER` number, and never
+//! overwrites the files of another. A file begins with a checksum that is seeded with its name and
+//! the backup's ID, so one that is changed, renamed or from another backup is noticed.
 
 use anyhow::{Context, Result, ensure};
-use serde::{Deserialize, Serialize};
-use tallyport_model::{codec, control::Entry, step::UnixMillis};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tallyport_model::{
+    Timestamp, backup::ShardCopy, codec, control::Entry, history::Transaction, step::UnixMillis,
+};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::store::Store;
 use crate::shards;
 
-const VERSION: u64 = 1;
-const MANIFEST: &str = "manifest.json";
-const PARTIAL: &str = "PARTIAL";
-const HEADER_BYTES: usize = 12;
-/// No shard sends a page nearly so large, so a greater length is damage.
-const MAX_PAGE_BYTES: usize = 8 << 20;
+const VERSION: u64 = 2;
+pub const MANIFEST: &str = "manifest.json";
+pub const PARTIAL: &str = "PARTIAL";
+/// The name of the series of segments.
+pub const CHANGES: &str = "changes";
+/// A file is written once it has about this many bytes.
+pub const FILE_BYTES: usize = 4 << 20;
 
-/// What a backup holds, with one summary for each shard.
-#[derive(Serialize, Deserialize)]
-pub struct Manifest {
-    pub id: u64,
-    pub taken: String,
-    /// The outcomes of IDs made before this may be missing, so those must stay expired.
-    #[serde(rename = "horizon")]
+/// A file of one shard's pages, each with its timestamp.
+pub type Pages = Vec<(Timestamp, Vec<Entry>)>;
+
+/// A file of changes. Each shard's are in commit order, within a segment and from one to the next.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Segment {
+    /// That of the checkpoint for which the changes were copied.
     pub retention_cutoff: UnixMillis,
-    pub files: Vec<FileSummary>,
-    /// The shards that were down, whose files are empty. A complete backup does not have this field,
-    /// so a release that does not know it finds the checksum of a partial one wrong.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub partial_without_shards: Vec<u16>,
+    pub changes: Vec<(usize, Vec<Transaction>)>,
 }
 
-/// What one shard's file holds.
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-pub struct FileSummary {
-    pub keys: u64,
-    pub outcomes: u64,
+/// What a backup holds.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Manifest {
+    pub id: u64,
+    pub cluster: Option<String>,
+    /// `None` stands for a shard that was down, and is left out.
+    pub shards: Vec<Option<ShardFiles>>,
+    pub changes: Series,
+    /// The first and the latest checkpoint. The backup is unfinished until it has them.
+    pub checkpoints: Option<[Checkpoint; 2]>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ShardFiles {
+    pub copy: ShardCopy,
+    pub pages: Series,
+}
+
+/// A moment up to which the changes of every shard have been copied.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub at: Timestamp,
+    /// Whatever was acknowledged by this wall time is at or below `at`.
+    pub time: UnixMillis,
+    /// The outcomes of IDs made before this may be missing, so those must stay expired.
+    pub retention_cutoff: UnixMillis,
+}
+
+/// Files that are numbered from 0.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Series {
+    /// Each writer in turn, and how many of the files it wrote.
+    writers: Vec<(u32, u64)>,
     pub bytes: u64,
-    checksum: u64,
 }
 
 /// The contents of `manifest.json`.
 #[derive(Serialize, Deserialize)]
-struct ManifestFile {
+struct ManifestFile<T> {
     version: u64,
     checksum: u64,
-    backup: Manifest,
+    backup: T,
+}
+
+/// The name of the series of a shard's pages.
+pub fn shard_series(shard: usize) -> String {
+    format!("shard-{shard:05}")
+}
+
+impl Series {
+    /// Adds a file, and returns its name.
+    pub fn push(&mut self, series: &str, writer: u32) -> String {
+        let number = self.writers.iter().map(|(_, count)| count).sum();
+        match self.writers.last_mut() {
+            Some((last, count)) if *last == writer => *count += 1,
+            _ => self.writers.push((writer, 1)),
+        }
+        file_name(series, number, writer)
+    }
+
+    pub fn names(&self, series: &str) -> Vec<String> {
+        let writers =
+            self.writers.iter().flat_map(|&(writer, count)| (0..count).map(move |_| writer));
+        (0..).zip(writers).map(|(number, writer)| file_name(series, number, writer)).collect()
+    }
+}
+
+fn file_name(series: &str, number: u64, writer: u32) -> String {
+    format!("{series}-{number:09}-{writer:08x}")
 }
 
 impl Manifest {
-    pub fn write(self, dir: &Path) -> Result<Manifest> {
-        if let Some(warning) = self.warning() {
-            let mut file = create(&dir.join(PARTIAL))?;
-            writeln!(file, "{warning}")?;
-            file.sync_all()?;
-        }
-        let contents = ManifestFile { version: VERSION, checksum: self.checksum(), backup: self };
-        let draft = dir.join("manifest.draft");
-        let mut file = create(&draft)?;
-        file.write_all(&serde_json::to_vec_pretty(&contents)?)?;
-        file.sync_all()?;
-        // The other files' names must be durable before the manifest's is.
-        File::open(dir)?.sync_all()?;
-        fs::rename(draft, dir.join(MANIFEST))?;
-        File::open(dir)?.sync_all()?;
-        Ok(contents.backup)
+    pub fn write(&self, store: &Store, writer: u32) -> Result<()> {
+        store.replace(MANIFEST, writer, self.encode())
     }
 
-    pub fn read(dir: &Path) -> Result<Manifest> {
-        let text = fs::read(dir.join(MANIFEST))
-            .with_context(|| format!("it has no {MANIFEST}, so it is unfinished or no backup"))?;
-        let damaged = || format!("{MANIFEST} is damaged");
-        let json: serde_json::Value = serde_json::from_slice(&text).with_context(damaged)?;
-        let version = &json["version"];
-        ensure!(*version == VERSION, "its format is {version}, and this release reads {VERSION}");
-        let ManifestFile { checksum, backup, .. } =
-            serde_json::from_value(json).with_context(damaged)?;
-        ensure!(checksum == backup.checksum(), damaged());
-        Ok(backup)
+    fn encode(&self) -> Vec<u8> {
+        let checksum = xxh3_64(&codec::encode(self));
+        let contents = ManifestFile { version: VERSION, checksum, backup: self };
+        serde_json::to_vec(&contents).expect("it has only numbers, text and lists")
+    }
+
+    pub fn decode(text: &[u8]) -> Result<Manifest> {
+        let version = version_of(text)?;
+        ensure!(version == VERSION, "its format is {version}, and this release writes {VERSION}");
+        let file = serde_json::from_slice::<ManifestFile<Manifest>>(text).ok();
+        file.map(|it| it.backup).filter(|it| it.encode() == text).with_context(damaged_manifest)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.changes.bytes + self.shards.iter().flatten().map(|it| it.pages.bytes).sum::<u64>()
+    }
+
+    pub fn missing_shards(&self) -> Vec<u16> {
+        (0..).zip(&self.shards).filter(|(_, it)| it.is_none()).map(|(shard, _)| shard).collect()
     }
 
     /// What must be said wherever a partial backup is written or used.
     pub fn warning(&self) -> Option<String> {
-        let total = self.files.len() as u16;
-        let missing = self.partial_without_shards.iter().map(|&shard| shards::name(shard, total));
+        let total = self.shards.len() as u16;
+        let missing = self.missing_shards().into_iter().map(|shard| shards::name(shard, total));
         let missing: Vec<_> = missing.collect();
         (!missing.is_empty()).then(|| {
             format!(
@@ -110,102 +152,35 @@ impl Manifest {
             )
         })
     }
-
-    pub fn total(&self, count: impl Fn(&FileSummary) -> u64) -> u64 {
-        self.files.iter().map(count).sum()
-    }
-
-    /// Hands each of a shard's pages to `take`, with its size, once it has passed its checksum.
-    pub fn read_pages(
-        &self,
-        dir: &Path,
-        shard: usize,
-        mut take: impl FnMut(Vec<Entry>, usize) -> Result<()>,
-    ) -> Result<()> {
-        let (path, expected) = (path_of(dir, shard), self.files[shard]);
-        let damaged = || format!("{} is damaged or cut short", path.display());
-        let mut file =
-            File::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        ensure!(file.metadata()?.len() == expected.bytes, damaged());
-        let (mut summary, mut page) = (FileSummary::start(self.id, shard), Vec::new());
-        while summary.bytes < expected.bytes {
-            let mut header = [0; HEADER_BYTES];
-            file.read_exact(&mut header).with_context(damaged)?;
-            let length = u32::from_le_bytes(*header.first_chunk().expect("it is longer")) as usize;
-            ensure!(length <= MAX_PAGE_BYTES, damaged());
-            page.resize(length, 0);
-            file.read_exact(&mut page).with_context(damaged)?;
-            ensure!(header == summary.chain(&page), damaged());
-            let entries: Vec<Entry> = codec::decode(&page).with_context(damaged)?;
-            summary.count(&entries);
-            take(entries, HEADER_BYTES + length)?;
-        }
-        ensure!(summary == expected, damaged());
-        Ok(())
-    }
-
-    fn checksum(&self) -> u64 {
-        xxh3_64(&codec::encode(self))
-    }
 }
 
-impl FileSummary {
-    fn start(id: u64, shard: usize) -> FileSummary {
-        FileSummary { checksum: id.wrapping_add(shard as u64), ..FileSummary::default() }
-    }
-
-    /// Takes in a page's bytes, and returns its header.
-    fn chain(&mut self, page: &[u8]) -> [u8; HEADER_BYTES] {
-        self.checksum = xxh3_64_with_seed(page, self.checksum);
-        self.bytes += (HEADER_BYTES + page.len()) as u64;
-        let mut header = [0; HEADER_BYTES];
-        header[..4].copy_from_slice(&(page.len() as u32).to_le_bytes());
-        header[4..].copy_from_slice(&self.checksum.to_le_bytes());
-        header
-    }
-
-    fn count(&mut self, entries: &[Entry]) {
-        self.keys += entries.iter().filter(|entry| entry.is_key()).count() as u64;
-        self.outcomes += entries.iter().filter(|entry| entry.is_receipt()).count() as u64;
-    }
+/// The version of the format that a manifest names.
+pub fn version_of(manifest: &[u8]) -> Result<u64> {
+    let file = serde_json::from_slice::<ManifestFile<serde::de::IgnoredAny>>(manifest);
+    file.ok().map(|file| file.version).with_context(damaged_manifest)
 }
 
-/// Writes one shard's file.
-pub struct PageWriter {
-    file: File,
-    summary: FileSummary,
+pub fn damaged_manifest() -> String {
+    format!("{MANIFEST} is damaged")
 }
 
-impl PageWriter {
-    pub fn create(dir: &Path, id: u64, shard: usize) -> Result<PageWriter> {
-        Ok(PageWriter {
-            file: create(&path_of(dir, shard))?,
-            summary: FileSummary::start(id, shard),
-        })
-    }
-
-    /// Returns how many bytes it wrote.
-    pub fn append(&mut self, entries: &[Entry]) -> Result<usize> {
-        let page = codec::encode(entries);
-        ensure!(page.len() <= MAX_PAGE_BYTES, "a shard sent a page of {} bytes", page.len());
-        self.summary.count(entries);
-        self.file.write_all(&self.summary.chain(&page))?;
-        self.file.write_all(&page)?;
-        Ok(HEADER_BYTES + page.len())
-    }
-
-    pub fn finish(self) -> Result<FileSummary> {
-        self.file.sync_all()?;
-        Ok(self.summary)
-    }
+/// Writes one file of the backup with this ID, and returns its size.
+pub fn write_file(store: &Store, id: u64, name: &str, value: &impl Serialize) -> Result<usize> {
+    let body = codec::encode(value);
+    let contents = [&checksum(id, name, &body)[..], &body].concat();
+    let size = contents.len();
+    store.write(name, contents).map(|()| size)
 }
 
-fn path_of(dir: &Path, shard: usize) -> PathBuf {
-    dir.join(format!("shard-{shard:05}.pages"))
+/// Reads one file of the backup with this ID, and returns it with its size.
+pub fn read_file<T: DeserializeOwned>(store: &Store, id: u64, name: &str) -> Result<(T, usize)> {
+    let contents = store.read(name)?.with_context(|| format!("{store}/{name} is missing"))?;
+    let parts = contents.split_first_chunk();
+    let body = parts.filter(|(stored, body)| **stored == checksum(id, name, body));
+    let value = body.and_then(|(_, body)| codec::decode(body).ok());
+    Ok((value.with_context(|| format!("{store}/{name} is damaged or cut short"))?, contents.len()))
 }
 
-/// A backup holds every key, so only its owner may read it.
-fn create(path: &Path) -> Result<File> {
-    let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path);
-    file.with_context(|| format!("cannot create {}", path.display()))
+fn checksum(id: u64, name: &str, body: &[u8]) -> [u8; 8] {
+    xxh3_64_with_seed(body, xxh3_64_with_seed(name.as_bytes(), id)).to_le_bytes()
 }

@@ -2,182 +2,212 @@
 //!
 //! Every phase is idempotent, so the same command finishes a restore that was interrupted.
 
-use std::{
-    path::{Path, PathBuf},
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
-};
+use std::{collections::BTreeMap, path::PathBuf, sync::atomic::Ordering::Relaxed};
 
 use anyhow::{Context, Result, bail, ensure};
-use tallyport_client::Client;
+use bytesize::ByteSize;
 use tallyport_model::{
-    Slot,
-    control::{Content, ControlRequest, ControlResponse, Entry, RestorePhase},
+    Slot, codec,
+    control::{ControlRequest, ControlResponse, Entry, RestorePhase},
+    history::Position,
+    step::UnixMillis,
 };
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Cluster, describe, format::Manifest, send_control};
+use super::{
+    ClusterArgs,
+    cluster::Cluster,
+    format_time,
+    jobs::Stage,
+    replay::{Moment, Reader, Sink, Totals},
+    store::Store,
+};
+use crate::admin::Admin;
 
 const NOT_EMPTY: &str = "the cluster is not empty: it has keys or outcomes, or part of another \
-                         backup; restore into a new one";
+                         backup or of another moment; restore into a new one";
+/// One request fills a shard with at most so many entries, or with about so many bytes.
+const FILL_ENTRIES: usize = 1024;
+const FILL_BYTES: usize = 512 << 10;
 
 #[derive(clap::Args)]
 pub struct RestoreArgs {
-    /// The directory that `tallyport backup` wrote
+    /// The directory or s3://BUCKET/PREFIX that `tallyport backup` wrote
     #[arg(long, value_name = "DIR")]
     from: PathBuf,
-    /// Only check that the backup is whole, which needs no cluster
+    /// Restore to this moment, such as 2027-01-01T10:00:00Z [default: the latest in the backup]
+    #[arg(long, value_name = "TIME", value_parser = time)]
+    until: Option<UnixMillis>,
+    /// Only check that the backup is whole and can be restored, which needs no cluster
     #[arg(long)]
     check: bool,
     /// Accept a backup that was taken while some shards were down, and lacks them
     #[arg(long)]
     allow_partial: bool,
+    /// If the changed keys take more memory than this, read the changes in several passes
+    #[arg(long, value_name = "SIZE", default_value = "1GiB")]
+    buffer: ByteSize,
     #[command(flatten)]
-    cluster: Cluster,
+    cluster: ClusterArgs,
 }
 
-pub fn restore(RestoreArgs { from, check, allow_partial, cluster }: RestoreArgs) -> Result<()> {
-    let (manifest, keys_by_slot) = verify_backup(&cluster, &from)
-        .with_context(|| format!("nothing was restored from {}", from.display()))?;
-    let warning = manifest.warning();
+fn time(text: &str) -> Result<UnixMillis, &'static str> {
+    let time = text.parse().map(jiff::Timestamp::as_millisecond);
+    time.map_err(|_| "write it in RFC 3339, such as 2027-01-01T10:00:00Z")
+}
+
+pub fn restore(args: RestoreArgs) -> Result<()> {
+    let refused = || format!("nothing was restored from {}", args.from.display());
+    let store = Store::open(args.from.clone());
+    let reader = store.and_then(|it| Reader::open(it, args.cluster.jobs)).with_context(refused)?;
+    let moment = reader.verify(args.until).with_context(refused)?;
+    let warning = reader.manifest.warning();
     if let Some(warning) = &warning {
         println!("{warning}");
         ensure!(
-            allow_partial,
+            args.allow_partial,
             "the backup is undamaged but PARTIAL; give --allow-partial to use it"
         );
     }
-    if check {
-        let state = if warning.is_some() { "undamaged but PARTIAL" } else { "whole" };
-        println!("{} is {state}: {}", from.display(), describe(&manifest));
-        return Ok(());
+    if !args.check {
+        return restore_moment(&args, &reader, &moment);
     }
-
-    // Claim every shard, unless an earlier run of this command has filled them all.
-    let client = &mut cluster.host.client()?;
-    let mut send_to_all =
-        |phase| send_control(client, None, ControlRequest::Restore(manifest.id, phase));
-    let mut responses = send_to_all(RestorePhase::Inspect)?;
-    let is_restored = |response: &ControlResponse| *response == ControlResponse::Restored;
-    ensure!(
-        !responses.iter().all(is_restored),
-        "the cluster is not empty: it has this backup already"
-    );
-    // No shard is finished until all are filled.
-    let is_filled = responses.iter().any(is_restored);
-    if !is_filled && !responses.contains(&ControlResponse::Occupied) {
-        responses = send_to_all(RestorePhase::Claim)?;
+    let totals = reader.replay(&moment, args.buffer.0, "replayed", || Discard)?;
+    let state = if warning.is_some() { "undamaged but PARTIAL" } else { "whole" };
+    println!("{} is {state}: {}", reader.store, describe(&reader, &moment, &totals));
+    if let [first, latest] = reader.checkpoints
+        && first != latest
+    {
+        let (first, latest) = (format_time(first.time), format_time(latest.time));
+        println!("it can be restored to any time from {first} to {latest}");
     }
-    if responses.contains(&ControlResponse::Occupied) {
-        send_to_all(RestorePhase::Cancel)?;
-        bail!(NOT_EMPTY);
-    }
-
-    // Fill the shards, and then let each serve once it has the expected number of keys.
-    let shards = responses.len() as u16;
-    let unfinished = "the restore is unfinished, and the cluster serves nobody until the same \
-                      command is run again";
-    if !is_filled {
-        fill(&cluster, &manifest, &from, shards).context(unfinished)?;
-    }
-    let mut keys = vec![0; shards.into()];
-    for (slot, count) in (0..Slot::COUNT).map(Slot).zip(keys_by_slot) {
-        keys[usize::from(slot.shard(shards).0)] += count.into_inner();
-    }
-    let finish = |client: &mut Client, shard: usize, _: &AtomicU64| {
-        let phase =
-            RestorePhase::Finish { keys: keys[shard], retention_cutoff: manifest.retention_cutoff };
-        send_phase(client, shard, manifest.id, phase)
-    };
-    cluster.in_parallel(("opened", None), shards.into(), finish).context(unfinished)?;
-    println!("restored {} into {shards} shards", describe(&manifest));
     Ok(())
 }
 
-/// Reads every byte of the backup, and counts the keys in each slot.
-fn verify_backup(cluster: &Cluster, dir: &Path) -> Result<(Manifest, Vec<AtomicU64>)> {
-    let manifest = Manifest::read(dir)?;
-    let keys: Vec<_> = (0..Slot::COUNT).map(|_| AtomicU64::new(0)).collect();
-    let task = ("checked", Some(manifest.total(|file| file.bytes)));
-    cluster.in_parallel(task, manifest.files.len(), |_, file, bytes| {
-        manifest.read_pages(dir, file, |entries, size| {
-            for key in entries.iter().filter(|entry| entry.is_key()) {
-                keys[usize::from(key.slot().0)].fetch_add(1, Relaxed);
-            }
-            bytes.fetch_add(size as u64, Relaxed);
-            Ok(())
-        })
-    })?;
-    Ok((manifest, keys))
+fn restore_moment(args: &RestoreArgs, reader: &Reader, moment: &Moment) -> Result<()> {
+    let mut cluster = Cluster::new(&args.cluster.host)?;
+    cluster.add_fallback_hosts(&Admin::with_retries(args.cluster.host.client()?).status()?);
+    let (target, is_filled) = Target::claim(cluster, restore_id(reader, moment))?;
+    let unfinished = || {
+        let until = args.until.map(|_| "").unwrap_or(" (if the backup has not grown meanwhile)");
+        format!(
+            "the restore is unfinished, and the cluster serves nobody until the same command is \
+             run again{until}"
+        )
+    };
+
+    // Fill the shards, and then let each serve once it has the expected number of keys.
+    let totals = match is_filled {
+        true => reader.replay(moment, args.buffer.0, "counted", || Discard),
+        false => reader.replay(moment, args.buffer.0, "restored", || Filler::new(&target)),
+    };
+    let (totals, shards) = (totals.with_context(unfinished)?, target.shards);
+    let mut keys = vec![0; shards.into()];
+    for (slot, count) in (0..Slot::COUNT).map(Slot).zip(&totals.keys_by_slot) {
+        keys[usize::from(slot.shard(shards).0)] += count.load(Relaxed);
+    }
+    let retention_cutoff = moment.retention_cutoff;
+    let finish = |it| target.send(it, RestorePhase::Finish { keys: keys[it], retention_cutoff });
+    let stage = Stage::new("opened", args.cluster.jobs, None);
+    stage.run(shards.into(), "shards", finish).with_context(unfinished)?;
+    drop(stage);
+    println!("restored {} into {shards} shards", describe(reader, moment, &totals));
+    Ok(())
 }
 
-fn fill(cluster: &Cluster, manifest: &Manifest, dir: &Path, shards: u16) -> Result<()> {
-    let home = |entry: &Entry| usize::from(entry.slot().shard(shards).0);
-    let task = ("restored", Some(manifest.total(|file| file.bytes)));
-    let filled = cluster.in_parallel(task, manifest.files.len(), |client, file, bytes| {
-        let mut sizer = CollectionSizer::default();
-        manifest.read_pages(dir, file, |entries, size| {
-            let entries: Vec<_> = entries.into_iter().flat_map(|item| sizer.pass(item)).collect();
-            // Entries come in the order of their slots, so each shard's are together.
-            for run in entries.chunk_by(|a, b| home(a) == home(b)) {
-                send_phase(client, home(&run[0]), manifest.id, RestorePhase::Fill(run.to_vec()))?;
-            }
-            bytes.fetch_add(size as u64, Relaxed);
-            Ok(())
-        })
-    });
-    filled.map(drop)
+/// Each moment of a backup has its own ID, so that a cluster is never filled with parts of two.
+fn restore_id(reader: &Reader, moment: &Moment) -> u64 {
+    match moment.last == Position::end_of(reader.checkpoints[0].at) {
+        true => reader.manifest.id,
+        false => xxh3_64_with_seed(&codec::encode(&moment.last), reader.manifest.id),
+    }
 }
 
-/// Brings an old backup's hashes and sets up to date. Each is held back until its last field has
-/// passed, and then says how many bytes its fields hold.
-#[derive(Default)]
-struct CollectionSizer {
-    held: Option<Entry>,
-    fields_left: u64,
+fn describe(reader: &Reader, moment: &Moment, totals: &Totals) -> String {
+    let keys: u64 = totals.keys_by_slot.iter().map(|count| count.load(Relaxed)).sum();
+    let (outcomes, bytes) = (totals.outcomes.load(Relaxed), ByteSize(reader.manifest.bytes()));
+    let partial = if reader.manifest.warning().is_some() { ", PARTIAL" } else { "" };
+    let time = format_time(moment.time);
+    format!("{keys} keys and {outcomes} outcomes ({bytes}{partial}) as of {time}")
 }
 
-impl CollectionSizer {
-    fn pass(&mut self, mut entry: Entry) -> impl Iterator<Item = Entry> + use<> {
-        match (&entry.content, self.held.as_mut().map(|held| &mut held.content)) {
-            (&Content::UnweighedCollection { size, is_set, expires }, _) => {
-                entry.content = Content::Collection { size, is_set, expires, bytes: 0 };
-                (self.held, self.fields_left) = (Some(entry), size);
-                return None.into_iter().chain(None);
-            }
-            (Content::Field { field, value }, Some(Content::Collection { bytes, .. })) => {
-                *bytes += (field.len() + value.len()) as u64;
-                self.fields_left = self.fields_left.saturating_sub(1);
-            }
-            _ => {}
+/// A cluster whose shards have been claimed for one restore.
+struct Target {
+    cluster: Cluster,
+    id: u64,
+    shards: u16,
+}
+
+impl Target {
+    /// Claims every shard, unless an earlier run of this command has filled them all. Says which.
+    fn claim(cluster: Cluster, id: u64) -> Result<(Target, bool)> {
+        let send_to_all = |phase| cluster.send_to_all(ControlRequest::Restore(id, phase));
+        let mut responses = send_to_all(RestorePhase::Inspect)?;
+        let is_restored = |response: &ControlResponse| *response == ControlResponse::Restored;
+        ensure!(
+            !responses.iter().all(is_restored),
+            "the cluster is not empty: it has this backup already"
+        );
+        // No shard is finished until all are filled.
+        let is_filled = responses.iter().any(is_restored);
+        if !is_filled && !responses.contains(&ControlResponse::Occupied) {
+            responses = send_to_all(RestorePhase::Claim)?;
         }
-        Some(entry).into_iter().chain(self.held.take_if(|_| self.fields_left == 0))
+        if responses.contains(&ControlResponse::Occupied) {
+            send_to_all(RestorePhase::Cancel)?;
+            bail!(NOT_EMPTY);
+        }
+        Ok((Target { cluster, id, shards: responses.len() as u16 }, is_filled))
+    }
+
+    fn send(&self, shard: usize, phase: RestorePhase) -> Result<()> {
+        match self.cluster.send(shard, ControlRequest::Restore(self.id, phase))? {
+            ControlResponse::Done | ControlResponse::Restored => Ok(()),
+            ControlResponse::Full => bail!("shard {shard}'s disks are full; free some space"),
+            other => bail!("shard {shard} answered {other:?}"),
+        }
     }
 }
 
-fn send_phase(client: &mut Client, shard: usize, backup: u64, phase: RestorePhase) -> Result<()> {
-    match send_control(client, Some(shard), ControlRequest::Restore(backup, phase))?[..] {
-        [ControlResponse::Done | ControlResponse::Restored] => Ok(()),
-        [ControlResponse::Full] => bail!("shard {shard}'s disks are full; free some space"),
-        ref other => bail!("shard {shard} answered {other:?}"),
+/// Gathers entries into a batch for each of the target's shards.
+struct Filler<'a> {
+    target: &'a Target,
+    batches: BTreeMap<usize, (Vec<Entry>, usize)>,
+}
+
+impl Filler<'_> {
+    fn new(target: &Target) -> Filler<'_> {
+        Filler { target, batches: BTreeMap::new() }
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+impl Sink for Filler<'_> {
+    fn add(&mut self, entry: Entry) -> Result<()> {
+        let shard = usize::from(entry.slot().shard(self.target.shards).0);
+        let (entries, bytes) = self.batches.entry(shard).or_default();
+        *bytes += codec::encoded_size(&entry);
+        entries.push(entry);
+        if entries.len() < FILL_ENTRIES && *bytes < FILL_BYTES {
+            return Ok(());
+        }
+        *bytes = 0;
+        self.target.send(shard, RestorePhase::Fill(std::mem::take(entries)))
+    }
 
-    #[test]
-    fn a_hash_from_an_old_backup_gets_its_size_from_its_fields() {
-        let entry = |content| Entry { name: "bag".into(), content };
-        let field = |name: &str| entry(Content::Field { field: name.into(), value: "+3".into() });
-        let (size, is_set, expires) = (2, false, Some(7));
-        let old = [
-            entry(Content::UnweighedCollection { size, is_set, expires }),
-            field("axe"),
-            field("sword"),
-        ];
-        let mut sizer = CollectionSizer::default();
-        let new: Vec<_> = old.into_iter().flat_map(|item| sizer.pass(item)).collect();
-        let head = entry(Content::Collection { size, is_set, expires, bytes: 12 });
-        assert_eq!(new, [field("axe"), field("sword"), head]);
+    fn flush(self) -> Result<()> {
+        let mut batches = self.batches.into_iter().filter(|(_, (_, bytes))| *bytes > 0);
+        batches.try_for_each(|(shard, (all, _))| self.target.send(shard, RestorePhase::Fill(all)))
+    }
+}
+
+struct Discard;
+
+impl Sink for Discard {
+    fn add(&mut self, _: Entry) -> Result<()> {
+        Ok(())
+    }
+
+    fn flush(self) -> Result<()> {
+        Ok(())
     }
 }

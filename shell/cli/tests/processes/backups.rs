@@ -1,6 +1,12 @@
 //! Snapshots, backups, restores and retention, as an operator meets them.
 
-use std::{fs, path::Path, process::Command};
+use std::{
+    fs,
+    path::Path,
+    process::Command,
+    thread::sleep,
+    time::{Duration, SystemTime},
+};
 
 use tallyport_client::{Client, Transaction};
 use tallyport_model::{
@@ -9,7 +15,7 @@ use tallyport_model::{
 };
 
 use crate::{
-    harness::{Cluster, Traffic, eventually, fails, succeeds, tallyport},
+    harness::{Cluster, Process, Traffic, eventually, fails, succeeds, tallyport},
     session::Session,
 };
 
@@ -98,6 +104,96 @@ fn a_backup_taken_under_load_is_restored_into_a_cluster_of_another_size() {
     session.expect("GET a", "2");
     let keys: Vec<Vec<u8>> = redis::cmd("KEYS").arg("*").query(&mut session.0).unwrap();
     session.expect("DBSIZE", &format!(":{}", keys.len()));
+}
+
+#[test]
+fn a_continuous_backup_outlasts_every_node_and_is_restored_to_a_moment() {
+    let mut source = Cluster::start(3);
+    succeeds(source.workload("load peak --players 300"));
+    let (dir, mut client) = (source.path("backup"), Client::new(source.hosts()));
+    let mut follow = backup(&source, &dir);
+    follow.args(["--follow", "--interval", "200ms"]);
+    let check = |until: &str| {
+        let mut check = tallyport(&format!("restore --check --from {} {until}", dir.display()));
+        check.output().unwrap().status.success().then_some(())
+    };
+    // Idle snapshots take all the room that clients have.
+    let mut auditors: Vec<_> = (0..8).map(|_| Session::open(source.host(1))).collect();
+    auditors.iter_mut().for_each(|auditor| auditor.expect("SNAPSHOT BEGIN", "OK"));
+    let traffic = Traffic::start(&source, "peak --rate 300 --duration 8 --give-up 60");
+    let follower = Process::start(follow, &source.path("first.log"));
+    eventually("the first checkpoint", || check(""));
+
+    // Each node dies in turn, the one that the backup was given among them.
+    let mut moments = Vec::new();
+    for node in 0..3 {
+        source.kill(&[node]);
+        client.run(&Transaction::with_id(format!("mark-{node}")).add("marks", 1)).unwrap();
+        sleep(Duration::from_millis(100));
+        moments.push(format!("--until {}", humantime::format_rfc3339_millis(SystemTime::now())));
+        sleep(Duration::from_millis(100));
+        source.restart(node);
+        source.await_status("every replica", |status| status["healthy"] == true);
+    }
+    eventually("a checkpoint after the last death", || check(&moments[2]));
+
+    // History is off, so only the lease keeps what is committed while the backup is not running.
+    drop(follower);
+    let report = traffic.finish();
+    let end = format!("--until {}", humantime::format_rfc3339_millis(SystemTime::now()));
+    let mut resume = backup(&source, &dir);
+    resume.arg("--follow");
+    let _follower = Process::start(resume, &source.path("second.log"));
+    eventually("the backup to catch up", || check(&end));
+
+    let (middle, last) = (Cluster::start(1), Cluster::start(1));
+    let restore_to = |target, until: &str| {
+        let mut command = restore(target, &dir);
+        command.args(until.split(' ')).args(["--buffer", "64KiB"]);
+        command
+    };
+    for outside in ["--until 2020-01-01T00:00:00Z", "--until 2100-01-01T00:00:00+01:00"] {
+        assert!(fails(restore_to(&middle, outside)).contains("only to a time from"));
+    }
+    run(restore_to(&middle, &moments[1]));
+    let mut session = Session::open(middle.host(0));
+    session.expect("GET marks", "2");
+    session.expect("PEEK mark-1", "[committed []]");
+    session.expect("PEEK mark-2", "nil");
+    succeeds(middle.workload("check peak"));
+
+    run(restore_to(&last, &end));
+    let mut copy = Command::new("cp");
+    copy.arg("-r").args([source.path("records"), last.path("records")]);
+    run(copy);
+    assert_eq!(succeeds(last.workload("check peak"))["acknowledged"], report["committed"]);
+}
+
+#[test]
+fn a_backup_that_is_killed_before_it_has_every_page_is_resumed() {
+    let (source, target) = (Cluster::start_with(1, "--shards 32"), Cluster::start(1));
+    let (dir, mut session) = (source.path("backup"), Session::open(source.host(0)));
+    session.expect("MSET a 1 b 2 c 3 d 4", "OK");
+    let mut slow = backup(&source, &dir);
+    slow.args(["--jobs", "1"]);
+    let first = Process::start(slow, &source.path("backup.log"));
+    eventually("a manifest", || dir.join("manifest.json").exists().then_some(()));
+    drop(first);
+    assert!(fails(restore(&target, &dir)).contains("unfinished"));
+    assert!(fails(backup(&target, &dir)).contains("another cluster"));
+    session.expect("INCR a", ":2");
+    run(backup(&source, &dir));
+    run(restore(&target, &dir));
+    Session::open(target.host(0)).expect("MGET a b c d", "[2 2 3 4]");
+}
+
+#[test]
+fn a_backup_of_the_first_format_is_restored() {
+    let target = Cluster::start(1);
+    run(restore(&target, &Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/backup-format-1")));
+    let mut session = Session::open(target.host(0));
+    session.expect("HGETALL bag", "[sword +3]");
+    session.expect("TXN kept ADD a 1; GET a", "1");
 }
 
 #[test]

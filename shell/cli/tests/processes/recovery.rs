@@ -5,7 +5,7 @@ use std::{fs, process::Output};
 use tallyport_client::{Client, Location, Transaction, redis};
 
 use crate::{
-    harness::{Cluster, TIMEOUT, eventually, fails, succeeds, tallyport},
+    harness::{Cluster, TIMEOUT, fails, succeeds, tallyport},
     session::Session,
 };
 
@@ -158,11 +158,8 @@ fn the_shards_that_serve_are_backed_up_and_everything_says_that_it_is_partial() 
     cluster.kill(&layout.lost);
 
     let (host, dir) = (cluster.host(layout.survivor), cluster.path("backup"));
-    let taken = eventually("a backup while no leader moves", || {
-        _ = fs::remove_dir_all(&dir);
-        let output = tallyport(&format!("backup --host {host} --to {}", dir.display())).output();
-        output.ok().filter(|output| !text(output).contains("try again when calm"))
-    });
+    let taken =
+        tallyport(&format!("backup --host {host} --to {}", dir.display())).output().unwrap();
     let shard = format!("shard {} (slots", layout.doomed_shard);
     assert_eq!(taken.status.code(), Some(3), "{}", text(&taken));
     for said in [text(&taken), fs::read_to_string(dir.join("PARTIAL")).unwrap()] {

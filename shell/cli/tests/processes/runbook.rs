@@ -8,7 +8,7 @@ use tallyport_model::ClusterId;
 use tallyport_storage::quarantine;
 
 use crate::{
-    harness::{Cluster, Process, eventually, fails, succeeds, tallyport},
+    harness::{Cluster, Process, fails, succeeds, tallyport},
     nodes::Nodes,
     session::Session,
 };
@@ -152,10 +152,7 @@ fn disks_that_were_declared_lost_can_be_read_together_or_alone() {
     nodes.start(&[3, 4]);
     nodes.expect(3, "lost");
     let backup = format!("backup --host {} --to {}", nodes.host(3), nodes.path("backup").display());
-    eventually("a backup while no leader moves", || {
-        _ = fs::remove_dir_all(nodes.path("backup"));
-        tallyport(&backup).output().unwrap().status.success().then_some(())
-    });
+    assert!(tallyport(&backup).output().unwrap().status.success());
 
     // One disk is no majority. The node that it names as lost is running, but in another cluster.
     (nodes.join, nodes.flags) = (vec![5], "--new-cluster alone".into());

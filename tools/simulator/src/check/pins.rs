@@ -2,7 +2,8 @@
 //! seen through it must be exact.
 
 use tallyport_model::{
-    Blob, GroupId, HashMap, Slot,
+    Blob, GroupId, HashMap, Slot, Timestamp,
+    backup::Export,
     control::{Content, ControlRequest, ControlResponse, Entry, Page, Pin},
     key_scan::{Cursor, KeyScan, Scope},
     request::{Answer, Outcome, Request},
@@ -11,6 +12,7 @@ use tallyport_model::{
 
 use super::{Replay, sequential::Value};
 use crate::{
+    backup::RestoredState,
     history::Call,
     promise::{Promise, Verdict, ensure},
     rng::{Time, millis_of, wall_time},
@@ -35,17 +37,18 @@ impl Replay<'_> {
             (
                 Request::Control {
                     shard: Some(shard),
-                    control: ControlRequest::Export(pin, bookmark),
+                    control: ControlRequest::Export(Export { bookmark, .. }),
                 },
                 Answer::Control(responses),
             ) => match &responses[..] {
                 [ControlResponse::Page(page)] if is_among_keys(bookmark) => {
-                    self.check_keys(number, *pin, *shard, bookmark, page)
+                    self.check_keys(number, *shard, bookmark, page)
                 }
                 [ControlResponse::Page(page)] => {
-                    self.check_receipts(number, *pin, *shard, bookmark, page)
+                    self.check_receipts(number, *shard, bookmark, page)
                 }
-                [ControlResponse::Lost] => Ok(()),
+                [ControlResponse::Done | ControlResponse::Lost | ControlResponse::Full] => Ok(()),
+                [ControlResponse::Occupied] if self.history.judged > 0 => Ok(()),
                 _ => Err(Promise::Answered.broken(format!("call {number} got {responses:?}"))),
             },
             (Request::Control { .. } | Request::Unpin(_), Answer::Control(_)) => Ok(()),
@@ -62,8 +65,8 @@ impl Replay<'_> {
         Ok(())
     }
 
-    fn state_at(&self, pin: Pin) -> impl Iterator<Item = (&Blob, &Value)> {
-        let all = self.keys.iter().map(move |(&key, timeline)| (key, timeline.value_at(pin.at)));
+    fn state_at(&self, at: Timestamp) -> impl Iterator<Item = (&Blob, &Value)> {
+        let all = self.keys.iter().map(move |(&key, timeline)| (key, timeline.value_at(at)));
         all.filter(|(_, value)| **value != Value::Missing)
     }
 
@@ -75,7 +78,7 @@ impl Replay<'_> {
         key_scan: &KeyScan,
     ) -> Verdict {
         let unnamed =
-            self.state_at(pin).map(|(key, _)| key).filter(|key| !key_scan.names.contains(key));
+            self.state_at(pin.at).map(|(key, _)| key).filter(|key| !key_scan.names.contains(key));
         let is_right = match scope {
             Scope::Count => unnamed.count() as u64 == key_scan.others,
             Scope::Names { from, .. } => {
@@ -89,15 +92,9 @@ impl Replay<'_> {
 
     /// Each entry of a page must be true of the pin. If a shard's pages of keys were read from the
     /// first to the last, then together they must hold each entry once, with fields after their key.
-    fn check_keys(
-        &self,
-        number: usize,
-        pin: Pin,
-        shard: GroupId,
-        from: &Blob,
-        page: &Page,
-    ) -> Verdict {
-        let own = self.state_at(pin).filter(|(key, _)| self.shard_of(key) == shard);
+    fn check_keys(&self, number: usize, shard: GroupId, from: &Blob, page: &Page) -> Verdict {
+        let at = page.at;
+        let own = self.state_at(at).filter(|(key, _)| self.shard_of(key) == shard);
         let mut unseen: HashMap<_, _> = own
             .flat_map(|(key, value)| entries(key, value, None))
             .map(|it| (place(&it), it))
@@ -109,44 +106,80 @@ impl Replay<'_> {
                 ensure!(
                     expected.as_ref() == Some(entry),
                     WholeReads,
-                    "call {number} exported {entry:?} at {pin:?}, and not {expected:?}"
+                    "call {number} exported {entry:?} at {at:?}, and not {expected:?}"
                 );
                 current_key = if entry.is_key() { Some(&entry.name) } else { current_key };
                 let is_in_order = !from.is_empty() || current_key == Some(&entry.name);
                 ensure!(is_in_order, WholeReads, "call {number} exported {entry:?} astray");
             }
             let Some(next) = page.next.as_ref().filter(|next| is_among_keys(next)) else { break };
-            let Some(following) = self.page_at(pin, shard, next) else { return Ok(()) };
+            let Some(following) = self.page_at(at, shard, next) else { return Ok(()) };
             page = following;
         }
         let missed = unseen.values().next().filter(|_| from.is_empty());
-        ensure!(missed.is_none(), WholeReads, "call {number} at {pin:?} left out {missed:?}");
+        ensure!(missed.is_none(), WholeReads, "call {number} at {at:?} left out {missed:?}");
         // Receipts are judged only from a page's bookmark on, so the first must come before them all.
         let is_at_start = page.next.as_ref().is_some_and(|next| next.len() == 1);
         ensure!(is_at_start, OneOutcome, "call {number} goes on at {:?}", page.next);
         Ok(())
     }
 
-    /// The page that some call got from this bookmark.
-    fn page_at(&self, pin: Pin, shard: GroupId, bookmark: &Blob) -> Option<&Page> {
-        let control = ControlRequest::Export(pin, bookmark.clone());
-        let request = Request::Control { shard: Some(shard), control };
-        self.calls.iter().filter(|call| call.request == request).find_map(|call| {
-            let Answer::Control(responses) = call.answer()? else { return None };
-            if let [ControlResponse::Page(page)] = &responses[..] { Some(page) } else { None }
+    /// The page of this timestamp that some call got from this bookmark.
+    fn page_at(&self, at: Timestamp, shard: GroupId, bookmark: &Blob) -> Option<&Page> {
+        let asks = |call: &&Call| {
+            matches!(&call.request, Request::Control { shard: asked, control: ControlRequest::Export(it) }
+                if *asked == Some(shard) && it.bookmark == *bookmark)
+        };
+        self.calls.iter().filter(asks).find_map(|call| match call.answer()? {
+            Answer::Control(responses) => match &responses[..] {
+                [ControlResponse::Page(page)] if page.at == at => Some(page),
+                _ => None,
+            },
+            _ => None,
         })
+    }
+
+    /// A restore has exactly the keys of its moment, and the outcomes of exactly the commits up to it.
+    pub(super) fn check_restored(&self, state: &RestoredState) -> Verdict {
+        let RestoredState { at, entries: restored, retention_cutoff } = state;
+        let expected = self.state_at(*at).flat_map(|(key, value)| entries(key, value, None));
+        let mut unseen: HashMap<_, _> = expected.map(|it| (place(&it), it)).collect();
+        let mut outcomes = HashMap::default();
+        for entry in restored {
+            if let Content::Receipt(receipt) = &entry.content {
+                outcomes.insert(&entry.name, &receipt.outcome);
+            } else {
+                let right = unseen.remove(&place(entry));
+                ensure!(
+                    right.as_ref() == Some(entry),
+                    WholeBackup,
+                    "{at:?} has {entry:?}, and not {right:?}"
+                );
+            }
+        }
+        let missed = unseen.values().next();
+        ensure!(missed.is_none(), WholeBackup, "{at:?} lacks {missed:?}");
+        for (&id, owner) in &self.committed_ids {
+            let ((committed_at, expected), found) = (&self.committed[owner], outcomes.remove(id));
+            let is_right = match found {
+                Some(Outcome::Committed { outputs, .. }) => {
+                    outputs == expected && committed_at <= at
+                }
+                Some(Outcome::Aborted(_)) => false,
+                None => {
+                    committed_at > at || made_at(id).is_some_and(|made| made < *retention_cutoff)
+                }
+            };
+            ensure!(is_right, WholeBackup, "{at:?} has {found:?} for call {owner}");
+        }
+        let invented = outcomes.iter().find(|(_, it)| matches!(it, Outcome::Committed { .. }));
+        ensure!(invented.is_none(), WholeBackup, "{at:?} has {invented:?}, which never committed");
+        Ok(())
     }
 
     /// A backup has a commit's receipt if and only if it has the commit, or else retires its ID.
     /// Each must be on the page whose bookmarks enclose it.
-    fn check_receipts(
-        &self,
-        number: usize,
-        pin: Pin,
-        shard: GroupId,
-        from: &Blob,
-        page: &Page,
-    ) -> Verdict {
+    fn check_receipts(&self, number: usize, shard: GroupId, from: &Blob, page: &Page) -> Verdict {
         for (&id, owner) in self.committed_ids.iter().filter(|(id, _)| self.shard_of(id) == shard) {
             let (at, expected) = &self.committed[owner];
             let found = page.entries.iter().find(|entry| entry.name == *id);
@@ -157,14 +190,15 @@ impl Replay<'_> {
                 found if !belongs => found.is_none(),
                 Some(Content::Receipt(receipt)) => {
                     let same = matches!(&receipt.outcome, Outcome::Committed { outputs, .. } if outputs == expected);
-                    same && *at <= pin.at
+                    same && *at <= page.at
                 }
-                _ => *at > pin.at || made_at(id).is_some_and(|made| made < page.retention_cutoff),
+                _ => *at > page.at || made_at(id).is_some_and(|made| made < page.retention_cutoff),
             };
             ensure!(
                 is_right,
                 OneOutcome,
-                "call {number} at {pin:?} has {found:?} for call {owner}"
+                "call {number} at {:?} has {found:?} for call {owner}",
+                page.at
             );
         }
         Ok(())

@@ -1,7 +1,8 @@
 //! Requests for auditors and operators: reading and exporting a pinned snapshot, and retiring outcomes.
 
 use tallyport_model::{
-    Blob, GroupId,
+    GroupId, Timestamp,
+    backup::{Export, Lease},
     control::{ControlRequest, ControlResponse, Pin, Retention},
     key_scan::{Cursor, Scope},
     request::{Answer, Request},
@@ -10,13 +11,32 @@ use tallyport_model::{
 use super::Workload;
 use crate::history::Call;
 
+/// The IDs of the backups that clients begin and may abandon are below this.
+const EXPORTS: u64 = 3;
+
 impl Workload {
     pub(super) fn operate(&mut self) -> Request {
         if self.retires && self.rng.chance(0.3) {
             let seconds = self.rng.pick(&[0, 1, 1, 1, 3]);
             return self.retain(seconds);
         }
-        Request::Pin
+        match self.rng.below(8) {
+            0 | 1 => self.first_page(),
+            2 if self.features.backup => {
+                // A backup that is abandoned at once, so that recording starts and stops.
+                let lease =
+                    Lease { backup: 1, keep_after: Timestamp(0), seconds: self.rng.pick(&[0, 1]) };
+                Request::Control { shard: None, control: ControlRequest::Lease(lease) }
+            }
+            _ => Request::Pin,
+        }
+    }
+
+    fn first_page(&mut self) -> Request {
+        let shard = Some(GroupId(self.rng.below(self.shards.into()) as u16));
+        let (bookmark, excluded) = Default::default();
+        let export = Export { backup: self.rng.below(EXPORTS as usize) as u64, bookmark, excluded };
+        Request::Control { shard, control: ControlRequest::Export(export) }
     }
 
     pub fn retain(&self, seconds: u32) -> Request {
@@ -50,19 +70,16 @@ impl Workload {
                 return Some(self.pinned_listing(*pin, from));
             }
             (
-                Request::Control { shard, control: ControlRequest::Export(pin, _) },
+                Request::Control { shard, control: ControlRequest::Export(export) },
                 Answer::Control(responses),
-            ) => {
-                let [ControlResponse::Page(page)] = &responses[..] else { return None };
-                match page.next.clone() {
-                    Some(next) => {
-                        return Some(Request::Control {
-                            shard: *shard,
-                            control: ControlRequest::Export(*pin, next),
-                        });
-                    }
-                    None => *pin,
-                }
+            ) if export.backup < EXPORTS => {
+                let bookmark = match &responses[..] {
+                    [ControlResponse::Page(page)] => page.next.clone()?,
+                    [ControlResponse::Done] => export.bookmark.clone(),
+                    _ => return None,
+                };
+                let control = ControlRequest::Export(Export { bookmark, ..export.clone() });
+                return Some(Request::Control { shard: *shard, control });
             }
             (_, Answer::SnapshotLost) => return None,
             (Request::ReadPinned(pin, _) | Request::KeyScanPinned(pin, _), _) => *pin,
@@ -72,10 +89,7 @@ impl Workload {
             (0, _) => Request::KeyScanPinned(pin, Scope::Count),
             (1, _) => self.pinned_listing(pin, Cursor(0)),
             (2 | 3, Request::Read(steps)) => Request::ReadPinned(pin, steps),
-            _ => {
-                let shard = Some(GroupId(self.rng.below(self.shards.into()) as u16));
-                Request::Control { shard, control: ControlRequest::Export(pin, Blob::default()) }
-            }
+            _ => self.first_page(),
         })
     }
 

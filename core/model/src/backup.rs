@@ -1,0 +1,159 @@
+//! Backups: what `tallyport backup` asks of each shard, and how the answers become one snapshot.
+//!
+//! No snapshot of the whole cluster is held, so nothing is lost when a leader changes.
+//!
+//! 1. The backup takes a [`Lease`] on each shard's change log. The shard then records its changes,
+//!    even if history is off, and keeps them. The lease is in the Raft log, so every leader has it.
+//! 2. Each shard is copied, page by page. A leader serves its pages from a pin of its own, so a new
+//!    leader goes on from the same bookmark at a later timestamp.
+//! 3. Each shard's changes are copied, up to one timestamp that is above all of the pages.
+//!    A continuous backup repeats this step.
+//!
+//! A restore [rolls each page forward](RollForward) from its own timestamp to one position in the
+//! feed. That position is the same for every shard, so every transaction is whole or absent.
+
+mod roll_forward;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::roll_forward::RollForward;
+use crate::{
+    Blob, GroupId, Slot, Threshold, Timestamp,
+    control::{ControlRequest, Page},
+    history::{
+        HistoryStatus, Position, QueryResult, Selection, ShardQuery, ShardReport, Transaction,
+    },
+    step::UnixMillis,
+};
+
+/// About how many bytes of records one request copies. Trades wait while a worker decodes them.
+const CHANGES_BYTES: Threshold = Threshold::new(256 << 10, 600);
+
+/// Asks a shard to record its changes for a backup, and to keep them until they have been copied.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lease {
+    /// The backup's ID.
+    pub backup: u64,
+    /// The backup no longer needs the records at or below this timestamp.
+    pub keep_after: Timestamp,
+    /// The lease ends unless it is renewed within this time. Zero ends it now.
+    pub seconds: u32,
+}
+
+/// A shard's answer to a [`Lease`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaseGrant {
+    /// Its clock is at or above every commit that this shard has decided.
+    pub status: HistoryStatus,
+    /// The leader's wall time.
+    pub wall: UnixMillis,
+    /// IDs that were made before this have expired.
+    pub retention_cutoff: UnixMillis,
+}
+
+/// Asks a shard for one [`Page`] of its contents.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Export {
+    /// The backup's ID.
+    pub backup: u64,
+    /// Where the page begins. The first page has an empty bookmark.
+    pub bookmark: Blob,
+    /// The shards that the backup leaves out.
+    pub excluded: ExcludedShards,
+}
+
+/// The shards that a partial backup leaves out. It does not wait for the intents that they anchor.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExcludedShards {
+    /// The shards that are left out.
+    pub shards: Vec<GroupId>,
+    /// How many shards the cluster has.
+    pub total: u16,
+}
+
+impl ExcludedShards {
+    /// Whether the shard that owns this slot is left out.
+    pub fn contains(&self, slot: Slot) -> bool {
+        self.total > 0 && self.shards.contains(&slot.shard(self.total))
+    }
+}
+
+/// Why a backup cannot go on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum LogGap {
+    /// The shard no longer has changes that the backup lacks.
+    Truncated,
+    /// The shard was rebuilt by a recovery, and may have lost changes.
+    Rebuilt,
+}
+
+/// How far the copy of one shard's pages has come.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardCopy {
+    /// The shard records every change after this timestamp. No page is older.
+    pub start: Timestamp,
+    /// See [`HistoryStatus::rebuilt_in`].
+    rebuilt_in: u64,
+    /// The timestamps of its pages, in order and each once. Each leader that served some adds one.
+    pub copied_at: Vec<Timestamp>,
+    bookmark: Option<Vec<u8>>,
+}
+
+impl ShardCopy {
+    /// Begins a copy, once the shard has granted its first lease.
+    pub fn new(LeaseGrant { status, .. }: LeaseGrant) -> ShardCopy {
+        let (start, rebuilt_in) = (status.clock, status.rebuilt_in);
+        ShardCopy { start, rebuilt_in, copied_at: Vec::new(), bookmark: Some(Vec::new()) }
+    }
+
+    /// The bookmark of the next page, until the last has been copied.
+    pub fn bookmark(&self) -> Option<Blob> {
+        self.bookmark.as_deref().map(Blob::new)
+    }
+
+    /// Takes note of the page that begins at the bookmark.
+    pub fn add_page(&mut self, page: &Page) {
+        assert!(page.at >= self.start, "a leader that has the lease is above its start");
+        if let Err(place) = self.copied_at.binary_search(&page.at) {
+            self.copied_at.insert(place, page.at);
+        }
+        self.bookmark = page.next.as_deref().map(Vec::from);
+    }
+
+    /// The lowest timestamp to which all of the pages can be rolled forward.
+    pub fn newest(&self) -> Timestamp {
+        self.copied_at.last().copied().unwrap_or(self.start)
+    }
+
+    /// Checks that the shard still has all of its changes after this position.
+    pub fn check(&self, status: HistoryStatus, after: Position) -> Result<(), LogGap> {
+        if status.rebuilt_in != self.rebuilt_in {
+            return Err(LogGap::Rebuilt);
+        }
+        (after >= Position::end_of(status.kept_after)).then_some(()).ok_or(LogGap::Truncated)
+    }
+
+    /// The answer to a [`changes_request`]: the shard's parts of transactions in commit order, and
+    /// the position up to which they are complete.
+    pub fn changes_in(
+        &self,
+        report: ShardReport,
+        after: Position,
+    ) -> Result<(Vec<Transaction>, Position), LogGap> {
+        self.check(report.status, after)?;
+        let QueryResult::Records { records, through } = report.result else {
+            return Err(LogGap::Truncated);
+        };
+        Ok((records.into_iter().map(|record| record.part).collect(), through))
+    }
+}
+
+/// Asks one shard for the first of its changes after a position, and no later than `last`.
+pub fn changes_request(
+    after: Position,
+    last: Timestamp,
+    excluded: ExcludedShards,
+) -> ControlRequest {
+    let (selection, max_bytes) = (Selection::Through(last, excluded), CHANGES_BYTES.get() as u32);
+    ControlRequest::History(ShardQuery::Scan { after, selection, max_bytes })
+}

@@ -1,0 +1,165 @@
+//! A backup's lease and its progress outlast a change of leader, with history off.
+
+use std::time::Duration;
+
+use tallyport_model::{
+    Blob, GroupId, Timestamp,
+    backup::{ExcludedShards, Export, Lease, LogGap, RollForward, ShardCopy, changes_request},
+    control::{Content, ControlRequest, ControlResponse, Page},
+    history::{Position, Transaction},
+    request::{Answer, Request},
+};
+
+use crate::{
+    harness::{Harness, Kind::*, TRANSFER, WAITING},
+    script::{SHARDS, shard_number},
+};
+
+/// The backup of shard `b`.
+struct Backup {
+    copy: ShardCopy,
+    pages: Vec<Page>,
+    excluded: ExcludedShards,
+}
+
+fn request(control: ControlRequest) -> Request {
+    Request::Control { shard: Some(GroupId(shard_number('b') as u16)), control }
+}
+
+fn ask(harness: &mut Harness, control: ControlRequest) -> ControlResponse {
+    let ticket = harness.submit(request(control));
+    match harness.wait_for_answer(ticket) {
+        Answer::Control(mut responses) => responses.remove(0),
+        other => panic!("got {other:?}"),
+    }
+}
+
+/// Takes or renews a lease of 5 seconds, and returns a copy that starts now.
+fn lease(harness: &mut Harness) -> ShardCopy {
+    let lease = Lease { backup: 1, keep_after: Timestamp(0), seconds: 5 };
+    let ControlResponse::Leased(grant) = ask(harness, ControlRequest::Lease(lease)) else {
+        panic!("no lease")
+    };
+    ShardCopy::new(*grant)
+}
+
+impl Backup {
+    fn begin(harness: &mut Harness) -> Backup {
+        Backup { copy: lease(harness), pages: Vec::new(), excluded: ExcludedShards::default() }
+    }
+
+    fn copy_page(&mut self, harness: &mut Harness) {
+        let (bookmark, excluded) = (self.copy.bookmark().unwrap(), self.excluded.clone());
+        let export = ControlRequest::Export(Export { backup: 1, bookmark, excluded });
+        assert_eq!(ask(harness, export.clone()), ControlResponse::Done);
+        let ControlResponse::Page(page) = ask(harness, export) else { panic!("no page") };
+        self.copy.add_page(&page);
+        self.pages.push(page);
+    }
+
+    fn changes(&self, harness: &mut Harness) -> Result<Vec<Transaction>, LogGap> {
+        let (after, last) = (Position::end_of(self.copy.start), lease(harness).start);
+        let response = ask(harness, changes_request(after, last, self.excluded.clone()));
+        let ControlResponse::History(report) = response else { panic!("no changes") };
+        self.copy.changes_in(*report, after).map(|(changes, _)| changes)
+    }
+
+    /// The strings that a restore would write.
+    fn restore(&self, harness: &mut Harness) -> Vec<Blob> {
+        let mut roll_forward = RollForward::new(self.copy.copied_at.clone());
+        self.changes(harness).unwrap().into_iter().for_each(|it| _ = roll_forward.add_change(it));
+        let rolled = |page: &Page| roll_forward.add_page(page.at, page.entries.clone()).unwrap();
+        let mut entries: Vec<_> = self.pages.iter().flat_map(rolled).collect();
+        entries.extend(std::iter::from_fn(|| roll_forward.finish().unwrap()).flatten());
+        let string = |content| match content {
+            Content::String { value, .. } => Some(value),
+            _ => None,
+        };
+        entries.into_iter().filter_map(|entry| string(entry.content)).collect()
+    }
+}
+
+#[test]
+fn a_backup_goes_on_under_a_new_leader_and_counts_each_add_once() {
+    let mut harness = Harness::new();
+    let mut backup = Backup::begin(&mut harness);
+    assert_eq!(harness.run(TRANSFER), "ok");
+    backup.copy_page(&mut harness);
+    harness.fail_over('b');
+    assert_eq!(harness.run(TRANSFER), "ok");
+    backup.copy_page(&mut harness);
+    // Long enough for the records to be deleted, if the lease did not keep them.
+    harness.pass(3000);
+    assert_eq!((backup.copy.bookmark(), backup.copy.copied_at.len()), (None, 2));
+    assert_eq!(backup.restore(&mut harness), ["12".into()]);
+}
+
+#[test]
+fn a_backup_whose_lease_has_lapsed_is_told_of_the_gap() {
+    let mut harness = Harness::new();
+    let backup = Backup::begin(&mut harness);
+    harness.pass(7000);
+    assert_eq!(harness.run(TRANSFER), "ok");
+    assert_eq!(backup.changes(&mut harness), Err(LogGap::Truncated));
+}
+
+#[test]
+fn a_backup_does_not_go_on_across_a_recovery() {
+    let mut harness = Harness::new();
+    let backup = Backup::begin(&mut harness);
+    harness.shard('b').leader.note_rebuilt(7);
+    assert_eq!(backup.changes(&mut harness), Err(LogGap::Rebuilt));
+}
+
+#[test]
+fn a_checkpoint_waits_for_the_intents_that_may_commit_below_it() {
+    let mut harness = Harness::new();
+    let after = Position::end_of(lease(&mut harness).start);
+    harness.delay(Resolve);
+    assert_eq!(harness.run(TRANSFER), "ok");
+    let scan = changes_request(after, harness.last_commit(), ExcludedShards::default());
+    let scan = harness.submit(request(scan));
+    harness.pass(200);
+    assert_eq!(harness.answer(scan), WAITING);
+    harness.allow(Resolve);
+    assert!(harness.wait(scan).contains("Add(1)"));
+}
+
+#[test]
+fn a_fence_is_below_the_clock_of_every_later_leader() {
+    let mut harness = Harness::new();
+    let backup = Backup::begin(&mut harness);
+    let ahead = harness.shard('b').clock.reading() + Duration::from_secs(3600);
+    harness.shard('b').clock.observe(ahead);
+    assert_eq!(harness.run("OUTCOME b1"), "aborted: Fenced");
+    harness.fail_over('b');
+    harness.use_coordinator_ahead_by(0);
+    assert_eq!(backup.changes(&mut harness).unwrap().len(), 1);
+}
+
+#[test]
+fn a_partial_backup_needs_neither_a_dead_shard_nor_the_intents_that_it_anchors() {
+    let mut harness = Harness::new();
+    // The key is soon overdue, and cannot be deleted while the intent holds it.
+    let soon = harness.shard('b').clock.wall() + 100;
+    assert_eq!(harness.run(&format!("EXPIRE b {soon}")), "ok");
+    harness.prepare(TRANSFER);
+    harness.kill_coordinator();
+    harness.shard('a').stalls.log = true;
+    harness.pass(1200);
+    let mut backup = Backup::begin(&mut harness);
+    backup.excluded = ExcludedShards { shards: vec![GroupId(0)], total: SHARDS };
+    backup.copy_page(&mut harness);
+    assert_eq!(backup.restore(&mut harness), ["10".into()]);
+    assert_eq!(harness.report('b').open_intents, 1);
+    harness.shard('a').stalls.log = false;
+}
+
+#[test]
+fn the_snapshots_of_clients_cannot_block_a_backup() {
+    let mut harness = Harness::new();
+    (0..8).for_each(|_| assert_eq!(harness.run("PIN"), "pinned"));
+    assert_eq!(harness.run("PIN"), "Overloaded");
+    Backup::begin(&mut harness).copy_page(&mut harness);
+    harness.kill_coordinator();
+}

@@ -1,0 +1,140 @@
+//! Sending control requests to a cluster's shards, through whichever node answers.
+
+use std::{
+    sync::{Mutex, OnceLock},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, anyhow, bail};
+use tallyport_client::{Client, Credentials, Error, redis};
+use tallyport_model::{
+    GroupId, codec,
+    control::{ControlRequest, ControlResponse},
+    placement::Status,
+    step::MAX_VALUE_BYTES,
+};
+
+use crate::{admin::Admin, options::Host};
+
+/// How long one shard may fail to answer, unless the command runs until it is stopped.
+const TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a client resends by itself, before the command looks at its deadline.
+const RETRY_PERIOD: Duration = Duration::from_secs(2);
+/// How many other nodes are used if the one given by `--host` fails.
+const FALLBACK_HOSTS: usize = 4;
+
+pub struct Cluster {
+    hosts: Vec<String>,
+    credentials: Credentials,
+    idle_clients: Mutex<Vec<Client>>,
+    /// Whether to wait out an outage of any length.
+    pub waits_for_ever: bool,
+    /// Once this is set, no request is sent after that time.
+    pub stop_at: OnceLock<Instant>,
+}
+
+/// The command ran out of time after it was told to stop.
+#[derive(Debug, thiserror::Error)]
+#[error("it was stopped")]
+pub struct Stopped;
+
+impl Cluster {
+    pub fn new(host: &Host) -> Result<Cluster> {
+        Ok(Cluster {
+            hosts: vec![host.host.clone()],
+            credentials: host.credentials.load()?,
+            idle_clients: Mutex::default(),
+            waits_for_ever: false,
+            stop_at: OnceLock::new(),
+        })
+    }
+
+    /// Adds a few more nodes to send requests through. From here, an address that a node advertises
+    /// may lead nowhere or to another cluster, so each is asked which cluster it is in.
+    pub fn add_fallback_hosts(&mut self, status: &Status) {
+        let others = status.nodes.iter().filter(|node| node.up && node.addr != self.hosts[0]);
+        let verify = |host: &String| {
+            let client = Client::new([host]).with_credentials(self.credentials.clone());
+            let cluster = Admin::without_retries(client).status().ok()?.cluster;
+            (cluster == status.cluster).then(|| host.clone())
+        };
+        let verified: Vec<_> = thread::scope(|scope| {
+            let asked = others.take(FALLBACK_HOSTS).map(|node| scope.spawn(|| verify(&node.addr)));
+            let asked: Vec<_> = asked.collect();
+            asked.into_iter().filter_map(|it| it.join().expect("it does not panic")).collect()
+        });
+        self.hosts.extend(verified);
+    }
+
+    /// Sends a request to one shard, until it responds. Every such request is idempotent.
+    pub fn send(&self, shard: usize, control: ControlRequest) -> Result<ControlResponse> {
+        let responses = self.send_until_answered(Some(GroupId(shard as u16)), &control)?;
+        responses.into_iter().next().with_context(|| format!("there is no shard {shard}"))
+    }
+
+    /// Sends a request to every shard, until all respond.
+    pub fn send_to_all(&self, control: ControlRequest) -> Result<Vec<ControlResponse>> {
+        self.send_until_answered(None, &control)
+    }
+
+    /// Sends a request to one shard at most once, and ignores the result.
+    pub fn notify(&self, shard: usize, control: ControlRequest) {
+        let command = command(Some(GroupId(shard as u16)), &control);
+        _ = self.with_client(|client| client.call::<()>(&command));
+    }
+
+    fn send_until_answered(
+        &self,
+        shard: Option<GroupId>,
+        control: &ControlRequest,
+    ) -> Result<Vec<ControlResponse>> {
+        let (command, mut deadline) = (command(shard, control), Instant::now() + TIMEOUT);
+        loop {
+            if self.stop_at.get().is_some_and(|at| *at <= Instant::now()) {
+                bail!(Stopped);
+            }
+            let error = match self.with_client(|client| client.insist::<Vec<u8>>(&command)) {
+                Ok(reply) => {
+                    return codec::decode(&reply).context("use the release that the node runs");
+                }
+                Err(error @ (Error::Unreachable { .. } | Error::Unsettled { .. })) => error,
+                Err(error) => return Err(add_advice(error)),
+            };
+            if deadline <= Instant::now() {
+                if !self.waits_for_ever {
+                    return Err(add_advice(error));
+                }
+                eprintln!("... {error}; still trying");
+                deadline = Instant::now() + TIMEOUT;
+            }
+        }
+    }
+
+    fn with_client<T>(&self, work: impl FnOnce(&mut Client) -> T) -> T {
+        let idle_clients = || self.idle_clients.lock().expect("no holder panics");
+        let idle = idle_clients().pop();
+        let mut client = idle.unwrap_or_else(|| {
+            let client = Client::new(&self.hosts).with_credentials(self.credentials.clone());
+            client.with_timeout(RETRY_PERIOD)
+        });
+        let result = work(&mut client);
+        idle_clients().push(client);
+        result
+    }
+}
+
+/// A request may be longer than one argument can be, so it is sent in parts.
+fn command(shard: Option<GroupId>, control: &ControlRequest) -> redis::Cmd {
+    let (mut command, encoded) = (redis::cmd("ARCHIVE"), codec::encode(&(shard, control)));
+    command.arg(encoded.chunks(MAX_VALUE_BYTES).collect::<Vec<_>>());
+    command
+}
+
+fn add_advice(error: Error) -> anyhow::Error {
+    if error.is_lockout() {
+        anyhow!("{error}; give an admin's --user, and its password by --password-file")
+    } else {
+        anyhow!("{error}; see `tallyport status`")
+    }
+}

@@ -1,0 +1,280 @@
+//! Reading a backup as of one moment.
+//!
+//! Outcomes and pages pass through, and only the shards' net changes are held in memory. If those
+//! grow too large, some shards are left for a later pass over the segments.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use anyhow::{Context, Result, ensure};
+use tallyport_model::{
+    Slot, Timestamp,
+    backup::RollForward,
+    control::Entry,
+    history::{Position, Transaction},
+    step::UnixMillis,
+};
+
+use super::{
+    format::{self, CHANGES, Checkpoint, MANIFEST, Manifest, Pages, Segment},
+    format_time,
+    jobs::Stage,
+    legacy::{self, LegacyBackup},
+    store::Store,
+};
+
+/// How many segments are in memory at once.
+const SEGMENTS_AT_ONCE: usize = 8;
+
+/// A finished backup.
+pub struct Reader {
+    pub store: Store,
+    pub manifest: Manifest,
+    /// The first and the latest checkpoint.
+    pub checkpoints: [Checkpoint; 2],
+    legacy: Option<LegacyBackup>,
+    jobs: u8,
+}
+
+/// The state to restore, which is that after a prefix of the feed.
+pub struct Moment {
+    /// The last position that is restored.
+    pub last: Position,
+    pub time: UnixMillis,
+    pub retention_cutoff: UnixMillis,
+    /// The segments that have changes up to there.
+    segments: Vec<String>,
+    bytes: u64,
+}
+
+/// Where entries go. A thread makes one, adds entries in any order, and flushes it.
+pub trait Sink {
+    fn add(&mut self, entry: Entry) -> Result<()>;
+    fn flush(self) -> Result<()>;
+}
+
+/// What a backup holds at one moment.
+pub struct Totals {
+    pub keys_by_slot: Vec<AtomicU64>,
+    pub outcomes: AtomicU64,
+}
+
+/// One shard, while its changes are being read.
+struct ShardReplay {
+    roll_forward: RollForward,
+    outcomes: u64,
+}
+
+/// What choosing a moment needs to know of one segment.
+struct SegmentSummary {
+    first: Option<Position>,
+    /// The first of its transactions that committed after the time to restore.
+    first_late: Option<Position>,
+    retention_cutoff: UnixMillis,
+    bytes: usize,
+}
+
+impl Reader {
+    pub fn open(store: Store, jobs: u8) -> Result<Reader> {
+        let text = store.read(MANIFEST)?;
+        let text = text.with_context(|| format!("it has no {MANIFEST}, so it is no backup"))?;
+        let is_legacy = format::version_of(&text)? == legacy::VERSION;
+        let directory = store.directory().filter(|_| is_legacy);
+        let legacy = directory.map(|directory| LegacyBackup::open(directory, &text)).transpose()?;
+        let manifest =
+            legacy.as_ref().map_or_else(|| Manifest::decode(&text), |it| it.manifest())?;
+        let checkpoints = manifest.checkpoints.context("the backup is unfinished")?;
+        Ok(Reader { store, manifest, checkpoints, legacy, jobs })
+    }
+
+    /// Checks every byte, and finds the moment just before the first commit after `until`.
+    pub fn verify(&self, until: Option<UnixMillis>) -> Result<Moment> {
+        let [first, latest] = self.checkpoints;
+        ensure!(
+            until.is_none_or(|time| (first.time..=latest.time).contains(&time)),
+            "it can be restored only to a time from {} to {}",
+            format_time(first.time),
+            format_time(latest.time)
+        );
+        let stage = Stage::new("checked", self.jobs, Some(self.manifest.bytes()));
+        let shards = self.shards();
+        stage
+            .run(shards.len(), "shards", |it| self.read_pages(shards[it], &stage, |_, _| Ok(())))?;
+        let names = self.manifest.changes.names(CHANGES);
+        let summarize = |it: usize| self.summarize(&names[it], until, &stage);
+        let summaries = stage.run(names.len(), "segments", summarize)?;
+
+        let late = summaries.iter().filter_map(|it| Some((it.first_late?, it.retention_cutoff)));
+        let (last, retention_cutoff) = late
+            .min()
+            .map_or((Position::end_of(latest.at), latest.retention_cutoff), |(late, cutoff)| {
+                (late.previous(), cutoff.max(first.retention_cutoff))
+            });
+        // A node whose clock is ahead may have given a commit a time that is later than it should be.
+        let newest_page = self.manifest.shards.iter().flatten().map(|it| it.copy.newest()).max();
+        let last = last.max(Position::end_of(newest_page.unwrap_or_default()));
+        let (mut segments, mut bytes) = (Vec::new(), self.manifest.bytes());
+        for (name, summary) in names.into_iter().zip(summaries) {
+            match summary.first.is_some_and(|first| first <= last) {
+                true => segments.push(name),
+                false => bytes = bytes.saturating_sub(summary.bytes as u64),
+            }
+        }
+        Ok(Moment { last, time: until.unwrap_or(latest.time), retention_cutoff, segments, bytes })
+    }
+
+    fn summarize(
+        &self,
+        name: &str,
+        until: Option<UnixMillis>,
+        stage: &Stage,
+    ) -> Result<SegmentSummary> {
+        let (Segment { retention_cutoff, changes }, bytes) = self.read_segment(name, stage)?;
+        let parts = || changes.iter().flat_map(|(_, parts)| parts);
+        let late = parts().filter(|part| until.is_some_and(|until| part.time > until));
+        let first_late = late.map(|part| part.position).min();
+        let first = parts().map(|part| part.position).min();
+        Ok(SegmentSummary { first, first_late, retention_cutoff, bytes })
+    }
+
+    /// Gives every entry of that moment to a sink, some outcomes perhaps twice. About `memory` bytes
+    /// of changes are held at most, or those of one shard.
+    pub fn replay<S: Sink>(
+        &self,
+        moment: &Moment,
+        memory: u64,
+        verb: &'static str,
+        new_sink: impl Fn() -> S + Sync,
+    ) -> Result<Totals> {
+        let keys_by_slot = (0..Slot::COUNT).map(|_| AtomicU64::new(0)).collect();
+        let totals = Totals { keys_by_slot, outcomes: AtomicU64::new(0) };
+        let mut left = self.shards();
+        let mut stage = Stage::new(verb, self.jobs, Some(moment.bytes));
+        while !left.is_empty() {
+            let mut pass: BTreeMap<_, _> = left.drain(..).map(|it| (it, self.begin(it))).collect();
+            for names in moment.segments.chunks(SEGMENTS_AT_ONCE) {
+                self.replay_segments(names, moment.last, &pass, &stage, &new_sink)?;
+                while pass.len() > 1 && bytes_held(&pass) > memory {
+                    left.extend(pass.pop_last().map(|(shard, _)| shard));
+                }
+            }
+            let pass: Vec<_> = pass.into_iter().collect();
+            stage.run(pass.len(), "shards", |place| {
+                let (shard, replay) = &pass[place];
+                let replay = &mut replay.lock().expect("no holder panics");
+                self.replay_pages(*shard, replay, &totals, &stage, new_sink())
+            })?;
+            stage = Stage::new(verb, self.jobs, None);
+        }
+        Ok(totals)
+    }
+
+    fn begin(&self, shard: usize) -> Mutex<ShardReplay> {
+        let files = self.manifest.shards[shard].as_ref().expect("the shard is not left out");
+        let roll_forward = RollForward::new(files.copy.copied_at.clone());
+        Mutex::new(ShardReplay { roll_forward, outcomes: 0 })
+    }
+
+    fn replay_segments<S: Sink>(
+        &self,
+        names: &[String],
+        last: Position,
+        pass: &BTreeMap<usize, Mutex<ShardReplay>>,
+        stage: &Stage,
+        new_sink: impl Fn() -> S + Sync,
+    ) -> Result<()> {
+        let segments =
+            stage.run(names.len(), "segments", |it| self.read_segment(&names[it], stage))?;
+        let mut by_shard: BTreeMap<usize, Vec<Transaction>> = BTreeMap::new();
+        let changes = segments.into_iter().flat_map(|(segment, _)| segment.changes);
+        for (shard, parts) in changes.filter(|(shard, _)| pass.contains_key(shard)) {
+            by_shard.entry(shard).or_default().extend(parts);
+        }
+        let (count, by_shard) = (by_shard.len(), Mutex::new(by_shard));
+        let replay_one = |_| {
+            let next = by_shard.lock().expect("no holder panics").pop_first();
+            let (shard, parts) = next.expect("there is one for each job");
+            let (mut replay, mut sink) =
+                (pass[&shard].lock().expect("no holder panics"), new_sink());
+            for part in parts.into_iter().filter(|part| part.position <= last) {
+                if let Some(outcome) = replay.roll_forward.add_change(part) {
+                    replay.outcomes += 1;
+                    sink.add(outcome)?;
+                }
+            }
+            sink.flush()
+        };
+        stage.run(count, "shards", replay_one).map(drop)
+    }
+
+    fn replay_pages(
+        &self,
+        shard: usize,
+        ShardReplay { roll_forward, outcomes }: &mut ShardReplay,
+        totals: &Totals,
+        stage: &Stage,
+        mut sink: impl Sink,
+    ) -> Result<()> {
+        let mut output = |entries: Vec<Entry>| {
+            entries.into_iter().try_for_each(|entry| {
+                *outcomes += u64::from(entry.is_receipt());
+                if entry.is_key() {
+                    totals.keys_by_slot[usize::from(entry.slot().0)].fetch_add(1, Relaxed);
+                }
+                sink.add(entry)
+            })
+        };
+        let misfit = || format!("the changes of shard {shard} do not fit its pages");
+        self.read_pages(shard, stage, |at, page| {
+            output(roll_forward.add_page(at, page).with_context(misfit)?)
+        })?;
+        while let Some(entries) = roll_forward.finish().with_context(misfit)? {
+            output(entries)?;
+        }
+        totals.outcomes.fetch_add(*outcomes, Relaxed);
+        sink.flush()
+    }
+
+    fn read_pages(
+        &self,
+        shard: usize,
+        stage: &Stage,
+        mut take: impl FnMut(Timestamp, Vec<Entry>) -> Result<()>,
+    ) -> Result<()> {
+        if let Some(legacy) = &self.legacy {
+            return legacy.read_pages(shard, |page, size| {
+                stage.add_bytes(size);
+                take(Timestamp(0), page)
+            });
+        }
+        let files = self.manifest.shards[shard].iter();
+        for name in files.flat_map(|files| files.pages.names(&format::shard_series(shard))) {
+            let (pages, size): (Pages, _) =
+                format::read_file(&self.store, self.manifest.id, &name)?;
+            pages.into_iter().try_for_each(|(at, page)| take(at, page))?;
+            stage.add_bytes(size);
+        }
+        Ok(())
+    }
+
+    fn read_segment(&self, name: &str, stage: &Stage) -> Result<(Segment, usize)> {
+        let segment = format::read_file(&self.store, self.manifest.id, name);
+        segment.inspect(|(_, size)| stage.add_bytes(*size))
+    }
+
+    /// The shards that are not left out.
+    fn shards(&self) -> Vec<usize> {
+        let shards = &self.manifest.shards;
+        (0..shards.len()).filter(|&shard| shards[shard].is_some()).collect()
+    }
+}
+
+fn bytes_held(pass: &BTreeMap<usize, Mutex<ShardReplay>>) -> u64 {
+    let bytes = |it: &Mutex<ShardReplay>| it.lock().expect("no holder panics").roll_forward.bytes();
+    pass.values().map(bytes).sum::<usize>() as u64
+}

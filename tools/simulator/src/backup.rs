@@ -1,0 +1,233 @@
+//! A continuous backup, taken as `tallyport backup --follow` takes it, while the storms last.
+//!
+//! It must never have to start again. What it would restore at several moments is given to the
+//! [checker](crate::check), which compares that with the true history.
+
+use std::mem;
+
+use tallyport_model::{
+    GroupId, Timestamp,
+    backup::{ExcludedShards, Export, Lease, RollForward, ShardCopy, changes_request},
+    codec::Malformed,
+    control::{ControlRequest, ControlResponse, Entry, Page, PinId},
+    coverage,
+    history::{Position, Transaction},
+    request::{Answer, Request},
+    step::UnixMillis,
+};
+
+use crate::{
+    promise::{Promise, Verdict, Violation},
+    rng::{Time, millis, seconds},
+    run::Run,
+    workload::feed::LONG_RETENTION,
+};
+
+/// A backup under way. Each shard has at most one request in flight.
+pub struct Backup {
+    id: u64,
+    shards: Vec<ShardBackup>,
+    /// The checkpoint to which changes are being copied, once every shard has given its clock.
+    target: Option<Timestamp>,
+    /// The latest checkpoint that has been reached.
+    checkpoint: Option<Timestamp>,
+    retention_cutoff: UnixMillis,
+}
+
+#[derive(Default)]
+struct ShardBackup {
+    copy: Option<ShardCopy>,
+    pages: Vec<Page>,
+    changes: Vec<Transaction>,
+    after: Position,
+    /// Its clock, for the next checkpoint.
+    clock: Option<Timestamp>,
+    call: Option<usize>,
+    /// When to send the next request, or to give up on the one in flight.
+    due: Time,
+}
+
+/// What a backup would restore at one timestamp.
+pub struct RestoredState {
+    pub at: Timestamp,
+    pub entries: Vec<Entry>,
+    pub retention_cutoff: UnixMillis,
+}
+
+impl Backup {
+    fn has_all_pages(&self) -> bool {
+        let has_all = |it: &ShardBackup| it.copy.as_ref().is_some_and(|it| it.bookmark().is_none());
+        self.shards.iter().all(has_all)
+    }
+
+    fn lease(&self, seconds: u32) -> ControlRequest {
+        let keep_after = self.checkpoint.unwrap_or_default();
+        ControlRequest::Lease(Lease { backup: self.id, keep_after, seconds })
+    }
+
+    /// What to ask a shard next, unless it must wait for the others.
+    fn next_request(&self, shard: usize) -> Option<ControlRequest> {
+        let ShardBackup { copy, after, clock, .. } = &self.shards[shard];
+        let Some(copy) = copy else { return Some(self.lease(LONG_RETENTION)) };
+        let excluded = ExcludedShards::default();
+        match (copy.bookmark(), self.target) {
+            (Some(bookmark), _) => {
+                Some(ControlRequest::Export(Export { backup: self.id, bookmark, excluded }))
+            }
+            (None, Some(target)) => (*after < Position::end_of(target))
+                .then(|| changes_request(*after, target, excluded)),
+            (None, None) => {
+                (self.has_all_pages() && clock.is_none()).then(|| self.lease(LONG_RETENTION))
+            }
+        }
+    }
+
+    fn receive(&mut self, shard: usize, response: ControlResponse) -> Verdict {
+        let own = &mut self.shards[shard];
+        match (response, &mut own.copy) {
+            (ControlResponse::Leased(grant), None) => {
+                own.after = Position::end_of(grant.status.clock);
+                own.copy = Some(ShardCopy::new(*grant));
+            }
+            (ControlResponse::Leased(grant), Some(copy)) => {
+                own.clock = Some(grant.status.clock.max(copy.newest()).max(own.after.at));
+                self.retention_cutoff = self.retention_cutoff.max(grant.retention_cutoff);
+            }
+            (ControlResponse::Page(page), Some(copy)) => {
+                copy.add_page(&page);
+                own.pages.push(page);
+            }
+            (ControlResponse::History(report), Some(copy)) => {
+                let (changes, through) = copy.changes_in(*report, own.after).map_err(|gap| {
+                    Promise::WholeBackup.broken(format!("shard {shard}'s log is {gap:?}"))
+                })?;
+                own.changes.extend(changes);
+                own.after = through;
+            }
+            _ => {}
+        }
+        self.advance_checkpoint();
+        Ok(())
+    }
+
+    fn advance_checkpoint(&mut self) {
+        let shards = &mut self.shards;
+        match self.target {
+            None if shards.iter().all(|shard| shard.clock.is_some()) => {
+                self.target = shards.iter_mut().filter_map(|shard| shard.clock.take()).max();
+            }
+            Some(target) if shards.iter().all(|it| it.after >= Position::end_of(target)) => {
+                self.checkpoint = self.target.take();
+            }
+            _ => {}
+        }
+    }
+
+    /// The earliest timestamp that can be restored.
+    fn earliest(&self) -> Timestamp {
+        let copies = self.shards.iter().flat_map(|shard| &shard.copy);
+        copies.map(ShardCopy::newest).max().unwrap_or_default()
+    }
+
+    fn restore(&self, at: Timestamp) -> Result<RestoredState, Violation> {
+        let restored = self.shards.iter().map(|shard| shard.restore(at));
+        let entries = restored.collect::<Result<Vec<_>, _>>();
+        let entries = entries.map_err(|error| Promise::WholeBackup.broken(error.to_string()))?;
+        Ok(RestoredState { at, entries: entries.concat(), retention_cutoff: self.retention_cutoff })
+    }
+}
+
+impl ShardBackup {
+    fn restore(&self, at: Timestamp) -> Result<Vec<Entry>, Malformed> {
+        let copied_at =
+            self.copy.iter().flat_map(|copy| copy.copied_at.clone()).collect::<Vec<_>>();
+        if copied_at.len() > 1 {
+            coverage::reached("backup: a shard is copied at several timestamps");
+        }
+        let mut roll_forward = RollForward::new(copied_at);
+        let changes = self.changes.iter().filter(|part| part.position.at <= at);
+        let mut entries: Vec<_> =
+            changes.filter_map(|part| roll_forward.add_change(part.clone())).collect();
+        for page in &self.pages {
+            entries.extend(roll_forward.add_page(page.at, page.entries.clone())?);
+        }
+        while let Some(last) = roll_forward.finish()? {
+            entries.extend(last);
+        }
+        Ok(entries)
+    }
+}
+
+impl Run {
+    pub fn new_backup(&mut self) -> Backup {
+        let shards = (0..self.cluster.setup.shards).map(|_| ShardBackup::default()).collect();
+        Backup { id: self.rng.bits(), shards, target: None, checkpoint: None, retention_cutoff: 0 }
+    }
+
+    /// Lets time pass until `end`, while the backup goes on.
+    pub fn follow_until(&mut self, backup: &mut Backup, end: Time) -> Verdict {
+        while self.cluster.now < end {
+            for shard in 0..backup.shards.len() {
+                self.poll_backup(backup, shard)?;
+            }
+            self.pass(millis(10).min(end - self.cluster.now))?;
+        }
+        Ok(())
+    }
+
+    fn poll_backup(&mut self, backup: &mut Backup, shard: usize) -> Verdict {
+        let (now, own) = (self.cluster.now, &mut backup.shards[shard]);
+        let answer = own.call.and_then(|call| self.cluster.history.calls[call].answer());
+        if let Some(answer) = answer.cloned() {
+            (own.call, own.due) = (None, now + millis(self.rng.pick(&[0, 0, 0, 30, 200])));
+            if let Answer::Control(mut responses) = answer {
+                let response = responses.pop().expect("one shard was asked");
+                // A pin that is lost, as at an election, makes the next page a later one.
+                if matches!(response, ControlResponse::Page(_)) && self.rng.chance(0.2) {
+                    self.send_to_shard(
+                        shard,
+                        ControlRequest::ReleasePin(PinId::of_backup(backup.id)),
+                    );
+                }
+                backup.receive(shard, response)?;
+            }
+        }
+        if backup.shards[shard].due <= now {
+            let call = backup.next_request(shard).and_then(|it| self.send_to_shard(shard, it));
+            let own = &mut backup.shards[shard];
+            (own.call, own.due) = (call, if call.is_some() { now + seconds(4) } else { now });
+        }
+        Ok(())
+    }
+
+    fn send_to_shard(&mut self, shard: usize, control: ControlRequest) -> Option<usize> {
+        let request = Request::Control { shard: Some(GroupId(shard as u16)), control };
+        let running = self.cluster.running();
+        (!running.is_empty()).then(|| self.cluster.request(self.rng.pick(&running), request))
+    }
+
+    /// Makes one more checkpoint and ends the leases. Returns the states at the earliest moment, at
+    /// a random one, and at the latest.
+    pub fn finish_backup(&mut self, mut backup: Backup) -> Result<[RestoredState; 3], Violation> {
+        let mut last = backup.checkpoint;
+        self.eventually(|run| {
+            run.follow_until(&mut backup, run.cluster.now + millis(300))?;
+            let is_same = mem::replace(&mut last, backup.checkpoint) == backup.checkpoint;
+            Ok(is_same.then(|| "the backup reaches no checkpoint".into()))
+        })?;
+        // The requests in flight must not renew the leases after they have been cut short.
+        self.pass(seconds(4))?;
+        let request = Request::Control { shard: None, control: backup.lease(1) };
+        self.eventually(|run| {
+            let machine = run.rng.pick(&run.cluster.running());
+            let answer = run.call(machine, request.clone())?;
+            Ok((!matches!(answer, Some(Answer::Control(_)))).then(|| format!("{answer:?}")))
+        })?;
+        let (earliest, latest) = (backup.earliest(), last.expect("there was no complaint"));
+        let changes = backup.shards.iter().flat_map(|shard| &shard.changes);
+        let commits =
+            changes.map(|it| it.position.at).filter(|at| (earliest..=latest).contains(at));
+        let between = self.rng.pick(&commits.chain([latest]).collect::<Vec<_>>());
+        Ok([backup.restore(earliest)?, backup.restore(between)?, backup.restore(latest)?])
+    }
+}
