@@ -113,6 +113,7 @@ fn a_keys_history_waits_for_the_rest_of_an_acknowledged_transaction() {
 #[test]
 fn a_keys_history_has_an_add_that_resolved_late_and_goes_on_past_a_deletion() {
     let mut harness = with_history();
+    harness.pass(20);
     harness.delay(Kind::Resolve);
     assert_eq!(harness.run(TRANSFER), "ok");
     harness.pass(20);
