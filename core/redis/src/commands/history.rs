@@ -160,6 +160,8 @@ fn reply_with_status(client: &mut Client, status: HistoryStatus) {
 fn reply_with_transactions(client: &mut Client, transactions: &[Transaction]) {
     let may_read = |key: &[u8]| client.access.may_read(key);
     let lines: Vec<_> = transactions.iter().filter_map(|it| json::line(it, may_read)).collect();
+    // A buffer that grew by doubling could be too large for the node to keep the connection open.
+    client.replies.reserve(lines.iter().map(|line| line.len() + 16).sum::<usize>() + 128);
     client.replies.array(lines.len());
     lines.iter().for_each(|line| client.replies.bulk(line));
 }

@@ -46,6 +46,10 @@ impl Replies {
         self.buffer.capacity()
     }
 
+    pub fn reserve(&mut self, bytes: usize) {
+        self.buffer.reserve(bytes);
+    }
+
     pub fn ok(&mut self) {
         self.status("OK");
     }

@@ -136,6 +136,16 @@ fn a_start_that_would_miss_something_is_an_error() {
 }
 
 #[test]
+fn a_transaction_that_writes_many_megabytes_does_not_stop_the_feed() {
+    let (cluster, mut session) = start(1, "1h");
+    let edits: String = (0..4).map(|key| format!("SETRANGE {{a}}{key} 1048575 x; ")).collect();
+    assert!(session.ask(&format!("MULTI; {edits}EXEC")).starts_with('['));
+    session.ask("SET last 1");
+    let sizes = |line: &Value| line["changes"].as_array().unwrap().len();
+    assert_eq!(lines(&cluster, "changes").iter().map(sizes).collect::<Vec<_>>(), [4, 1]);
+}
+
+#[test]
 fn a_user_sees_only_the_keys_that_it_may_read() {
     let (_cluster, mut session) = start(1, "1h");
     session.ask("TXN order SET ann:wallet 1 SET secret 2; ACL SETUSER ann on >pw ~ann:* +@read");

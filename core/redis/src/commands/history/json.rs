@@ -8,6 +8,9 @@ use tallyport_model::{
     step::UnixMillis,
 };
 
+/// A value of this size is written in base64 if it has many control characters.
+const LONG_BYTES: usize = 1024;
+
 /// As JSON, the part of a transaction that a user may see, if there is any.
 pub fn line(transaction: &Transaction, may_read: impl Fn(&[u8]) -> bool) -> Option<Vec<u8>> {
     let id = transaction.receipt.as_ref().map(|(id, _)| &**id);
@@ -39,6 +42,12 @@ pub fn line(transaction: &Transaction, may_read: impl Fn(&[u8]) -> bool) -> Opti
 /// A time in RFC 3339, always with milliseconds.
 pub fn time(time: UnixMillis) -> String {
     format!("{:.3}", jiff::Timestamp::from_millisecond(time).unwrap_or_default())
+}
+
+/// A bitmap can be valid UTF-8, but escaping would make it six times as long.
+fn is_text(bytes: &[u8]) -> bool {
+    let escaped = || bytes.iter().filter(|&&byte| byte < b' ' && byte != b'\n').count();
+    str::from_utf8(bytes).is_ok() && (bytes.len() < LONG_BYTES || escaped() <= bytes.len() / 8)
 }
 
 struct Json(Vec<u8>);
@@ -73,16 +82,17 @@ impl Json {
         self.raw(separator).raw(r#"{"key":"#).text(Some(key))
     }
 
-    /// A string if the bytes are UTF-8, and otherwise `{"base64":"..."}`.
+    /// A string if the bytes are text, and otherwise `{"base64":"..."}`.
     fn text(&mut self, bytes: Option<&[u8]>) -> &mut Json {
         let Some(mut rest) = bytes else { return self.raw("null") };
-        if str::from_utf8(rest).is_err() {
+        if !is_text(rest) {
             return self.raw(r#"{"base64":""#).raw(&BASE64_STANDARD.encode(rest)).raw(r#""}"#);
         }
         self.raw("\"");
         while let Some(place) = rest.iter().position(|byte| matches!(byte, ..b' ' | b'"' | b'\\')) {
             self.0.extend_from_slice(&rest[..place]);
             match rest[place] {
+                b'\n' => self.0.extend(b"\\n"),
                 control @ ..b' ' => {
                     let digit = |value: u8| b"0123456789abcdef"[usize::from(value)];
                     self.raw("\\u00").0.extend([digit(control >> 4), digit(control & 15)]);
