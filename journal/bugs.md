@@ -823,3 +823,10 @@ None of these could be caused by a client. The tests are `tools/simulator/tests/
 - **Cause.** A slow node sheds a write that is between attempts, and knew one by the stage under which its time is reported. A parallel commit that was withdrawing its votes reported the same stage. It was shed before the withdrawal had left, and its anchor later recovered it.
 - **Fix.** The rule now goes by the protocol's own phase. And whoever gives up on a write while an attempt is under way now gets `UNKNOWN`, so no caller can make this mistake again.
 - **Test.** `a_transaction_whose_votes_are_being_withdrawn_cannot_be_shed`.
+
+## `recover` listed transactions as not applied, and then applied them
+
+- **Symptom.** Two of five real nodes were lost under load. The listing gave 280 writes as `IN DOUBT` and "not applied", and all of them were there after the recovery. An operator who made them again would have duplicated them.
+- **Cause.** The listing took an open intent without a transaction record to be aborted. But the anchor of a parallel commit commits it if all its votes survive, which is the usual case. The simulator checked each transaction's heading, and not what was said of its parts.
+- **Fix.** Each shard's audit names its open votes, and an attempt that has them all is listed as `COMPLETED`.
+- **Test.** The simulator's disasters now fail if a whole transaction is listed as not applied.

@@ -224,10 +224,14 @@ impl LogScan {
     /// An intent that this shard still holds will follow whatever its anchor says afterwards.
     fn examine_open(&mut self, attempt: Attempt, intent: &Intent, request: &AuditRequest) {
         let is_rebuilt = |shard: &GroupId| request.rebuilt.contains_key(shard);
+        let is_affected_vote = intent.voters.iter().any(is_rebuilt);
+        if is_affected_vote {
+            self.audit.votes.push((attempt, intent.voters.len()));
+        }
         let fate = match request.rebuilt.get(&intent.anchor) {
-            // A staged attempt commits only if the survivors still have their votes.
-            None if intent.anchor == self.shard && intent.voters.iter().any(is_rebuilt) => {
-                Some(TxnOutcome::InDoubt)
+            // A staged attempt commits if all its votes survive, which only all the audits can show.
+            None if is_affected_vote => {
+                (intent.anchor == self.shard).then_some(TxnOutcome::InDoubt)
             }
             // The anchor's own audit says what becomes of an intent on a rebuilt shard.
             None if request.rebuilt.contains_key(&self.shard) => None,

@@ -9,7 +9,7 @@ use std::{collections::BTreeSet, time::Duration};
 use tallyport_model::{
     Blob, GroupId, Slot, coverage,
     placement::{AdminAnswer, AdminRequest, RecoverRequest},
-    quorum_recovery::{AffectedTxn, RecoveryReport, TxnOutcome},
+    quorum_recovery::{AffectedTxn, PartState, RecoveryReport, TxnOutcome},
     request::{Answer, IdempotencyKey, Outcome, Request},
     step::{Op, Output},
 };
@@ -274,7 +274,12 @@ impl Disaster<'_> {
         }
 
         let listed = self.reports.iter().flat_map(|report| &report.transactions);
-        let fates: Vec<_> = listed.filter(|it| names(it, trade)).map(|it| it.fate).collect();
+        let listed: Vec<_> = listed.filter(|it| names(it, trade)).collect();
+        // An operator would do again what is listed as not applied.
+        let states: Vec<_> = listed.iter().flat_map(|it| &it.parts).map(|it| it.state).collect();
+        let is_denied = !states.is_empty() && states.iter().all(|&it| it == PartState::Aborted);
+        ensure!(!is_denied || !is_whole, TrueReasons, "{id:?} is listed as not applied, and is");
+        let fates: Vec<_> = listed.iter().map(|it| it.fate).collect();
         let is_unaudited =
             losses.iter().any(|loss| loss.unaudited.iter().any(|other| shards.contains(other)));
         if present > 0 && !is_whole {

@@ -93,6 +93,9 @@ pub struct Audit {
     pub omitted: u64,
     /// Commits that a rebuilt shard holds an intent for. None of these is ever omitted.
     pub commits: Vec<(GroupId, Attempt, Commit)>,
+    /// This shard's open votes in parallel commits, each with the number of votes that its attempt
+    /// needs. None of these is ever omitted either.
+    pub votes: Vec<(Attempt, usize)>,
     /// The log no longer holds what happened before this. It is zero if the log is whole.
     pub covers_from: Timestamp,
 }

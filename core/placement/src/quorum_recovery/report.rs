@@ -60,6 +60,7 @@ fn merge_findings(audits: &BTreeMap<GroupId, Audit>) -> Vec<AffectedTxn> {
             attempts.entry(finding.attempt).or_default().push((shard, finding));
         }
     }
+    let unanimous = attempts_with_all_votes(audits);
     let mut transactions: BTreeMap<Attempt, AffectedTxn> = BTreeMap::new();
     let all = attempts.values().flatten();
     let aborted: Vec<_> = all.filter(|(_, it)| it.state == PartState::Aborted).copied().collect();
@@ -71,7 +72,9 @@ fn merge_findings(audits: &BTreeMap<GroupId, Audit>) -> Vec<AffectedTxn> {
         };
         let first_start = findings.iter().find_map(|(_, it)| it.first_start).or_else(retried);
         let first = Attempt { start_ts: first_start.unwrap_or(attempt.start_ts), ..attempt };
-        let Some(mut later) = describe_attempt(first.start_ts, &findings) else { continue };
+        let has_all_votes = unanimous.contains(&attempt);
+        let described = describe_attempt(first.start_ts, &findings, has_all_votes);
+        let Some(mut later) = described else { continue };
         if let Some(earlier) = transactions.remove(&first) {
             // A survivor that was a deposed leader can revive an attempt that was retried. The two
             // attempts may then fill each other's gaps, or may not.
@@ -87,6 +90,17 @@ fn merge_findings(audits: &BTreeMap<GroupId, Audit>) -> Vec<AffectedTxn> {
         transactions.insert(first, later);
     }
     transactions.into_values().collect()
+}
+
+/// The parallel commits whose votes have all survived. Their anchors will commit them once the shards
+/// serve, though no record says so yet.
+fn attempts_with_all_votes(audits: &BTreeMap<GroupId, Audit>) -> BTreeSet<Attempt> {
+    let mut missing = BTreeMap::new();
+    for &(attempt, needed) in audits.values().flat_map(|audit| &audit.votes) {
+        let count = missing.entry(attempt).or_insert(needed);
+        *count = count.saturating_sub(1);
+    }
+    missing.into_iter().filter(|&(_, count)| count == 0).map(|(attempt, _)| attempt).collect()
 }
 
 /// A transaction record does not say which attempt came first. But a retry comes from the same
@@ -106,17 +120,22 @@ fn is_retry((shard, new): &(GroupId, &Finding), (old_shard, old): &(GroupId, &Fi
 }
 
 /// Missing if no shard has found that the attempt is affected.
-fn describe_attempt(started: Timestamp, found: &[(GroupId, &Finding)]) -> Option<AffectedTxn> {
+fn describe_attempt(
+    started: Timestamp,
+    found: &[(GroupId, &Finding)],
+    has_all_votes: bool,
+) -> Option<AffectedTxn> {
     let findings = || found.iter().map(|(_, finding)| finding);
-    let is_committed = findings().any(|finding| finding.is_committed);
+    let is_committed = has_all_votes || findings().any(|finding| finding.is_committed);
     let described = found.iter().filter(|(_, it)| it.is_committed || !it.writes.is_empty());
     let parts = described.map(|(shard, finding)| {
         let must_be_replaced = finding.state == PartState::Pending && !is_committed;
         let state = if must_be_replaced { PartState::Aborted } else { finding.state };
         TxnPart { shard: shard.0, state, writes: finding.writes.clone() }
     });
+    let fates = findings().filter_map(|finding| finding.fate);
     Some(AffectedTxn {
-        fate: findings().filter_map(|finding| finding.fate).max()?,
+        fate: fates.chain(has_all_votes.then_some(TxnOutcome::Completed)).max()?,
         id: findings().find_map(|finding| finding.id.clone()),
         started_ms: milliseconds(started),
         rebuilt: findings().flat_map(|finding| &finding.rebuilt).map(|shard| shard.0).collect(),
