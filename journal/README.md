@@ -14,6 +14,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [first-measurements](first-measurements.md) | The runs at the end of the first round of work, and other databases. |
 | [twice-the-trades](twice-the-trades.md) | Pinning, polling, huge pages and a profile for the compiler: what each gave, and what is left. |
 | [engine-lag](engine-lag.md) | Why a sustained `drop` collapsed, and what a node's return and an idle node cost. |
+| [follower-acks](follower-acks.md) | Reads in two round trips with no lease, and a stale read that the simulator could not see. |
 | [read-tail](read-tail.md) | Why the budget ended with half the cores idle, and what moved it. |
 | [dead-coordinator](dead-coordinator.md) | How intents are settled, and readers served, when their coordinator dies. |
 | [failover-storm](failover-storm.md) | What happens when a leader dies with 10,000 transactions in flight. |
@@ -75,6 +76,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 |---|---|
 | [lost-majority](lost-majority.md) | Rebuilding shards from one survivor, naming the transactions that this breaks, and keeping the lost nodes out. |
 | [placement](placement.md) | Forming, repairing and balancing up to 1,000 nodes, off the data path. |
+| [messages-and-packets](messages-and-packets.md) | What a trade sends on 400 nodes, and what the pacing of links costs and saves. |
 | [fleet](fleet.md) | Packets between machines, `ASYNC`, copysets against spreading, a choked network, and idle nodes. |
 | [scaling-runs](scaling-runs.md) | Every run on 5 to 40 machines and on 1,000 nodes, and an estimate for 400 machines. |
 | [broken-links](broken-links.md) | Relaying around a link that has failed, at no cost while links work. |

@@ -1,6 +1,6 @@
 # Fast reads: rounds, leases, leader acks, and a shortcut that went too far
 
-**Conclusion.** A leader confirms each read with a ReadIndex round, or with the acknowledgement of the follower through which the read came.
+**Conclusion.** A read is confirmed by a ReadIndex round, or by a follower's acknowledgement. That was at first attached as the read passed the follower, and is [now asked for in parallel](follower-acks.md).
 Leases were built and removed, because a frozen machine would give a stale answer. Reading below a commit that is still being logged was also removed, because it broke strict serializability.
 The guess that the disk causes the tail of reads [proved mostly wrong](read-tail.md).
 

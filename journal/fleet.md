@@ -1,7 +1,7 @@
 # A fleet: packets, replica sets, and a collapse
 
 **Conclusion.** Between machines, packets run out before CPU does. So links are paced, nodes form copysets of three, clients can share a connection with `ASYNC`, and idle nodes stop reporting.
-Two parts are superseded: ordinary [pipelines](pipelines.md) now overlap too, and [admission control](admission-control.md) has replaced the throttle.
+The rate of pacing is [now a setting](messages-and-packets.md). Two parts are superseded: ordinary [pipelines](pipelines.md) now overlap too, and [admission control](admission-control.md) has replaced the throttle.
 
 The plan was 5, 15 and 40 machines. Seventeen were the most that could be had, generators included, so every figure here is from those or from one 32-core machine.
 [scaling-runs](scaling-runs.md) describes them and has the results, with later runs on 22 and 40 machines. Trials lasted 4 to 15 s and were single runs unless it says otherwise.
