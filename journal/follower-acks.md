@@ -59,7 +59,7 @@ Up to about 40 nodes, links are [paced](messages-and-packets.md), and the two ex
 |---|---|---|
 | 39 nodes, routed: rounds; asked | 6.15; 6.30 | 4.97; 4.04 |
 | 400 nodes, routed: rounds; asked | 9.9; 12.6 | 3.67; 2.50 |
-| 400 nodes, to any node: rounds; asked | ANYPK; 34.8 | ANYSNAP; 2.07 |
+| 400 nodes, to any node: rounds; asked | 22.1; 34.8 | 3.73; 2.07 |
 
 A packet has cost 30 to 70 µs of CPU on the machines measured, and one round trip is a small part of the budget for reads. So above 64 nodes only a follower on the coordinator's own node is asked (b9109cd).
 The number 64 is a guess between the two sizes that were simulated.
@@ -80,4 +80,17 @@ Sometimes the reader's node is a learner, and sometimes a follower is restored f
 | a disk that may be old gives no ack | not run | 4 of 500 |
 | the follower and the leader are a majority | not run | 2 of 800 |
 
-The rules about the follower's incarnation and identity have only scenario tests. The one about nodes that were declared lost has no test, and I found no history that needs it.
+The rules about the follower's incarnation and identity, and about nodes that were declared lost, have only short tests of their own.
+
+## Reads that meet intents
+
+What is left of the tail is waiting for intents. On nine simulated nodes at 12,000 trades a second each, the p99 of a snapshot is 4.6 round trips when no requests meet, and 14.9 among 450,000 players drawn by Zipf 0.6.
+A read need not wait for, or take a second pass for, a commit that cannot have been acknowledged when it arrived. Two unsafe builds gave the most that this could gain:
+
+| p99, in round trips | read of one key | snapshot |
+|---|---|---|
+| as it is | 9.1 | 14.9 |
+| waiting only for intents below the snapshot | 9.0 | 13.7 |
+| and never a second pass | 9.0 | 11.1 |
+
+A safe version would keep only a part of that, for one read in ten, so it was not built. Most of the wait is the life of an intent, which only quicker commits shorten.

@@ -18,16 +18,16 @@ Each node has four workers and takes 1,500 trades a second. The figures are mess
 | leader pings and pongs | 4.3 | 3.3 | 0 | 0 |
 | prepares, decisions and their replies | 6.1 | 4.1 | 7.1 | 4.1 |
 | `Resolve` and `Resolved` | 4.1 | 4.1 | 4.1 | 4.1 |
-| **messages** | 27.5 | 14.6 | ANYMSG | 11.2 |
-| **packets** | 27.2 | 14.5 | ANYPK | 9.9 |
-| inside a replica set: messages; packets | 13.1; 1.3 | 13.2; 1.3 | ANYIN | 22.4; 1.3 |
-| median trade, in round trips of 3 ms | 10.2 | 9.0 | ANYTRADE | 3.9 |
+| **messages** | 27.5 | 14.6 | 24.1 | 11.2 |
+| **packets** | 27.2 | 14.5 | 22.1 | 9.9 |
+| inside a replica set: messages; packets | 13.1; 1.3 | 13.2; 1.3 | 22.5; 1.3 | 22.4; 1.3 |
+| median trade, in round trips of 3 ms | 10.2 | 9.0 | 3.9 | 3.9 |
 
 The last two columns were run at b9109cd, when links were still paced to 10,000 packets a second.
 
 - [Routing](../docs/clients.md#cluster-mode-clients) removes the messages of nine reads in ten, and those to the anchor.
 - [Writes no longer ping](parallel-commits.md) their shards, and reads no longer ping a shard that they have never tried.
-- No request waits for a `Resolved`, so it now waits up to 30 ms for a packet that is sent anyway, and about two in three find one. After 40 ms TCP would send an acknowledgement by itself.
+- No request waits for a `Resolved`, so it now waits up to 30 ms for a packet that is sent anyway, and at least two in three find one. After 40 ms TCP would send an acknowledgement by itself.
   It cannot be left out, since the anchor must know when to drop its record. Holding back a `Resolve` too would keep readers waiting, and was not tried.
 - [Asking followers in parallel](follower-acks.md#not-in-a-very-large-cluster) would add 3 messages when routed and 13 when not, so a cluster of this size does not.
 

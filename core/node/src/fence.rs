@@ -52,3 +52,26 @@ impl Fence {
         true
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tallyport_model::{Timestamp, protocol::ReadPass};
+
+    use super::*;
+
+    #[test]
+    fn a_read_that_has_asked_a_lost_follower_gets_a_round() {
+        let fence = Fence { lost: vec![NodeId(2)], cluster: None };
+        let read = |confirmation| {
+            let (request_id, steps, time_left) = Default::default();
+            let (at, pass) = (Timestamp(0), ReadPass::First);
+            ToShard::Read { request_id, at, pass, large: false, confirmation, steps, time_left }
+        };
+        let mut reads = [2, 3].map(|node| read(Confirmation::FollowerAsked(NodeId(node))));
+        reads.iter_mut().for_each(|it| fence.distrust_lost_follower(it));
+        assert_eq!(
+            reads,
+            [Confirmation::ReadIndex, Confirmation::FollowerAsked(NodeId(3))].map(read)
+        );
+    }
+}
