@@ -82,7 +82,8 @@ pub enum Awaited {
     NewRetention(u32),
     /// The shards' retention, which should be this if it was set.
     Retention(Option<u32>),
-    History(HistoryReply),
+    /// `HISTORY` or `CHANGES`, with the retention period that every shard should have if it was set.
+    History(Option<u32>),
 }
 
 /// The subcommands of `CLUSTER` that describe the topology.
@@ -92,15 +93,6 @@ pub enum TopologyFormat {
     Nodes,
     Info,
     MyId,
-}
-
-/// How the answer to `HISTORY` or `CHANGES` is to be shown.
-pub enum HistoryReply {
-    /// `OK`, if every shard now has this retention period.
-    Configured(u32),
-    Json,
-    /// The page as [`tallyport_model::codec`] encodes it, for `tallyport backup`.
-    Raw,
 }
 
 impl From<Ending> for Awaited {

@@ -62,7 +62,7 @@ pub enum HistoryAnswer {
 }
 
 /// Whole transactions, in commit order. There may be none, even though more are to come.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct FeedPage {
     /// They include those that are not [visible](Transaction::is_visible).
     pub transactions: Vec<Transaction>,

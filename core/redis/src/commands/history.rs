@@ -3,7 +3,6 @@
 pub mod json;
 
 use tallyport_model::{
-    codec,
     history::{
         Cursor, FeedPage, HistoryAnswer, HistoryRequest, HistoryStatus, KeyCursor, KeyQuery,
         Partition, Start, Transaction,
@@ -14,7 +13,7 @@ use tallyport_model::{
 
 use super::command::{Command, Keys, Run::Alone, subcommand};
 use crate::{
-    client::{Awaited, Client, HistoryReply},
+    client::{Awaited, Client},
     error::{Error, Limit, Result, SYNTAX},
     limits::MAX_KEY_BYTES,
     reply::outcome::settled,
@@ -27,7 +26,7 @@ pub const COMMANDS: &[Command] = &[
         "Returns the transactions that changed a key, or turns history on or off.",
     ),
     Command::new("changes", -1, Keys::None, Alone(changes)).doc(
-        "[AFTER cursor | SINCE time | NOW] [PART index count] [RAW]",
+        "[AFTER cursor | SINCE time | NOW] [PART index count]",
         "Returns the next committed transactions, whole and in order.",
     ),
 ];
@@ -46,20 +45,24 @@ const INTERRUPTED: &str = "NOHISTORY a shard was recovered and may have lost tra
 
 fn history(client: &mut Client, arguments: Arguments) -> Result {
     let (verb, rest) = subcommand(arguments);
-    let configure =
-        |seconds| (HistoryRequest::Configure(seconds), HistoryReply::Configured(seconds));
-    let (request, reply) = match (&verb[..], rest.len()) {
-        (b"key", 1..) => (HistoryRequest::Key(key_query(rest)?), HistoryReply::Json),
-        (b"status", 0) => (HistoryRequest::Status, HistoryReply::Json),
-        (b"disable", 0) => configure(0),
+    let request = match (&verb[..], rest.len()) {
+        (b"key", 1..) => HistoryRequest::Key(key_query(rest)?),
+        (b"status", 0) => HistoryRequest::Status,
+        (b"disable", 0) => HistoryRequest::Configure(0),
         (b"enable", 1) => {
             let seconds = integer(&rest[0])?.try_into().ok().filter(|&seconds| seconds > 0);
-            configure(seconds.ok_or("ERR the period is out of range")?)
+            HistoryRequest::Configure(seconds.ok_or("ERR the period is out of range")?)
         }
         (b"key" | b"status" | b"disable" | b"enable", _) => return Err(Error::arity("history")),
         _ => return Err(Error::unknown_subcommand("HISTORY", &arguments[0])),
     };
-    client.request(Request::History(Box::new(request)), Awaited::History(reply))
+    ask(client, request)
+}
+
+fn ask(client: &mut Client, request: HistoryRequest) -> Result {
+    let period =
+        if let HistoryRequest::Configure(seconds) = request { Some(seconds) } else { None };
+    client.request(Request::History(Box::new(request)), Awaited::History(period))
 }
 
 fn key_query(arguments: Arguments) -> Result<KeyQuery> {
@@ -80,7 +83,7 @@ fn key_query(arguments: Arguments) -> Result<KeyQuery> {
 }
 
 fn changes(client: &mut Client, arguments: Arguments) -> Result {
-    let (mut start, mut partition, mut reply) = (None, Partition::WHOLE, HistoryReply::Json);
+    let (mut start, mut partition) = (None, Partition::WHOLE);
     let mut words = arguments.iter();
     while let Some(option) = words.next() {
         let mut operand = || words.next().ok_or(SYNTAX);
@@ -91,12 +94,10 @@ fn changes(client: &mut Client, arguments: Arguments) -> Result {
             (b"since", None) => start = Some(Start::Since(parse_time(operand()?)?)),
             (b"now", None) => start = Some(Start::Now),
             (b"part", _) => partition = parse_partition(operand()?, operand()?)?,
-            (b"raw", _) => reply = client.access.require_admin().map(|()| HistoryReply::Raw)?,
             _ => return Err(SYNTAX.into()),
         }
     }
-    let request = HistoryRequest::Changes(start.unwrap_or(Start::Oldest), partition);
-    client.request(Request::History(Box::new(request)), Awaited::History(reply))
+    ask(client, HistoryRequest::Changes(start.unwrap_or(Start::Oldest), partition))
 }
 
 fn parse_time(text: &[u8]) -> Result<UnixMillis> {
@@ -112,23 +113,20 @@ fn parse_partition(index: &[u8], count: &[u8]) -> Result<Partition> {
     }
 }
 
-pub fn reply(client: &mut Client, reply: HistoryReply, answer: Answer) -> Result {
+pub fn reply(client: &mut Client, period: Option<u32>, answer: Answer) -> Result {
     let Answer::History(answer) = answer else { return settled(answer).map(drop) };
-    match (*answer, reply) {
+    match (*answer, period) {
         (HistoryAnswer::Off, _) => return Err(OFF.into()),
         (HistoryAnswer::TooOld, _) => return Err(TOO_OLD.into()),
         (HistoryAnswer::Foreign, _) => return Err(FOREIGN_CURSOR.into()),
         (HistoryAnswer::Interrupted, _) => return Err(INTERRUPTED.into()),
-        (HistoryAnswer::Status(status), HistoryReply::Configured(seconds)) => {
+        (HistoryAnswer::Status(status), Some(seconds)) => {
             if status.retain_seconds != seconds || status.is_interrupted {
                 return Err("UNKNOWN the shards differ in their history; set it again".into());
             }
             client.replies.ok();
         }
         (HistoryAnswer::Status(status), _) => reply_with_status(client, status),
-        (HistoryAnswer::Changes(page), HistoryReply::Raw) => {
-            client.replies.bulk(codec::encode(&page));
-        }
         (HistoryAnswer::Changes(FeedPage { transactions, next, head }), _) => {
             client.replies.array(3);
             client.replies.bulk(next.to_text());

@@ -76,8 +76,8 @@ impl Client {
             (Awaited::Retention(set), Response::Answer(answer)) => {
                 snapshots::reply_to_retention(self, set, answer)?;
             }
-            (Awaited::History(reply), Response::Answer(answer)) => {
-                history::reply(self, reply, answer)?
+            (Awaited::History(period), Response::Answer(answer)) => {
+                history::reply(self, period, answer)?
             }
             (Awaited::Locate, Response::Location(location)) => {
                 server::reply_to_locate(location, replies)?;

@@ -51,7 +51,7 @@ impl Leader {
         let Some(first) = self.history.settings.first_bucket.filter(|_| is_due) else { return };
         self.history.gc.due = clock.now() + self.tuning.sweep;
         if self.has_stored_inherited() {
-            let complete = match self.history.is_on() {
+            let complete = match self.history.is_recording() {
                 true => self.resolved_timestamp(clock).max(self.history.settings.kept_after),
                 false => clock.reading(),
             };

@@ -154,7 +154,7 @@ fn a_user_sees_only_the_keys_that_it_may_read() {
     assert!(
         shown.contains("ann:wallet") && shown.contains("redacted") && !shown.contains("secret")
     );
-    for refused in ["HISTORY KEY secret", "CHANGES", "CHANGES RAW", "HISTORY DISABLE"] {
+    for refused in ["HISTORY KEY secret", "CHANGES", "HISTORY DISABLE"] {
         session.expect(refused, "-NOPERM");
     }
 }
