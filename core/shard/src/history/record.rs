@@ -137,7 +137,7 @@ fn unchained_versions(key: &Key, new: &Overlay, at: Timestamp) -> impl Iterator<
     if is_late {
         coverage::reached("history: a change is recorded after a newer one");
     }
-    Some(at).into_iter().chain((new.value == Value::Missing).then_some(version))
+    is_late.then_some(at).into_iter().chain((new.value == Value::Missing).then_some(version))
 }
 
 /// The difference between a key and the overlay that is about to replace it.
