@@ -90,7 +90,7 @@ impl Pages {
 
     fn add_item(&mut self, bucket: TimeBucket, kind: u8, bytes: &[u8], clock: &Clock) {
         // Nearly every item is in one of the last few buckets, and a second page does no harm.
-        let mut recent = (0..self.open.len()).rev().take(0);
+        let mut recent = (0..self.open.len()).rev().take(8);
         let place = recent.find(|&place| self.open[place].0 == bucket).unwrap_or_else(|| {
             self.open_bytes += row_keys::HISTORY_PAGE_OVERHEAD;
             self.open.push((bucket, clock.wall_at(bucket.end()), Vec::with_capacity(2048)));
