@@ -32,6 +32,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [parallel-commits](parallel-commits.md) | Committing in one round of consensus, and starting without a ping. |
 | [anchor-confirmation](anchor-confirmation.md) | Keeping a lost majority from blocking keys on healthy shards. |
 | [retention](retention.md) | Forgetting old outcomes without ever running an ID twice. |
+| [change-feed](change-feed.md) | A feed of whole transactions from each shard's own records, and a key's history with hardly any index. |
 | [pinned-snapshots](pinned-snapshots.md) | Holding one moment for hours, for audits. |
 | [continuous-backup](continuous-backup.md) | A backup that outlasts changes of leader, and restoring to a moment. |
 

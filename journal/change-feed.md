@@ -1,0 +1,102 @@
+# History: a change feed, and each key's past
+
+**Conclusion.** Each shard logs a record of its own part of a commit, in the entry that holds the writes. Records are packed into pages by commit timestamp, and a key's records point to each other.
+A consumer keeps only a cursor. With history on, `peak` kept 83 to 85% of its highest rate, and a trade took 375 more bytes on each replica. With it off, no cost could be measured.
+
+## The problem
+
+Tallyport kept only an outcome for each ID, with no time, keys or amounts. A studio could not say where a duplicated sword came from, or take back an exploit.
+The feed had to hold whole transactions in commit order, although no node ever sees a whole transaction's effects: the coordinator does not know the old values, and each shard knows only its own keys.
+
+## Where the records live
+
+| option | verdict |
+|---|---|
+| Read the Raft log | Not built. The log is trimmed within minutes, a moved replica starts without it, and its rows have neither old values nor a transaction's bounds. |
+| The anchor logs the whole transaction | Not built. Every participant would send its old and new values to the anchor, on the path of the commit. |
+| Each shard logs its own part as ordinary rows | Chosen. It adds no message and no log entry, and elections, moves and restarts needed no new code. |
+
+The first layout on paper had one page for each log entry, in the order of the log. It fails when an intent is stuck. If an anchor is down for an hour, its participants' records arrive an hour late,
+and a consumer with no state must read that hour again for every page that it is given. So a page is named by a *bucket* of commit timestamps, 4 ms wide, and a late record goes back into its own bucket.
+
+Pages are in order of time, so they cannot also be in order of slot. When a shard splits, both halves can copy the pages and filter them by key. A cursor is only a timestamp and a tie-breaker, so it will survive that.
+
+## Pages and a chain, against rows
+
+The plain design has a row for each record and an index row for each key that it wrote. Ours has a row for each bucket of each batch. A key's head already has its version, so each record need only point to the bucket of the version that it replaced.
+Index rows remain for the two records that such a chain misses: the last before a key is deleted, and an add that is resolved after a newer one.
+
+Both plain halves were built, in `c550a68` and `28be49f`, and removed in `fc174c4`. Three nodes ran on 9 cores, with the data in memory, three times each and in turn:
+
+    HISTORY=1h SERVER_CPUS=0-8 DIR=/dev/shm scripts/bench peak --async --threads 3 --closed-loop --connections 2048 --duration 5 --warmup 2 --players 20000
+
+| | trades a second | CPU outside the workers, µs a trade |
+|---|---|---|
+| history off | 57,600, 70,200, 53,700 | 21, 17, 22 |
+| pages and a chain | 44,800, 59,600, 44,400 | 34, 29, 34 |
+| the same, with a consumer following the whole feed | 42,600, 51,700, 43,800 | 35, 29, 37 |
+| a row for each record | 61,900, 45,400, 50,800 | 37, 42, 41 |
+| an index row for each write | 50,100, 54,600, 49,600 | 44, 44, 48 |
+
+The machine was busy with other work, and **the rates do not tell these layouts apart.** The six workers poll, and the three spare cores hid the engine's work. That work is the last column, which is the busy cores less six, over the rate.
+History adds about 12 µs to it. A row for each record adds 8 more, and an index row for each write adds 13 more. We chose by that column, since a node with no spare core pays it in trades.
+A profile puts most of the 12 µs in RocksDB's flushes and compactions. Making the records takes the workers under 1% of their time.
+
+## What it costs
+
+| | parent commit | history off | history on |
+|---|---|---|---|
+| trades a second, median of five (least to most) | 63,500 (54,400 to 67,400) | 64,900 (59,000 to 73,800) | 54,100 (45,800 to 66,200) |
+| CPU, µs a trade | 113 | 114 | 141 |
+
+That spread cannot show a difference of 2%. With history off, a commit tests a flag three times and does nothing else. We tried to [count instructions](cost-when-unused.md) instead, but valgrind now crashes in both builds as they look up the kernel's clock.
+
+After 160,000 trades, one replica's engine held 24 MB with history off and 84 MB with it on, or **375 bytes a trade**. A trade's line of JSON takes 456 bytes.
+At 10,000 trades a second for 100 s, on overloaded cores, a follower was 59 ms behind at the median and 174 ms at worst. With a retention period of 10 s, the engine stayed between 230 and 345 MB for the last minute of that run.
+A page of a key's history took 1 to 5 ms. None of this has been measured on many machines. Each page of the feed asks every shard, so an idle follower costs twenty requests a second to each.
+
+## The resolved timestamp
+
+A shard must promise that no record will appear at or below some timestamp. CockroachDB closes timestamps on a timer. Here the promise is made only when a consumer asks, and it is an ordinary read:
+the leader takes its clock, lowers that below the start of every open intent, and covers it with the logged read-timestamp bound. So history that nobody reads sends no messages, and safety rests on no new rule.
+An intent's start is a lower bound than its vote would be, but it is the same for both ways of committing, and it costs the feed a millisecond or two.
+
+The engine lags the log by a checkpoint. A query could wait for one, as a pin does, which would make a key's history take a quarter of a second. The leader keeps its unstored pages instead, and adds them to what it loads.
+
+## Dividing the feed
+
+Dividing by a hash of the transaction would make every shard read every record for every consumer. Dividing by shard cannot give whole transactions. A transaction is in the same bucket on all of its shards, so consumers take turns by bucket, and a shard seeks past the others' pages.
+The price is that one key's changes go to all of the consumers.
+
+## Wall time
+
+We first meant to show the commit timestamp as the time. But a successor's clock leaps half a second at an election and never falls back, so after a thousand elections it is eight minutes fast.
+So each record and each page's name has a wall time as well, and `--since` is a binary search over those names.
+
+## What went wrong
+
+- **One transaction could stop the feed for good.** Ten megabytes of zeros, from `SETRANGE`, are valid UTF-8, and became sixty megabytes of JSON. The node closed every client that asked for them. Long values that are mostly control characters are now written in base64.
+- **Turning history off and on again made a clock leap** to the end of its bucket. The simulator noticed, although the leap was under 4 ms.
+- **A fenced ID's record could be above every later leader's clock,** since storing an abort raised neither of the marks from which a successor starts. It now raises the read-timestamp bound.
+- **A commit seemed half a second too old** if the clock leapt before it was resolved. Its time is now no earlier than the arrival of its `Prepare`.
+- **Users who may read only some keys were at first given a filtered feed.** The test that no command reaches another's keys failed, and a filtered feed does not hold whole transactions anyway. Those users have each key's history.
+
+## Can the checks fail?
+
+The simulator judges every page by itself, against the replay of the true commits, and reads the whole feed at the end of every seed. In four seeds of five, history is on from the start and consumers run through the faults.
+
+| rule taken out (see `scripts/mutants.toml`) | a scenario fails | seeds of 150 |
+|---|---|--:|
+| `feed_below_intents` | yes | 65 |
+| `feed_read_bound` | yes | 0 |
+| `feed_committed_only` | yes | 0 |
+| `feed_unstored_pages` | yes | 138 |
+| `feed_inherited_pages` | yes | 4 |
+| `feed_lowest_shard` | yes | 94 |
+| `feed_too_old` | yes | 11 |
+| `feed_starts_at_enable` | yes | 3 |
+| `feed_adds` | no | 66 |
+| `feed_interrupted` | yes | 75, with `--disaster` |
+| `history_late_index` | not at first | 14 |
+| `history_deletion_index` | yes | 59 |
+| `history_awaits_intents` | yes | 5 |
