@@ -8,7 +8,8 @@ use std::{
     mem,
     path::PathBuf,
     sync::{
-        Mutex, MutexGuard,
+        Arc, Mutex, MutexGuard,
+        atomic::AtomicBool,
         mpsc::{self, RecvTimeoutError},
     },
     thread::{self, sleep},
@@ -19,6 +20,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
 use signal_hook::{
     consts::{SIGINT, SIGTERM},
+    flag,
     iterator::Signals,
 };
 use tallyport_model::{
@@ -38,7 +40,7 @@ use super::{
         ShardFiles,
     },
     format_time,
-    jobs::Stage,
+    jobs::{Semaphore, Stage},
     store::Store,
 };
 use crate::{
@@ -53,6 +55,8 @@ const LEASE_SECONDS: u32 = 300;
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(20);
 /// How often the manifest is written while pages are being copied.
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
+/// A shard takes tenths of a second to make its pin, so each job asks so many shards ahead.
+const PINS_PER_JOB: u8 = 8;
 /// After a signal, a continuous backup has this long to reach a last checkpoint.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -99,18 +103,18 @@ struct Backup {
 
 pub fn backup(args: BackupArgs) -> Result<()> {
     let backup = Backup::open(&args)?;
-    let mut signals = Signals::new([SIGINT, SIGTERM])?;
+    let mut signals = catch_first_signal()?;
     let (signals_handle, (running, ended)) = (signals.handle(), mpsc::channel::<()>());
     let result = thread::scope(|scope| {
         let backup = &backup;
         scope.spawn(move || signals.forever().for_each(|_| backup.stop()));
-        scope.spawn(move || backup.renew_leases(|| ended.recv_timeout(RENEWAL_INTERVAL)));
+        scope.spawn(move || backup.renew_leases(ended));
         let result = backup.run(args.follow.then_some(*args.interval));
         signals_handle.close();
         drop(running);
         result
     });
-    result.with_context(|| format!("the backup to {} did not go on", backup.store))?;
+    result.with_context(|| format!("the backup to {} cannot go on", backup.store))?;
     if let Some(warning) = backup.manifest().0.warning() {
         println!("{warning}");
         ensure!(args.allow_partial, Partial);
@@ -186,14 +190,11 @@ impl Backup {
 
     /// Copies the pages, and makes a checkpoint. With an `interval`, it goes on making them.
     fn run(&self, interval: Option<Duration>) -> Result<()> {
-        let stage = self.stage();
-        let copied = self.for_each_shard(&stage, |shard| self.copy_pages(shard, &stage));
-        if let Err(error) = copied.and_then(|_| self.make_checkpoint(&stage)) {
+        if let Err(error) = self.copy_all_pages().and_then(|()| self.make_checkpoint()) {
             self.manifest().0.write(&self.store, self.writer).ok();
             let advice = "run the same command to resume it";
             return Err(if error.is::<Stopped>() { anyhow!("{error}; {advice}") } else { error });
         }
-        drop(stage);
         println!("backed up {} to {}", self.describe(), self.store);
         match interval {
             Some(interval) => self.follow(interval),
@@ -217,7 +218,7 @@ impl Backup {
                 sleep(POLL_INTERVAL.min(interval.saturating_sub(began.elapsed())));
             }
             (began, is_last) = (Instant::now(), is_stopping());
-            match self.make_checkpoint(&self.stage()) {
+            match self.make_checkpoint() {
                 Err(error) if error.is::<Stopped>() => break,
                 result => result?,
             }
@@ -242,6 +243,17 @@ impl Backup {
         format!("{bytes} of {shards} shards{partial} as of {}", format_time(latest.time))
     }
 
+    fn copy_all_pages(&self) -> Result<()> {
+        let stage = Stage::new("copied", self.jobs.saturating_mul(PINS_PER_JOB), None);
+        let jobs = Semaphore::new(self.jobs);
+        let copy = |shard| {
+            let Some(bookmark) = self.progress_of(shard).0.copy.bookmark() else { return Ok(()) };
+            self.cluster.notify(shard, self.export_request(bookmark));
+            jobs.with_permit(|| self.copy_pages(shard, &stage))
+        };
+        self.for_each_shard(&stage, copy).map(drop)
+    }
+
     /// Copies the rest of one shard's pages.
     fn copy_pages(&self, shard: usize, stage: &Stage) -> Result<()> {
         let (mut files, _) = self.progress_of(shard);
@@ -264,10 +276,17 @@ impl Backup {
         Ok(())
     }
 
+    fn export_request(&self, bookmark: Blob) -> ControlRequest {
+        ControlRequest::Export(Export {
+            backup: self.id,
+            bookmark,
+            excluded: self.excluded.clone(),
+        })
+    }
+
     fn export(&self, shard: usize, bookmark: Blob) -> Result<Page> {
-        let export = Export { backup: self.id, bookmark, excluded: self.excluded.clone() };
         loop {
-            match self.cluster.send(shard, ControlRequest::Export(export.clone()))? {
+            match self.cluster.send(shard, self.export_request(bookmark.clone()))? {
                 ControlResponse::Page(page) => return Ok(page),
                 ControlResponse::Done => {}
                 ControlResponse::Lost | ControlResponse::Full => sleep(POLL_INTERVAL),
@@ -288,7 +307,8 @@ impl Backup {
     }
 
     /// Copies every shard's changes up to now, and then says so in the manifest.
-    fn make_checkpoint(&self, stage: &Stage) -> Result<()> {
+    fn make_checkpoint(&self) -> Result<()> {
+        let stage = &Stage::new("copied changes of", self.jobs, None);
         let checkpoint = self.read_clocks(stage)?;
         let open = OpenSegment { series: self.manifest().0.changes.clone(), ..Default::default() };
         let open = Mutex::new(open);
@@ -381,9 +401,10 @@ impl Backup {
     }
 
     /// Keeps every lease alive while pages are copied, and while one shard holds a checkpoint up.
-    fn renew_leases(&self, wait: impl Fn() -> Result<(), RecvTimeoutError>) {
-        while wait() == Err(RecvTimeoutError::Timeout) {
-            for &shard in &self.shards {
+    fn renew_leases(&self, ended: mpsc::Receiver<()>) {
+        let is_running_after = |pause| ended.recv_timeout(pause) == Err(RecvTimeoutError::Timeout);
+        while is_running_after(RENEWAL_INTERVAL) {
+            for &shard in self.shards.iter().take_while(|_| is_running_after(Duration::ZERO)) {
                 self.cluster.notify(shard, self.lease_request(shard));
             }
         }
@@ -425,6 +446,16 @@ struct OpenSegment {
     segment: Segment,
     bytes: usize,
     series: Series,
+}
+
+/// A second signal ends the process at once, as it must if the storage does not answer.
+fn catch_first_signal() -> Result<Signals> {
+    let was_signalled = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM] {
+        flag::register_conditional_default(signal, was_signalled.clone())?;
+        flag::register(signal, was_signalled.clone())?;
+    }
+    Ok(Signals::new([SIGINT, SIGTERM])?)
 }
 
 /// Returns `None` if the store is empty. A finished backup is resumed only by `--follow`.

@@ -2,6 +2,7 @@
 
 use std::{
     sync::{
+        Condvar, Mutex,
         atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
         mpsc,
     },
@@ -22,7 +23,7 @@ pub struct Stage {
     threads: u8,
     total_bytes: Option<u64>,
     bytes: AtomicU64,
-    progress: std::sync::Mutex<Progress>,
+    progress: Mutex<Progress>,
 }
 
 impl Stage {
@@ -75,5 +76,26 @@ impl Stage {
         let of = self.total_bytes.map(|it| format!(" of {}", ByteSize(it))).unwrap_or_default();
         let mut progress = self.progress.lock().expect("no holder panics");
         progress.show(format!("{} {so_far}{of}, {done}", self.verb));
+    }
+}
+
+/// Limits how many threads do something at once.
+pub struct Semaphore {
+    permits: Mutex<u8>,
+    released: Condvar,
+}
+
+impl Semaphore {
+    pub fn new(permits: u8) -> Semaphore {
+        Semaphore { permits: Mutex::new(permits), released: Condvar::new() }
+    }
+
+    pub fn with_permit<T>(&self, work: impl FnOnce() -> T) -> T {
+        let permits = || self.permits.lock().expect("no holder panics");
+        *self.released.wait_while(permits(), |free| *free == 0).expect("no holder panics") -= 1;
+        let result = work();
+        *permits() += 1;
+        self.released.notify_one();
+        result
     }
 }
