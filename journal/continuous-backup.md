@@ -40,3 +40,32 @@ The restore counts each hash's fields itself, which also replaced the code that 
 Directories do not go through `object_store`, which cannot make files private.
 
 **A time.** Hybrid timestamps leap at elections, so `--until` uses the records' wall times, and cuts before the first transaction that is later. Any prefix of the feed is consistent, so a wrong clock costs only precision.
+
+## Measured
+
+All runs were on one shared machine with a load average of 50 to 100 on 20 cores, with a `quick` build. They show what works, and the times are rough.
+
+The first two had five nodes, 20 shards and `peak` with 100,000 players at 1,500 trades a second. About every three seconds a node was killed or stopped, and restarted.
+
+| run | result |
+|---|---|
+| The old backup, `--jobs 1` | It gave up after five tries, 19 s and 8 faults. |
+| The new one, with history off | It finished 505 MiB in 82 s, through 30 faults that could also hit its own node. Nine shards were copied at two to five timestamps, and the changes were 28 MiB. Restored into two nodes and seven shards, it had every coin and item. |
+| `--follow` with history on, through 24 faults | The command itself was killed four times, once before it had every page, and resumed each time. `--check` read its 503 MiB in 1.3 s. |
+| Four moments of that backup, each restored in 11 to 24 s | Each had every coin and all 4,000,000 items. Of the 89,728 IDs in the feed, exactly those up to the moment had an outcome: 43,718, 53,805, 63,411 and all of them. |
+| Three nodes grow to five, and the leader of a hash of 600,000 fields is killed while it is copied | The hash was copied at three timestamps while transactions moved units between its fields. Its restored sum and length were right. |
+| `--follow` during a `drop` of two to six times what the cluster could serve | The backup had all 520,813 purchases, at about 220 bytes each. Checkpoints were up to 9 s old when they were written, since each job waits for one request at a time. |
+
+A backup of 48 empty shards first took 2.7 s, because each job waited for one shard after another to make its pin. Asking eight shards ahead for each job made it 0.65 s.
+
+## What went wrong
+
+- **An unfinished backup could not be resumed.** Its manifest held a bookmark, which could be written as JSON but not read back. Every test had killed the command only after its snapshot was finished. The run under faults found it, and a test now kills it earlier.
+- **A fence could be missing from the feed and from a checkpoint** (simulator seed 2161, before this landed). An aborted outcome is no commit, so nothing logged kept the next leader's clock above its timestamp. After a power loss the clock began 400 s lower, and the record lay in the future. A recorded abort now raises the read-timestamp bound.
+
+## What is weak
+
+- While a backup runs, trades pay for recording, and a transaction near the largest size may be refused, as with history on. The shards keep all changes from the start of the copy until its end.
+- Each checkpoint sends two requests or more to every shard, and rewrites a manifest that lists them all. With thousands of shards it needs more `--jobs` or a longer `--interval`. It has been run on 48 at most.
+- One process copies all the changes, and a restore reads all of them, since segments are never merged into the pages.
+- A restore still starts its filling over when it is run again.
