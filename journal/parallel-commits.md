@@ -60,7 +60,7 @@ In the usual form of the protocol, a coordinator that hears nothing from the anc
 Without the ping, every coordinator would do that to a few keys in every outage. Confirming the anchor first would put back the round that was saved.
 
 So a vote can be *withdrawn* until recovery has asked for it, which *seals* it. A commit needs either the coordinator's word or every seal, so a coordinator that has given up can be obeyed by any shard that is not sealed.
-The seal is not logged: a new leader takes every vote that it inherits as sealed. An anchor asks for votes only after a ReadIndex round, so one that has lost its majority seals nothing.
+The seal is logged, which only a recovery pays for. An anchor asks for votes only after a ReadIndex round, so one that has lost its majority seals nothing.
 The anchor's own vote is never sealed, so a lost participant blocks nothing either.
 
 What remains is a coordinator that dies at the same time as one of its shards loses its majority. In two rounds that blocks keys only if the shard is the anchor, and here it does so for any shard.
@@ -69,10 +69,10 @@ No protocol that answers after one round can avoid that, because the lost vote m
 ### The model
 
 [`parallel_commit_model.rs`](../core/shard/tests/parallel_commit_model.rs) models one attempt, with messages that are lost, late or repeated for ever, failovers that lose unlogged state, false guards,
-garbage collection, twins, fences, readers and pins. It visits every state of two shards and samples those of three, and finds no broken promise. It then leaves out each of 20 rules, and each breaks one.
+garbage collection, twins, fences, readers and pins. It visits all 395,928 states of two shards and samples those of three, and finds no broken promise. It then leaves out each of 20 rules, and each breaks one.
 The rules were worked out on paper first, and the model and the code were written from them side by side. The model found no missing rule.
 
-It leaves out deposed leaders, shared locks and time. [Stories](../core/shard/tests/protocol/parallel_commits.rs) cover those on the real code, with 16 entries in `scripts/mutants.toml`.
+It leaves out deposed leaders, shared locks and time. [Stories](../core/shard/tests/protocol/parallel_commits.rs) cover those on the real code, with 19 entries in `scripts/mutants.toml`.
 The simulator draws the protocol for each seed, and its single-fault drills give half of their writes IDs.
 
 ### What went wrong
@@ -80,6 +80,9 @@ The simulator draws the protocol for each seed, and its single-fault drills give
 - **A withdrawal was sent once.** If every route of a transaction was out of date, the withdrawal went to the same wrong nodes as the `Prepare`, and the client got `UNKNOWN` with no fault at all.
   Two simulator seeds of the first 1,600 failed for it. It is now repeated until it is answered. The test is `a_withdrawal_that_is_lost_is_sent_again`.
 - **A withdrawing transaction was shed as if it were between attempts,** by an admission rule that was written at the same time. That was [a wrong answer](bugs.md#a-transaction-was-answered-overloaded-and-then-committed), which the simulator found once the two were merged.
+- **A fault kills leaders as well as majorities.** At first a seal was kept only in memory, and a new leader took every vote as sealed. `Release` and `CommitStaged` were sent once, since recovery would make up for their loss.
+  But when two of five nodes die, some shards lose their majorities just as others change leaders, and then recovery cannot run. With every coordinator alive, 33 transactions kept keys locked on healthy shards, against 24 in two rounds.
+  The seal is now logged, and the coordinator [repeats both messages](../core/coordinator/src/outcome_notices.rs) to a new leader. Two more runs left 19 and 62, against 22 in two rounds. All of those had been acknowledged, and had lost their anchor before its `Resolve` left.
 - **The fault harness never made a parallel commit,** even with `always`, and passed. Its transfers read their counters back, which ruled them out. `always` now includes those, and three scenarios use it.
 
 ## When to use it

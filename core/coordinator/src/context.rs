@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use tallyport_model::{
     Clock, GroupId, Instant,
     control::PinId,
-    protocol::{RequestId, ToShard},
+    protocol::{Attempt, RequestId, ToShard, WriteResult},
     request::{Answer, Outcome, Ticket},
 };
 
@@ -13,6 +13,7 @@ use crate::{
     Counters, Effect, Tuning,
     guard_check::CheckBudget,
     hot_keys::HotKeys,
+    outcome_notices::OutcomeNotices,
     routes::{Routes, Sent},
     shard_batches::ShardBatch,
 };
@@ -21,6 +22,7 @@ pub struct TaskContext {
     pub tuning: Tuning,
     pub routes: Routes,
     pub hot_keys: HotKeys,
+    pub outcome_notices: OutcomeNotices,
     pub check_budget: CheckBudget,
     pub random: fastrand::Rng,
     pub counters: Counters,
@@ -36,6 +38,7 @@ impl TaskContext {
             tuning,
             routes: Routes::default(),
             hot_keys: HotKeys::default(),
+            outcome_notices: OutcomeNotices::default(),
             check_budget: CheckBudget::default(),
             random: fastrand::Rng::with_seed(incarnation),
             counters: Counters::default(),
@@ -82,9 +85,26 @@ impl TaskContext {
         Some(sent)
     }
 
-    /// Sends a message that has no answer, so that the shard's silence causes no ping.
-    pub fn notify(&mut self, shard: GroupId, message: ToShard) {
-        self.effects.extend(self.routes.guess(shard).map(|to| Effect::Send { to, message }));
+    /// Tells the anchor of a parallel commit that every shard has voted for it. That is routine and has
+    /// no answer, so the shard's silence afterwards causes no ping.
+    pub fn commit_staged(
+        &mut self,
+        anchor: GroupId,
+        attempt: Attempt,
+        result: WriteResult,
+        now: Instant,
+    ) {
+        let message = ToShard::CommitStaged { attempt, result };
+        let sent = self.routes.as_sent(anchor, now);
+        self.outcome_notices.keep(anchor, message.clone(), sent);
+        self.effects.extend(self.routes.guess(anchor).map(|to| Effect::Send { to, message }));
+    }
+
+    /// Tells a shard that the attempt will never commit.
+    pub fn release(&mut self, shard: GroupId, attempt: Attempt, now: Instant) {
+        if let Some(sent) = self.send(shard, ToShard::Release { attempt }, now) {
+            self.outcome_notices.keep(shard, ToShard::Release { attempt }, sent);
+        }
     }
 
     /// Whether a message has yet to be sent, or will probably never be answered.

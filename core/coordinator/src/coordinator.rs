@@ -324,9 +324,10 @@ impl Coordinator {
             return;
         }
         self.context.renew_pins(now);
-        let TaskContext { routes, tuning, effects, .. } = &mut self.context;
+        let TaskContext { routes, outcome_notices, tuning, effects, .. } = &mut self.context;
         self.next_sweep = now + tuning.sweep_interval;
         routes.sweep(now, tuning, effects);
+        outcome_notices.sweep(routes, tuning, now, effects);
 
         for (index, serial) in std::mem::take(&mut self.to_poll) {
             let Some(call) = self.calls.get_mut(index).filter(|it| it.serial == serial) else {
@@ -343,8 +344,10 @@ impl Coordinator {
 
     /// When [`Coordinator::tick`] is next needed.
     pub fn deadline(&self) -> Option<Instant> {
-        let busy =
-            self.in_flight() > 0 || !self.context.routes.is_idle() || !self.is_admission_idle();
+        let busy = self.in_flight() > 0
+            || !self.context.routes.is_idle()
+            || !self.context.outcome_notices.is_empty()
+            || !self.is_admission_idle();
         let renewal = || self.context.pins.values().min().map(|&due| due.max(self.next_sweep));
         busy.then_some(self.next_sweep).or_else(renewal)
     }

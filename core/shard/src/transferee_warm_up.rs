@@ -98,7 +98,8 @@ impl Standby {
             RecordRow::Retention
             | RecordRow::History
             | RecordRow::Intent(_)
-            | RecordRow::Emptied(_) => {
+            | RecordRow::Emptied(_)
+            | RecordRow::Sealed(_) => {
                 self.rows.insert(row.into(), value);
             }
         }

@@ -30,7 +30,7 @@ enum Rule {
     RecoveryTakesHighestVote,
     QueryBarsPrepare,
     QuerySeals,
-    InheritedIsSealed,
+    SealIsLogged,
     RecordBarsWithdrawal,
     EndedIsNotWithdrawn,
     WithdrawalIsAwaited,
@@ -59,6 +59,7 @@ enum Message {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
 struct Rows {
     intent: Option<Timestamp>,
+    is_sealed: bool,
     has_ended: bool,
     is_forgotten: bool,
     applied: Option<Timestamp>,
@@ -70,7 +71,6 @@ struct Rows {
 struct Shard {
     logged: Rows,
     memory: Rows,
-    is_sealed: bool,
     clock: Timestamp,
     /// Whether a reader has seen the keys without the attempt, at the timestamp `READ_AT`.
     was_read: bool,
@@ -169,7 +169,7 @@ impl Shard {
         }
         self.clock = self.clock.max(outcome.unwrap_or(0));
         self.memory.has_ended = !self.memory.is_forgotten;
-        self.is_sealed = false;
+        self.memory.is_sealed = false;
     }
 
     fn is_staged(&self) -> bool {
@@ -279,7 +279,7 @@ impl Model {
         let rows = shard.memory;
         let may_have_committed = match (rows.record, rows.intent) {
             (Some(outcome), _) => outcome.is_some() && self.keeps(Rule::RecordBarsWithdrawal),
-            (None, Some(_)) => shard.is_sealed,
+            (None, Some(_)) => rows.is_sealed,
             (None, None) => {
                 (rows.has_ended || rows.is_forgotten) && self.keeps(Rule::EndedIsNotWithdrawn)
             }
@@ -308,7 +308,7 @@ impl Model {
     fn answer_query(&self, world: &mut World, index: u8) {
         let shard = world.shard(index);
         let vote = shard.memory.intent;
-        shard.is_sealed |= vote.is_some() && self.keeps(Rule::QuerySeals);
+        shard.memory.is_sealed |= vote.is_some() && self.keeps(Rule::QuerySeals);
         if vote.is_none() && self.keeps(Rule::QueryBarsPrepare) {
             shard.end(None);
         }
@@ -364,8 +364,7 @@ impl Model {
         let shard = world.shard(index);
         let rows = shard.logged;
         (shard.memory, shard.awaiting_log) = (rows, BTreeSet::new());
-        shard.is_sealed =
-            rows.intent.is_some() && index != 0 && self.keeps(Rule::InheritedIsSealed);
+        shard.memory.is_sealed &= self.keeps(Rule::SealIsLogged);
         let vote = rows.intent.filter(|_| self.keeps(Rule::SuccessorObservesVote));
         shard.clock = vote.max(rows.applied).max(rows.record.flatten()).unwrap_or(0);
     }
@@ -444,7 +443,7 @@ fn every_rule_of_a_parallel_commit_is_needed() {
         RecoveryTakesHighestVote,
         QueryBarsPrepare,
         QuerySeals,
-        InheritedIsSealed,
+        SealIsLogged,
         RecordBarsWithdrawal,
         EndedIsNotWithdrawn,
         WithdrawalIsAwaited,

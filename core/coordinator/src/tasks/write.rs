@@ -606,7 +606,7 @@ impl Write {
     fn abandon(&mut self, context: &mut TaskContext, now: Instant) {
         let attempt = self.phase.attempt().expect("only an attempt is abandoned");
         for batch in self.participants().filter(|batch| batch.sent.is_some()) {
-            context.send(batch.shard, ToShard::Release { attempt }, now);
+            context.release(batch.shard, attempt, now);
         }
         self.shard_batches.reset();
         self.phase = Phase::Idle { until: now };

@@ -13,15 +13,16 @@
 //! 2. **A shard without a vote never gets one.** Its "no" is logged before it is sent, whether to the
 //!    anchor or to the coordinator.
 //! 3. **A vote that recovery may have counted is *sealed*.** Until then the coordinator may withdraw
-//!    it, so that a lost anchor does not keep keys locked here. A new leader cannot know what its
-//!    predecessors were asked, so it takes every vote as sealed. The anchor's own vote never is,
-//!    because recovery ends in the anchor's log.
+//!    it, so that a lost anchor does not keep keys locked here. The seal is logged before the vote is
+//!    sent. The anchor's own vote is never sealed, because recovery ends in the anchor's log.
 //! 4. **A reader cannot move the commit timestamp.** So it waits for the intent to be resolved, and
 //!    starts a recovery if that takes long.
 
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
-    Address, Clock, Instant, Slot, coverage,
+    Address, Clock, Instant, Slot,
+    codec::Malformed,
+    coverage,
     protocol::{
         Attempt, ParallelCommit, Refusal, Staging, Status, ToCoordinator, ToShard, WriteResult,
     },
@@ -32,6 +33,7 @@ use crate::{
     eval::plan::Evaluation,
     ids::BatchId,
     limits::entry_size::SMALL_REPLY_BYTES,
+    row_keys,
     txn::records::{OwedReceipt, Record},
 };
 
@@ -41,8 +43,9 @@ pub struct ParallelIntent {
     pub commit: Box<ParallelCommit>,
     /// The earliest timestamp at which the attempt may commit, and this shard's outputs.
     pub vote: WriteResult,
+    /// A seal is rare, and has a row of its own.
     #[serde(skip)]
-    is_sealed: bool,
+    pub is_sealed: bool,
     #[serde(skip)]
     recovery: Option<Recovery>,
 }
@@ -57,13 +60,6 @@ struct Recovery {
 impl ParallelIntent {
     pub fn new(commit: Box<ParallelCommit>, vote: WriteResult) -> ParallelIntent {
         ParallelIntent { commit, vote, is_sealed: false, recovery: None }
-    }
-
-    /// Takes over an earlier leader's intent, whose vote may already have been used.
-    pub fn inherit(&mut self, clock: &mut Clock) {
-        self.is_sealed = !self.is_staged();
-        // A pinned snapshot is taken at the leaders' clocks, and must include an acknowledged commit.
-        clock.observe(self.vote.at);
     }
 
     /// Whether this is the anchor's intent.
@@ -124,19 +120,29 @@ impl Leader {
         participant: Slot,
         clock: &mut Clock,
     ) {
-        let (vote, batch) = match self.intents.get_mut(&attempt) {
+        let vote = match self.intents.get_mut(&attempt) {
             Some(intent) => {
                 let Some(parallel) = &mut intent.parallel else { return };
-                parallel.is_sealed = true;
-                (Some(parallel.vote.clone()), intent.logged_in)
+                if !std::mem::replace(&mut parallel.is_sealed, true) {
+                    self.outbox.create(&row_keys::sealed(attempt), &());
+                }
+                Some(parallel.vote.clone())
             }
             None => {
                 self.abort(attempt, clock);
-                (None, self.outbox.open_batch())
+                None
             }
         };
         let message = ToShard::Vote { attempt, participant, vote };
-        self.outbox.send_after(batch, Effect::Tell { to: anchor, message, routine: false });
+        let answer = Effect::Tell { to: anchor, message, routine: false };
+        self.outbox.send_after(self.outbox.open_batch(), answer);
+    }
+
+    /// Reads the row of a seal that an earlier leader logged.
+    pub(crate) fn recover_seal(&mut self, attempt: Attempt) -> Result<(), Malformed> {
+        let parallel = self.intents.get_mut(&attempt).and_then(|intent| intent.parallel.as_mut());
+        parallel.ok_or_else(|| Malformed::new("the row's vote is missing"))?.is_sealed = true;
+        Ok(())
     }
 }
 

@@ -161,9 +161,10 @@ impl Leader {
         clock: &mut Clock,
     ) -> Result<(), Malformed> {
         coverage::reached("a new leader inherits an intent");
-        let (first_start_ts, anchor, participant, steps, id, mut parallel): IntentRow =
+        let (first_start_ts, anchor, participant, steps, id, parallel): IntentRow =
             codec::decode(row)?;
-        parallel.iter_mut().for_each(|parallel| parallel.inherit(clock));
+        // A pinned snapshot is taken at the leaders' clocks, and must include an acknowledged commit.
+        parallel.iter().for_each(|parallel| clock.observe(parallel.vote.at));
         let plan = Plan::new(steps, id.as_ref(), &mut self.cache);
         let _activity = plan.enter(Action::Inherit, attempt, id.as_deref());
         let requests = plan.lock_requests(|_, _| false);
@@ -372,6 +373,9 @@ impl Leader {
         self.outbox.log(Change::Delete { row: &row_keys::intent(attempt) });
         if intent.emptied.is_some() {
             self.outbox.log(Change::Delete { row: &row_keys::emptied(attempt) });
+        }
+        if intent.parallel.as_ref().is_some_and(|parallel| parallel.is_sealed) {
+            self.outbox.log(Change::Delete { row: &row_keys::sealed(attempt) });
         }
         self.txn_records.resolve(attempt);
         self.locks.release(&intent.holder, &intent.requests);

@@ -301,3 +301,47 @@ fn a_withdrawal_that_is_lost_is_sent_again() {
     assert!(!harness.intercept(Withdraw).is_empty());
     assert_eq!(harness.wait(transfer), "Unavailable");
 }
+
+#[test]
+fn a_vote_goes_to_recovery_only_once_its_seal_is_logged() {
+    let mut harness = parallel();
+    acknowledged_and_orphaned(&mut harness);
+    harness.shard('b').stalls.log = true;
+    harness.pass(1500);
+    assert!(harness.sent(QueryVote) > 0 && harness.sent(Vote) == 0);
+}
+
+/// Shard `name` elects a new leader, and the coordinator notices because a read goes unanswered.
+fn fail_over_noticeably(harness: &mut Harness, name: char) {
+    harness.shard(name).cut_off();
+    harness.send(&format!("GET {name}1"));
+    harness.pass(400);
+    harness.fail_over(name);
+}
+
+#[test]
+fn a_vote_can_be_withdrawn_from_a_new_leader_while_the_anchor_is_lost() {
+    let mut harness = parallel();
+    let (transfer, _lost) = send_without(&mut harness, TRANSFER, Voted);
+    harness.shard('a').cut_off();
+    fail_over_noticeably(&mut harness, 'b');
+    assert_eq!([harness.wait(transfer), harness.run("GET b")], ["Unavailable", "10"]);
+}
+
+#[test]
+fn a_commit_is_told_again_to_a_new_anchor_whose_participant_is_lost() {
+    let mut harness = parallel();
+    let (transfer, _lost) = send_without(&mut harness, TRANSFER, CommitStaged);
+    harness.shard('b').cut_off();
+    fail_over_noticeably(&mut harness, 'a');
+    assert_eq!([harness.answer(transfer), harness.run("GET a")], ["ok", "11"]);
+}
+
+#[test]
+fn a_release_is_told_again_to_a_new_leader_whose_anchor_is_lost() {
+    let mut harness = parallel();
+    send_without(&mut harness, "ID a7, IF c GE 11, ADD b 1", Release);
+    harness.shard('a').cut_off();
+    fail_over_noticeably(&mut harness, 'b');
+    assert_eq!(harness.run("GET b"), "10");
+}

@@ -16,7 +16,7 @@ fn a_request_that_waits_for_a_leader_is_logged_with_the_reason() {
     session.expect("TXN {a}first SET {a} secret SET {b} secret SET {c} secret", "[committed []]");
     let (_, _, _, words, address, name) = entries(cluster.host(0)).remove(0);
     assert_eq!(words[..5], ["TXN", "{a}first", "{a}", "{b}", "{c}"]);
-    assert!(words[5].starts_with("(committed ") && words[5].contains(" decide="), "{words:?}");
+    assert!(words[5].starts_with("(committed ") && words[5].contains(" prepare="), "{words:?}");
     assert!(words.len() == 6 && address.starts_with("127.0.0.1:") && name == "shop");
 
     session.expect("CONFIG SET slowlog-log-slower-than -1; SLOWLOG RESET", "OK");

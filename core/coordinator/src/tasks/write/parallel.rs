@@ -152,7 +152,7 @@ impl Write {
                     let outputs: Vec<_> = self.shard_batches.merge().flatten().collect();
                     let result = WriteResult { at, outputs: outputs.clone() };
                     let anchor = self.shard_batches.batches[self.anchor].shard;
-                    context.notify(anchor, ToShard::CommitStaged { attempt, result });
+                    context.commit_staged(anchor, attempt, result, now);
                     self.committed(outputs)
                 })
             }
@@ -172,7 +172,7 @@ impl Write {
             ) => {
                 let refuser = batch.shard;
                 for batch in self.shard_batches.batches.iter().filter(|it| it.shard != refuser) {
-                    context.notify(batch.shard, ToShard::Release { attempt });
+                    context.release(batch.shard, attempt, now);
                 }
                 self.shard_batches.reset();
                 self.phase = Phase::Idle { until: now };
