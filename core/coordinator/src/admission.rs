@@ -351,10 +351,9 @@ impl Admission {
         now < self.racing_until
     }
 
-    /// Readers of this key are waiting for a transaction that has stalled, which is no overload.
-    pub fn note_stalled_writer(&mut self, key: LimiterId, tuning: &Tuning) {
-        let class = self.resource(key).class();
-        self.classes[class].detector.note_stall(tuning.resend_timeout);
+    /// A shard has lost its leader or replaced a slow one, or readers wait for a stalled transaction.
+    pub fn note_fault(&mut self, now: Instant) {
+        self.classes.iter_mut().for_each(|class| class.detector.note_fault(now));
     }
 
     /// Everybody who wants a contended key would wait for a slow node's round trips. So such a node
@@ -417,7 +416,6 @@ impl Admission {
         let class = &mut self.classes[resource.class()];
         let unserved_for = now - std::mem::replace(&mut queue.last_served, now).max(queue.formed);
         if queue.independent > 0 && unserved_for >= tuning.resend_timeout && window.limit() >= 1.0 {
-            class.detector.note_stall(unserved_for);
             queue.moving_since = now;
         }
         class.detector.note_served((!queue.requests.is_empty() || !window.has_room(1)).into());

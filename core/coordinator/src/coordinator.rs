@@ -228,12 +228,17 @@ impl Coordinator {
         pressure: Pressure,
         clock: &mut Clock,
     ) {
-        let (TaskContext { routes, hot_keys, tuning, effects, .. }, now) =
-            (&mut self.context, clock.now());
-        let Endpoint::Group(shard) = from.endpoint else { return };
-        if shard.0 >= routes.shards() {
+        let (Endpoint::Group(shard), now) = (from.endpoint, clock.now()) else { return };
+        if shard.0 >= self.context.routes.shards() {
             return;
         }
+        if matches!(message, ToCoordinator::LeaderPong)
+            && self.context.routes.leader(shard) != Some(from.node)
+        {
+            self.next_sweep = now;
+            self.note_new_leader(shard, now);
+        }
+        let TaskContext { routes, hot_keys, tuning, effects, .. } = &mut self.context;
         match message {
             ToCoordinator::Hot { key, heat: rate, rank } => {
                 self.admission.note_key(&key, false, tuning, now);
@@ -251,9 +256,6 @@ impl Coordinator {
                 return;
             }
             ToCoordinator::LeaderPong => {
-                if routes.leader(shard) != Some(from.node) {
-                    self.next_sweep = now;
-                }
                 routes.heard(shard, from.node, true, now);
                 routes.note_majority(shard, now);
             }

@@ -93,6 +93,10 @@ impl Routes {
         self.leader(shard).filter(|_| silence <= recently)
     }
 
+    pub fn has_had_leader(&self, shard: GroupId) -> bool {
+        !self.routes[usize::from(shard.0)].is_untried()
+    }
+
     pub fn is_idle(&self) -> bool {
         self.watched.is_empty()
     }

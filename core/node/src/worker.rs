@@ -124,6 +124,11 @@ impl Worker {
     pub fn sample_metrics(&mut self, now: Instant, cpu_time: impl FnOnce() -> Duration) {
         let WorkerContext { metrics_sampler, router, .. } = &mut self.ctx;
         router.pressure = self.pressure_meter.pressure(now);
+        let cpu_time = || {
+            let used = cpu_time();
+            self.pressure_meter.note_cpu_time(used);
+            used
+        };
         if self.replica_set.is_disk_full() {
             metrics_sampler.abandon_timed_write();
         }

@@ -1,9 +1,11 @@
 //! The one test of whether requests are offered faster than they are served.
 //!
-//! A burst, the backlog of a stall and a fixed number of callers all make a queue that is long. It is
-//! waited out, since a refused request only comes back. A queue is *overloaded* only if it keeps
-//! reaching new lengths while it is being served. Time for which it was not served earns it as much
-//! time in which to grow, and an overload is over when hardly anybody is being refused.
+//! A burst and a fixed number of callers both make a queue that is long. It is waited out, since a
+//! refused request only comes back. A queue is *overloaded* only if it keeps reaching new lengths while
+//! it is being served, and the overload is over when hardly anybody is being refused.
+//!
+//! The backlog of a fault is waited out too. It is finite, and its clients resend each refused request,
+//! so quick refusals would use up the spare capacity that could clear it.
 
 use std::time::Duration;
 
@@ -16,6 +18,8 @@ const MIN_SERVED: usize = 4;
 const THRESHOLD: f32 = 3.0;
 /// A queue that takes less than this to serve is not overloaded, however it grows.
 pub const TOLERABLE_WAIT: Duration = Duration::from_millis(80);
+/// How long the backlog of a fault is waited out.
+const RECOVERY_TIME: Duration = Duration::from_secs(6);
 /// What was learnt about a queue is forgotten when it has been empty for this long.
 const MEMORY: Duration = Duration::from_millis(500);
 
@@ -32,6 +36,7 @@ pub struct OverloadDetector {
     /// One is added for each interval with an excess, and it fades in the others.
     score: f32,
     overloaded_since: Option<Instant>,
+    excused_until: Instant,
 }
 
 impl OverloadDetector {
@@ -50,16 +55,19 @@ impl OverloadDetector {
         self.refused += 1;
     }
 
-    /// The queue has been found overloaded in some other way.
+    /// The queue is overloaded, unless a fault explains it.
     pub fn note_overload(&mut self, now: Instant) {
-        self.score = THRESHOLD + 1.0;
-        self.overloaded_since.get_or_insert(now);
+        if now >= self.excused_until {
+            self.score = THRESHOLD + 1.0;
+            self.overloaded_since.get_or_insert(now);
+        }
     }
 
-    /// The queue has not been served for this long, which may explain its growth from now on.
-    pub fn note_stall(&mut self, length: Duration) {
-        if self.overloaded_since.is_none() {
-            self.score = self.score.min(-length.div_duration_f32(INTERVAL));
+    /// A fault has shown itself, which may take seconds. It is taken for the cause of any backlog,
+    /// unless there was an overload well before it.
+    pub fn note_fault(&mut self, now: Instant) {
+        if self.overloaded_since.is_none_or(|since| now - since < RECOVERY_TIME / 2) {
+            (self.overloaded_since, self.excused_until) = (None, now + RECOVERY_TIME);
         }
     }
 
@@ -70,7 +78,9 @@ impl OverloadDetector {
             || self.served + self.refused + length.abs_diff(self.length) < MIN_SERVED
         {
             if length == 0 && (elapsed >= MEMORY || self.is_idle()) {
-                *self = OverloadDetector { interval_began: now, ..OverloadDetector::default() };
+                let excused_until = self.excused_until;
+                *self =
+                    OverloadDetector { interval_began: now, excused_until, ..Default::default() };
             }
         } else if elapsed >= INTERVAL {
             self.end_interval(length, elapsed, now);
@@ -92,7 +102,6 @@ impl OverloadDetector {
         };
         self.score = match has_excess {
             true => (self.score + 1.0).min(THRESHOLD + 1.0),
-            false if self.score < 0.0 => (self.score + 0.25).min(0.0),
             false => (self.score - 0.5).max(0.0),
         };
         if self.score >= THRESHOLD && wait >= TOLERABLE_WAIT {

@@ -5,7 +5,7 @@
 //!
 //! A long turn is no overload on a worker that has time to spare. It comes from a burst, or from a
 //! host that took the core away, and less work would not prevent it. So the delay counts in full only
-//! while the worker is never idle, and falls with the square of its utilization.
+//! while the worker is always computing, and falls with the square of its utilization.
 
 use std::time::Duration;
 
@@ -16,12 +16,19 @@ use tallyport_model::{Instant, Pressure};
 const CROWDED_TURN: u32 = 32;
 /// The delay is averaged over about this many targets, and the utilization over as many times that.
 const MEMORY: u32 = 4;
+/// A thread that hardly gets a core must still report its queue.
+const MIN_CPU_SHARE: f32 = 0.4;
 
 pub(crate) struct PressureMeter {
     target: Duration,
     averages: Averages,
     inputs: u32,
     last_turn_ended: Instant,
+    /// The thread's processor time when that was last read, and the length of the turns since.
+    cpu_time: Duration,
+    turn_time: Duration,
+    /// The share of its turns' time for which the thread really had a core.
+    cpu_share: f32,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -34,14 +41,31 @@ struct Averages {
 
 impl PressureMeter {
     pub fn new(target: Duration) -> PressureMeter {
-        let (averages, last_turn_ended) = Default::default();
-        PressureMeter { target, averages, inputs: 0, last_turn_ended }
+        let (averages, last_turn_ended, cpu_time, turn_time) = Default::default();
+        PressureMeter {
+            target,
+            averages,
+            inputs: 0,
+            last_turn_ended,
+            cpu_time,
+            turn_time,
+            cpu_share: 1.0,
+        }
     }
 
     /// The pressure during a turn that began at `now`.
     pub fn pressure(&self, now: Instant) -> Pressure {
         let Averages { delay, utilization } = self.after_idling_until(now);
+        let utilization = utilization * self.cpu_share;
         Pressure((100.0 * delay * utilization * utilization) as u16)
+    }
+
+    /// Takes the processor time that the thread has used so far, a few times a second.
+    pub fn note_cpu_time(&mut self, cpu_time: Duration) {
+        let used = cpu_time.saturating_sub(std::mem::replace(&mut self.cpu_time, cpu_time));
+        let turns = std::mem::take(&mut self.turn_time);
+        let share = if used < turns { used.div_duration_f32(turns) } else { 1.0 };
+        self.cpu_share = f32::midpoint(self.cpu_share, share.max(MIN_CPU_SHARE));
     }
 
     pub fn note_input(&mut self) {
@@ -56,7 +80,7 @@ impl PressureMeter {
         // No one turn outweighs all those before it, since it may have been long by accident.
         let weight = length.min(self.target * MEMORY);
         self.averages = self.blend(self.after_idling_until(began), turn, weight);
-        self.last_turn_ended = ended;
+        (self.last_turn_ended, self.turn_time) = (ended, self.turn_time + length);
     }
 
     fn after_idling_until(&self, now: Instant) -> Averages {
@@ -95,6 +119,18 @@ mod tests {
         assert!(pressure_after(&[(1, 0); 200], 100) <= 10);
         assert!(pressure_after(&[(500, 0)], 8) <= 50);
         assert!(pressure_after(&[(20, 100); 20], 100) <= 15);
+    }
+
+    #[test]
+    fn turns_that_had_half_a_core_are_a_quarter_of_the_pressure() {
+        let (mut meter, mut now) = (PressureMeter::new(Duration::from_millis(10)), Instant(0));
+        for turn in 1..=100 {
+            (0..100).for_each(|_| meter.note_input());
+            meter.end_turn(now, now + Duration::from_millis(20));
+            meter.note_cpu_time(Duration::from_millis(10 * turn));
+            now = now + Duration::from_millis(20);
+        }
+        assert!((48..=50).contains(&meter.pressure(now).0));
     }
 
     #[test]
