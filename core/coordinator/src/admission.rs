@@ -35,6 +35,8 @@ const MAX_KEYS: usize = 4096;
 const NOTEWORTHY_QUEUE: usize = 32;
 /// A queue is long if it holds more than this fraction of its window.
 const QUEUE_DIVISOR: usize = 4;
+/// How long the backlog of a fault is given to clear.
+const RECOVERY_TIME: Duration = Duration::from_secs(6);
 const TIE_BREAKER_STEP: u32 = 0x85eb_ca6b;
 
 /// Stands for a key. Two keys with one hash would only share a limit.
@@ -117,6 +119,9 @@ struct TrafficClass {
     detector: OverloadDetector,
     /// The sum of its queues' `counted`.
     waiting: usize,
+    /// Until then, an overload is the backlog of a fault. That is finite, and its clients resend each
+    /// refused request, so quick refusals would use up the spare capacity that could clear it.
+    recovery_ends: Instant,
 }
 
 /// All of a coordinator's limiters.
@@ -323,8 +328,11 @@ impl Admission {
         let Limiter { resource, queue, .. } = &self.limiters[id.0 as usize];
         let may_fail_guard = has_time && resource.is_hot() && self.is_racing(now);
         let is_moving = now - queue.last_served < tuning.ping_delay || self.is_paced(id);
-        let is_refused =
-            self.shedding_from(id).is_some() && is_moving && self.is_long(id) && !may_fail_guard;
+        let is_refused = self.shedding_from(id).is_some()
+            && !self.is_recovering(id, now)
+            && is_moving
+            && self.is_long(id)
+            && !may_fail_guard;
         if is_refused {
             self.tie_breaker = self.tie_breaker.wrapping_add(TIE_BREAKER_STEP);
             self.classes[resource.class()].detector.note_refused();
@@ -351,9 +359,25 @@ impl Admission {
         now < self.racing_until
     }
 
-    /// A shard has lost its leader or replaced a slow one, or readers wait for a stalled transaction.
-    pub fn note_fault(&mut self, now: Instant) {
-        self.classes.iter_mut().for_each(|class| class.detector.note_fault(now));
+    /// A silent or slow leader has been replaced. That is taken for the cause of any overload that began
+    /// no longer before than a fault takes to be found. One fault's time is never extended.
+    pub fn note_fault(&mut self, tuning: &Tuning, now: Instant) {
+        let longest = tuning.deadline + tuning.reply_timeout;
+        for TrafficClass { detector, recovery_ends, .. } in &mut self.classes {
+            let is_recent = detector.overloaded_since().is_none_or(|since| now - since < longest);
+            if is_recent && now >= *recovery_ends {
+                (*detector, *recovery_ends) = (OverloadDetector::default(), now + RECOVERY_TIME);
+            }
+        }
+    }
+
+    fn is_recovering(&self, id: LimiterId, now: Instant) -> bool {
+        now < self.classes[self.resource(id).class()].recovery_ends && !self.is_throttled(id)
+    }
+
+    /// Readers of this key are waiting for a transaction that has stalled, which is no overload.
+    pub fn note_stalled_writer(&mut self, key: LimiterId, now: Instant) {
+        self.limiters[key.0 as usize].queue.moving_since = now;
     }
 
     /// Everybody who wants a contended key would wait for a slow node's round trips. So such a node
@@ -419,7 +443,9 @@ impl Admission {
             queue.moving_since = now;
         }
         class.detector.note_served((!queue.requests.is_empty() || !window.has_room(1)).into());
-        if !window.is_growing(tuning) {
+        let was_stalled =
+            queue.moving_since > Instant(0) && now - queue.moving_since < tuning.ping_delay;
+        if !window.is_growing(tuning) && !was_stalled {
             class.waiting += queue.independent - queue.counted;
             queue.counted = queue.independent;
         }
@@ -571,7 +597,10 @@ impl Admission {
         let Some(from) = self.shedding_from(id).filter(|_| outage.is_none()) else { return };
         // The losers of a race are answered as soon as its winner commits, if they are still here.
         let is_race = self.is_racing(now) && resource.is_hot();
-        let limit = tuning.overload_timeout * if is_race { 2 } else { 1 };
+        let limit = match self.is_recovering(id, now) {
+            true => tuning.queue_timeout,
+            false => tuning.overload_timeout * if is_race { 2 } else { 1 },
+        };
         // Only a request that has been passed over is refused, so a stall refuses nobody.
         let passed_at = if self.is_paced(id) { now } else { queue.last_served };
         let is_excess = |it: &&QueuedRequest| now - it.arrived >= limit && it.arrived <= passed_at;

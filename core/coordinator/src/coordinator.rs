@@ -236,7 +236,7 @@ impl Coordinator {
             && self.context.routes.leader(shard) != Some(from.node)
         {
             self.next_sweep = now;
-            self.note_new_leader(shard, now);
+            self.note_new_leader(shard, from.node, now);
         }
         let TaskContext { routes, hot_keys, tuning, effects, .. } = &mut self.context;
         match message {

@@ -93,8 +93,10 @@ impl Routes {
         self.leader(shard).filter(|_| silence <= recently)
     }
 
-    pub fn has_had_leader(&self, shard: GroupId) -> bool {
-        !self.routes[usize::from(shard.0)].is_untried()
+    /// Whether a node that says it leads is neither the first leader nor one that was given up in error.
+    pub fn is_replacement(&self, shard: GroupId, node: NodeId) -> bool {
+        let route = &self.routes[usize::from(shard.0)];
+        !route.is_untried() && route.suspect != Some(node)
     }
 
     pub fn is_idle(&self) -> bool {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use tallyport_model::{
-    Clock, GroupId, Instant, Pressure, Slot, TOLERABLE_WAIT,
+    Clock, GroupId, Instant, NodeId, Pressure, Slot, TOLERABLE_WAIT,
     consistency::Consistency,
     coverage,
     cpu_cost::CpuCost,
@@ -259,7 +259,7 @@ impl Coordinator {
         let Some(id) = self.admission.note_key(key, task.is_read(), tuning, now) else { return };
         if *has_stalled_writer {
             coverage::reached("readers gather behind a stalled intent");
-            self.admission.note_fault(now);
+            self.admission.note_stalled_writer(id, now);
         }
         let crowd = self.admission.note_contention(id, *waiting);
         self.context.effects.extend(crowd.map(|it| Effect::Event(Event::hot_key(key, it))));
@@ -274,11 +274,11 @@ impl Coordinator {
 
     /// A shard has a new leader. That is the end of a fault if the shard had been silent or slow.
     /// Neither is enough alone, since a surge makes replies slow, and leaders also move for balance.
-    pub(super) fn note_new_leader(&mut self, shard: GroupId, now: Instant) {
+    pub(super) fn note_new_leader(&mut self, shard: GroupId, node: NodeId, now: Instant) {
         let latency = |is_hot| self.admission.usual_latency(Admission::shard(shard, is_hot));
         let delay = self.context.routes.silence(shard, now).max(latency(false)).max(latency(true));
-        if delay >= TOLERABLE_WAIT && self.context.routes.has_had_leader(shard) {
-            self.admission.note_fault(now);
+        if delay >= TOLERABLE_WAIT && self.context.routes.is_replacement(shard, node) {
+            self.admission.note_fault(&self.context.tuning, now);
         }
     }
 

@@ -3,9 +3,6 @@
 //! A burst and a fixed number of callers both make a queue that is long. It is waited out, since a
 //! refused request only comes back. A queue is *overloaded* only if it keeps reaching new lengths while
 //! it is being served, and the overload is over when hardly anybody is being refused.
-//!
-//! The backlog of a fault is waited out too. It is finite, and its clients resend each refused request,
-//! so quick refusals would use up the spare capacity that could clear it.
 
 use std::time::Duration;
 
@@ -18,8 +15,6 @@ const MIN_SERVED: usize = 4;
 const THRESHOLD: f32 = 3.0;
 /// A queue that takes less than this to serve is not overloaded, however it grows.
 pub const TOLERABLE_WAIT: Duration = Duration::from_millis(80);
-/// How long the backlog of a fault is waited out.
-const RECOVERY_TIME: Duration = Duration::from_secs(6);
 /// What was learnt about a queue is forgotten when it has been empty for this long.
 const MEMORY: Duration = Duration::from_millis(500);
 
@@ -36,7 +31,6 @@ pub struct OverloadDetector {
     /// One is added for each interval with an excess, and it fades in the others.
     score: f32,
     overloaded_since: Option<Instant>,
-    excused_until: Instant,
 }
 
 impl OverloadDetector {
@@ -55,20 +49,10 @@ impl OverloadDetector {
         self.refused += 1;
     }
 
-    /// The queue is overloaded, unless a fault explains it.
+    /// The queue has been found overloaded in some other way.
     pub fn note_overload(&mut self, now: Instant) {
-        if now >= self.excused_until {
-            self.score = THRESHOLD + 1.0;
-            self.overloaded_since.get_or_insert(now);
-        }
-    }
-
-    /// A fault has shown itself, which may take seconds. It is taken for the cause of any backlog,
-    /// unless there was an overload well before it.
-    pub fn note_fault(&mut self, now: Instant) {
-        if self.overloaded_since.is_none_or(|since| now - since < RECOVERY_TIME / 2) {
-            (self.overloaded_since, self.excused_until) = (None, now + RECOVERY_TIME);
-        }
+        self.score = THRESHOLD + 1.0;
+        self.overloaded_since.get_or_insert(now);
     }
 
     /// Lets time pass, given how many requests are waiting now.
@@ -78,9 +62,7 @@ impl OverloadDetector {
             || self.served + self.refused + length.abs_diff(self.length) < MIN_SERVED
         {
             if length == 0 && (elapsed >= MEMORY || self.is_idle()) {
-                let excused_until = self.excused_until;
-                *self =
-                    OverloadDetector { interval_began: now, excused_until, ..Default::default() };
+                *self = OverloadDetector { interval_began: now, ..OverloadDetector::default() };
             }
         } else if elapsed >= INTERVAL {
             self.end_interval(length, elapsed, now);
