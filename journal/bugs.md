@@ -830,3 +830,17 @@ None of these could be caused by a client. The tests are `tools/simulator/tests/
 - **Cause.** The listing took an open intent without a transaction record to be aborted. But the anchor of a parallel commit commits it if all its votes survive, which is the usual case. The simulator checked each transaction's heading, and not what was said of its parts.
 - **Fix.** Each shard's audit names its open votes, and an attempt that has them all is listed as `COMPLETED`.
 - **Test.** The simulator's disasters now fail if a whole transaction is listed as not applied.
+
+## A worker spun while change records filled a batch
+
+- **Symptom.** Simulator, seed 3577 at `e903b1e`: a worker asked for 2,000 turns in a row with no input, while a client's snapshot was beginning.
+- **Cause.** A pin waits for overdue keys to be deleted, and hurries the passes over their index. The passes paused if the batch held many rows, but the deletions were refused if it was full, and change records count only towards the second. So each pass was refused and began the next, until the batch was proposed.
+- **Fix.** The passes also pause while the batch is full.
+- **Test.** `a_pin_does_not_hurry_expiries_while_records_fill_the_batch`.
+
+## A fence lay in the future of its shard's next leader
+
+- **Symptom.** Simulator, while continuous backups were being built: the change feed lacked an acknowledged fence. A backup's checkpoint would have lacked it too.
+- **Cause.** An aborted outcome is no commit, so nothing in the log kept a successor's clock above its timestamp. After a power loss the shard's clock began 400 s lower.
+- **Fix.** Recording an aborted outcome raises the read-timestamp bound.
+- **Test.** `a_fence_is_below_the_clock_of_every_later_leader`.

@@ -138,7 +138,9 @@ impl Leader {
 
     /// Asks for the next page of the index, if it is due and the shard has time for it.
     pub(crate) fn poll_expiry_index(&mut self, clock: &Clock) {
+        // Change records alone can fill a batch, which would then refuse every deletion.
         let is_busy = self.jobs.len() >= self.tuning.max_parked / 2
+            || self.batch_is_full()
             || self.outbox.size() > self.tuning.max_batch_bytes / 2;
         self.cache.expiry_index.poll(is_busy, clock, &mut self.outbox);
     }

@@ -196,3 +196,24 @@ fn a_record_is_shown_before_the_engine_has_it_but_not_before_the_log_has() {
     assert_eq!(listed(wait(&mut harness, ticket)), ["b"]);
     end_history(harness);
 }
+
+#[test]
+fn a_pin_does_not_hurry_expiries_while_records_fill_the_batch() {
+    let mut harness = Harness::tuned(|tuning| tuning.shard.max_batch_bytes = 2048);
+    ask(&mut harness, HistoryRequest::Configure(3600));
+    let (soon, value) = (harness.shard('d').clock.wall() + 100, "v".repeat(3000));
+    assert_eq!(harness.run(&format!("SET d1 {value}, SET d2 1, EXPIRE d2 {soon}")), "ok");
+    harness.shard('d').stalls.loads = true;
+    harness.pass(300);
+    let pin = harness.send("PIN");
+    harness.pass(100);
+    harness.shard('d').stalls.proposals = true;
+    // The deletion's rows are small, and its record has the old value.
+    let deletion = harness.send("DEL d1");
+    harness.shard('d').stalls.loads = false;
+    harness.pass(200);
+    harness.shard('d').stalls.proposals = false;
+    assert_eq!([harness.wait(deletion), harness.wait(pin)], ["ok", "pinned"]);
+    harness.run("UNPIN");
+    end_history(harness);
+}

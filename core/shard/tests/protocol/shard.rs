@@ -11,6 +11,8 @@ use tallyport_shard::{Effect, Leader, LoadId, Tuning};
 
 #[derive(Default)]
 pub struct Stalls {
+    /// Batches are not taken, as when too many entries are in flight.
+    pub proposals: bool,
     /// Batches do not commit.
     pub log: bool,
     /// No majority confirms the leader.
@@ -88,7 +90,9 @@ impl Shard {
         if leader.deadline().is_some_and(|due| due <= now) {
             leader.tick(&mut self.clock);
         }
-        self.log.extend(leader.take_batch(now));
+        if !self.stalls.proposals {
+            self.log.extend(leader.take_batch(now));
+        }
         self.rounds += u64::from(leader.take_round());
         if !self.stalls.log {
             self.committed = self.log.len();
