@@ -58,6 +58,8 @@ The first two had five nodes, 20 shards and `peak` with 100,000 players at 1,500
 
 A backup of 48 empty shards first took 2.7 s, because each job waited for one shard after another to make its pin. Asking eight shards ahead for each job made it 0.65 s.
 
+The simulator takes a continuous backup through the storms of more than half of its seeds, and checks three moments of it. When a restore counts again the adds that a page already has (`backup_adds_once`), 22 of 60 seeds fail.
+
 ## What went wrong
 
 - **An unfinished backup could not be resumed.** Its manifest held a bookmark, which could be written as JSON but not read back. Every test had killed the command only after its snapshot was finished. The run under faults found it, and a test now kills it earlier.
