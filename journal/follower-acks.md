@@ -51,6 +51,14 @@ These are unoptimised builds on a shared machine, run in turn, and the noise is 
 | closed loop, commits a second | 26,043, 26,206, 27,519 | 26,750, 27,896, 23,624 |
 | closed loop, read p99 in ms | 5.5, 5.5, 5.3 | 5.5, 5.2, 6.0 |
 
+On nine nodes with one core each, over loopback, with clients that do not route, the same build ran twice each way:
+
+| | rounds only | asked ack |
+|---|---|---|
+| closed loop, commits a second | 17,480, 17,154 | 22,028, 21,499 |
+| read p99 in ms at 8,000/s | 7.7, 7.8 | 6.7, 6.4 |
+| CPU µs a commit when offered too much (the two on the left are void, as the generator fell behind) | 214, 209 | 217, 220 |
+
 ## Not in a very large cluster
 
 Up to about 40 nodes, links are [paced](messages-and-packets.md), and the two extra messages share packets that are sent anyway. At 400 each has its own. Both ways were simulated, at 1,500 trades a second on each node:
