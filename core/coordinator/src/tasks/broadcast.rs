@@ -11,7 +11,7 @@ use tallyport_model::{
     Clock, GroupId, Instant,
     control::{ControlRequest, ControlResponse, Pin, PinId},
     coverage,
-    history::HistoryRequest,
+    history::{HistoryRequest, ShardQuery},
     protocol::{RequestId, ToCoordinator, ToShard},
     request::Answer,
     step::{Output, Reason, Step},
@@ -135,6 +135,12 @@ impl Broadcast {
     /// `error` says "no effect", which is not known of an order that has been sent.
     pub fn give_up(&self, error: Answer) -> Progress {
         let in_doubt = match &self.purpose {
+            // A backup only reads. The pins and leases that it leaves behind lapse by themselves.
+            Purpose::Relay(
+                ControlRequest::Export(_)
+                | ControlRequest::Lease(_)
+                | ControlRequest::History(ShardQuery::Scan { .. }),
+            ) => false,
             Purpose::Relay(_) => self.request_id.is_some(),
             Purpose::History(task, _) => task.may_have_effect,
             _ => false,

@@ -138,6 +138,17 @@ fn a_fence_is_below_the_clock_of_every_later_leader() {
 }
 
 #[test]
+fn a_backup_that_is_not_served_in_time_is_left_in_no_doubt() {
+    let mut harness = Harness::new();
+    harness.shard('b').stalls.engine = true;
+    let (bookmark, excluded) = Default::default();
+    let export = ControlRequest::Export(Export { backup: 1, bookmark, excluded });
+    let export = harness.submit(request(export));
+    let answer = harness.wait_for_answer(export);
+    assert!(matches!(answer, Answer::Overloaded | Answer::Unavailable), "{answer:?}");
+}
+
+#[test]
 fn a_partial_backup_needs_neither_a_dead_shard_nor_the_intents_that_it_anchors() {
     let mut harness = Harness::new();
     // The key is soon overdue, and cannot be deleted while the intent holds it.
