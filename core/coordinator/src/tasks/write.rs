@@ -512,6 +512,11 @@ impl Write {
             (ToCoordinator::Voted { result, .. }, _) => {
                 return self.receive_vote(index, result, context, clock);
             }
+            // Recovery has committed a parallel commit before it could be withdrawn.
+            (ToCoordinator::Decided { result: Ok(done), .. }, Phase::Withdrawing { .. }) => {
+                clock.observe(done.at);
+                return Some(self.committed(done.outputs));
+            }
             // The answer to a check of its guards.
             (
                 ToCoordinator::Read {

@@ -157,7 +157,7 @@ pub enum ToShard {
         result: WriteResult,
     },
     /// From the coordinator of a parallel commit: vote "no" after all, unless it is too late for that.
-    /// Answered by [`ToCoordinator::Voted`].
+    /// Answered by [`ToCoordinator::Voted`], or by [`ToCoordinator::Decided`] if it has committed.
     Withdraw {
         /// The attempt that the message is about.
         attempt: Attempt,

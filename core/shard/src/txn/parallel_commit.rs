@@ -91,10 +91,18 @@ impl Leader {
 
     /// The coordinator will not commit the attempt, and asks this shard to keep recovery from doing so.
     pub(crate) fn withdraw_vote(&mut self, from: Address, attempt: Attempt, clock: &mut Clock) {
+        if let Some((Record { result: result @ Ok(_), .. }, batch)) =
+            self.txn_records.record(attempt)
+        {
+            coverage::reached("a withdrawal finds that recovery has committed");
+            let message = ToCoordinator::Decided { attempt, result: result.clone() };
+            return self.outbox.send_after(batch, Effect::Reply { to: from, message });
+        }
         if self.may_have_committed(attempt) {
             coverage::reached("a vote cannot be withdrawn");
             let message = ToCoordinator::Voted { attempt, result: Err(Refusal::TooOld) };
-            self.outbox.send(Effect::Reply { to: from, message });
+            // This must not overtake a "no" that is still waiting for the log.
+            self.outbox.send_after(self.outbox.open_batch(), Effect::Reply { to: from, message });
             return self.push(attempt, clock.now());
         }
         coverage::reached("a vote is withdrawn");

@@ -203,7 +203,9 @@ fn withdrawn_after_recovery(harness: &mut Harness) -> Vec<Letter> {
 fn assert_recovered_once(harness: &mut Harness, withdrawals: &[Letter]) {
     // Another attempt would hide the loss of this one.
     harness.delay(Prepare);
-    harness.deliver(withdrawals);
+    // The anchor's answer would end the transaction before the participant's had any effect.
+    harness.deliver(&only(withdrawals, 'b'));
+    harness.deliver(&only(withdrawals, 'a'));
     harness.kill_coordinator();
     harness.pass(50);
     [Resolve, Status].into_iter().for_each(|kind| harness.allow(kind));
@@ -231,7 +233,7 @@ fn a_vote_that_has_been_resolved_is_not_said_to_be_withdrawn() {
     let withdrawals = withdrawn_after_recovery(&mut harness);
     harness.allow(Resolve);
     harness.delay(Prepare);
-    harness.deliver(&withdrawals);
+    harness.deliver(&only(&withdrawals, 'b'));
     assert_eq!(harness.sent(Release), 0);
 }
 
@@ -344,4 +346,24 @@ fn a_release_is_told_again_to_a_new_leader_whose_anchor_is_lost() {
     harness.shard('a').cut_off();
     fail_over_noticeably(&mut harness, 'b');
     assert_eq!(harness.run("GET b"), "10");
+}
+
+#[test]
+fn a_withdrawal_that_comes_too_late_is_told_of_the_commit() {
+    let mut harness = parallel();
+    let withdrawals = withdrawn_after_recovery(&mut harness);
+    harness.deliver(&withdrawals);
+    assert_eq!([Decided, Prepare].map(|kind| harness.sent(kind)), [1, 2]);
+}
+
+#[test]
+fn slow_logs_do_not_leave_a_withdrawal_in_doubt() {
+    let mut harness = parallel();
+    "ab".chars().for_each(|shard| harness.shard(shard).stalls.log = true);
+    harness.delay(Push);
+    let transfer = harness.send(TRANSFER);
+    harness.pass(1100);
+    harness.delay(Prepare);
+    "ab".chars().for_each(|shard| harness.shard(shard).stalls.log = false);
+    assert_eq!(harness.wait(transfer), "Overloaded");
 }
