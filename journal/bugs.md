@@ -844,3 +844,10 @@ None of these could be caused by a client. The tests are `tools/simulator/tests/
 - **Cause.** An aborted outcome is no commit, so nothing in the log kept a successor's clock above its timestamp. After a power loss the shard's clock began 400 s lower.
 - **Fix.** Recording an aborted outcome raises the read-timestamp bound.
 - **Test.** `a_fence_is_below_the_clock_of_every_later_leader`.
+
+## A shard stayed without a leader after its voters had changed
+
+- **Symptom.** Simulator seed 40729 at `620a367`: three of a shard's four replicas were running, and they elected nobody in 60 seconds.
+- **Cause.** After power losses, two replicas had forgotten that a joint change was over, so they still needed the vote of the replica that had left. That replica refused, since its log was longer, and its refusal said what had committed. But its term was lower, so raft-rs ignored the refusal, and a pre-vote never raised that term.
+- **Fix.** A refused pre-vote is taken whatever its term, so the candidate learns what has committed.
+- **Test.** `a_refused_pre_vote_says_what_is_committed_though_its_term_is_behind`.

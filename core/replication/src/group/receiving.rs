@@ -101,6 +101,10 @@ impl Group {
                     true => Type::MsgRequestPreVoteResponse,
                     false => Type::MsgRequestVoteResponse,
                 };
+                // A pre-vote raises nobody's term, so a replica that refuses may stay behind ours for
+                // good, and raft-rs would ignore it. It may be the only one to know that a change of
+                // voters has committed, and that its vote is no longer needed.
+                let term = if pre_vote { term.max(self.ctx.raft.term) } else { term };
                 let mut vote = addressed(kind, from, term);
                 vote.reject = !granted;
                 (vote.commit_term, vote.commit) = (commit.term, commit.index);

@@ -39,6 +39,27 @@ fn a_pre_vote_counts_only_for_the_term_that_it_was_given_for() {
 }
 
 #[test]
+fn a_refused_pre_vote_says_what_is_committed_though_its_term_is_behind() {
+    let mut harness = Harness::new();
+    harness.write(3);
+    harness.run(100);
+    harness.cuts.extend([(1, 0), (2, 0)]);
+    harness.propose(0);
+    harness.run(20);
+    harness.isolate(2);
+    let before = harness.report(2);
+    assert!(before.committed < before.last_index);
+    let commit = Position { term: before.term, index: before.last_index };
+
+    let heartbeat = Body::Heartbeat { commit: Position::default(), needed_after: 0 };
+    term_after(&mut harness, replica(2), before.term + 5, heartbeat);
+    harness.run(3000);
+    let refusal = Body::VoteResponse { pre_vote: true, granted: false, commit };
+    term_after(&mut harness, replica(2), before.term, refusal);
+    assert_eq!(harness.report(2).committed, commit.index);
+}
+
+#[test]
 fn a_disk_that_may_be_old_accepts_no_entry_until_it_is_verified() {
     let mut harness = Harness::new();
     harness.write(3);
