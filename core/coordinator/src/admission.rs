@@ -180,6 +180,11 @@ impl Admission {
         }
     }
 
+    /// This is only for requests that name no hot key, since the others all converge on a few shards.
+    pub fn set_initial_window(&mut self, shard: GroupId, initial: f32) {
+        self.limiters[Admission::shard(shard, false).0 as usize].window.set_initial(initial);
+    }
+
     fn insert(&mut self, resource: Resource, window: Window) -> LimiterId {
         let (queue, reported) = Default::default();
         let limiter = Limiter {

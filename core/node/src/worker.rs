@@ -17,7 +17,7 @@ use tallyport_model::{
 
 use crate::{
     Config, Counters, Effect, Input, QuickLoad, Report, Stop, WorkerMessage,
-    admission::pressure::PressureMeter,
+    admission::pressure::{PressureMeter, cluster_scale},
     client_routes::ClientRoutes,
     context::WorkerContext,
     coordinator_host::CoordinatorHost,
@@ -508,6 +508,9 @@ impl Worker {
                 self.fence.adopt(&view.map);
                 self.client_routes.set_map(&view.map, self.ctx.router.now());
                 self.ctx.coordinator_host.set_map(&view.map);
+                let scale = cluster_scale(&view.map);
+                self.pressure_meter.set_target(self.ctx.tuning.delay_target.mul_f32(scale));
+                self.ctx.coordinator_host.coordinator.scale_initial_windows(scale);
                 self.replica_set.adopt(&view, &mut self.ctx);
                 let budget = (self.memory / IN_FLIGHT_DIVISOR).max(MIN_LOG_BYTES);
                 let replicas = self.replica_set.iter().count().max(1);

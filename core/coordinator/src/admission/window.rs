@@ -49,6 +49,13 @@ impl Window {
         Window { in_flight: 0, limit, initial: limit, usage: 1.0, trend: 0.0, adjusted: Instant(0) }
     }
 
+    /// Sets the limit that it keeps while it is idle. One that is at the old limit takes the new.
+    pub fn set_initial(&mut self, initial: f32) {
+        if self.limit == std::mem::replace(&mut self.initial, initial) {
+            self.limit = initial;
+        }
+    }
+
     pub fn in_flight(&self) -> usize {
         self.in_flight
     }

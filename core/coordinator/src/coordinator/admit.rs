@@ -28,6 +28,8 @@ use crate::{
 /// This already gives the least share. A longer wait for a lock or a reply comes from a stall, which
 /// is no reason to shrink faster.
 const MAX_WAIT_PRESSURE: f32 = 2.0;
+/// All coordinators may fill their first windows at once, so those grow only so far with the cluster.
+const MAX_INITIAL_SCALE: f32 = 4.0;
 
 /// What a call holds of admission control, or waits for.
 #[derive(Default)]
@@ -79,6 +81,15 @@ impl Coordinator {
         self.admission.is_slow()
             && matches!(task, Task::Write(write) if write.is_between_attempts())
             && task.limiters(&self.admission).iter().any(|&id| self.admission.is_throttled(id))
+    }
+
+    /// Multiplies the windows with which ordinary traffic begins, to suit a large cluster.
+    pub fn scale_initial_windows(&mut self, scale: f32) {
+        let initial = self.context.tuning.initial_window as f32 * scale.min(MAX_INITIAL_SCALE);
+        for shard in (0..self.context.routes.shards()).map(GroupId) {
+            self.admission
+                .set_initial_window(shard, initial.min(self.context.tuning.max_window as f32));
+        }
     }
 
     /// Whether [`Coordinator::refuses`] is worth asking.

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use tallyport_model::{Instant, Pressure};
+use tallyport_model::{Instant, Pressure, placement::ShardMap};
 
 /// A turn with fewer inputs than this counts for less. If it was long, it was so because of one large
 /// request or a pause of the process, and not because of a queue.
@@ -18,6 +18,18 @@ const CROWDED_TURN: u32 = 32;
 const MEMORY: u32 = 4;
 /// A thread that hardly gets a core must still report its queue.
 const MIN_CPU_SHARE: f32 = 0.4;
+/// The delay target and the first windows suit a cluster of up to this many nodes, and grow up to that many.
+const SMALL_CLUSTER: usize = 6;
+const LARGE_CLUSTER: usize = 40;
+
+/// By how much a cluster's delay target and first windows exceed those of a small one.
+///
+/// A turn sends a packet to each node that leads a shard, so its fixed cost grows with their number,
+/// and so does the round trip that a window must cover.
+pub(crate) fn cluster_scale(map: &ShardMap) -> f32 {
+    let leaders = map.members.len().min(map.shards.into());
+    leaders.clamp(SMALL_CLUSTER, LARGE_CLUSTER) as f32 / SMALL_CLUSTER as f32
+}
 
 pub(crate) struct PressureMeter {
     target: Duration,
@@ -51,6 +63,10 @@ impl PressureMeter {
             turn_time,
             cpu_share: 1.0,
         }
+    }
+
+    pub fn set_target(&mut self, target: Duration) {
+        self.target = target;
     }
 
     /// The pressure during a turn that began at `now`.
