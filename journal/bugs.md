@@ -851,3 +851,11 @@ None of these could be caused by a client. The tests are `tools/simulator/tests/
 - **Cause.** After power losses, two replicas had forgotten that a joint change was over, so they still needed the vote of the replica that had left. That replica refused, since its log was longer, and its refusal said what had committed. But its term was lower, so raft-rs ignored the refusal, and a pre-vote never raised that term.
 - **Fix.** A refused pre-vote is taken whatever its term, so the candidate learns what has committed.
 - **Test.** `a_refused_pre_vote_says_what_is_committed_though_its_term_is_behind`.
+
+## `recover` left a parallel commit half applied, and did not list it
+
+- **Symptom.** Two disaster seeds in 2,500 had a half-applied transaction that was not in the listing. In a third, one that was listed as half applied became whole.
+- **Cause.** In the first two, the survivor was a deposed leader that had withdrawn its vote in an entry that was never committed, while its successor committed the attempt. Its log said only that the intent had ended, which the audit took for applied.
+  In the third, a coordinator repeated a `CommitStaged` to the rebuilt anchor, eight seconds after the loss.
+- **Fix.** A shard that withdraws a vote, or tells recovery that it has none, logs a record of refusal. A coordinator repeats an outcome for 3 seconds, and a recovery takes nearly 5.
+- **Test.** `a_survivors_log_tells_a_withdrawn_vote_from_an_applied_one`, and `a_commit_is_not_told_again_to_an_anchor_that_may_have_been_rebuilt`.

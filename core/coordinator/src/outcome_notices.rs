@@ -14,8 +14,10 @@ use crate::{
     routes::{Routes, Sent},
 };
 
-/// A notice for a shard that has no leader is kept for this long, which is several elections.
-const MAX_AGE: Duration = Duration::from_secs(10);
+/// A notice for a shard that has no leader is kept for this long, which is more than an election takes.
+/// It must be less than `tallyport recover` takes, or a notice could reach a rebuilt shard and change
+/// an outcome that the operator has been told.
+const MAX_AGE: Duration = Duration::from_secs(3);
 /// Further notices are sent, and not kept.
 const MAX_KEPT: usize = 1 << 16;
 

@@ -138,8 +138,10 @@ impl LogScan {
                     for (attempt, record) in decode_page(value)? {
                         // The anchor of a parallel commit has an intent as well as a record.
                         let state = attempts.entry(attempt).or_insert(AttemptState::Ended);
-                        if record.is_some_and(|record| record.result.is_ok()) {
-                            *state = AttemptState::Committed;
+                        match record.map(|record| record.result) {
+                            Some(Ok(_)) => *state = AttemptState::Committed,
+                            Some(Err(_)) => *state = AttemptState::Refused,
+                            None => {}
                         }
                     }
                 }
@@ -238,7 +240,7 @@ impl LogScan {
             None => return,
             Some(anchor) => match anchor.as_ref().and_then(|it| it.attempts.get(&attempt)) {
                 Some(AttemptState::Committed) => Some(TxnOutcome::Completed),
-                Some(AttemptState::Ended) => return,
+                Some(AttemptState::Refused | AttemptState::Ended) => return,
                 Some(AttemptState::Prepared { .. }) | None => Some(TxnOutcome::InDoubt),
             },
         };
@@ -301,6 +303,8 @@ impl LogScan {
                     Some((None, it)) if attempt.start_ts >= it.gc_threshold => {
                         TxnOutcome::HalfApplied
                     }
+                    // The survivor was a deposed leader, and its "no" was never committed.
+                    Some((Some(AttemptState::Refused), _)) => TxnOutcome::HalfApplied,
                     // The survivor has applied it, or else the whole shard is reported as lost.
                     _ => continue,
                 };

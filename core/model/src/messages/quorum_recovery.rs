@@ -73,7 +73,9 @@ pub enum AttemptState {
     },
     /// The shard is the anchor, and has a record of the commit.
     Committed,
-    /// The shard has resolved its intent, or has recorded an abort.
+    /// The shard has recorded an abort, or has said "no" to a parallel commit.
+    Refused,
+    /// The shard has resolved its intent.
     Ended,
 }
 

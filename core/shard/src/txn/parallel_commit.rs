@@ -106,8 +106,17 @@ impl Leader {
             return self.push(attempt, clock.now());
         }
         coverage::reached("a vote is withdrawn");
+        self.record_no(attempt);
         self.abort_if_still_leading(attempt, clock);
         self.vote_no(from, attempt, Refusal::Wounded);
+    }
+
+    /// A deposed leader may say "no" to an attempt that its successor commits. If the shard is then
+    /// rebuilt from this log, only a record tells that from an intent that was applied.
+    fn record_no(&mut self, attempt: Attempt) {
+        if self.txn_records.record(attempt).is_none() {
+            self.txn_records.decide(attempt, Record::refused(&Refusal::Wounded), &mut self.outbox);
+        }
     }
 
     fn may_have_committed(&self, attempt: Attempt) -> bool {
@@ -137,6 +146,9 @@ impl Leader {
                 Some(parallel.vote.clone())
             }
             None => {
+                if !self.may_have_committed(attempt) {
+                    self.record_no(attempt);
+                }
                 self.abort(attempt, clock);
                 None
             }

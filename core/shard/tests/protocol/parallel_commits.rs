@@ -1,9 +1,13 @@
 //! Transactions that commit in one round, and their recovery by the anchor.
 
 use tallyport_coordinator::ParallelCommits;
-use tallyport_model::request::Ticket;
+use tallyport_model::{GroupId, quorum_recovery::AttemptState, request::Ticket};
+use tallyport_shard::LogScan;
 
-use crate::harness::{Harness, Kind, Kind::*, Letter, WAITING};
+use crate::{
+    harness::{Harness, Kind, Kind::*, Letter, WAITING},
+    script::SHARDS,
+};
 
 /// Shard `a` has the receipt, and so is the anchor.
 const TRANSFER: &str = "ID a7, IF b GE 1, ADD b -1, ADD a 1";
@@ -366,4 +370,32 @@ fn slow_logs_do_not_leave_a_withdrawal_in_doubt() {
     harness.delay(Prepare);
     "ab".chars().for_each(|shard| harness.shard(shard).stalls.log = false);
     assert_eq!(harness.wait(transfer), "Overloaded");
+}
+
+#[test]
+fn a_commit_is_not_told_again_to_an_anchor_that_may_have_been_rebuilt() {
+    let mut harness = parallel();
+    send_without(&mut harness, TRANSFER, CommitStaged);
+    harness.shard('a').cut_off();
+    harness.send("GET a1");
+    harness.pass(4000);
+    let sent = harness.sent(CommitStaged);
+    harness.fail_over('a');
+    harness.pass(1500);
+    assert_eq!(harness.sent(CommitStaged), sent);
+}
+
+#[test]
+fn a_survivors_log_tells_a_withdrawn_vote_from_an_applied_one() {
+    let mut harness = parallel();
+    harness.delay(Withdraw);
+    send_without(&mut harness, TRANSFER, Voted);
+    harness.pass(550);
+    let withdrawals = only(&harness.intercept(Withdraw), 'b');
+    harness.shard('b').cut_off();
+    harness.deliver(&withdrawals);
+    let mut scan = LogScan::new(GroupId(1), SHARDS, Vec::new());
+    harness.shard('b').log.iter().for_each(|entry| scan.apply(entry, false).unwrap());
+    let attempts = scan.summarize().unwrap().attempts;
+    assert!(attempts.values().any(|state| *state == AttemptState::Refused), "{attempts:?}");
 }
