@@ -15,6 +15,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [twice-the-trades](twice-the-trades.md) | Pinning, polling, huge pages and a profile for the compiler: what each gave, and what is left. |
 | [engine-lag](engine-lag.md) | Why a sustained `drop` collapsed, and what a node's return and an idle node cost. |
 | [follower-acks](follower-acks.md) | Reads in two round trips with no lease, and a stale read that the simulator could not see. |
+| [background-work](background-work.md) | What yielding a core costs, when the engine may use the workers' cores, and how to compare two builds on a noisy machine. |
 | [read-tail](read-tail.md) | Why the budget ended with half the cores idle, and what moved it. |
 | [dead-coordinator](dead-coordinator.md) | How intents are settled, and readers served, when their coordinator dies. |
 | [failover-storm](failover-storm.md) | What happens when a leader dies with 10,000 transactions in flight. |
