@@ -273,9 +273,8 @@ impl Coordinator {
             }
             ToCoordinator::LeaderAck { request_id, ack } => {
                 let Some(&index) = self.current.get(&request_id) else { return };
-                let Task::Read(read) = &mut self.calls[index].task else { return };
                 // An ack that comes before its leader's reply changes nothing yet.
-                if !read.receive_ack(shard, ack) {
+                if !self.calls[index].task.receive_ack(shard, ack) {
                     return;
                 }
                 self.drive(index, None, clock);

@@ -22,7 +22,7 @@ pub mod write;
 use tallyport_model::{
     Clock, GroupId, Instant,
     activity::{self, Action, RequestName, Scope},
-    protocol::{RequestId, ToCoordinator},
+    protocol::{LeaderAck, RequestId, ToCoordinator},
     request::{Answer, Request},
 };
 
@@ -113,6 +113,16 @@ impl Task {
             Task::KeyScan(key_scan) => key_scan.receive(shard, reply, context),
             Task::Broadcast(broadcast) => broadcast.receive(shard, reply),
         }
+    }
+
+    /// Takes a follower's answer, and returns whether the task should be polled.
+    pub fn receive_ack(&mut self, shard: GroupId, ack: Option<LeaderAck>) -> bool {
+        let read = match self {
+            Task::Read(read) => Some(read),
+            Task::Write(write) => write.read_of_versions(),
+            Task::FinalizeOutcome(_) | Task::KeyScan(_) | Task::Broadcast(_) => None,
+        };
+        read.is_some_and(|read| read.receive_ack(shard, ack))
     }
 
     /// Does all that can be done now. `has_permit` says that the task has the permit that it last

@@ -97,6 +97,11 @@ impl Write {
         })
     }
 
+    /// The read that [`Write::handle_step_error`] began, while it is under way.
+    pub fn read_of_versions(&mut self) -> Option<&mut Read> {
+        self.unproven_failure.as_mut().map(|(_, read)| &mut **read)
+    }
+
     /// Takes the progress of the read that [`Write::handle_step_error`] began.
     pub(super) fn resolve_unproven_failure(
         &mut self,

@@ -1,0 +1,73 @@
+//! A follower's ack confirms every read that asked for one.
+
+use std::sync::Arc;
+
+use tallyport_coordinator::{Coordinator, Directory, Effect, Tuning};
+use tallyport_model::{
+    Address, Clock, Endpoint, GroupId, Instant, NodeId, Pressure, ReplicaId, Timestamp,
+    protocol::{LeaderAck, ReadResult, Refusal, ToCoordinator, ToShard},
+    request::{Answer, Outcome, Request, Ticket},
+    step::{Op, Output, Reason, Step, StepError},
+};
+
+const ERROR: StepError = StepError { reason: Reason::NotInteger, position: 1 };
+const ACK: LeaderAck = LeaderAck { replica: ReplicaId(2), incarnation: 1, term: 1 };
+
+struct OneShard;
+
+impl Directory for OneShard {
+    fn shards(&self) -> u16 {
+        1
+    }
+
+    fn replicas(&self, _: GroupId) -> Vec<NodeId> {
+        (1..=3).map(NodeId).collect()
+    }
+}
+
+/// The reply of a shard that fails every write, and whose keys have not changed.
+fn reply_to(message: ToShard) -> ToCoordinator {
+    match message {
+        ToShard::Decide(decide) => ToCoordinator::Decided {
+            attempt: decide.txn_meta.attempt,
+            result: Err(Refusal::Failed(ERROR)),
+        },
+        ToShard::LeaderAckRequest { request_id } => {
+            ToCoordinator::LeaderAck { request_id, ack: Some(ACK) }
+        }
+        ToShard::Read { request_id, at, .. } => {
+            let outputs = Some(vec![Output::Nil]);
+            let reading = ReadResult { at, newest: at, outputs, required_ack: Some(ACK) };
+            ToCoordinator::Read { request_id, result: Ok(reading) }
+        }
+        other => unreachable!("{other:?} is not expected"),
+    }
+}
+
+#[test]
+fn the_read_that_checks_a_failed_writes_watches_waits_for_no_timeout() {
+    let mut clock = Clock::new(Instant(0), Timestamp(0));
+    let mut coordinator = Coordinator::new(1, Tuning::default());
+    coordinator.set_routes(Arc::new(OneShard));
+    let leader = Address { node: NodeId(1), endpoint: Endpoint::Group(GroupId(0)) };
+    coordinator.receive(leader, ToCoordinator::LeaderPong, Pressure(0), &mut clock);
+
+    let op = Op::Watch { since: Timestamp(0) };
+    let steps = vec![Step { key: "a".into(), op, position: 0, answered: false }];
+    coordinator.submit(Ticket(1), Request::Write { steps, idempotency_key: None }, &mut clock);
+    let mut answers = Vec::new();
+    while let effects = coordinator.effects().collect::<Vec<_>>()
+        && !effects.is_empty()
+    {
+        for effect in effects {
+            match effect {
+                Effect::Send { to, message } => {
+                    coordinator.receive(to, reply_to(message), Pressure(0), &mut clock);
+                }
+                Effect::Answer { answer, .. } => answers.push(answer),
+                _ => {}
+            }
+        }
+    }
+    assert_eq!(answers, [Answer::Final(Outcome::Aborted(ERROR))]);
+}
