@@ -337,7 +337,7 @@ impl Worker {
             Input::Envelope(envelope) => self.deliver(envelope),
             Input::Unreachable(peer) => ctx.router.tell_supervisor(WorkerReport::Silent(peer)),
             Input::PeerExited(peer) => {
-                self.replica_set.note_exit(peer);
+                self.replica_set.note_exit(peer, now);
                 self.client_routes.note_exit(peer, now);
                 ctx.coordinator_host.coordinator.note_exit(peer, now);
             }

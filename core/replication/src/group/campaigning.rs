@@ -1,7 +1,7 @@
 //! How a [`Group`] gains its leadership and gives it away: campaigns, leader transfers and warm-ups.
 
 use raft::{StateRole, eraftpb::MessageType};
-use tallyport_model::{NodeId, ReplicaId, coverage};
+use tallyport_model::{Instant, NodeId, ReplicaId, coverage};
 
 use super::Group;
 use crate::{
@@ -18,9 +18,12 @@ impl Group {
     ///
     /// The other voters campaign one after another. `turn` says which is first, so that the owner
     /// can share out a node's leaderships evenly.
-    pub fn note_exit(&mut self, node: NodeId, turn: usize) {
+    pub fn note_exit(&mut self, node: NodeId, turn: usize, now: Instant) {
         if self.leadership.is_none() && self.leader().is_some_and(|leader| leader.node() == node) {
             coverage::reached("replication: the leader's process has ended");
+            // Ticks that an idle group has put off must not count towards the shorter timer, or
+            // this replica would campaign before the others have noticed the exit.
+            self.tick_if_due(now);
             self.election_timer.note_leader_exit(&mut self.ctx, node, turn);
         }
     }

@@ -19,8 +19,22 @@ fn a_leader_whose_process_has_ended_is_replaced_at_once_by_the_follower_whose_tu
         let (mut harness, turn) = (settled(seed), seed as usize % 2);
         harness.kill(0);
         harness.run(10);
-        [1, 2].into_iter().for_each(|node| harness.group(node).note_exit(replica(0).node(), turn));
+        [1, 2].into_iter().for_each(|node| harness.report_exit(node, turn));
         harness.within(150, |harness| harness.leader() == Some(1 + turn));
+    }
+}
+
+#[test]
+fn an_idle_follower_gives_the_other_until_the_next_tick_to_notice_an_exit() {
+    for ticks in 0..3 {
+        let mut harness = settled(1);
+        harness.run(1000 + 50 * ticks);
+        harness.kill(0);
+        harness.run_until_tick();
+        harness.report_exit(1, 0);
+        harness.run(30);
+        harness.report_exit(2, 0);
+        harness.within(100, |harness| harness.leader() == Some(1));
     }
 }
 
@@ -29,7 +43,7 @@ fn false_alarms_on_one_follower_depose_nobody() {
     let mut harness = settled(0);
     let term = harness.report(0).term;
     for _ in 0..100 {
-        harness.group(1).note_exit(replica(0).node(), 0);
+        harness.report_exit(1, 0);
         harness.run(30);
     }
     assert_eq!((harness.leader(), harness.report(0).term), (Some(0), term));

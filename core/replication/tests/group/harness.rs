@@ -134,6 +134,12 @@ impl Harness {
         self.nodes[node] = Node { disk, evidence: self.nodes[node].evidence, ..Node::default() };
     }
 
+    /// Tells a node that the process of node 0 has ended.
+    pub fn report_exit(&mut self, node: usize, turn: usize) {
+        let now = self.now;
+        self.group(node).note_exit(replica(0).node(), turn, now);
+    }
+
     /// Restarts on an earlier copy of the disk.
     pub fn restore(&mut self, node: usize, copy: Disk) {
         self.nodes[node].disk = copy;
@@ -255,6 +261,12 @@ impl Harness {
 
     pub fn run(&mut self, millis: u64) {
         (0..millis / STEP_MS).for_each(|_| self.step());
+    }
+
+    pub fn run_until_tick(&mut self) {
+        while !self.now.0.is_multiple_of(self.tuning.tick.as_nanos() as u64) {
+            self.step();
+        }
     }
 
     pub fn step(&mut self) {
