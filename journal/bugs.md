@@ -859,3 +859,17 @@ None of these could be caused by a client. The tests are `tools/simulator/tests/
   In the third, a coordinator repeated a `CommitStaged` to the rebuilt anchor, eight seconds after the loss.
 - **Fix.** A shard that withdraws a vote, or tells recovery that it has none, logs a record of refusal. A coordinator repeats an outcome for 3 seconds, and a recovery takes nearly 5.
 - **Test.** `a_survivors_log_tells_a_withdrawn_vote_from_an_applied_one`, and `a_commit_is_not_told_again_to_an_anchor_that_may_have_been_rebuilt`.
+
+## A watched block that failed waited 20 ms
+
+- **Symptom.** On a node that did not lead its shard, a watched block whose command failed took 20 ms, against 1 ms on the leader.
+- **Cause.** Such a failure stands only if a read finds the watched keys unchanged. That read asked a follower for its ack, but the coordinator gave acks only to plain reads. So the read timed out, was sent again, and blamed the follower.
+- **Fix.** Every task is offered its acks.
+- **Test.** `the_read_that_checks_a_failed_writes_watches_waits_for_no_timeout`.
+
+## An idle shard failed over in 215 ms, not 60
+
+- **Symptom.** On three idle nodes, 8 of 13 kills left some shard without a leader for over 200 ms. Before idle groups put off their ticks, none of 20 did.
+- **Cause.** The ticks that had been put off ran just after the leader's exit had shortened the timer. So a follower campaigned at once, the other had not yet noticed the exit and ignored it, and the retry came 150 ms later.
+- **Fix.** Those ticks run before the timer is shortened. In 14 more kills the slowest shard took 74 ms.
+- **Test.** `an_idle_follower_gives_the_other_until_the_next_tick_to_notice_an_exit`.
