@@ -4,7 +4,7 @@
 //! each [`Resource`] that can be a bottleneck has a limiter, which is a [`window`] and a [`queue`].
 //! A request starts if all of its limiters have room. Otherwise it waits in the queue of its
 //! [`Admission::bottleneck`], and is refused if it waits too long. A slow shard or a hot
-//! key thus fills only its own queue. Once a request has started it is never held back again, so
+//! key thus fills only its own queue. Once an attempt has started it is never held back, so
 //! work that holds intents goes before work that holds none.
 //!
 //! Requests that name a hot key have windows of their own on each shard, so a flood for a few keys
@@ -396,11 +396,7 @@ impl Admission {
         }
     }
 
-    pub fn is_slow(&self) -> bool {
-        self.is_slow
-    }
-
-    pub fn is_throttled(&self, id: LimiterId) -> bool {
+    fn is_throttled(&self, id: LimiterId) -> bool {
         let Limiter { resource, is_contended, .. } = &self.limiters[id.0 as usize];
         self.is_slow && *is_contended && matches!(resource, Resource::Key { is_read: false, .. })
     }

@@ -448,6 +448,7 @@ impl Coordinator {
                 Progress::Finalizing(request) => self.calls[index].task = Task::finalize(*request),
                 Progress::Waiting => break,
                 Progress::AwaitingMajority(shard) => break self.await_leader(index, shard),
+                Progress::Retrying => progress = self.admit_retry(index, clock),
                 Progress::NeedsPermit(resource, weight) => {
                     progress = self.admit_large(index, (resource, weight), clock);
                 }
@@ -472,9 +473,6 @@ impl Coordinator {
         CpuCost::CoordinatorPoll.count();
         if self.calls[index].admission.is_queued() {
             return Progress::Waiting;
-        }
-        if self.must_not_retry(index) {
-            return self.calls[index].task.shed(Answer::Overloaded, &self.context);
         }
         let (call, context) = (&mut self.calls[index], &mut self.context);
         let _activity = call.task.enter();

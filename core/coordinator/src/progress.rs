@@ -18,6 +18,8 @@ pub enum Progress {
     AwaitingMajority(GroupId),
     /// The task is to be polled again once it has a permit for this much of this resource.
     NeedsPermit(Resource, usize),
+    /// It is about to make another attempt, which must be admitted again.
+    Retrying,
     /// The task is to be replaced by one that carries out this request.
     Finalizing(Box<OutcomeRequest>),
     Done(Answer),

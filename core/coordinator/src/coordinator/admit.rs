@@ -22,7 +22,6 @@ use crate::{
     context::TaskContext,
     progress::Progress,
     routes::Routes,
-    tasks::Task,
 };
 
 /// This already gives the least share. A longer wait for a lock or a reply comes from a stall, which
@@ -73,14 +72,6 @@ impl Coordinator {
     /// While its node is slow, a coordinator takes next to no locks for which many others wait.
     pub fn set_slow(&mut self, is_slow: bool) {
         self.admission.set_slow(is_slow);
-    }
-
-    /// A slow node does not try again for a contended key, since everybody else would wait for it.
-    pub(super) fn must_not_retry(&self, index: usize) -> bool {
-        let task = &self.calls[index].task;
-        self.admission.is_slow()
-            && matches!(task, Task::Write(write) if write.is_between_attempts())
-            && task.limiters(&self.admission).iter().any(|&id| self.admission.is_throttled(id))
     }
 
     /// Multiplies the windows with which ordinary traffic begins, to suit a large cluster.
@@ -168,6 +159,15 @@ impl Coordinator {
         self.release_permits(index, |_, _| true);
         let call = &mut self.calls[index].admission;
         (call.large, call.first_queued, call.queues_passed) = (Some(room), None, 0);
+        self.admit(index, clock)
+    }
+
+    /// As [`Coordinator::admit`], for a call whose attempt has failed. It goes before those that are
+    /// queued, unless its windows have shrunk far below what is in flight. Otherwise the calls that
+    /// were admitted before a stall would all retry for as long as their retries kept the shard busy.
+    pub(super) fn admit_retry(&mut self, index: usize, clock: &mut Clock) -> Option<Progress> {
+        self.release_permits(index, |_, _| true);
+        self.calls[index].admission.queues_passed = 1;
         self.admit(index, clock)
     }
 

@@ -58,6 +58,8 @@ pub struct Write {
     submitted: Instant,
     /// The first attempt's start, which is every attempt's priority in wound-wait.
     first_start_ts: Option<Timestamp>,
+    /// Whether an attempt has been made since it was last admitted.
+    has_used_admission: bool,
     /// Attempts after the first.
     pub retries: u16,
     /// Whether an attempt may have committed without our hearing of it.
@@ -130,6 +132,7 @@ impl Write {
             phase,
             submitted: now,
             first_start_ts: None,
+            has_used_admission: false,
             retries: 0,
             in_doubt: false,
             is_wounded: false,
@@ -144,13 +147,6 @@ impl Write {
     /// The client's ID for the transaction, if it gave one.
     pub fn id(&self) -> Option<&[u8]> {
         self.idempotency_key.as_ref().map(|key| &*key.id)
-    }
-
-    /// Whether an attempt has been abandoned, and the next has yet to start.
-    pub fn is_between_attempts(&self) -> bool {
-        self.first_start_ts.is_some()
-            && self.unproven_failure.is_none()
-            && matches!(self.phase, Phase::Idle { .. })
     }
 
     pub fn stage(&self) -> RequestStage {
@@ -240,6 +236,10 @@ impl Write {
                     self.prepare_in_parallel(anchor, deadline.time_left(now), context, clock);
                     return Progress::Waiting;
                 }
+                if !has_permit && std::mem::take(&mut self.has_used_admission) {
+                    return Progress::Retrying;
+                }
+                self.has_used_admission = true;
                 self.choose_lock_order(context, now);
                 let anchor = self.choose_anchor(context, now);
                 self.prepare(anchor, deadline, context, clock);
