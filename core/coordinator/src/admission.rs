@@ -140,6 +140,8 @@ pub struct Admission {
     queued: usize,
     /// The requests that name no hot key, those that name one, and the large ones.
     classes: [TrafficClass; 3],
+    /// The windows with which the first two of those classes begin.
+    initial_windows: [usize; 2],
     /// Whether its neighbours find this node slow.
     is_slow: bool,
     /// Until when no request for a hot key is refused unheard, so that its guards can be tried.
@@ -161,6 +163,7 @@ impl Admission {
             pausing: Vec::new(),
             queued: 0,
             classes: Default::default(),
+            initial_windows: [tuning.initial_window, tuning.initial_window / 2],
             is_slow: false,
             racing_until: Instant(0),
             tie_breaker: 0,
@@ -173,16 +176,20 @@ impl Admission {
 
     pub fn add_shard(&mut self, shard: GroupId, tuning: &Tuning) {
         for is_hot in [false, true] {
-            let divisor = if is_hot { 2 } else { 1 };
-            let window = Window::new(tuning.initial_window / divisor, tuning);
+            let window = Window::new(self.initial_windows[usize::from(is_hot)], tuning);
             let id = self.insert(Resource::Shard { shard, is_hot }, window);
             assert_eq!(id, Admission::shard(shard, is_hot), "the shards changed under load");
         }
     }
 
-    /// This is only for requests that name no hot key, since the others all converge on a few shards.
-    pub fn set_initial_window(&mut self, shard: GroupId, initial: f32) {
-        self.limiters[Admission::shard(shard, false).0 as usize].window.set_initial(initial);
+    pub fn scale_initial_windows(&mut self, cold: f32, hot: f32, tuning: &Tuning) {
+        let initial = |scale: f32| (tuning.initial_window as f32 * scale) as usize;
+        self.initial_windows = [initial(cold), initial(0.5 / hot)];
+        for (_, Limiter { resource, window, .. }) in &mut self.limiters {
+            if let Some(&initial) = self.initial_windows.get(resource.class()) {
+                window.set_initial(initial, tuning);
+            }
+        }
     }
 
     fn insert(&mut self, resource: Resource, window: Window) -> LimiterId {
@@ -241,7 +248,7 @@ impl Admission {
         let (resource, table) = (Resource::key(key, is_read), usize::from(is_read));
         let id = self.find(resource).or_else(|| {
             (self.keys[table].len() < MAX_KEYS).then(|| {
-                let id = self.insert(resource, Window::new(tuning.initial_window / 2, tuning));
+                let id = self.insert(resource, Window::new(self.initial_windows[1], tuning));
                 self.keys[table].insert(resource, id);
                 id
             })

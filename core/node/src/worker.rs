@@ -502,15 +502,23 @@ impl Worker {
         }
     }
 
+    /// A turn sends a packet to each node that leads a shard, so its fixed cost grows with their number,
+    /// and so do the delay that is worth allowing and the round trip that a window must cover.
+    fn scale_admission(&mut self, map: &placement::ShardMap) {
+        let nodes = map.members.len();
+        let by_leaders = cluster_scale(nodes.min(map.shards.into()));
+        self.pressure_meter.set_target(self.ctx.tuning.delay_target.mul_f32(by_leaders));
+        let coordinator = &mut self.ctx.coordinator_host.coordinator;
+        coordinator.scale_initial_windows(by_leaders, cluster_scale(nodes));
+    }
+
     fn handle_command(&mut self, command: SupervisorCommand) {
         match command {
             SupervisorCommand::Adopt(view) => {
                 self.fence.adopt(&view.map);
                 self.client_routes.set_map(&view.map, self.ctx.router.now());
                 self.ctx.coordinator_host.set_map(&view.map);
-                let scale = cluster_scale(&view.map);
-                self.pressure_meter.set_target(self.ctx.tuning.delay_target.mul_f32(scale));
-                self.ctx.coordinator_host.coordinator.scale_initial_windows(scale);
+                self.scale_admission(&view.map);
                 self.replica_set.adopt(&view, &mut self.ctx);
                 let budget = (self.memory / IN_FLIGHT_DIVISOR).max(MIN_LOG_BYTES);
                 let replicas = self.replica_set.iter().count().max(1);

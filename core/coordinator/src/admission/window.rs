@@ -50,7 +50,8 @@ impl Window {
     }
 
     /// Sets the limit that it keeps while it is idle. One that is at the old limit takes the new.
-    pub fn set_initial(&mut self, initial: f32) {
+    pub fn set_initial(&mut self, initial: usize, tuning: &Tuning) {
+        let initial = initial.clamp(1, tuning.max_window) as f32;
         if self.limit == std::mem::replace(&mut self.initial, initial) {
             self.limit = initial;
         }

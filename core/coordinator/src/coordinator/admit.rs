@@ -27,7 +27,7 @@ use crate::{
 /// This already gives the least share. A longer wait for a lock or a reply comes from a stall, which
 /// is no reason to shrink faster.
 const MAX_WAIT_PRESSURE: f32 = 2.0;
-/// All coordinators may fill their first windows at once, so those grow only so far with the cluster.
+/// The size of the cluster changes the first windows by at most this factor.
 const MAX_INITIAL_SCALE: f32 = 4.0;
 
 /// What a call holds of admission control, or waits for.
@@ -74,13 +74,12 @@ impl Coordinator {
         self.admission.set_slow(is_slow);
     }
 
-    /// Multiplies the windows with which ordinary traffic begins, to suit a large cluster.
-    pub fn scale_initial_windows(&mut self, scale: f32) {
-        let initial = self.context.tuning.initial_window as f32 * scale.min(MAX_INITIAL_SCALE);
-        for shard in (0..self.context.routes.shards()).map(GroupId) {
-            self.admission
-                .set_initial_window(shard, initial.min(self.context.tuning.max_window as f32));
-        }
+    /// Suits the windows with which traffic begins to a large cluster. Ordinary traffic is spread over
+    /// its shards and has longer round trips, so its windows are multiplied by `cold`. Every coordinator's
+    /// requests for a hot key meet on one shard, so their windows are divided by `hot`.
+    pub fn scale_initial_windows(&mut self, cold: f32, hot: f32) {
+        let [cold, hot] = [cold, hot].map(|scale| scale.min(MAX_INITIAL_SCALE));
+        self.admission.scale_initial_windows(cold, hot, &self.context.tuning);
     }
 
     /// Whether [`Coordinator::refuses`] is worth asking.

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use tallyport_model::{Instant, Pressure, placement::ShardMap};
+use tallyport_model::{Instant, Pressure};
 
 /// A turn with fewer inputs than this counts for less. If it was long, it was so because of one large
 /// request or a pause of the process, and not because of a queue.
@@ -18,17 +18,13 @@ const CROWDED_TURN: u32 = 32;
 const MEMORY: u32 = 4;
 /// A thread that hardly gets a core must still report its queue.
 const MIN_CPU_SHARE: f32 = 0.4;
-/// The delay target and the first windows suit a cluster of up to this many nodes, and grow up to that many.
+/// The delay target and the first windows suit a cluster of up to this many nodes, and change up to that many.
 const SMALL_CLUSTER: usize = 6;
 const LARGE_CLUSTER: usize = 40;
 
-/// By how much a cluster's delay target and first windows exceed those of a small one.
-///
-/// A turn sends a packet to each node that leads a shard, so its fixed cost grows with their number,
-/// and so does the round trip that a window must cover.
-pub(crate) fn cluster_scale(map: &ShardMap) -> f32 {
-    let leaders = map.members.len().min(map.shards.into());
-    leaders.clamp(SMALL_CLUSTER, LARGE_CLUSTER) as f32 / SMALL_CLUSTER as f32
+/// How many times as large as a small cluster so many nodes are.
+pub(crate) fn cluster_scale(nodes: usize) -> f32 {
+    nodes.clamp(SMALL_CLUSTER, LARGE_CLUSTER) as f32 / SMALL_CLUSTER as f32
 }
 
 pub(crate) struct PressureMeter {
