@@ -133,7 +133,7 @@ impl Session {
         use Answer::{Overloaded, Unavailable, Unknown};
         let has_failed = matches!(response, Response::Answer(Overloaded | Unavailable | Unknown));
         if let Response::Answer(Unavailable | Unknown) = response {
-            self.overload.excuse();
+            self.overload.note_unavailable();
         }
         let (unsent, client) = (self.client.replies.unsent().len(), &mut self.client);
         if let Response::Moment(moment) = response {

@@ -36,6 +36,7 @@ pub struct Overload {
     offered: usize,
     served_before: u64,
     has_refused: bool,
+    stall_excused_until: Instant,
     /// The average that is served in an interval, and the highest that this has been in the overload.
     rate: usize,
     best_rate: usize,
@@ -60,7 +61,16 @@ impl Overload {
         self.overlaps >= OVERLAPS_OF_SHARED
     }
 
-    /// The backlog comes from a lost shard, or from a client that is not taking its replies.
+    /// A request has failed for want of a shard. The backlog is that shard's doing only if it has just
+    /// held up the pipeline. Once it is known to be lost its requests fail at once, and are no load.
+    pub fn note_unavailable(&mut self) {
+        self.offered = self.offered.saturating_sub(1);
+        if self.interval_began < self.stall_excused_until {
+            self.excuse();
+        }
+    }
+
+    /// The backlog comes from a stall, or from a client that is not taking its replies.
     pub fn excuse(&mut self) {
         (self.is_overloaded, self.streak) = (false, 0);
     }
@@ -80,6 +90,9 @@ impl Overload {
         let offered = in_one_interval(std::mem::take(&mut self.offered) as u64);
         let served = in_one_interval(served - std::mem::replace(&mut self.served_before, served));
         (self.interval_began, self.rate) = (now, (3 * self.rate + served) / 4);
+        if served == 0 || elapsed >= 2 * INTERVAL {
+            self.stall_excused_until = now + MAX_QUEUE_WAIT;
+        }
         let has_refused = std::mem::take(&mut self.has_refused);
         let is_backed_up = self.is_behind || has_unread_input;
         self.streak = if self.is_overloaded {

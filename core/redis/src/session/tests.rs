@@ -71,9 +71,15 @@ fn a_long_backlog_with_short_replies_is_run_a_part_at_a_time() {
 /// Offers `offered(ms)` reads in each millisecond for three seconds, as a socket would pass them on,
 /// to a node that serves 10 in each. Returns how many were refused and how many were unanswered.
 fn offer(offered: impl Fn(u64) -> usize) -> (usize, usize) {
+    offer_for(3000, offered, 0)
+}
+
+/// The same for so many milliseconds, while the first `lost` of each ten reads fail for a lost shard.
+/// Those are not counted as refused.
+fn offer_for(length: u64, offered: impl Fn(u64) -> usize, lost: usize) -> (usize, usize) {
     let (mut session, mut started) = (Session::new(1), std::collections::VecDeque::new());
     let (mut socket, mut replies, mut sent) = (b"CLIENT UNORDERED ON\r\n".to_vec(), vec![], 1);
-    for ms in 0..3000 {
+    for ms in 0..length {
         let now = NOW + std::time::Duration::from_millis(ms);
         socket.extend("GET k\r\n".repeat(offered(ms)).bytes());
         sent += offered(ms);
@@ -81,17 +87,21 @@ fn offer(offered: impl Fn(u64) -> usize) -> (usize, usize) {
             let read: Vec<u8> = socket.drain(..socket.len().min(BUFFER_BYTES)).collect();
             session.receive(&read, now);
         }
-        for id in started.drain(..started.len().min(10)) {
+        for (nth, id) in started.drain(..started.len().min(10)).enumerate() {
             let outputs = vec![tallyport_model::step::Output::String("v".into())];
             let answer = Answer::Snapshot { at: Default::default(), outputs };
-            session.respond(id, Response::Answer(answer));
+            session.respond(
+                id,
+                Response::Answer(if nth < lost { Answer::Unavailable } else { answer }),
+            );
         }
         started.extend(std::iter::from_fn(|| Some(session.poll(now)?.0)));
         replies.extend_from_slice(session.output());
         session.written(session.output().len());
     }
-    let count = |first| replies.split(|&it| it == b'\n').filter(|it| it.starts_with(first)).count();
-    (count(b"-"), sent - count(b"-") - count(b"+") - count(b"$") - count(b":"))
+    let count =
+        |first: &[u8]| replies.split(|&it| it == b'\n').filter(|it| it.starts_with(first)).count();
+    (count(b"-OVERLOADED"), sent - count(b"-") - count(b"+") - count(b"$") - count(b":"))
 }
 
 #[test]
@@ -99,6 +109,13 @@ fn a_shared_connection_past_capacity_keeps_its_goodput_and_a_short_backlog() {
     let (refused, unanswered) = offer(|_| 20);
     assert!((28_000..31_000).contains(&refused), "{refused} were refused");
     assert!(unanswered < 3000, "{unanswered} are unanswered");
+}
+
+#[test]
+fn a_lost_shard_is_no_overload_and_does_not_hide_one() {
+    assert_eq!(offer_for(5000, |_| 9, 3).0, 0);
+    let (refused, unanswered) = offer_for(5000, |_| 20, 3);
+    assert!(refused > 45_000 && unanswered < 3000, "{refused} refused, {unanswered} unanswered");
 }
 
 #[test]
