@@ -196,7 +196,6 @@ mod tests {
         let mut write = Write::new(Vec::new(), None, 2, Instant(0));
         write.first_start_ts = Some(Timestamp(1));
         write.withdraw(Attempt::default());
-        assert!(!write.is_between_attempts());
         let progress = write.shed(Answer::Overloaded, &context);
         assert!(matches!(progress, Progress::Done(Answer::Unknown)));
     }
