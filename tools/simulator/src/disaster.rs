@@ -57,7 +57,7 @@ impl Run {
         }
         self.form()?;
         self.recover()?;
-        if self.has_history_in_disaster() {
+        if self.cluster.setup.features.history {
             self.enable_history()?;
         }
         self.commit_on_every_shard()?;
@@ -69,12 +69,6 @@ impl Run {
         disaster.bring_back_the_lost()?;
         disaster.judge()
     }
-
-    /// Enabling history is a read, so the next election makes the clocks leap. Only a seed that has
-    /// the feature of faults may see them do that.
-    fn has_history_in_disaster(&self) -> bool {
-        self.cluster.setup.features.history && self.cluster.setup.features.faults
-    }
 }
 
 impl Disaster<'_> {
@@ -85,6 +79,8 @@ impl Disaster<'_> {
         self.replicated = self.trades.len();
         self.trade_for(millis(100))?;
 
+        let history = &mut self.run.cluster.history;
+        history.elections_before_disaster = Some(history.elections.len());
         let mut machines = self.run.cluster.running();
         self.run.rng.shuffle(&mut machines);
         let count = self.run.rng.pick(&[2, 2, 2, 3]).min(machines.len() - 1);
@@ -244,7 +240,7 @@ impl Disaster<'_> {
 
     /// The feed must stop if a shard was rebuilt, and go on once history is enabled again.
     fn judge_feed(&mut self) -> Verdict {
-        if !self.run.has_history_in_disaster() {
+        if !self.run.cluster.setup.features.history {
             return Ok(());
         }
         let is_rebuilt = self.reports.iter().any(|report| !report.shards.is_empty());

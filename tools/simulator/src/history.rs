@@ -132,6 +132,8 @@ pub struct History {
     pub has_steady_clocks: bool,
     /// When the leader of each group and term logged its first entry.
     pub elections: BTreeMap<(GroupId, u64), Time>,
+    /// How many of those there had been when a disaster began. A disaster is a fault in any seed.
+    pub elections_before_disaster: Option<usize>,
 }
 
 impl History {

@@ -70,7 +70,9 @@ impl ClockLeaps {
         let gain = lead.saturating_sub(self.lead);
         self.lead += gain;
         self.count += usize::from(setup.drift == 0 && gain > Self::TOLERANCE);
-        let elections = if setup.features.faults { past.elections.len() } else { 0 };
+        let before_faults =
+            if setup.features.faults { Some(0) } else { past.elections_before_disaster };
+        let elections = before_faults.map_or(0, |before| past.elections.len() - before);
         let allowed = elections + if past.judged > 0 { usize::from(setup.shards) } else { 0 };
         ensure!(self.count <= allowed, StrictOrder, "a clock has leapt by {gain} ns for no reason");
         Ok(())
