@@ -73,6 +73,7 @@ impl Run {
                 self.cluster.start(original);
             }
             self.cluster.erase(wiped);
+            self.old_disks.retain(|&machine| machine != wiped);
         } else if self.cluster.machines[wiped].disk_spoiled {
             self.cluster.erase(wiped);
         }
