@@ -25,6 +25,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [overload](overload.md) | The first attempt to go on committing when offered too much. |
 | [admission-control](admission-control.md) | A window for each destination, and why that alone did not stop the collapse. |
 | [shared-connection-overload](shared-connection-overload.md) | How a session tells too many callers from a bulk load, and refuses only the first. |
+| [overload-detection](overload-detection.md) | Where the time of failing overload seeds went, a quicker test of overload, and a delay target that suits real machines. |
 | [pressure](pressure.md) | One limiter, driven by the delay that each worker and lock reports. |
 | [lock-table](lock-table.md) | Locks whose cost does not grow with the queue, and the order in which to take them. |
 | [counter-delegation](counter-delegation.md) | Numbering two hot items in one transaction without taking turns. |

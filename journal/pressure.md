@@ -1,7 +1,7 @@
 # Admission control, driven by reported pressure
 
 **Conclusion.** Each worker and each lock reports how long work waits for it, and one kind of limiter follows that report. The rate now stays level through five minutes of overload, a fault's backlog is gone in about 4 seconds, and hot keys work on 22 machines and on 400 simulated ones.
-Several aims were missed. Of simulated overload seeds that were never used for tuning, 45 of 141 fail. `scripts/overload` passes about one seed in ten, and the number of mechanisms was not halved. [Shared connections](shared-connection-overload.md) have an entry of their own.
+[A later entry](overload-detection.md) replaces its test of overload, its bias against hot keys and its handling of faults, and has newer figures. At the time of this one, several aims were missed. Of simulated overload seeds that were never used for tuning, 45 of 141 fail. `scripts/overload` passes about one seed in ten, and the number of mechanisms was not halved. [Shared connections](shared-connection-overload.md) have an entry of their own.
 
 **The problem.** [The previous design](admission-control.md) sized each window from its own round trips, which included the queue that the other coordinators had made. On nine machines at 1.8 times capacity, commits fell from 142,000 a second to 44,000 in 110 seconds.
 Every window also had a floor of 2 or 4 requests, so what could converge on one key grew with the cluster.
@@ -101,6 +101,8 @@ On 13 seeds of `scripts/overload`, judging a queue's growth every 50, 20 and 10 
 But 20 ms took the simulator from about 25 failures in 120 to 32, so 50 ms stays. Serving all who had queued before an overload was found gave bystanders a p99 of a second. The final build passed 1 of 24 fresh seeds.
 
 ## What still fails
+
+This was the state at `74021df`.
 
 - **`scripts/overload 1001-1100`,** on three nodes of one core, passed 9 seeds. Goodput was at least 80% in 78, and under half in 5. The p99 of `OVERLOADED` was over 100 ms in 69, and that of bystanders in 68. The [reason](#why-refusals-are-slow) is that finding an overload takes a quarter of a second, which is 6% of a 4 s surge. Four seeds did not recover in 2 s, and four starved their reads.
 - **The count.** Of 27 mechanisms that limited work, 23 remained, and that for shared connections makes 24. The coordinator's eight became four: the limiter, its queue, the totals and the guard checks. Delayed refusals went, and the shard's turn budget came. About 130 constants became about 125, and are about 130 again.

@@ -30,6 +30,8 @@ These are surges of 20 seconds on three nodes of one core, one run each, on virt
 Every second of every run committed about 4,000 trades or more. Nine machines that were offered 160,000 a second with `--multiplex` committed a steady 49,000, against 75,000 with `ASYNC`, with a median of 89 ms. Before the change, each of three such runs had seconds with none. Surges of five minutes were not run.
 Without `UNORDERED`, purchases of one item run one at a time on each connection, and the two `drop` patterns could hardly sustain 40% of their closed loop's rate in an open one. Bundles need more than 100 ms of work in flight, so the short pipeline costs them rate.
 
+A lost shard once switched this protection off, since every `UNAVAILABLE` excused the backlog. Now one does so only within 2.5 s of a stall of the pipeline.
+
 ## Bulk loads
 
 Nine connections each sent 30,000 transactions at once, with no other load. Up to 30% were refused, and on one slow machine 58%.

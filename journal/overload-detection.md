@@ -1,0 +1,67 @@
+# Finding an overload quickly, and what the windows got wrong
+
+**Conclusion.** An overload is now found in 60 ms and not 250, hot keys have windows of their own on each shard, and a window no longer oscillates. Two tests that had been loosened are restored.
+Busy but unsaturated machines are no longer throttled. The simulator's overload check is little better than before, and the mechanisms are no fewer. [The figures](#results) say what was reached.
+
+**The problem.** [The design that follows reported pressure](pressure.md) ended the slow collapse, but 172 of 500 fresh simulator seeds failed, and `scripts/overload` passed one seed in ten. Tuning single constants had not helped.
+So failing seeds were traced in half seconds, with their refusals, retries and processor time: `simulate replay SEED --overload --outline`.
+
+## Where the time went
+
+| what the traces showed | cause | what was done |
+|---|---|---|
+| A backlog drained while the workers were 60% busy. | Hot keys felt a worker's pressure 1.5 times as strongly, to protect other traffic. Bursts made long turns on workers that were often idle. | Hot and other requests each have a window on every shard, which removed the bias and the estimate of a flood's share. Pressure falls with the square of a worker's utilization. |
+| A coordinator 60 ms from its shard used 78% of its capacity. | The window took full steps on reports that were a round trip old, and oscillated. | It takes a tenth of a step until the reports have agreed for a few round trips. The model in `window.rs` then uses 100%. |
+| Two numbered keys sold almost nothing for a second after each stall or change of leader. | A lock's rank followed its rate, which a stall changes. The order of locks flipped, and every attempt in flight gave way. | A shard keeps its rank for 10 s, and a coordinator does not believe a new leader's lower rank for 3 s. |
+| A delayed node kept its leaders for up to 3.3 s. | One long turn, or a busy moment before the fault, excused its late answers. | Neither excuses a node whose quickest answer is late. |
+| Turns of 375 ms followed an election, with 240 coordinators. | Each had admitted 8 to 16 requests for one key, and their retries were never held back. | A retry is admitted again, and the first windows of hot keys shrink as the cluster grows. |
+| A write to a healthy shard waited 200 ms behind transactions that another shard held up. | They kept their anchor's permits for a fixed 100 ms. | They keep them for four times the usual latency, and at least 10 ms. |
+| Three long seeds seemed to hang. | Judging millions of answers took longer than the watchdog allows a turn. | The checker shows its progress. |
+
+## One test of overload
+
+The old test wanted a queue to rise in four intervals of 50 ms, and had a second copy for all shards together. [The new one](../core/model/src/types/overload.rs) judges all queues of a class together, every 20 ms, and wants three new peaks.
+A queue counts only while it is served and its window has stopped growing, so neither a stall nor a slow network is taken for an overload.
+
+CoDel's rule, that a standing queue is an overloaded one, was argued and not built. It cannot tell a surge from a fixed number of callers, who would be refused although waiting costs them nothing.
+A session still has [a test of its own](shared-connection-overload.md), since it knows nothing of windows and must be slower to refuse.
+
+## The target on real machines
+
+Nine virtual machines of four cores ran `peak` with three workers each. The workers used 40% of a core, but the hosts took cores away for milliseconds, and those turns counted as a queue. Each row is one run.
+
+| worker's target | at 40,500 trades a second: median; p99 | in a surge: rate; median |
+|---|---|---|
+| 3 ms | 60 to 70; 290 to 590 ms | 43,000; 87 ms |
+| 6 ms | 37 to 44; 100 to 130 ms | 59,000; 105 ms |
+
+On 40 machines a target of 3 ms failed 1% of 400,000 trades a second, and 20 ms failed none of 500,000. So a short target bought its median with a quarter of the capacity, and it refused calm traffic too.
+Utilization is now measured in processor time, and the target is 3 ms for up to six nodes and grows in proportion to 20 ms at 40. **On a large cluster, the median of a surge is therefore above the 100 ms that was the aim.**
+The simulator's wide seeds have 30 nodes but six shards. Only nodes that can lead a shard count, so those seeds keep the target of 3 ms.
+
+## Wrong guesses
+
+The simulator's counts are of 36 hard seeds. Any change reshuffles a run, so differences of three are noise.
+
+| guess | what happened |
+|---|---|
+| A window should restart from one request after its shard has been silent, as in TCP. | 21 seeds failed, against 12 without it. |
+| A queue should be given as long to grow as it had stalled, with no limit of 0.8 s. | Its clients resent after a second, every request ran twice, and the queue never drained. |
+| Any stalled intent or change of leader should excuse a backlog, which is then served in order. | On nine machines a surge gave such signs for ever. The median was 850 ms, and the rate fell from 36,000 a second to 10,000. Now a sign is a slow or silent leader's replacement, it counts once, and it only lengthens the wait before a refusal. |
+| A slow node should refuse its transactions between attempts. | It also refused one whose parallel commit could still succeed, which was [a wrong answer](bugs.md). The rule is gone. |
+| An attempt that locks in order can ignore a wound for 100 ms. | Mixed transactions on three nodes rose from 1,100 to 1,600 a second to about 4,000. With 240 coordinators, which disagree about which keys are hot, one seed fell from 3,900 to 540. It was not kept. |
+| Ranks are not worth their flips. | Locking in order of shard cost bundles about a tenth of their rate. |
+
+## Results
+
+RESULTS
+
+## What still fails, and why
+
+- **Some seeds are not prompt before any trouble.** Where packets take 3 ms, bundles and mixed transactions have a p99 above 100 ms at half of their capacity. That is the protocol's latency, and no admission control changes it. A seed's figures now show it as `prompt before`.
+- **Mixed transactions thrash on their locks.** Under a backlog they make three attempts for each commit. The longer grace above is the lead.
+- **Races.** A winner answers only the racers that are still queued, and the rest have been refused after 60 ms. With 240 coordinators even the least window admits more racers than one lock can serve.
+- **Two nodes do the work of three.** After a pause or a death, the leaders go to the two other nodes of the copyset. At 70% of capacity those are saturated, and the backlog shrinks only when the leaders return.
+- **Stuttering and then delay.** A node stays slow for about 8 s after it has recovered, and only a minority of a copyset may be called slow. So a second node's delay is not acted on until the first is cleared. That accounts for the sequence that [was unexplained](pressure.md#wrong-guesses).
+- **Plain connections** wait in their node's rotation. With 4,096 of them and 70,000 answers a second, the mean wait is 58 ms by Little's law, so the p99 is above 100 ms.
+- **The count.** There are still 24 mechanisms that limit work. Seven constants went and thirteen came, which makes about 135. The worker's budget of steps, the shard's budget for a turn and its limit on large edits were not merged.
