@@ -23,6 +23,9 @@ use crate::admission::KeyHash;
 
 /// How many of the keys whose guards have lately failed are remembered.
 const LOST_KEYS: usize = 8;
+/// Until a guard has failed, a commit is suspected of having won a race only this often. With many
+/// coordinators, each has the budget to check every commit, and the hot shard would pay for them all.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Checks that find nothing wrong are wasted, so only this many are made in a second, or in a burst.
 const WASTED_PER_SECOND: u32 = 250;
 const WASTED_IN_A_BURST: u32 = 32;
@@ -35,6 +38,7 @@ pub struct Racers {
     lost: VecDeque<KeyHash>,
     /// The keys that a transaction which has just committed had guarded.
     pub may_be_won: Vec<KeyHash>,
+    next_probe: Instant,
 }
 
 impl Racers {
@@ -59,6 +63,15 @@ impl Racers {
 
     pub fn is_empty(&self) -> bool {
         self.calls.is_empty()
+    }
+
+    /// Whether to look for a race of which there is no sign yet.
+    pub fn may_probe(&mut self, now: Instant) -> bool {
+        let is_due = now >= self.next_probe;
+        if is_due {
+            self.next_probe = now + PROBE_INTERVAL;
+        }
+        is_due
     }
 
     pub fn note_lost(&mut self, key: KeyHash) {

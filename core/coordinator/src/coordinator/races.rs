@@ -51,6 +51,7 @@ impl Coordinator {
             }
         } else if let Some(Progress::Done(Answer::Final(Outcome::Committed { .. }))) = progress
             && !self.racers.is_empty()
+            && (self.admission.is_racing(now) || self.racers.may_probe(now))
         {
             let keys = self.guarded_keys(index);
             self.racers.may_be_won.extend(keys);
