@@ -316,9 +316,9 @@ impl Backup {
         self.write_segment(&open, 1, checkpoint)?;
 
         let manifest = &mut self.manifest().0;
-        let first = manifest.checkpoints.map_or(checkpoint, |[first, _]| first);
+        let checkpoints = Some(checkpoint.extend(manifest.checkpoints));
         let changes = open.into_inner().expect("no holder panics").series;
-        let next = Manifest { changes, checkpoints: Some([first, checkpoint]), ..manifest.clone() };
+        let next = Manifest { changes, checkpoints, ..manifest.clone() };
         next.write(&self.store, self.writer)?;
         *manifest = next;
         Ok(())

@@ -69,6 +69,15 @@ pub struct Checkpoint {
     pub retention_cutoff: UnixMillis,
 }
 
+impl Checkpoint {
+    /// The first and the latest checkpoint, once this one follows the `earlier` ones. A clock that
+    /// goes back does not shorten the period that the backup covers.
+    pub fn extend(self, earlier: Option<[Checkpoint; 2]>) -> [Checkpoint; 2] {
+        let [first, latest] = earlier.unwrap_or([self; 2]);
+        [first, Checkpoint { time: self.time.max(latest.time), ..self }]
+    }
+}
+
 /// Files that are numbered from 0.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Series {
@@ -183,4 +192,19 @@ pub fn read_file<T: DeserializeOwned>(store: &Store, id: u64, name: &str) -> Res
 
 fn checksum(id: u64, name: &str, body: &[u8]) -> [u8; 8] {
     xxh3_64_with_seed(body, xxh3_64_with_seed(name.as_bytes(), id)).to_le_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_clock_that_goes_back_leaves_the_period_that_a_backup_covers() {
+        let mut period = None;
+        for (at, time) in [(1, 100), (2, 200), (3, 5)] {
+            let checkpoint = Checkpoint { at: Timestamp(at), time, retention_cutoff: 0 };
+            period = Some(checkpoint.extend(period));
+        }
+        assert_eq!(period.unwrap().map(|it| (it.at.0, it.time)), [(1, 100), (3, 200)]);
+    }
 }
