@@ -873,3 +873,17 @@ None of these could be caused by a client. The tests are `tools/simulator/tests/
 - **Cause.** The ticks that had been put off ran just after the leader's exit had shortened the timer. So a follower campaigned at once, the other had not yet noticed the exit and ignored it, and the retry came 150 ms later.
 - **Fix.** Those ticks run before the timer is shortened. In 14 more kills the slowest shard took 74 ms.
 - **Test.** `an_idle_follower_gives_the_other_until_the_next_tick_to_notice_an_exit`.
+
+## Consumers of the feed starved trades
+
+- **Symptom.** While 60 consumers caught up on three nodes of one worker each, about 70% of 600 trades a second were answered `OVERLOADED`, and no consumer was.
+- **Cause.** `CHANGES` took no permit from admission control. Twenty pages were formatted in one turn, the workers reported that as pressure, and only the trades' windows shrank.
+- **Fix.** A page takes half of the room for large reads. No trade was then refused, and their p99 was under 80 ms.
+- **Test.** `many_consumers_of_the_feed_take_turns`.
+
+## A backup ended before it began
+
+- **Symptom.** After one node's clock went back an hour, `restore --until` refused every time, since the backup covered "22:13 to 21:13".
+- **Cause.** A checkpoint's time is the lowest of the leaders' wall clocks, and the manifest kept only the latest.
+- **Fix.** A checkpoint's time is never before that of the one that it follows.
+- **Test.** `a_clock_that_goes_back_leaves_the_period_that_a_backup_covers`.

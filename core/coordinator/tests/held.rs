@@ -5,7 +5,8 @@ use std::{sync::Arc, time::Duration};
 use tallyport_coordinator::{Coordinator, Directory, Effect, Tuning};
 use tallyport_model::{
     Address, Clock, Endpoint, GroupId, Instant, NodeId, Pressure, Timestamp,
-    protocol::ToCoordinator,
+    history::{HistoryRequest, Partition, Position, Start},
+    protocol::{ToCoordinator, ToShard},
     request::{Answer, Request, Ticket},
 };
 
@@ -88,4 +89,25 @@ fn answer_with_pongs_at(pongs: &[u64]) -> Option<Answer> {
 fn a_leader_with_long_turns_is_overloaded_and_not_unavailable() {
     assert_eq!(answer_with_pongs_at(&[0, 600, 1200]), Some(Answer::Overloaded));
     assert_eq!(answer_with_pongs_at(&[0]), Some(Answer::Unavailable));
+}
+
+#[test]
+fn many_consumers_of_the_feed_take_turns() {
+    let mut clock = Clock::new(Instant(0), Timestamp(0));
+    let mut coordinator = Coordinator::new(1, Tuning::default());
+    coordinator.set_routes(Arc::new(TwoShards));
+    for shard in 0..2 {
+        let endpoint = Endpoint::Group(GroupId(shard));
+        let leader = Address { node: NodeId(1 + u64::from(shard)), endpoint };
+        coordinator.receive(leader, ToCoordinator::LeaderPong, Pressure(0), &mut clock);
+    }
+    let start = Start::After(Position::default().into());
+    for ticket in 0..50 {
+        let request = Request::History(HistoryRequest::Changes(start, Partition::WHOLE).into());
+        coordinator.submit(Ticket(ticket), request, &mut clock);
+    }
+    let is_query =
+        |it: &Effect| matches!(it, Effect::Send { message: ToShard::Control { .. }, .. });
+    assert_eq!(coordinator.effects().filter(is_query).count(), 4, "two pages from each shard");
+    assert_eq!(coordinator.in_flight(), 50, "the others wait, and are not refused");
 }

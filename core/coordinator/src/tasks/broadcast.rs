@@ -19,9 +19,12 @@ use tallyport_model::{
 
 use super::history::{HistoryTask, Next, Queries};
 use crate::{
-    admission::Resource, context::TaskContext, deadline::Deadline, progress::Progress,
+    Tuning, admission::Resource, context::TaskContext, deadline::Deadline, progress::Progress,
     routes::Sent, shard_batches::ShardBatches,
 };
+
+/// How many pages of the change feed one coordinator reads at once. Further consumers take turns.
+const FEED_PAGES_AT_ONCE: usize = 2;
 
 /// One or more rounds, each of which sends a control request to some shards and awaits them all.
 pub struct Broadcast {
@@ -97,7 +100,7 @@ impl Broadcast {
     ) -> Progress {
         let now = clock.now();
         if self.awaited.is_empty() {
-            return self.finish_round(deadline, context, clock);
+            return self.finish_round(deadline, has_permit, context, clock);
         }
         let shards = self.awaited.keys().copied();
         if let Some(shard) = shards.filter(|&shard| !context.reach(shard, now)).min() {
@@ -107,9 +110,8 @@ impl Broadcast {
             self.release_unfinished_pin(context, now);
             return self.give_up(Answer::Overloaded);
         }
-        if let (Purpose::Read { large_bytes: Some(bytes), .. }, false) = (&self.purpose, has_permit)
-        {
-            return Progress::NeedsPermit(Resource::LargeReads, *bytes);
+        if let Some(bytes) = self.purpose.large_bytes(&context.tuning).filter(|_| !has_permit) {
+            return Progress::NeedsPermit(Resource::LargeReads, bytes);
         }
         let request_id = *self.request_id.get_or_insert_with(|| context.new_request_id(clock));
         for (&shard, sent) in &mut self.awaited {
@@ -152,6 +154,7 @@ impl Broadcast {
     fn finish_round(
         &mut self,
         deadline: Deadline,
+        has_permit: bool,
         context: &mut TaskContext,
         clock: &mut Clock,
     ) -> Progress {
@@ -167,7 +170,7 @@ impl Broadcast {
                 }
                 self.awaited = queries.keys().map(|&shard| (shard, None)).collect();
                 self.request_id = None;
-                return self.poll(deadline, false, context, clock);
+                return self.poll(deadline, has_permit, context, clock);
             }
             Purpose::Read { pin, shard_batches, large_bytes } => {
                 let mut measured = 0;
@@ -239,6 +242,18 @@ impl Broadcast {
 }
 
 impl Purpose {
+    /// The room for large replies that this round needs.
+    fn large_bytes(&self, tuning: &Tuning) -> Option<usize> {
+        match self {
+            Purpose::Read { large_bytes, .. } => *large_bytes,
+            // Trades wait while a worker formats a page, so few pages may arrive in one turn.
+            Purpose::History(task, _) if task.is_reading_feed() => {
+                Some(tuning.large_bytes_limit.div_ceil(FEED_PAGES_AT_ONCE))
+            }
+            _ => None,
+        }
+    }
+
     fn control(&self, request_id: RequestId, shard: GroupId) -> ControlRequest {
         match self {
             Purpose::Open => ControlRequest::OpenPin(PinId(request_id)),

@@ -79,6 +79,11 @@ impl HistoryTask {
         (task, queries)
     }
 
+    /// Whether this round asks for a page of the feed.
+    pub fn is_reading_feed(&self) -> bool {
+        matches!(self.round, Round::Scan(..))
+    }
+
     /// Takes the reports of all the shards that were asked.
     pub fn advance(
         &mut self,
