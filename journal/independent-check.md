@@ -105,7 +105,7 @@ moved disks, adding and removing nodes, retention, bounds on memory, and any fig
 ## Changed tests, read by someone else, after 68ee86e
 
 Someone who wrote none of the changes read what every commit after 68ee86e, up to ef45578, removed from or altered in a test, a simulator check or a fault scenario. Commits that only rename were compared by their numbers and assertions.
-**No check of a right answer was weakened. Two tests of admission control were loosened to fit the code,** and both are [known bugs](../docs/known-bugs.md). `scripts/overload` is unchanged, and no test was newly ignored.
+**No check of a right answer was weakened. Two tests of admission control were loosened to fit the code,** and both have [since been restored](overload-detection.md). `scripts/overload` is unchanged, and no test was newly ignored.
 
 | change | verdict |
 |---|---|

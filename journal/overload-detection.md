@@ -16,6 +16,7 @@ So failing seeds were traced in half seconds, with their refusals, retries and p
 | A delayed node kept its leaders for up to 3.3 s. | One long turn, or a busy moment before the fault, excused its late answers. | Neither excuses a node whose quickest answer is late. |
 | Turns of 375 ms followed an election, with 240 coordinators. | Each had admitted 8 to 16 requests for one key, and their retries were never held back. | A retry is admitted again, and the first windows of hot keys shrink as the cluster grows. |
 | A write to a healthy shard waited 200 ms behind transactions that another shard held up. | They kept their anchor's permits for a fixed 100 ms. | They keep them for four times the usual latency, and at least 10 ms. |
+| With 240 coordinators, a numbered drop kept 70 to 78% of its rate while its shard was 99% busy. | After each commit, a queued guard was read in case that commit had won a race. The budget for such reads is each coordinator's, so together they doubled the shard's requests. | Until a guard has failed, a coordinator looks for a race once a second. The same seeds kept over 90%. |
 | Three long seeds seemed to hang. | Judging millions of answers took longer than the watchdog allows a turn. | The checker shows its progress. |
 
 ## One test of overload
@@ -24,6 +25,7 @@ The old test wanted a queue to rise in four intervals of 50 ms, and had a second
 A queue counts only while it is served and its window has stopped growing, so neither a stall nor a slow network is taken for an overload.
 
 CoDel's rule, that a standing queue is an overloaded one, was argued and not built. It cannot tell a surge from a fixed number of callers, who would be refused although waiting costs them nothing.
+That danger is real. While thousands of plain connections begin, their queue grows as in a surge, and once refused they come straight back, so the refusals never end. So a queue that holds about one request for each connection may take 400 ms to serve, and not 80.
 A session still has [a test of its own](shared-connection-overload.md), since it knows nothing of windows and must be slower to refuse.
 
 ## The target on real machines
@@ -64,4 +66,4 @@ RESULTS
 - **Two nodes do the work of three.** After a pause or a death, the leaders go to the two other nodes of the copyset. At 70% of capacity those are saturated, and the backlog shrinks only when the leaders return.
 - **Stuttering and then delay.** A node stays slow for about 8 s after it has recovered, and only a minority of a copyset may be called slow. So a second node's delay is not acted on until the first is cleared. That accounts for the sequence that [was unexplained](pressure.md#wrong-guesses).
 - **Plain connections** wait in their node's rotation. With 4,096 of them and 70,000 answers a second, the mean wait is 58 ms by Little's law, so the p99 is above 100 ms.
-- **The count.** There are still 24 mechanisms that limit work. Seven constants went and thirteen came, which makes about 135. The worker's budget of steps, the shard's budget for a turn and its limit on large edits were not merged.
+- **The count.** There are still 24 mechanisms that limit work. Seven constants went and sixteen came, which makes about 140. The worker's budget of steps, the shard's budget for a turn and its limit on large edits were not merged.

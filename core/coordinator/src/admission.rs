@@ -142,6 +142,8 @@ pub struct Admission {
     classes: [TrafficClass; 3],
     /// The windows with which the first two of those classes begin.
     initial_windows: [usize; 2],
+    /// How many clients are connected to this worker.
+    pub connections: usize,
     /// Whether its neighbours find this node slow.
     is_slow: bool,
     /// Until when no request for a hot key is refused unheard, so that its guards can be tried.
@@ -164,6 +166,7 @@ impl Admission {
             queued: 0,
             classes: Default::default(),
             initial_windows: [tuning.initial_window, tuning.initial_window / 2],
+            connections: 0,
             is_slow: false,
             racing_until: Instant(0),
             tie_breaker: 0,
@@ -559,7 +562,9 @@ impl Admission {
         let ended: Vec<_> = self.pausing.extract_if(.., |(until, _)| *until <= now).collect();
         ended.into_iter().for_each(|(_, permit)| self.release(permit));
 
-        self.classes.iter_mut().for_each(|class| class.detector.advance(class.waiting, now));
+        self.classes
+            .iter_mut()
+            .for_each(|class| class.detector.advance(class.waiting, self.connections, now));
         let mut expired = Vec::new();
         for id in std::mem::take(&mut self.with_queues) {
             let Limiter { resource, queue, is_listed, .. } = &mut self.limiters[id.0 as usize];

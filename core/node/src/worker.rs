@@ -213,6 +213,12 @@ impl Worker {
         self.ctx.coordinator_host.coordinator.set_slow_threshold(threshold);
     }
 
+    /// Tells how many clients are connected to this worker. Calling it is optional, and lets a fixed
+    /// number of callers wait where they might otherwise be refused.
+    pub fn set_connections(&mut self, connections: usize) {
+        self.ctx.coordinator_host.coordinator.set_connections(connections);
+    }
+
     /// Whether it is worth asking [`Worker::refuses`] about new requests.
     pub fn is_shedding(&self) -> bool {
         self.ctx.coordinator_host.coordinator.is_shedding()

@@ -354,6 +354,10 @@ impl Clients {
         self.admit_large_requests(now);
     }
 
+    pub fn connection_count(&self) -> usize {
+        self.connections.len()
+    }
+
     /// Whether some connection has more to do without any further event.
     pub fn is_busy(&self) -> bool {
         !self.to_flush.is_empty() || self.may_have_calls()

@@ -74,6 +74,11 @@ impl Coordinator {
         self.admission.set_slow(is_slow);
     }
 
+    /// Tells how many clients are connected, so that a closed loop is not taken for an overload.
+    pub fn set_connections(&mut self, connections: usize) {
+        self.admission.connections = connections;
+    }
+
     /// Suits the windows with which traffic begins to a large cluster. Ordinary traffic is spread over
     /// its shards and has longer round trips, so its windows are multiplied by `cold`. Every coordinator's
     /// requests for a hot key meet on one shard, so their windows are divided by `hot`.

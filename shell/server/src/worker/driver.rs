@@ -187,6 +187,7 @@ impl Driver {
     /// Runs one turn. If requests are being refused, returns the time that went on writing to
     /// clients.
     fn turn(&mut self, now: Instant) -> Duration {
+        self.worker.set_connections(self.clients.connection_count());
         self.worker.set_slow_threshold(self.dispatcher.node.slow_log.threshold());
         // Take input. Peers go before clients, since their messages finish work that has begun.
         self.read_peers(now);
