@@ -23,6 +23,8 @@ mod record;
 mod scan;
 mod seek;
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
     Clock, Instant, Timestamp,
@@ -51,6 +53,19 @@ struct Settings {
     /// No page is in an earlier bucket. With `None`, there are no pages at all.
     first_bucket: Option<TimeBucket>,
     leases: Leases,
+    /// Only pages from before this wall time are past the retention period. See [`gc`].
+    retention_cutoff: UnixMillis,
+}
+
+impl Settings {
+    fn period(&self) -> Duration {
+        Duration::from_secs(self.retain_seconds.into())
+    }
+
+    /// The start of the retention period, by this leader's wall clock.
+    fn retained_since(&self, clock: &Clock) -> UnixMillis {
+        clock.wall().saturating_sub(self.period().as_millis() as UnixMillis)
+    }
 }
 
 pub struct History {
@@ -61,9 +76,9 @@ pub struct History {
 }
 
 impl History {
-    pub fn new(seed: u64) -> History {
-        let (settings, queries, gc) = Default::default();
-        History { settings, pages: Pages::new(seed), queries, gc }
+    pub fn new(seed: u64, now: Instant) -> History {
+        let (settings, queries) = Default::default();
+        History { settings, pages: Pages::new(seed), queries, gc: Gc::new(now) }
     }
 
     /// The new leader's commits must be above the timestamps that are no longer recorded.
@@ -93,12 +108,11 @@ impl History {
     fn status(&self, clock: &Clock) -> HistoryStatus {
         let Settings { retain_seconds, kept_after, complete_after, is_interrupted, .. } =
             self.settings;
-        let retained_since = clock.wall().saturating_sub(i64::from(retain_seconds) * 1000);
         HistoryStatus {
             retain_seconds,
             kept_after,
             complete_after: complete_after.max(kept_after),
-            complete_since: self.settings.complete_since.max(retained_since),
+            complete_since: self.settings.complete_since.max(self.settings.retained_since(clock)),
             is_interrupted,
             rebuilt_in: self.settings.rebuilt_in,
             clock: clock.reading(),
@@ -132,6 +146,7 @@ impl Leader {
             return;
         }
         (settings.retain_seconds, settings.set_by) = (seconds, request_id);
+        settings.retention_cutoff = settings.retained_since(clock);
         if std::mem::take(&mut settings.is_interrupted) {
             (settings.complete_after, settings.complete_since) = (clock.reading(), clock.wall());
         }

@@ -136,7 +136,7 @@ impl Leader {
             pinned_reads: PinnedReads::default(),
             restoration,
             receipt_gc: ReceiptGc::new(now),
-            history: History::new(seed),
+            history: History::new(seed, now),
             large_edits: Vec::new(),
             turn_budget: TurnBudget::default(),
             unlogged_intents: VecDeque::new(),

@@ -2,6 +2,10 @@
 //!
 //! The batch that deletes a page also logs that its records are no longer kept. So a consumer that
 //! has fallen behind gets an error, and never a gap.
+//!
+//! A node that starts with a fast wall clock has a fast hybrid clock too, so neither can be trusted
+//! to say that a page is old. The page must also be behind a logged **retention cutoff**, which
+//! follows the wall clock at a bounded speed and leaps only when an operator sets the period.
 
 use std::time::Duration;
 
@@ -9,13 +13,19 @@ use tallyport_model::{
     Clock, Instant, Threshold, Timestamp,
     codec::Malformed,
     coverage,
+    history::TimeBucket,
     rows::{Change, Row},
+    step::UnixMillis,
 };
 
-use super::pages::{self, Item, Loaded, PendingLoad};
+use super::{
+    History, Settings,
+    pages::{self, Item, Loaded, PendingLoad},
+};
 use crate::{
     Leader,
     ids::LoadFor,
+    outbox::Outbox,
     row_keys::{self, RowName},
 };
 
@@ -25,10 +35,17 @@ const PAGES: Threshold = Threshold::new(256, 4);
 const MAX_INTERVAL: Duration = Duration::from_secs(10);
 /// The interval while changes are recorded only for a backup.
 const LEASE_INTERVAL: Duration = Duration::from_secs(1);
+/// The retention cutoff moves at most this many times as fast as the monotonic clock.
+const MAX_SPEEDUP: u32 = 2;
+/// The most of the retention cutoff's progress that a change of leader can lose.
+const MAX_LOG_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct Gc {
     due: Instant,
+    /// When the retention cutoff was last raised, and when it was last logged.
+    raised: Instant,
+    logged: Instant,
     /// Just after the last page that this leader deleted, which the engine may still show.
     resume: RowName,
     /// The load in flight, and the timestamp up to which it will return every page.
@@ -36,12 +53,41 @@ pub struct Gc {
 }
 
 impl Gc {
+    pub fn new(now: Instant) -> Gc {
+        Gc { raised: now, logged: now, ..Gc::default() }
+    }
+
     pub fn deadline(&self) -> Option<Instant> {
         self.load.is_none().then_some(self.due)
     }
 
     pub fn expedite(&mut self) {
         self.due = Instant(0);
+    }
+}
+
+impl Settings {
+    /// Whether a page with this bucket and wall time is past the retention period.
+    fn has_outlived(&self, bucket: TimeBucket, time: UnixMillis, clock: &Clock) -> bool {
+        // A page that a fast clock dated far ahead would keep all later pages from being deleted.
+        let future = self.retention_cutoff.saturating_add(2 * self.period().as_millis() as i64);
+        !(self.retention_cutoff..future).contains(&time)
+            && bucket.end() + self.period() < clock.reading()
+    }
+}
+
+impl History {
+    fn raise_retention_cutoff(&mut self, clock: &Clock, outbox: &mut Outbox) {
+        let (now, is_on, settings) = (clock.now(), self.is_on(), &mut self.settings);
+        let elapsed = now - std::mem::replace(&mut self.gc.raised, now);
+        let reach = (elapsed * MAX_SPEEDUP).as_millis() as UnixMillis;
+        let cutoff = &settings.retention_cutoff;
+        settings.retention_cutoff =
+            settings.retained_since(clock).clamp(*cutoff, cutoff.saturating_add(reach));
+        if is_on && now - self.gc.logged >= MAX_LOG_INTERVAL.min(settings.period() / 4) {
+            self.gc.logged = now;
+            outbox.put(row_keys::HISTORY, settings);
+        }
     }
 }
 
@@ -70,14 +116,13 @@ impl Leader {
     ) -> Result<(), Malformed> {
         let (load, complete) = self.history.gc.load.take().expect("it asked for them");
         let Loaded { rows, rest } = load.finish(rows);
-        let period = Duration::from_secs(self.history.settings.retain_seconds.into());
+        self.history.raise_retention_cutoff(clock, &mut self.outbox);
+        let period = self.history.settings.period();
         self.history.gc.due = clock.now() + self.tuning.sweep;
         let (mut newest, mut has_young_page) = (None, false);
         for page in &rows {
             let (bucket, time) = row_keys::parse_history_page(&page.name)?;
-            // Either clock may jump ahead, so both must find the page old.
-            let is_old = time.saturating_add(period.as_millis() as i64) < clock.wall()
-                && bucket.end() + period < clock.reading();
+            let is_old = self.history.settings.has_outlived(bucket, time, clock);
             let is_given_up =
                 !self.history.is_recording() || bucket.end() <= self.history.settings.kept_after;
             let is_needed = !is_old || self.history.settings.leases.need(bucket.end());
@@ -86,7 +131,7 @@ impl Leader {
                 break;
             }
             self.delete_history_page(page)?;
-            newest = Some((bucket, time));
+            newest = Some((bucket, time.min(clock.wall())));
         }
         if let Some((bucket, time)) = newest {
             self.history.settings.first_bucket = Some(bucket);

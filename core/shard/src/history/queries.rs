@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use slab::Slab;
 use tallyport_model::{
-    Clock, Instant, Timestamp,
+    Clock, Instant, Threshold, Timestamp,
     codec::Malformed,
     control::ControlResponse,
     coverage,
@@ -24,6 +24,8 @@ use crate::{Leader, context::Caller, ids::LoadFor};
 
 /// Further queries are dropped, and their coordinators ask again.
 const MAX_QUERIES: usize = 256;
+/// Further queries wait in order. One page of records can take megabytes, and each query loads its own.
+const MAX_RUNNING: Threshold = Threshold::new(4, 2);
 /// How often a query that cannot start looks again, and for how long.
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_WAIT: Duration = Duration::from_secs(2);
@@ -35,7 +37,7 @@ pub struct Queries {
     running: Slab<Running>,
 }
 
-/// A query that must not miss the commits of some intents, and waits for those to end.
+/// A query that waits for its turn, and for the end of the intents whose commits it must not miss.
 struct Waiting {
     caller: Caller,
     query: ShardQuery,
@@ -126,7 +128,8 @@ impl Leader {
 
     fn start_query(&mut self, mut waiting: Waiting, clock: &Clock) {
         waiting.intents.retain(|attempt| self.intents.contains_key(attempt));
-        if !waiting.intents.is_empty() || !self.has_stored_inherited() {
+        let is_busy = self.history.queries.running.len() >= MAX_RUNNING.get();
+        if is_busy || !waiting.intents.is_empty() || !self.has_stored_inherited() {
             coverage::reached("history: a query waits");
             self.history.queries.next_poll = clock.now() + POLL_INTERVAL;
             return self.history.queries.waiting.push(waiting);
@@ -181,7 +184,11 @@ impl Leader {
             Reader::Seek(seek) => seek.advance(loaded)?,
             Reader::Key(walk) => walk.advance(loaded)?,
         };
-        self.load_or_answer(caller, reader, range, clock)
+        self.load_or_answer(caller, reader, range, clock)?;
+        if self.history.queries.running.len() < MAX_RUNNING.get() {
+            self.resume_history_queries(clock);
+        }
+        Ok(())
     }
 
     fn load_or_answer(

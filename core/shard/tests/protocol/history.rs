@@ -1,6 +1,9 @@
 //! The change feed and a key's history, in the races that could tear a transaction or skip one.
 
+use std::time::Duration;
+
 use tallyport_model::{
+    Timestamp,
     history::{Cursor, HistoryAnswer, HistoryRequest, KeyQuery, Partition, Start, Transaction},
     request::{Answer, Request, Ticket},
 };
@@ -154,6 +157,50 @@ fn a_cursor_is_refused_after_history_was_off_or_has_been_deleted() {
         assert_eq!(ask(&mut harness, request), HistoryAnswer::TooOld);
         end_history(harness);
     }
+}
+
+/// Moves both of a shard's clocks, as a restart with a wrong wall clock does.
+fn restart_clock_at(harness: &mut Harness, name: char, wall: Duration) {
+    let clock = &mut harness.shard(name).clock;
+    clock.set_wall(clock.now(), Timestamp(0) + wall);
+    clock.observe(Timestamp(0) + wall);
+}
+
+#[test]
+fn a_leader_whose_clocks_are_far_ahead_deletes_no_history_early() {
+    let mut harness = with_history();
+    assert_eq!(harness.run(TRANSFER), "ok");
+    restart_clock_at(&mut harness, 'b', Duration::from_secs(40 * 3600));
+    harness.pass(11_000);
+    assert_eq!(read_on(&mut harness, &mut None), ["ab"]);
+    end_history(harness);
+}
+
+#[test]
+fn a_page_that_is_dated_far_ahead_does_not_outlive_the_retention_period() {
+    let mut harness = Harness::new();
+    ask(&mut harness, HistoryRequest::Configure(1));
+    restart_clock_at(&mut harness, 'b', Duration::from_secs(40 * 3600));
+    assert_eq!(harness.run("SET b 1"), "ok");
+    restart_clock_at(&mut harness, 'b', Duration::from_secs(1));
+    harness.pass(3000);
+    assert!(listed(ask(&mut harness, key_request("b"))).is_empty());
+    end_history(harness);
+}
+
+#[test]
+fn a_shard_loads_pages_for_only_a_few_queries_at_once() {
+    let mut harness = with_history();
+    assert_eq!(harness.run("SET b 1"), "ok");
+    harness.shard('b').stalls.loads = true;
+    let tickets: Vec<_> = (0..20).map(|_| send(&mut harness, key_request("b"))).collect();
+    harness.pass(50);
+    assert!(harness.shard('b').loads.len() <= 5);
+    harness.shard('b').stalls.loads = false;
+    for ticket in tickets {
+        assert_eq!(listed(wait(&mut harness, ticket)), ["b"]);
+    }
+    end_history(harness);
 }
 
 #[test]
