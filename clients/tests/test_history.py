@@ -82,3 +82,14 @@ def test_undo_takes_back_an_item_only_while_it_is_where_the_exploit_left_it(own_
     redis = own_cluster.redis
     assert [redis.hgetall(f"inv:{name}") for name in ("ann", "eve", "bob")] == [{"sword": "+3"}, {}, {"bow": "+1"}]
     assert redis.get("note") == "old"
+
+
+def test_undo_does_not_make_an_expiring_string_last_for_ever(own_cluster):
+    redis, host = own_cluster.redis, own_cluster.hosts[0]
+    Client([host]).insist("HISTORY", "ENABLE", 3600)
+    redis.set("boost", 1, ex=1000)
+    redis.set("boost", 99, keepttl=True)
+    line = subprocess.check_output([BINARY, "history", "key", "boost", "--host", host, "--json", "--limit", "1"], text=True)
+    report = subprocess.run([sys.executable, EXAMPLES / "undo.py", host], input=line, text=True, capture_output=True)
+    assert "CANNOT be reversed: it changed a string that expires" in report.stdout
+    assert redis.ttl("boost") > 0

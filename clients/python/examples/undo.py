@@ -45,10 +45,23 @@ def reversed_clauses(change):
     return [(f"{prefix}IF", *place, *guard), write]
 
 
+def marker_of(original):
+    """A cursor's first 32 digits name its transaction even in a cluster that was moved or copied."""
+    return MARKER + original["cursor"][:32]
+
+
+def check_expiries(client, original):
+    """A TXN's SET removes an expiry time, so putting back a string could make it last for ever."""
+    for change in original["changes"]:
+        is_overwrite = "field" not in change and None not in (change.get("before"), change.get("after"))
+        if is_overwrite and client.insist("PTTL", decode(change["key"])) >= 0:
+            raise Irreversible("it changed a string that expires")
+
+
 def reversal(original):
     if "expiries" in original or original.get("redacted"):
         raise Irreversible("it changed an expiry time, or keys that are not shown")
-    marker = MARKER + original["cursor"]
+    marker = marker_of(original)
     clauses = [("IF", marker, "ABSENT"), ("SET", marker, json.dumps(original["id"]))]
     for change in reversed(original["changes"]):
         clauses += reversed_clauses(change)
@@ -59,16 +72,16 @@ def reversal(original):
 
 def undo(client, original):
     """Returns whether the transaction is now reversed, and a few words about it."""
+    if client.insist("EXISTS", marker_of(original)):
+        return True, "was already reversed"
     try:
         transaction = reversal(original)
+        check_expiries(client, original)
     except Irreversible as reason:
         return False, str(reason)
     outcome = client.run(transaction)
     if outcome.committed:
         return True, "reversed"
-    # Any clause at fault may be blamed, so the marker is read.
-    if client.insist("EXISTS", MARKER + original["cursor"]):
-        return True, "was already reversed"
     clause = transaction.clauses[outcome.clause - 1] if outcome.clause else ()
     return False, f"{outcome.reason} at {' '.join(map(str, clause))}"
 

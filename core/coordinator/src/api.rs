@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Address, GroupId, NodeId, Pressure,
+    Address, ClusterId, GroupId, NodeId, Pressure,
     event::Event,
     protocol::ToShard,
     request::{Answer, Ticket},
@@ -18,6 +18,10 @@ pub trait Directory: Send + Sync {
     fn shards(&self) -> u16;
     /// The nodes that hold the shard, the likeliest leader first.
     fn replicas(&self, shard: GroupId) -> Vec<NodeId>;
+    /// The cluster's ID, which is part of each cursor of the change feed.
+    fn cluster(&self) -> ClusterId {
+        ClusterId(0)
+    }
     /// How many nodes the cluster has. It only decides whom a read asks.
     fn nodes(&self) -> usize {
         1

@@ -11,7 +11,9 @@ mod followers;
 
 use std::{sync::Arc, time::Duration};
 
-use tallyport_model::{Address, Endpoint, GroupId, Instant, NodeId, coverage, protocol::ToShard};
+use tallyport_model::{
+    Address, ClusterId, Endpoint, GroupId, Instant, NodeId, coverage, protocol::ToShard,
+};
 
 use self::followers::Followers;
 use crate::{Directory, Effect, Tuning};
@@ -73,6 +75,10 @@ pub struct Sent {
 }
 
 impl Routes {
+    pub fn cluster(&self) -> ClusterId {
+        self.directory.as_ref().expect("no task starts without a map").cluster()
+    }
+
     pub fn set_directory(&mut self, directory: Arc<dyn Directory>) {
         self.routes.resize(directory.shards().into(), Route::default());
         self.routes.iter_mut().for_each(|route| route.followers.forget_order());

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use tallyport_coordinator::{self as coordinator, Coordinator, Directory};
 use tallyport_model::{
-    Address, Endpoint, GroupId, Instant, Message, NodeId, Pressure, Slot,
+    Address, ClusterId, Endpoint, GroupId, Instant, Message, NodeId, Pressure, Slot,
     placement::ShardMap,
     protocol::{ToCoordinator, ToShard},
     request::Ticket,
@@ -41,6 +41,10 @@ impl Directory for Routes {
 
     fn replicas(&self, group: GroupId) -> Vec<NodeId> {
         self.map.nodes_of(group)
+    }
+
+    fn cluster(&self) -> ClusterId {
+        self.map.cluster
     }
 
     fn nodes(&self) -> usize {

@@ -164,7 +164,8 @@ impl Broadcast {
                 return Progress::Done(Answer::Control(responses.map(|(_, it)| it).collect()));
             }
             Purpose::History(task, queries) => {
-                match task.advance(responses.map(|(_, response)| response), clock) {
+                let responses = responses.map(|(_, response)| response);
+                match task.advance(responses, context.routes.cluster(), clock) {
                     Next::Answer(answer) => return Progress::Done(Answer::History(answer.into())),
                     Next::Ask(next) => *queries = next,
                 }

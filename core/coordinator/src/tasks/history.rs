@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyport_model::{
-    Clock, GroupId, Slot, Threshold, Timestamp,
+    Clock, ClusterId, GroupId, Slot, Threshold, Timestamp,
     control::ControlResponse,
     coverage,
     history::{
@@ -88,6 +88,7 @@ impl HistoryTask {
     pub fn advance(
         &mut self,
         responses: impl Iterator<Item = ControlResponse>,
+        cluster: ClusterId,
         clock: &mut Clock,
     ) -> Next {
         let report = |response| match response {
@@ -110,11 +111,13 @@ impl HistoryTask {
             Round::Seek(..) | Round::Scan(..) if status.is_interrupted => {
                 Next::Answer(HistoryAnswer::Interrupted)
             }
-            Round::Seek(start, partition) => match first_cursor(start, status, results) {
+            Round::Seek(start, partition) => match first_cursor(start, cluster, status, results) {
                 Some(cursor) => Next::Ask(self.scan(cursor, partition, start)),
                 None => Next::Answer(HistoryAnswer::TooOld),
             },
-            Round::Scan(cursor, ..) if cursor.after.at > status.clock => {
+            Round::Scan(cursor, ..)
+                if cursor.cluster != cluster || cursor.after.at > status.clock =>
+            {
                 Next::Answer(HistoryAnswer::Foreign)
             }
             Round::Scan(cursor, ..) if cursor.after >= Position::end_of(status.complete_after) => {
@@ -125,11 +128,11 @@ impl HistoryTask {
             Round::Scan(_, partition, start) => Next::Ask(self.seek(start, partition)),
             Round::Walk(query) => {
                 let gather = Gather::new(&query, results, self.shards);
-                self.gather(Box::new(gather))
+                self.gather(Box::new(gather), cluster)
             }
             Round::Gather(mut gather) => {
                 gather.receive(results, status.kept_after, self.shards);
-                self.gather(gather)
+                self.gather(gather, cluster)
             }
         }
     }
@@ -156,10 +159,10 @@ impl HistoryTask {
         self.ask_all(Round::Scan(cursor, partition, start), query)
     }
 
-    fn gather(&mut self, gather: Box<Gather>) -> Next {
+    fn gather(&mut self, gather: Box<Gather>, cluster: ClusterId) -> Next {
         let queries = gather.queries();
         if queries.is_empty() {
-            return Next::Answer(gather.finish());
+            return Next::Answer(gather.finish(cluster));
         }
         self.round = Round::Gather(gather);
         Next::Ask(queries)
@@ -182,6 +185,7 @@ fn combine(a: HistoryStatus, b: HistoryStatus) -> HistoryStatus {
 /// The cursor for a start, unless history does not go back that far.
 fn first_cursor(
     start: Start,
+    cluster: ClusterId,
     status: HistoryStatus,
     results: impl Iterator<Item = QueryResult>,
 ) -> Option<Cursor> {
@@ -195,7 +199,7 @@ fn first_cursor(
             (results.map(start).min()?, Some(time))
         }
     };
-    Some(Cursor { after: Position::end_of(at.max(status.complete_after)), not_before })
+    Some(Cursor { after: Position::end_of(at.max(status.complete_after)), cluster, not_before })
 }
 
 /// Merges the shards' records, as far as all of the shards have given theirs.
@@ -216,7 +220,7 @@ fn feed_page(
         transactions.drain(..transactions.iter().take_while(|it| it.time < time).count());
     }
     let not_before = cursor.not_before.filter(|_| transactions.is_empty());
-    let next = Cursor { after: end.max(cursor.after), not_before };
+    let next = Cursor { after: end.max(cursor.after), not_before, ..cursor };
     FeedPage { transactions, next, head: Position::end_of(clock) }
 }
 
@@ -297,9 +301,9 @@ impl Gather {
         self.parts.retain(|part| part.position > dropped);
     }
 
-    fn finish(mut self) -> HistoryAnswer {
+    fn finish(mut self, cluster: ClusterId) -> HistoryAnswer {
         let mut transactions = history::merge(self.parts);
         transactions.reverse();
-        HistoryAnswer::Key(transactions, self.cursors.pop().filter(|_| self.has_more))
+        HistoryAnswer::Key(transactions, self.cursors.pop().filter(|_| self.has_more), cluster)
     }
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Timestamp, protocol::Attempt, step::UnixMillis};
+use crate::{ClusterId, Timestamp, protocol::Attempt, step::UnixMillis};
 
 /// A bucket is 2^22 nanoseconds, or about 4 ms.
 const BUCKET_BITS: u32 = 22;
@@ -96,27 +96,31 @@ impl Partition {
 pub struct Cursor {
     /// Everything up to this position has been delivered.
     pub after: Position,
+    /// Whose feed it is in. A copy of a cluster has its own ID, since it may lack what a consumer saw.
+    pub cluster: ClusterId,
     /// For a consumer that asked to start at a wall time, and has had no transaction yet: that time.
     pub not_before: Option<UnixMillis>,
 }
 
-impl From<Position> for Cursor {
-    fn from(after: Position) -> Cursor {
-        Cursor { after, not_before: None }
-    }
-}
-
 impl Cursor {
+    /// The cursor just after this position in a cluster's feed.
+    pub fn new(cluster: ClusterId, after: Position) -> Cursor {
+        Cursor { after, cluster, not_before: None }
+    }
+
     /// The cursor as clients see it.
     pub fn to_text(self) -> String {
         let Position { at, tag } = self.after;
-        to_text([at.0, tag].into_iter().chain(self.not_before.map(|time| time as u64)))
+        let not_before = self.not_before.map(|time| time as u64);
+        to_text([at.0, tag, self.cluster.0].into_iter().chain(not_before))
     }
 
     /// Reads a cursor, unless it is damaged or is something else.
     pub fn parse(text: &[u8]) -> Option<Cursor> {
         let (after, rest) = parse(text)?;
-        (rest.len() <= 1).then(|| Cursor { after, not_before: rest.first().map(|&it| it as i64) })
+        let (&cluster, rest) = rest.split_first().filter(|(_, rest)| rest.len() <= 1)?;
+        let not_before = rest.first().map(|&it| it as i64);
+        Some(Cursor { after, cluster: ClusterId(cluster), not_before })
     }
 }
 
@@ -168,7 +172,7 @@ mod tests {
 
     #[test]
     fn a_cursor_with_any_digit_changed_or_missing_is_refused() {
-        let cursor = Cursor::from(Position { at: Timestamp(1 << 60), tag: 7 });
+        let cursor = Cursor::new(ClusterId(9), Position { at: Timestamp(1 << 60), tag: 7 });
         let text = cursor.to_text().into_bytes();
         assert_eq!(Cursor::parse(&text), Some(cursor));
         for place in 0..text.len() {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{ChangeRecord, Cursor, KeyCursor, Partition, Position, Transaction};
-use crate::{Blob, Slot, Timestamp, backup::ExcludedShards, step::UnixMillis};
+use crate::{Blob, ClusterId, Slot, Timestamp, backup::ExcludedShards, step::UnixMillis};
 
 /// A client's request to a coordinator.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -50,12 +50,13 @@ pub enum HistoryAnswer {
     /// A page of the feed.
     Changes(FeedPage),
     /// A page of a key's history, and where the next one begins unless this is the last.
-    Key(Vec<Transaction>, Option<KeyCursor>),
+    /// The cluster is for the cursors of its transactions.
+    Key(Vec<Transaction>, Option<KeyCursor>, ClusterId),
     /// History is off, on some shard at least.
     Off,
     /// Some transactions after the start are no longer kept, or never were.
     TooOld,
-    /// The cursor is ahead of every clock, so it comes from another cluster.
+    /// The cursor comes from another cluster, or is ahead of every clock.
     Foreign,
     /// A shard was rebuilt and may have lost transactions. History must be enabled again.
     Interrupted,

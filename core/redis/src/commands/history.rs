@@ -3,6 +3,7 @@
 pub mod json;
 
 use tallyport_model::{
+    ClusterId,
     history::{
         Cursor, FeedPage, HistoryAnswer, HistoryRequest, HistoryStatus, KeyCursor, KeyQuery,
         Partition, Start, Transaction,
@@ -130,13 +131,13 @@ pub fn reply(client: &mut Client, period: Option<u32>, answer: Answer) -> Result
         (HistoryAnswer::Changes(FeedPage { transactions, next, head }), _) => {
             client.replies.array(3);
             client.replies.bulk(next.to_text());
-            reply_with_transactions(client, &transactions);
-            client.replies.bulk(Cursor::from(head).to_text());
+            reply_with_transactions(client, &transactions, next.cluster);
+            client.replies.bulk(Cursor::new(next.cluster, head).to_text());
         }
-        (HistoryAnswer::Key(transactions, next), _) => {
+        (HistoryAnswer::Key(transactions, next, cluster), _) => {
             client.replies.array(2);
             client.replies.bulk_or_nil(next.map(|next| next.to_text()));
-            reply_with_transactions(client, &transactions);
+            reply_with_transactions(client, &transactions, cluster);
         }
     }
     Ok(())
@@ -155,9 +156,10 @@ fn reply_with_status(client: &mut Client, status: HistoryStatus) {
     client.replies.bulk_or_nil((state == "on").then(|| json::time(status.complete_since)));
 }
 
-fn reply_with_transactions(client: &mut Client, transactions: &[Transaction]) {
+fn reply_with_transactions(client: &mut Client, transactions: &[Transaction], cluster: ClusterId) {
     let may_read = |key: &[u8]| client.access.may_read(key);
-    let lines: Vec<_> = transactions.iter().filter_map(|it| json::line(it, may_read)).collect();
+    let lines: Vec<_> =
+        transactions.iter().filter_map(|it| json::line(it, cluster, may_read)).collect();
     // A buffer that grew by doubling could be too large for the node to keep the connection open.
     client.replies.reserve(lines.iter().map(|line| line.len() + 16).sum::<usize>() + 128);
     client.replies.array(lines.len());

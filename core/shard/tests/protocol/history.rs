@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Timestamp,
+    ClusterId, Timestamp,
     history::{Cursor, HistoryAnswer, HistoryRequest, KeyQuery, Partition, Start, Transaction},
     request::{Answer, Request, Ticket},
 };
@@ -70,7 +70,7 @@ fn key_request(name: &str) -> HistoryRequest {
 }
 
 fn listed(answer: HistoryAnswer) -> Vec<String> {
-    let HistoryAnswer::Key(transactions, None) = answer else { panic!("history is {answer:?}") };
+    let HistoryAnswer::Key(transactions, None, _) = answer else { panic!("history is {answer:?}") };
     describe(&transactions)
 }
 
@@ -157,6 +157,16 @@ fn a_cursor_is_refused_after_history_was_off_or_has_been_deleted() {
         assert_eq!(ask(&mut harness, request), HistoryAnswer::TooOld);
         end_history(harness);
     }
+}
+
+#[test]
+fn a_cursor_from_another_cluster_is_refused_although_its_position_is_in_this_feed() {
+    let (mut harness, mut cursor) = (with_history(), None);
+    read_on(&mut harness, &mut cursor);
+    let start = Start::After(Cursor { cluster: ClusterId(7), ..cursor.unwrap() });
+    let answer = ask(&mut harness, HistoryRequest::Changes(start, Partition::WHOLE));
+    assert_eq!(answer, HistoryAnswer::Foreign);
+    end_history(harness);
 }
 
 /// Moves both of a shard's clocks, as a restart with a wrong wall clock does.

@@ -170,11 +170,11 @@ pub fn history(node_handle: &NodeHandle, query: &str) -> Result<Reply, Reply> {
         ConsoleResponse::Answer(Answer::History(answer)) => *answer,
         _ => return Err(Reply::text(503, "a shard that holds this history cannot answer now\n")),
     };
-    let HistoryAnswer::Key(transactions, next) = answer else {
+    let HistoryAnswer::Key(transactions, next, cluster) = answer else {
         return Err(Reply::text(409, "history is off; see `tallyport history enable`\n"));
     };
     let lines: Vec<_> =
-        transactions.iter().filter_map(|it| transaction_json(it, |_| true)).collect();
+        transactions.iter().filter_map(|it| transaction_json(it, cluster, |_| true)).collect();
     let (lines, next) = (text(&lines.join(&b',')), json!(next.map(|next| next.to_text())));
     Ok(Reply::found(JSON, format!(r#"{{"transactions":[{lines}],"next":{next}}}"#)))
 }

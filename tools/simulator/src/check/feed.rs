@@ -94,7 +94,7 @@ impl<'a> FeedCheck<'a> {
             (HistoryRequest::Changes(start, partition), HistoryAnswer::Changes(page)) => {
                 self.check_page(call.sent, *start, *partition, page, is_intact)
             }
-            (HistoryRequest::Key(query), HistoryAnswer::Key(transactions, next)) => {
+            (HistoryRequest::Key(query), HistoryAnswer::Key(transactions, next, _)) => {
                 self.check_key(call.sent, query, transactions, next.as_ref(), is_intact)
             }
             (HistoryRequest::Configure(_), HistoryAnswer::Status(_))

@@ -4,6 +4,7 @@
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use tallyport_model::{
+    ClusterId,
     history::{Change, Cursor, Edit, OldValue, Target, Transaction},
     step::UnixMillis,
 };
@@ -12,7 +13,11 @@ use tallyport_model::{
 const LONG_BYTES: usize = 1024;
 
 /// As JSON, the part of a transaction that a user may see, if there is any.
-pub fn line(transaction: &Transaction, may_read: impl Fn(&[u8]) -> bool) -> Option<Vec<u8>> {
+pub fn line(
+    transaction: &Transaction,
+    cluster: ClusterId,
+    may_read: impl Fn(&[u8]) -> bool,
+) -> Option<Vec<u8>> {
     let id = transaction.receipt.as_ref().map(|(id, _)| &**id);
     let mut keys: Vec<_> = transaction.keys.iter().filter(|it| may_read(&it.key)).collect();
     // A line is then the same whichever of its shards was asked first.
@@ -23,7 +28,7 @@ pub fn line(transaction: &Transaction, may_read: impl Fn(&[u8]) -> bool) -> Opti
     let mut json = Json(Vec::with_capacity(512));
     json.raw(r#"{"id":"#).text(id);
     json.raw(r#","time":""#).raw(&time(transaction.time));
-    json.raw(r#"","cursor":""#).raw(&Cursor::from(transaction.position).to_text());
+    json.raw(r#"","cursor":""#).raw(&Cursor::new(cluster, transaction.position).to_text());
     json.raw(r#"","changes":["#);
     for key in &keys {
         key.changes.iter().for_each(|change| json.change(&key.key, change));
