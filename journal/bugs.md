@@ -887,3 +887,24 @@ None of these could be caused by a client. The tests are `tools/simulator/tests/
 - **Cause.** A checkpoint's time is the lowest of the leaders' wall clocks, and the manifest kept only the latest.
 - **Fix.** A checkpoint's time is never before that of the one that it follows.
 - **Test.** `a_clock_that_goes_back_leaves_the_period_that_a_backup_covers`.
+
+## A backup and a feed went on in a copy of their cluster
+
+- **Symptom.** Every node was restored from an older snapshot of its volume, while `backup --follow` waited out the outage. It then went on, and its restore had one sword twice. A consumer went on without an error too.
+- **Cause.** The copy had a new ID, but the command compared IDs only as it started, and a cursor did not name its cluster.
+- **Fix.** Every request of a backup or a restore names its cluster, and so does every cursor of the feed.
+- **Test.** The shard's `a_cluster_does_not_serve_the_backup_of_another` and `a_cursor_from_another_cluster_is_refused_although_its_position_is_in_this_feed`.
+
+## A node that started with a fast clock erased history
+
+- **Symptom.** One node restarted with its clock 40 days ahead, and all of a 30-day history was deleted.
+- **Cause.** A page was deleted once both the wall clock and the hybrid clock found it old. But the hybrid clock starts from the wall clock.
+- **Fix.** A page must also be behind a logged cutoff, which moves at no more than twice the speed of real time, as that of outcomes does.
+- **Test.** The shard's `a_leader_whose_clocks_are_far_ahead_deletes_no_history_early`.
+
+## Many readers of one large transaction stopped the shards
+
+- **Symptom.** Two hundred clients asked for the history of one 7 MB transaction. Nodes with `--memory 512MiB` grew to 2.5 GB, there were 8 to 22 elections, and trades stopped.
+- **Cause.** A shard ran up to 256 queries at once, and each loaded its own copy of the page.
+- **Fix.** A shard runs four at once, and the rest wait in order. That alone gave 282 MB at most and no election. Coordinators now also take turns among their own consumers, but a shard may be asked by any number of coordinators.
+- **Test.** The shard's `a_shard_loads_pages_for_only_a_few_queries_at_once`.

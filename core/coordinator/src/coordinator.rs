@@ -138,6 +138,12 @@ impl Coordinator {
         if self.context.routes.shards() == 0 {
             return self.context.answer(ticket, Answer::Unavailable);
         }
+        if let Request::ForCluster(cluster, inner) = request {
+            if cluster != self.context.routes.cluster() {
+                return self.context.answer(ticket, Answer::Control(Vec::new()));
+            }
+            request = *inner;
+        }
         if let Request::Outages = request {
             return self.context.answer(ticket, Answer::Outages(self.outages(clock.now())));
         }

@@ -81,7 +81,10 @@ impl Task {
             Request::History(request) => {
                 Task::Broadcast(Broadcast::history(*request, shards).into())
             }
-            Request::Unpin(_) | Request::Outages | Request::Continuation { .. } => {
+            Request::Unpin(_)
+            | Request::Outages
+            | Request::ForCluster(..)
+            | Request::Continuation { .. } => {
                 unreachable!("the coordinator answers these without a task")
             }
         }

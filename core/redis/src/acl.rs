@@ -193,7 +193,9 @@ impl Access {
                 _ if reaches_all(&login.user, Right::Read) => Ok(()),
                 _ => Err(login.lacks("read the changes to all keys")),
             },
-            Request::Continuation { request, .. } => self.examine_request(login, request),
+            Request::Continuation { request, .. } | Request::ForCluster(_, request) => {
+                self.examine_request(login, request)
+            }
             Request::Outcome { id } => login.may_settle(id),
             Request::Peek { id } => login.may(Right::Read, id),
         }

@@ -106,6 +106,7 @@ impl Harness {
             | Request::ReadPinned(..)
             | Request::KeyScanPinned(..)
             | Request::History(_)
+            | Request::ForCluster(..)
             | Request::Control { .. } => Answer::Unavailable,
             Request::Outages => return Answer::Unavailable,
             Request::Peek { .. } => Answer::NoOutcome,

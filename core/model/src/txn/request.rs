@@ -4,7 +4,7 @@ pub use crate::txn::receipt::{
     IdempotencyKey, MAX_RECEIPT_BYTES, Outcome, Receipt, max_reply_bytes,
 };
 use crate::{
-    Blob, GroupId, Instant, Slot, Timestamp,
+    Blob, ClusterId, GroupId, Instant, Slot, Timestamp,
     control::{ControlRequest, ControlResponse, Pin},
     history::{HistoryAnswer, HistoryRequest},
     key_scan::{KeyScan, Scope},
@@ -62,6 +62,9 @@ pub enum Request {
         /// What to ask.
         control: ControlRequest,
     },
+    /// A request that only this cluster may serve. Any other answers [`Answer::Control`] with no
+    /// responses. A backup outlasts its connections, and another cluster may take over their address.
+    ForCluster(ClusterId, Box<Request>),
     /// A request about the change feed, a key's history or their settings.
     History(Box<HistoryRequest>),
     /// A read that fails if it is large, because it can then be made in another way. Several merged

@@ -1,7 +1,7 @@
 //! Pinned snapshots, and the operator's commands for backups and for old outcomes.
 
 use tallyport_model::{
-    codec,
+    ClusterId, codec,
     control::{ControlRequest, ControlResponse, Retention},
     request::{Answer, Request},
 };
@@ -20,8 +20,10 @@ pub const COMMANDS: &[Command] = &[
         .doc("(BEGIN | END)", "Pins one moment, which this connection's reads then see."),
     Command::new("retention", -1, Keys::None, Alone(retention))
         .doc("[seconds]", "Returns or sets how long outcomes are kept. 0 means for ever."),
-    Command::new("archive", -2, Keys::None, Alone(archive))
-        .doc("part...", "Carries the orders of tallyport backup and tallyport restore."),
+    Command::new("archive", -2, Keys::None, Alone(archive)).doc(
+        "[CLUSTER id] part...",
+        "Carries the orders of tallyport backup and tallyport restore.",
+    ),
 ];
 
 const NO_PIN: &str = "ERR no snapshot has begun on this connection";
@@ -92,11 +94,23 @@ pub fn reply_to_retention(client: &mut Client, set: Option<u32>, answer: Answer)
 }
 
 /// An order may be longer than one argument can be, so it comes in parts.
-fn archive(client: &mut Client, parts: Arguments) -> Result {
+fn archive(client: &mut Client, arguments: Arguments) -> Result {
+    let is_bound = arguments.len() > 2 && is(&arguments[0], "cluster");
+    let cluster = is_bound.then(|| parse_cluster(&arguments[1])).transpose()?;
+    let parts = arguments.skip(if is_bound { 2 } else { 0 });
     let encoded = parts.iter().collect::<Vec<_>>().concat();
     let (shard, control) = codec::decode(&encoded)
         .map_err(|_| "ERR malformed order; use the release that this node runs")?;
-    client.request(Request::Control { shard, control }, Awaited::Archive)
+    let mut request = Request::Control { shard, control };
+    if let Some(cluster) = cluster {
+        request = Request::ForCluster(cluster, Box::new(request));
+    }
+    client.request(request, Awaited::Archive)
+}
+
+fn parse_cluster(text: &[u8]) -> Result<ClusterId> {
+    let id = str::from_utf8(text).ok().and_then(|text| u64::from_str_radix(text, 16).ok());
+    Ok(ClusterId(id.ok_or("ERR invalid cluster ID")?))
 }
 
 pub fn reply_to_archive(client: &mut Client, answer: Answer) -> Result {

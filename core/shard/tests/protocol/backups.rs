@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Blob, GroupId, Timestamp,
+    Blob, ClusterId, GroupId, Timestamp,
     backup::{ExcludedShards, Export, Lease, LogGap, RollForward, ShardCopy, changes_request},
     control::{Content, ControlRequest, ControlResponse, Page},
     history::{Position, Transaction},
@@ -173,4 +173,17 @@ fn the_snapshots_of_clients_cannot_block_a_backup() {
     assert_eq!(harness.run("PIN"), "Overloaded");
     Backup::begin(&mut harness).copy_page(&mut harness);
     harness.kill_coordinator();
+}
+
+#[test]
+fn a_cluster_does_not_serve_the_backup_of_another() {
+    let mut harness = Harness::new();
+    let lease = Lease { backup: 1, keep_after: Timestamp(0), seconds: 1 };
+    for (cluster, count) in [(7, 0), (0, 1)] {
+        let request = Box::new(request(ControlRequest::Lease(lease)));
+        let ticket = harness.submit(Request::ForCluster(ClusterId(cluster), request));
+        let answer = harness.wait_for_answer(ticket);
+        assert!(matches!(answer, Answer::Control(responses) if responses.len() == count));
+    }
+    harness.pass(3000);
 }

@@ -203,7 +203,11 @@ fn a_shard_loads_pages_for_only_a_few_queries_at_once() {
     let mut harness = with_history();
     assert_eq!(harness.run("SET b 1"), "ok");
     harness.shard('b').stalls.loads = true;
-    let tickets: Vec<_> = (0..20).map(|_| send(&mut harness, key_request("b"))).collect();
+    let ask_through_new_coordinator = |_| {
+        harness.use_coordinator_ahead_by(0);
+        send(&mut harness, key_request("b"))
+    };
+    let tickets: Vec<_> = (0..20).map(ask_through_new_coordinator).collect();
     harness.pass(50);
     assert!(harness.shard('b').loads.len() <= 5);
     harness.shard('b').stalls.loads = false;

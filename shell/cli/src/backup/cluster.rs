@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use tallyport_client::{Client, Credentials, Error, redis};
 use tallyport_model::{
     GroupId, codec,
@@ -25,6 +25,8 @@ const RETRY_PERIOD: Duration = Duration::from_secs(2);
 const FALLBACK_HOSTS: usize = 4;
 
 pub struct Cluster {
+    /// Every request names it, since another cluster may come to answer at the same addresses.
+    id: Option<String>,
     hosts: Vec<String>,
     credentials: Credentials,
     idle_clients: Mutex<Vec<Client>>,
@@ -40,19 +42,22 @@ pub struct Cluster {
 pub struct Stopped;
 
 impl Cluster {
-    pub fn new(host: &Host) -> Result<Cluster> {
-        Ok(Cluster {
+    pub fn new(host: &Host, status: &Status) -> Result<Cluster> {
+        let mut cluster = Cluster {
+            id: status.cluster.clone(),
             hosts: vec![host.host.clone()],
             credentials: host.credentials.load()?,
             idle_clients: Mutex::default(),
             waits_for_ever: false,
             stop_at: OnceLock::new(),
-        })
+        };
+        cluster.add_fallback_hosts(status);
+        Ok(cluster)
     }
 
     /// Adds a few more nodes to send requests through. From here, an address that a node advertises
     /// may lead nowhere or to another cluster, so each is asked which cluster it is in.
-    pub fn add_fallback_hosts(&mut self, status: &Status) {
+    fn add_fallback_hosts(&mut self, status: &Status) {
         let others = status.nodes.iter().filter(|node| node.up && node.addr != self.hosts[0]);
         let verify = |host: &String| {
             let client = Client::new([host]).with_credentials(self.credentials.clone());
@@ -80,7 +85,7 @@ impl Cluster {
 
     /// Sends a request to one shard at most once, and ignores the result.
     pub fn notify(&self, shard: usize, control: ControlRequest) {
-        let command = command(Some(GroupId(shard as u16)), &control);
+        let command = self.command(Some(GroupId(shard as u16)), &control);
         _ = self.with_client(|client| client.call::<()>(&command));
     }
 
@@ -89,15 +94,13 @@ impl Cluster {
         shard: Option<GroupId>,
         control: &ControlRequest,
     ) -> Result<Vec<ControlResponse>> {
-        let (command, mut deadline) = (command(shard, control), Instant::now() + TIMEOUT);
+        let (command, mut deadline) = (self.command(shard, control), Instant::now() + TIMEOUT);
         loop {
             if self.stop_at.get().is_some_and(|at| *at <= Instant::now()) {
                 bail!(Stopped);
             }
             let error = match self.with_client(|client| client.insist::<Vec<u8>>(&command)) {
-                Ok(reply) => {
-                    return codec::decode(&reply).context("use the release that the node runs");
-                }
+                Ok(reply) => return decode_responses(&reply),
                 Err(error @ (Error::Unreachable { .. } | Error::Unsettled { .. })) => error,
                 Err(error) => return Err(add_advice(error)),
             };
@@ -122,13 +125,24 @@ impl Cluster {
         idle_clients().push(client);
         result
     }
+
+    /// A request may be longer than one argument can be, so it is sent in parts.
+    fn command(&self, shard: Option<GroupId>, control: &ControlRequest) -> redis::Cmd {
+        let (mut command, encoded) = (redis::cmd("ARCHIVE"), codec::encode(&(shard, control)));
+        command.arg(self.id.as_ref().map(|id| ("CLUSTER", id)));
+        command.arg(encoded.chunks(MAX_VALUE_BYTES).collect::<Vec<_>>());
+        command
+    }
 }
 
-/// A request may be longer than one argument can be, so it is sent in parts.
-fn command(shard: Option<GroupId>, control: &ControlRequest) -> redis::Cmd {
-    let (mut command, encoded) = (redis::cmd("ARCHIVE"), codec::encode(&(shard, control)));
-    command.arg(encoded.chunks(MAX_VALUE_BYTES).collect::<Vec<_>>());
-    command
+fn decode_responses(reply: &[u8]) -> Result<Vec<ControlResponse>> {
+    let responses: Vec<_> = codec::decode(reply).context("use the release that the node runs")?;
+    ensure!(
+        !responses.is_empty(),
+        "another cluster, or a copy of this one, now answers at its address; a backup of that \
+         needs a new --to"
+    );
+    Ok(responses)
 }
 
 fn add_advice(error: Error) -> anyhow::Error {

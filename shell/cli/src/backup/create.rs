@@ -128,8 +128,7 @@ impl Backup {
         let store = Store::open(args.to.clone())?;
         let existing = find_backup_to_resume(&store, args.follow)?;
         let (overview, down) = find_down_shards(&args.cluster, existing.is_none())?;
-        let mut cluster = Cluster::new(&args.cluster.host)?;
-        cluster.add_fallback_hosts(&overview.status);
+        let mut cluster = Cluster::new(&args.cluster.host, &overview.status)?;
         cluster.waits_for_ever = args.follow;
         let (writer, is_new) = (random() as u32, existing.is_none());
         let manifest = existing.unwrap_or_else(|| {

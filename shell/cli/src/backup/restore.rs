@@ -85,8 +85,8 @@ pub fn restore(args: RestoreArgs) -> Result<()> {
 }
 
 fn restore_moment(args: &RestoreArgs, reader: &Reader, moment: &Moment) -> Result<()> {
-    let mut cluster = Cluster::new(&args.cluster.host)?;
-    cluster.add_fallback_hosts(&Admin::with_retries(args.cluster.host.client()?).status()?);
+    let status = Admin::with_retries(args.cluster.host.client()?).status()?;
+    let cluster = Cluster::new(&args.cluster.host, &status)?;
     let (target, is_filled) = Target::claim(cluster, restore_id(reader, moment))?;
     let unfinished = || {
         let until = args.until.map(|_| "").unwrap_or(" (if the backup has not grown meanwhile)");
