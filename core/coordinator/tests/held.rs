@@ -4,8 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use tallyport_coordinator::{Coordinator, Directory, Effect, Tuning};
 use tallyport_model::{
-    Address, Clock, Endpoint, GroupId, Instant, NodeId, Pressure, Timestamp,
-    history::{HistoryRequest, Partition, Position, Start},
+    Address, Clock, ClusterId, Endpoint, GroupId, Instant, NodeId, Pressure, Timestamp,
+    history::{Cursor, HistoryRequest, Partition, Position, Start},
     protocol::{ToCoordinator, ToShard},
     request::{Answer, Request, Ticket},
 };
@@ -101,7 +101,7 @@ fn many_consumers_of_the_feed_take_turns() {
         let leader = Address { node: NodeId(1 + u64::from(shard)), endpoint };
         coordinator.receive(leader, ToCoordinator::LeaderPong, Pressure(0), &mut clock);
     }
-    let start = Start::After(Position::default().into());
+    let start = Start::After(Cursor::new(ClusterId(0), Position::default()));
     for ticket in 0..50 {
         let request = Request::History(HistoryRequest::Changes(start, Partition::WHOLE).into());
         coordinator.submit(Ticket(ticket), request, &mut clock);
