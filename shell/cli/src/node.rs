@@ -26,7 +26,7 @@ const DEFAULT_LOG_FILTER: &str = "warn,tallyport=info,raft_engine=error";
 #[derive(clap::Args)]
 #[command(after_help = "The same command line serves for a first start, a restart, an empty or \
     old disk, and a node added later.\nSIGTERM hands leadership over before stopping; SIGINT \
-    stops at once. TALLYPORT_LOG=debug logs more.\nEvery flag is also a variable, such as \
+    stops at once; SIGHUP is ignored. TALLYPORT_LOG=debug logs more.\nEvery flag is also a variable, such as \
     TALLYPORT_DEAD_AFTER, and a key in the --config file, such as dead-after.")]
 pub struct Args {
     /// A TOML file of settings, named as these flags are

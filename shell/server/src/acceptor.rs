@@ -20,7 +20,7 @@ use mio::{
     net::{TcpListener, TcpStream},
 };
 use signal_hook::{
-    consts::{SIGINT, SIGTERM},
+    consts::{SIGHUP, SIGINT, SIGTERM},
     iterator::Signals,
 };
 use slab::Slab;
@@ -279,10 +279,15 @@ impl BatchListener {
 }
 
 fn forward_signals(acceptor: Arc<Mailbox<Notice>>) -> Result<()> {
-    let mut signals = Signals::new([SIGTERM, SIGINT])?;
+    let mut signals = Signals::new([SIGTERM, SIGINT, SIGHUP])?;
     std::thread::Builder::new().name("signals".into()).spawn(move || {
         for signal in &mut signals {
-            acceptor.send(if signal == SIGTERM { Notice::Terminate } else { Notice::Interrupt });
+            match signal {
+                SIGTERM => acceptor.send(Notice::Terminate),
+                SIGINT => acceptor.send(Notice::Interrupt),
+                // A closed terminal sends it, and so do tools that expect a server to reload.
+                _ => tracing::warn!("ignored SIGHUP; send SIGTERM to stop this node"),
+            }
         }
     })?;
     Ok(())

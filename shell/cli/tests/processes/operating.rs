@@ -1,5 +1,6 @@
 //! What an operator sees of `dev`, `init` and `status`.
 
+use rustix::process::Signal;
 use serde_json::Value;
 use tallyport_model::disk::DiskRequest;
 use tallyport_storage::{Config, Disk};
@@ -90,4 +91,11 @@ fn a_node_does_not_erase_what_another_version_wrote() {
     eventually("a refusal", || log().contains("run the version that wrote it").then_some(()));
     cluster.await_exit(0);
     assert_eq!(open().1.node.unwrap(), record);
+}
+
+#[test]
+fn a_node_goes_on_serving_after_sighup() {
+    let cluster = Cluster::start(1);
+    cluster.signal(0, Signal::HUP);
+    Session::open(cluster.host(0)).expect("SET a 1", "OK");
 }
