@@ -36,7 +36,7 @@ test: setup
 	RUSTDOCFLAGS=-Dwarnings cargo doc --release --locked --workspace --no-deps --document-private-items
 	cargo test --release --locked --workspace
 	cargo build --release --locked
-	$(FAULTS) mixed lost-majority large-hashes broken-links pipelines parallel-dead-coordinator
+	$(FAULTS) mixed lost-majority large-hashes broken-links pipelines change-feed parallel-dead-coordinator
 	scripts/test-clients
 
 setup:

@@ -229,9 +229,10 @@ impl Cluster {
         let accident = |node: usize| {
             let log = fs::read_to_string(self.log(node)).unwrap_or_default();
             let exit = self.processes[node].as_mut().and_then(|it| it.try_wait().ok()?);
-            let line =
-                log.lines().find(|it| it.contains("panicked")).or(exit.and(log.lines().last()));
-            line.map(|line| format!("node {node}: {line}"))
+            let panic = log.lines().find(|it| it.contains("panicked"));
+            let Some(exit) = exit else { return panic.map(|line| format!("node {node}: {line}")) };
+            let line = panic.or(log.lines().last()).unwrap_or("nothing");
+            Some(format!("node {node} ended with {exit}, having logged: {line}"))
         };
         nodes.map(accident).collect()
     }
