@@ -62,6 +62,9 @@ pub enum Resource {
     /// The memory for large messages. These two have a fixed limit, in bytes.
     LargeReads,
     LargeWrites,
+    /// Pages of the feed, of a key's history and of a backup. They go one at a time, so a turn has at
+    /// most one to convert, and the longer the workers' turns are, the fewer pages they serve.
+    BackgroundReads,
 }
 
 impl Resource {
@@ -78,6 +81,7 @@ impl Resource {
     fn class(self) -> usize {
         match self {
             Resource::LargeReads | Resource::LargeWrites => 2,
+            Resource::BackgroundReads => 3,
             _ => usize::from(self.is_hot()),
         }
     }
@@ -126,7 +130,8 @@ struct TrafficClass {
 
 /// All of a coordinator's limiters.
 pub struct Admission {
-    /// The two for large messages come first, and then the shards' in order. Only keys' are removed.
+    /// Those for large messages and background reads come first, and then the shards' in order.
+    /// Only keys' are removed.
     limiters: Slab<Limiter>,
     /// The keys' limiters, for writes and for reads.
     keys: [HashMap<Resource, LimiterId>; 2],
@@ -138,8 +143,8 @@ pub struct Admission {
     /// Permits that are kept until these times, because their windows are less than one request.
     pausing: Vec<(Instant, Permit)>,
     queued: usize,
-    /// The requests that name no hot key, those that name one, and the large ones.
-    classes: [TrafficClass; 3],
+    /// The requests that name no hot key, those that name one, large ones and background reads.
+    classes: [TrafficClass; 4],
     /// The windows with which the first two of those classes begin.
     initial_windows: [usize; 2],
     /// How many clients are connected to this worker.
@@ -153,7 +158,7 @@ pub struct Admission {
 }
 
 impl Admission {
-    const FIRST_SHARD: u32 = 2;
+    const FIRST_SHARD: u32 = 3;
 
     pub fn new(tuning: &Tuning) -> Admission {
         let mut admission = Admission {
@@ -174,6 +179,7 @@ impl Admission {
         for resource in [Resource::LargeReads, Resource::LargeWrites] {
             admission.insert(resource, Window::fixed(tuning.large_bytes_limit));
         }
+        admission.insert(Resource::BackgroundReads, Window::fixed(1));
         admission
     }
 
@@ -219,6 +225,7 @@ impl Admission {
         match resource {
             Resource::LargeReads => Some(LimiterId(0)),
             Resource::LargeWrites => Some(LimiterId(1)),
+            Resource::BackgroundReads => Some(LimiterId(2)),
             Resource::Shard { shard, is_hot } => Some(Admission::shard(shard, is_hot)),
             Resource::Key { is_read, .. } => {
                 self.keys[usize::from(is_read)].get(&resource).copied()

@@ -108,6 +108,42 @@ fn many_consumers_of_the_feed_take_turns() {
     }
     let is_query =
         |it: &Effect| matches!(it, Effect::Send { message: ToShard::Control { .. }, .. });
-    assert_eq!(coordinator.effects().filter(is_query).count(), 4, "two pages from each shard");
+    assert_eq!(coordinator.effects().filter(is_query).count(), 2, "one page from each shard");
     assert_eq!(coordinator.in_flight(), 50, "the others wait, and are not refused");
+}
+
+#[test]
+fn pages_of_the_feed_go_one_at_a_time_and_a_stalled_one_lets_the_next_start() {
+    let mut clock = Clock::new(Instant(0), Timestamp(0));
+    let mut coordinator = Coordinator::new(1, Tuning::default());
+    coordinator.set_routes(Arc::new(TwoShards));
+    let hear_from_leaders = |coordinator: &mut Coordinator, clock: &mut Clock| {
+        for shard in [0, 1] {
+            let (node, endpoint) = (NodeId(1 + u64::from(shard)), Endpoint::Group(GroupId(shard)));
+            let leader = Address { node, endpoint };
+            coordinator.receive(leader, ToCoordinator::LeaderPong, Pressure(0), clock);
+        }
+    };
+    hear_from_leaders(&mut coordinator, &mut clock);
+    let queries_sent = |coordinator: &mut Coordinator| {
+        let is_query = |it: &_| matches!(it, Effect::Send { message: ToShard::Control { .. }, .. });
+        coordinator.effects().filter(is_query).count()
+    };
+    for ticket in 0..32 {
+        let page = HistoryRequest::Changes(Start::Oldest, Partition::WHOLE);
+        coordinator.submit(Ticket(ticket), Request::History(page.into()), &mut clock);
+    }
+    assert_eq!(queries_sent(&mut coordinator), 2);
+
+    for expected in [0; 9].into_iter().chain([2]) {
+        clock.advance(clock.now() + Duration::from_millis(50));
+        hear_from_leaders(&mut coordinator, &mut clock);
+        coordinator.tick(&mut clock);
+        assert_eq!(queries_sent(&mut coordinator), expected);
+    }
+
+    // An operator's order does not queue behind them.
+    let order = Request::History(HistoryRequest::Configure(0).into());
+    coordinator.submit(Ticket(32), order, &mut clock);
+    assert_eq!(queries_sent(&mut coordinator), 2);
 }

@@ -320,6 +320,7 @@ impl Coordinator {
         if !is_stalled && now - call.granted < patience {
             return;
         }
+        let is_overdue = now - call.granted >= tuning.resend_timeout;
         self.release_permits(index, |call, resource| match resource {
             Resource::Shard { shard, .. } => {
                 call.locked_on == Some(shard)
@@ -328,6 +329,8 @@ impl Coordinator {
             Resource::Key { .. } | Resource::LargeWrites => is_stalled,
             // Its replies may still come, and must find room.
             Resource::LargeReads => false,
+            // It may be waiting for a stalled intent, so it goes to the back of the queue.
+            Resource::BackgroundReads => is_overdue,
         });
     }
 

@@ -19,12 +19,9 @@ use tallyport_model::{
 
 use super::history::{HistoryTask, Next, Queries};
 use crate::{
-    Tuning, admission::Resource, context::TaskContext, deadline::Deadline, progress::Progress,
+    admission::Resource, context::TaskContext, deadline::Deadline, progress::Progress,
     routes::Sent, shard_batches::ShardBatches,
 };
-
-/// How many pages of the change feed one coordinator reads at once. Further consumers take turns.
-const FEED_PAGES_AT_ONCE: usize = 2;
 
 /// One or more rounds, each of which sends a control request to some shards and awaits them all.
 pub struct Broadcast {
@@ -86,6 +83,17 @@ impl Broadcast {
         }
     }
 
+    pub fn is_background_read(&self) -> bool {
+        match &self.purpose {
+            Purpose::History(task, _) => task.reads_records(),
+            Purpose::Relay(control) => matches!(
+                control,
+                ControlRequest::Export(_) | ControlRequest::History(ShardQuery::Scan { .. })
+            ),
+            Purpose::Open | Purpose::Fix(_) | Purpose::Read { .. } => false,
+        }
+    }
+
     pub fn sent_to(&self, shard: GroupId) -> Option<Sent> {
         *self.awaited.get(&shard)?
     }
@@ -110,8 +118,12 @@ impl Broadcast {
             self.release_unfinished_pin(context, now);
             return self.give_up(Answer::Overloaded);
         }
-        if let Some(bytes) = self.purpose.large_bytes(&context.tuning).filter(|_| !has_permit) {
-            return Progress::NeedsPermit(Resource::LargeReads, bytes);
+        if let (Purpose::Read { large_bytes: Some(bytes), .. }, false) = (&self.purpose, has_permit)
+        {
+            return Progress::NeedsPermit(Resource::LargeReads, *bytes);
+        }
+        if self.is_background_read() && !has_permit {
+            return Progress::NeedsPermit(Resource::BackgroundReads, 1);
         }
         let request_id = *self.request_id.get_or_insert_with(|| context.new_request_id(clock));
         for (&shard, sent) in &mut self.awaited {
@@ -243,18 +255,6 @@ impl Broadcast {
 }
 
 impl Purpose {
-    /// The room for large replies that this round needs.
-    fn large_bytes(&self, tuning: &Tuning) -> Option<usize> {
-        match self {
-            Purpose::Read { large_bytes, .. } => *large_bytes,
-            // Trades wait while a worker formats a page, so few pages may arrive in one turn.
-            Purpose::History(task, _) if task.is_reading_feed() => {
-                Some(tuning.large_bytes_limit.div_ceil(FEED_PAGES_AT_ONCE))
-            }
-            _ => None,
-        }
-    }
-
     fn control(&self, request_id: RequestId, shard: GroupId) -> ControlRequest {
         match self {
             Purpose::Open => ControlRequest::OpenPin(PinId(request_id)),

@@ -20,7 +20,7 @@ use tallyport_model::{
 };
 
 /// About how many bytes of records one page of the feed has. Trades wait while a worker merges it.
-const FEED_BYTES: Threshold = Threshold::new(256 << 10, 600);
+const FEED_BYTES: Threshold = Threshold::new(64 << 10, 600);
 /// However many shards there are, each may return this much.
 const LEAST_SHARD_BYTES: Threshold = Threshold::new(2 << 10, 150);
 /// A page of a key's history is halved until its records on any one shard are no larger than this.
@@ -79,9 +79,9 @@ impl HistoryTask {
         (task, queries)
     }
 
-    /// Whether this round asks for a page of the feed.
-    pub fn is_reading_feed(&self) -> bool {
-        matches!(self.round, Round::Scan(..))
+    /// Whether it is for the feed or a key's history, rather than for the settings.
+    pub fn reads_records(&self) -> bool {
+        !matches!(self.round, Round::Clocks(_) | Round::Configure | Round::Status)
     }
 
     /// Takes the reports of all the shards that were asked.
