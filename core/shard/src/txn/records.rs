@@ -34,6 +34,8 @@ use crate::{
     row_keys::{self, RecordRow},
 };
 
+/// A message for which nobody waits is sent again after at most this many resend intervals.
+pub(super) const MAX_BACKOFF: u32 = 4;
 /// In place of a coordinator's incarnation, in the attempt that deletes an expired key.
 pub const EXPIRY_INCARNATION: u64 = 0;
 
@@ -163,7 +165,8 @@ pub struct TxnRecords {
     /// The open page's row: each attempt, with its record if it was decided here.
     lines: Vec<u8>,
     awaiting_gc: VecDeque<(Instant, u64)>,
-    reminders: VecDeque<(Instant, u64)>,
+    /// When each page is next checked for unacknowledged Resolves, and which check that is.
+    reminders: VecDeque<(Instant, u64, u32)>,
 }
 
 impl TxnRecords {
@@ -194,7 +197,7 @@ impl TxnRecords {
         }
         self.awaiting_gc.push_back((now, number));
         // The newest are the likeliest to be still blocking somebody.
-        self.reminders.push_front((now, number));
+        self.reminders.push_front((now, number, 1));
         self.open_page =
             number.checked_add(1).ok_or_else(|| Malformed::new("a page's number is too high"))?;
         Ok(())
@@ -205,7 +208,8 @@ impl TxnRecords {
         self.remove_page(number);
         let is_it = |(_, page): &(Instant, u64)| *page == number;
         self.awaiting_gc.iter().position(is_it).map(|place| self.awaiting_gc.remove(place));
-        self.reminders.iter().rposition(is_it).map(|place| self.reminders.remove(place));
+        let reminder = self.reminders.iter().rposition(|&(_, page, _)| page == number);
+        reminder.map(|place| self.reminders.remove(place));
     }
 
     /// Ends recovery. Acknowledgements were not logged one by one, so from the first page that was
@@ -335,7 +339,7 @@ impl TxnRecords {
         if !self.lines.is_empty() {
             outbox.log(Change::Create { row: &row_keys::page(self.open_page), value: &self.lines });
             self.awaiting_gc.push_back((now, self.open_page));
-            self.reminders.push_back((now + tuning.resend, self.open_page));
+            self.reminders.push_back((now + tuning.resend, self.open_page, 1));
             let owes = |number: &u64| {
                 self.pages.get(number).is_some_and(|page| page.unresolved_records > 0)
             };
@@ -359,13 +363,18 @@ impl TxnRecords {
     /// Sends unacknowledged Resolves again, within the budget, and collects what is finished.
     pub fn sweep(&mut self, now: Instant, tuning: &Tuning, outbox: &mut Outbox) {
         let mut sent = 0;
-        while let Some((_, number)) =
-            self.reminders.pop_front_if(|(due, _)| *due <= now && sent < tuning.cleanup_budget)
+        while let Some((_, number, round)) =
+            self.reminders.pop_front_if(|(due, ..)| *due <= now && sent < tuning.cleanup_budget)
         {
             let Some(page) = self.pages.get(&number).filter(|page| page.unresolved_records > 0)
             else {
                 continue;
             };
+            self.reminders.push_back((now + tuning.resend, number, round + 1));
+            // Copies pile up behind a congested link, so they are sent with exponential backoff.
+            if !round.is_power_of_two() && !round.is_multiple_of(MAX_BACKOFF) {
+                continue;
+            }
             for stored in &page.decided {
                 for resolve in stored.record.resolves(stored.attempt, false) {
                     coverage::reached("a Resolve is sent again");
@@ -373,7 +382,6 @@ impl TxnRecords {
                     sent += 1;
                 }
             }
-            self.reminders.push_back((now + tuning.resend, number));
         }
         let is_collectable = |(closed, _): &mut (Instant, u64)| *closed + tuning.gc_delay <= now;
         for _ in 0..MIN_GC_PAGES + self.awaiting_gc.len() / GC_DIVISOR {

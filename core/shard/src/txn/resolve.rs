@@ -18,6 +18,7 @@ use tallyport_model::{
     step::{Op, Step, Test},
 };
 
+use super::records::MAX_BACKOFF;
 use crate::{
     Effect, Leader,
     eval::plan::{Limits, Plan},
@@ -459,7 +460,13 @@ impl Leader {
             if last_push.map_or(intent.suspect_at, |last| last + self.tuning.resend) <= now {
                 let mut locks = intent.requests.iter().filter_map(|it| self.locks.get(&it.lock));
                 let harmless = locks.all(|lock| lock.queue_length() == 0);
-                overdue.push((last_push, harmless, attempt));
+                // Only a push for which nobody waits backs off.
+                let backoff = |(first, last): (Instant, Instant)| {
+                    last + (last - first).min(self.tuning.resend * MAX_BACKOFF)
+                };
+                if !harmless || intent.pushed.is_none_or(|pushed| backoff(pushed) <= now) {
+                    overdue.push((last_push, harmless, attempt));
+                }
             }
             if intent.lookup.is_some() {
                 awaited.push(attempt);

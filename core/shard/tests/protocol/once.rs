@@ -256,3 +256,14 @@ fn a_refused_fence_that_comes_again_after_its_record_is_gone_stores_nothing() {
     harness.deliver(&fences);
     assert_eq!(harness.run("ID b7, ADD a 1"), "ok");
 }
+
+#[test]
+fn unanswered_resolves_and_pushes_are_sent_again_less_and_less_often() {
+    let mut harness = Harness::new();
+    harness.delay(Resolve);
+    harness.delay(Push);
+    assert_eq!(harness.run(TRANSFER), "ok");
+    harness.pass(5000);
+    let sent = [harness.sent(Resolve), harness.sent(Push)];
+    assert!(sent.iter().all(|count| (5..=10).contains(count)), "{sent:?}");
+}
