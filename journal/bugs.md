@@ -908,3 +908,19 @@ None of these could be caused by a client. The tests are `tools/simulator/tests/
 - **Cause.** A shard ran up to 256 queries at once, and each loaded its own copy of the page.
 - **Fix.** A shard runs four at once, and the rest wait in order. That alone gave 282 MB at most and no election. Coordinators now also take turns among their own consumers, but a shard may be asked by any number of coordinators.
 - **Test.** The shard's `a_shard_loads_pages_for_only_a_few_queries_at_once`.
+
+## A paused node ended with nothing in its log
+
+- **Symptom.** In the `change-feed` fault scenario, seed 3, a node's process ended about a second after it was paused. The harness did not say how.
+- **Cause.** The shell that had started the harness in the background ended during the pause. That orphaned a process group with a stopped member, and the node was sent SIGHUP, for which it had no handler.
+  Ending the parent during a pause reproduced it in two runs of two, and the exit status was signal 1. In all three cases only the paused node ended. With SIGHUP ignored, as under `nohup`, the scenario passed.
+- **Fix.** A node logs SIGHUP and goes on, and the same experiment then passed. The harness reports the exit status of a node that has ended.
+- **Test.** `a_node_goes_on_serving_after_sighup`.
+
+## Resends piled up behind a congested link
+
+- **Symptom.** Simulator seed 7031836 at `3d46fed`: a link that had been throttled for five seconds cleared, and delivered 6,800 messages to one machine at once. The turn took 0.48 s on that seed's slow cores, and a reply missed the 3-second bound.
+- **Cause.** Every unacknowledged `Resolve` and `Push` was sent again five times a second. Those copies and their answers were nine tenths of the burst.
+- **Fix.** The interval doubles, up to 0.8 s, except for a push that some request is waiting for. We applied this to `3d46fed` from the moment of that fault only, so that the seed stayed the same until then. The burst fell to 4,200 messages, and the seed passed.
+  A limit on the messages in one turn would bound the rest, but was not built.
+- **Test.** `unanswered_resolves_and_pushes_are_sent_again_less_and_less_often`.

@@ -55,6 +55,31 @@ After 160,000 trades, one replica's engine held 24 MB with history off and 84 MB
 At 10,000 trades a second for 100 s, on overloaded cores, a follower was 59 ms behind at the median and 174 ms at worst. With a retention period of 10 s, the engine stayed between 230 and 345 MB for the last minute of that run.
 A page of a key's history took 1 to 5 ms. None of this has been measured on many machines. Each page of the feed asks every shard, so an idle follower costs twenty requests a second to each.
 
+## Readers and admission control
+
+At first a page of the feed passed through no limiter, like an operator's order. Each coordinator now has one more limiter, with a fixed window of one, for pages of the feed, of a key's history and of a backup.
+A turn therefore converts at most one page. The window needs no feedback, because a page takes several turns, and so a busier node serves fewer of them.
+
+We compared the options on three nodes of one worker each, built with the `quick` profile, under `peak` at 8,000 trades a second. All the consumers ran `tallyport changes` from the start, over and over, through one node.
+Each figure is one run of three seconds on a shared machine, so differences of a few milliseconds mean nothing.
+
+| option | trades' p50 and p99 in ms: alone | 1 consumer | 32 consumers | thousands of lines a second, for 1 and 32 |
+|---|---|---|---|---|
+| no limiter, pages of 256 KiB | 2.8, 7.2 | 6.4, 16.9 | 926, 4,047 | 72, 132 |
+| one at a time, 256 KiB | 2.2, 5.4 | 5.9, 15.6 | 7.6, 29.6 | 77, 96 |
+| **one at a time, 64 KiB** | 2.7, 27.3 | 4.4, 34.6 | 4.1, 10.6 | 38, 50 |
+| one at a time, 32 KiB | 2.7, 6.8 | 3.9, 10.0 | 4.0, 9.3 | 21, 28 |
+| two at a time, 32 KiB | 2.5, 8.5 | 3.3, 10.2 | 5.4, 15.1 | 23, 34 |
+| up to two, following four times the pressure, 32 KiB | 2.7, 9.2 | 2.8, 9.7 | 4.2, 11.5 | 24, 44 |
+| up to two, following eight times the pressure, 16 KiB | 1.8, 6.1 | 2.6, 7.8 | 3.6, 10.2 | 22, 25 |
+
+The limiter removes the collapse, and the size of a page sets what is left. A window that follows the pressure gained nothing that we could measure, and could starve a continuous backup on a busy cluster.
+Pages of 64 KiB halve what one consumer can read. That is the price, and `--part` buys it back. A consumer that reads through a distant node, or from distant shards, gets one page for each round trip.
+
+**What went wrong.** The first version gave a page's permit back once it had taken four times as long as usual, so that a lost shard would not hold up other readers. Slow pages then let more pages in.
+With 200 clients asking for one transaction of 7 MB, a node with `--memory 512MiB` grew to 2.1 GB, and there were 16 elections. Now a page that waits for a leader, or for half a second, must queue again before it sends anything more.
+The same test then stayed within 150 MB, with no election, and the slowest trade took 73 ms.
+
 ## The resolved timestamp
 
 A shard must promise that no record will appear at or below some timestamp. CockroachDB closes timestamps on a timer. Here the promise is made only when a consumer asks, and it is an ordinary read:
