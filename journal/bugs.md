@@ -924,3 +924,10 @@ None of these could be caused by a client. The tests are `tools/simulator/tests/
 - **Fix.** The interval doubles, up to 0.8 s, except for a push that some request is waiting for. We applied this to `3d46fed` from the moment of that fault only, so that the seed stayed the same until then. The burst fell to 4,200 messages, and the seed passed.
   A limit on the messages in one turn would bound the rest, but was not built.
 - **Test.** `unanswered_resolves_and_pushes_are_sent_again_less_and_less_often`.
+
+## A forged withdrawal decided an attempt twice
+
+- **Symptom.** The fuzzer of the commit protocol, seed 3, made a shard panic with "was decided twice".
+- **Cause.** A shard that says "no" to a vote logged a record, and then cancelled the attempt's parked job. If that job was a `Decide` or a fence, it logged a second record. No true coordinator sends both messages for one attempt.
+- **Fix.** The job is cancelled first, as it is for a push.
+- **Test.** `no_forged_message_of_the_commit_protocol_causes_a_panic`.

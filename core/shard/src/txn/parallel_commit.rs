@@ -106,14 +106,16 @@ impl Leader {
             return self.push(attempt, clock.now());
         }
         coverage::reached("a vote is withdrawn");
-        self.record_no(attempt);
+        self.record_no(attempt, clock);
         self.abort_if_still_leading(attempt, clock);
         self.vote_no(from, attempt, Refusal::Wounded);
     }
 
     /// A deposed leader may say "no" to an attempt that its successor commits. If the shard is then
     /// rebuilt from this log, only a record tells that from an intent that was applied.
-    fn record_no(&mut self, attempt: Attempt) {
+    fn record_no(&mut self, attempt: Attempt, clock: &mut Clock) {
+        // A parked Decide logs a record of its own when it is cancelled.
+        self.cancel(attempt, clock);
         if self.txn_records.record(attempt).is_none() {
             self.txn_records.decide(attempt, Record::refused(&Refusal::Wounded), &mut self.outbox);
         }
@@ -147,7 +149,7 @@ impl Leader {
             }
             None => {
                 if !self.may_have_committed(attempt) {
-                    self.record_no(attempt);
+                    self.record_no(attempt, clock);
                 }
                 self.abort(attempt, clock);
                 None
