@@ -176,7 +176,6 @@ impl Coordinator {
         // Any other request becomes a call, which starts, queues or is refused.
         self.bulk += bulk;
         let task = Task::new(request, &self.context, clock.now());
-        admission.is_pipelined |= task.is_background_read();
         let call = self.new_call(ticket, submitted, task, clock.now());
         let index = self.calls.insert(Call { id, admission, bulk, ..call });
         let progress = self.admit(index, clock);

@@ -183,12 +183,6 @@ impl Task {
         !matches!(self, Task::Write(_) | Task::FinalizeOutcome(_))
     }
 
-    /// Whether it reads a page of history or of a backup. Its client waits for each page before it
-    /// asks for the next, as an ordered pipeline does.
-    pub fn is_background_read(&self) -> bool {
-        matches!(self, Task::Broadcast(broadcast) if broadcast.is_background_read())
-    }
-
     /// The limiters from which it needs permits before it starts.
     pub fn limiters(&self, admission: &Admission) -> Limiters {
         match self {

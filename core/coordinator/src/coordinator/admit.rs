@@ -163,6 +163,8 @@ impl Coordinator {
         self.release_permits(index, |_, _| true);
         let call = &mut self.calls[index].admission;
         (call.large, call.first_queued, call.queues_passed) = (Some(room), None, 0);
+        // A reader waits for each page before it asks for the next, as an ordered pipeline does.
+        call.is_pipelined |= room.0 == Resource::BackgroundReads;
         self.admit(index, clock)
     }
 

@@ -83,7 +83,8 @@ impl Broadcast {
         }
     }
 
-    pub fn is_background_read(&self) -> bool {
+    /// Whether this round reads a page of history or of a backup.
+    fn is_background_read(&self) -> bool {
         match &self.purpose {
             Purpose::History(task, _) => task.reads_records(),
             Purpose::Relay(control) => matches!(

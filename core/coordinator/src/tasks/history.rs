@@ -79,9 +79,10 @@ impl HistoryTask {
         (task, queries)
     }
 
-    /// Whether it is for the feed or a key's history, rather than for the settings.
+    /// Whether this round is for a page of records. The walk along a key's chain is not, since it
+    /// returns only positions, and others must not queue behind its wait for the key's intents.
     pub fn reads_records(&self) -> bool {
-        !matches!(self.round, Round::Clocks(_) | Round::Configure | Round::Status)
+        matches!(self.round, Round::Seek(..) | Round::Scan(..) | Round::Gather(_))
     }
 
     /// Takes the reports of all the shards that were asked.
