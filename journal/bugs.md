@@ -931,3 +931,10 @@ None of these could be caused by a client. The tests are `tools/simulator/tests/
 - **Cause.** A shard that says "no" to a vote logged a record, and then cancelled the attempt's parked job. If that job was a `Decide` or a fence, it logged a second record. No true coordinator sends both messages for one attempt.
 - **Fix.** The job is cancelled first, as it is for a push.
 - **Test.** `no_forged_message_of_the_commit_protocol_causes_a_panic`.
+
+## A key's history had a gap among concurrent adds
+
+- **Symptom.** An independent check on real processes read a hot counter's history 1,243 times during a surge. Three first pages showed a commit, and older ones, but lacked one just below it that was still in flight. A reader that paged on never saw it.
+- **Cause.** The query waited only for the intents that the key had when it arrived, and then listed everything. Adds do not conflict, so one that prepared during that wait could commit below another that had been applied. The simulator asked only for commits that were acknowledged before the request.
+- **Fix.** After that wait, the leader fixes the page's newest timestamp at its clock, and waits once more for the key's intents. Whatever prepares later commits above it. The simulator now demands every commit below the first line that is shown.
+- **Test.** `a_keys_history_has_no_gap_among_adds_that_commit_while_it_waits`, and the mutant `history_no_gap`.

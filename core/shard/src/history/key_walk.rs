@@ -48,11 +48,13 @@ enum Loading {
 }
 
 impl KeyWalk {
-    /// `cached` is the key's version, if its head is in memory. Returns the first rows to load too.
+    /// `cached` is the key's version, if its head is in memory. Nothing above `newest` is listed.
+    /// Returns the first rows to load too.
     pub fn start(
         KeyQuery { key, cursor, count }: KeyQuery,
         cached: Option<Timestamp>,
         kept_after: Timestamp,
+        newest: Option<Timestamp>,
     ) -> (KeyWalk, Option<Range>) {
         let needs_head = cursor.is_none() && cached.is_none();
         let KeyCursor { before, buckets } = cursor.unwrap_or(KeyCursor {
@@ -64,7 +66,8 @@ impl KeyWalk {
             key,
             count: count.into(),
             kept_after,
-            before,
+            // The walk still begins above it, since a later deletion's index row starts the chain.
+            before: newest.map_or(before, |at| Position::end_of(at).min(before)),
             chained: buckets.into_iter().collect(),
             indexed: BTreeSet::new(),
             unloaded_index: Some(TimeBucket::of(before.at)),

@@ -42,6 +42,8 @@ struct Waiting {
     caller: Caller,
     query: ShardQuery,
     intents: Vec<Attempt>,
+    /// For the first page of a key's history, the timestamp above which it lists nothing.
+    newest: Option<Timestamp>,
     arrived: Instant,
 }
 
@@ -89,7 +91,8 @@ impl Leader {
         }
         if self.history.queries.has_room_for(caller) {
             let intents = self.intents_awaited_by(&query);
-            self.start_query(Waiting { caller, query, intents, arrived: clock.now() }, clock);
+            let waiting = Waiting { caller, query, intents, newest: None, arrived: clock.now() };
+            self.start_query(waiting, clock);
         }
     }
 
@@ -128,6 +131,7 @@ impl Leader {
 
     fn start_query(&mut self, mut waiting: Waiting, clock: &Clock) {
         waiting.intents.retain(|attempt| self.intents.contains_key(attempt));
+        self.bound_first_page(&mut waiting, clock);
         let is_busy = self.history.queries.running.len() >= MAX_RUNNING.get();
         if is_busy || !waiting.intents.is_empty() || !self.has_stored_inherited() {
             coverage::reached("history: a query waits");
@@ -153,12 +157,23 @@ impl Leader {
             }
             ShardQuery::Key(query) => {
                 let version = self.cache.version_of(&query.key);
-                let (walk, range) = KeyWalk::start(query, version, kept_after);
+                let (walk, range) = KeyWalk::start(query, version, kept_after, waiting.newest);
                 (Reader::Key(Box::new(walk)), range)
             }
             ShardQuery::Configure(_) | ShardQuery::Status => unreachable!("these read nothing"),
         };
         self.load_or_answer(waiting.caller, reader, range, clock).expect("it has read nothing");
+    }
+
+    /// Once the intents that a key had at the query's arrival have ended, the clock is above all of
+    /// its acknowledged commits, and the page stops there. Adds that have prepared meanwhile may still
+    /// commit below that, and below one that has been applied, so they are awaited too.
+    fn bound_first_page(&self, waiting: &mut Waiting, clock: &Clock) {
+        let is_first_page = matches!(&waiting.query, ShardQuery::Key(it) if it.cursor.is_none());
+        if is_first_page && waiting.intents.is_empty() && waiting.newest.is_none() {
+            waiting.newest = Some(clock.reading());
+            waiting.intents = self.intents_awaited_by(&waiting.query);
+        }
     }
 
     /// Every commit at or below this has been applied here. It may be revealed only once the

@@ -114,6 +114,23 @@ fn a_keys_history_waits_for_the_rest_of_an_acknowledged_transaction() {
 }
 
 #[test]
+fn a_keys_history_has_no_gap_among_adds_that_commit_while_it_waits() {
+    let mut harness = with_history();
+    harness.delay(Kind::Resolve);
+    assert_eq!(harness.run(TRANSFER), "ok");
+    let resolves = harness.intercept(Kind::Resolve);
+    let ticket = send(&mut harness, key_request("b"));
+    harness.delay(Kind::Resolve);
+    assert_eq!([harness.run(TRANSFER), harness.run("ADD b 5")], ["ok", "ok"]);
+    let late = harness.intercept(Kind::Resolve);
+    harness.deliver(&resolves);
+    harness.pass(20);
+    harness.deliver(&late);
+    assert_eq!(listed(wait(&mut harness, ticket)), ["b", "ab", "ab"]);
+    end_history(harness);
+}
+
+#[test]
 fn a_keys_history_has_an_add_that_resolved_late_and_goes_on_past_a_deletion() {
     let mut harness = with_history();
     harness.pass(20);

@@ -178,12 +178,16 @@ impl<'a> FeedCheck<'a> {
         }
         ensure!(transactions.len() <= usize::from(*count), WholeFeed, "the page is too long");
         let Some(timeline) = self.replay.keys.get(key) else { return Ok(()) };
-        for version in timeline.later_than(Timestamp(0)).iter().filter(|it| it.known < began) {
+        let newest_shown =
+            cursor.as_ref().map(|it| it.before).or(transactions.first().map(|it| it.position));
+        for version in timeline.later_than(Timestamp(0)) {
             let commit = self.commits[&version.at].iter().find(|it| it.call == version.call);
             let commit = commit.expect("a version is a commit's");
             let (least, most) = self.bounds_of(commit);
             let is_last_page = next.is_none() && is_intact && self.was_sent_while_intact(commit);
-            let is_due = most < before && (least > last || is_last_page);
+            // A commit that was still in flight may be left out only above all that has been shown.
+            let is_owed = version.known < began || newest_shown.is_some_and(|it| most < it);
+            let is_due = is_owed && most < before && (least > last || is_last_page);
             let (old, new) = timeline.around(commit.at, commit.call);
             let is_missed = is_due && old != new && !shown.contains(&commit.call);
             ensure!(!is_missed, WholeFeed, "the history of {key:?} lacks {commit:?}");
