@@ -878,7 +878,7 @@ None of these could be caused by a client. The tests are `tools/simulator/tests/
 
 - **Symptom.** While 60 consumers caught up on three nodes of one worker each, about 70% of 600 trades a second were answered `OVERLOADED`, and no consumer was.
 - **Cause.** `CHANGES` took no permit from admission control. Twenty pages were formatted in one turn, the workers reported that as pressure, and only the trades' windows shrank.
-- **Fix.** A page takes half of the room for large reads. No trade was then refused, and their p99 was under 80 ms. Pages now have [a limiter of their own](change-feed.md#readers-and-admission-control), which also covers key histories and backups.
+- **Fix.** A page takes half of the room for large reads. No trade was then refused, and their p99 was under 80 ms. Pages now have [a limiter of their own](change-feed.md#readers-and-admission-control), which also covers key histories.
 - **Test.** `many_consumers_of_the_feed_take_turns`.
 
 ## A backup ended before it began

@@ -1,7 +1,7 @@
 # History: a change feed, and each key's past
 
 **Conclusion.** Each shard logs a record of its own part of a commit, in the entry that holds the writes. Records are packed into pages by commit timestamp, and a key's records point to each other.
-A consumer keeps only a cursor. With history on, `peak` kept 83 to 85% of its highest rate, and a trade took 375 more bytes on each replica. With it off, no cost could be measured.
+A consumer keeps only a cursor. With history on, `peak` kept 83 to 85% of its highest rate, and a trade took 375 more bytes on each replica. With it off, a worker runs 0.05% ± 0.4% more instructions.
 
 ## The problem
 
@@ -49,7 +49,17 @@ A profile puts most of the 12 µs in RocksDB's flushes and compactions. Making t
 | trades a second, median of five (least to most) | 63,500 (54,400 to 67,400) | 64,900 (59,000 to 73,800) | 54,100 (45,800 to 66,200) |
 | CPU, µs a trade | 113 | 114 | 141 |
 
-That spread cannot show a difference of 2%. With history off, a commit tests a flag three times and does nothing else. We tried to [count instructions](cost-when-unused.md) instead, but valgrind now crashes in both builds as they look up the kernel's clock.
+That spread cannot show a difference of 2%. With history off, a commit tests a flag three times and does nothing else. So we [counted a real node's instructions](cost-when-unused.md#method) with callgrind instead.
+Build with `cargo build --release -p tallyport-cli --features rustix/use-libc` for that, since valgrind otherwise crashes as rustix looks up the kernel's clock.
+
+| thousands of instructions for a trade and five reads, ± two standard errors | runs | worker thread | whole process |
+|---|---|---|---|
+| the parent of `3fc5e98` | 14 | 225.0 ± 0.6 | 258.2 ± 1.1 |
+| `3fc5e98`, with history off | 12 | 225.1 ± 0.6 | 259.6 ± 1.5 |
+| the change | | **+0.05% ± 0.4** | **+0.5% ± 0.7** |
+
+Both are within the limit of 2%. Three more runs gave no count, two because a request was refused under valgrind. On later code, with continuous backups, six runs gave 223.4 ± 2.6 for the worker, and the lines in history's own source files were 0.08% of one profile.
+This counts neither the kernel nor followers, to which history adds nothing while it is off.
 
 After 160,000 trades, one replica's engine held 24 MB with history off and 84 MB with it on, or **375 bytes a trade**. A trade's line of JSON takes 456 bytes.
 At 10,000 trades a second for 100 s, on overloaded cores, a follower was 59 ms behind at the median and 174 ms at worst. With a retention period of 10 s, the engine stayed between 230 and 345 MB for the last minute of that run.
@@ -57,7 +67,7 @@ A page of a key's history took 1 to 5 ms. None of this has been measured on many
 
 ## Readers and admission control
 
-At first a page of the feed passed through no limiter, like an operator's order. Each coordinator now has one more limiter, with a fixed window of one, for pages of the feed, of a key's history and of a backup.
+At first a page of the feed passed through no limiter, like an operator's order. Each coordinator now has one more limiter, with a fixed window of one, for pages of the feed and of a key's history.
 A turn therefore converts at most one page. The window needs no feedback, because a page takes several turns, and so a busier node serves fewer of them.
 
 We compared the options on three nodes of one worker each, built with the `quick` profile, under `peak` at 8,000 trades a second. All the consumers ran `tallyport changes` from the start, over and over, through one node.
@@ -66,15 +76,19 @@ Each figure is one run of three seconds on a shared machine, so differences of a
 | option | trades' p50 and p99 in ms: alone | 1 consumer | 32 consumers | thousands of lines a second, for 1 and 32 |
 |---|---|---|---|---|
 | no limiter, pages of 256 KiB | 2.8, 7.2 | 6.4, 16.9 | 926, 4,047 | 72, 132 |
-| one at a time, 256 KiB | 2.2, 5.4 | 5.9, 15.6 | 7.6, 29.6 | 77, 96 |
-| **one at a time, 64 KiB** | 2.7, 27.3 | 4.4, 34.6 | 4.1, 10.6 | 38, 50 |
+| **one at a time, 256 KiB** | 2.2, 5.4 | 5.9, 15.6 | 7.6, 29.6 | 77, 96 |
+| one at a time, 64 KiB | 2.7, 27.3 | 4.4, 34.6 | 4.1, 10.6 | 38, 50 |
 | one at a time, 32 KiB | 2.7, 6.8 | 3.9, 10.0 | 4.0, 9.3 | 21, 28 |
 | two at a time, 32 KiB | 2.5, 8.5 | 3.3, 10.2 | 5.4, 15.1 | 23, 34 |
 | up to two, following four times the pressure, 32 KiB | 2.7, 9.2 | 2.8, 9.7 | 4.2, 11.5 | 24, 44 |
 | up to two, following eight times the pressure, 16 KiB | 1.8, 6.1 | 2.6, 7.8 | 3.6, 10.2 | 22, 25 |
 
-The limiter removes the collapse, and the size of a page sets what is left. A window that follows the pressure gained nothing that we could measure, and could starve a continuous backup on a busy cluster.
-Pages of 64 KiB halve what one consumer can read. That is the price, and `--part` buys it back. A consumer that reads through a distant node, or from distant shards, gets one page for each round trip.
+The limiter removes the collapse, and the size of a page sets what is left. A window that follows the pressure gained nothing that we could measure, and could starve a consumer on a busy cluster.
+
+We first chose pages of 64 KiB, and put a backup's pages through the same limiter (`b95a4b5`). An independent test then ran one follower of the feed beside one continuous backup, on a busy machine.
+With 6 shards and 8,000 trades a second, the feed fell 8.8 s behind, where it had been 0.1 s. With 48 shards the backup made no checkpoint in 17 s, since each took one round trip for every shard.
+A reader that cannot keep up loses data in the end, which is worse than a slower trade. So pages are 256 KiB again, and only `--jobs` limits a backup. In the same test the feed was then 0.1 to 0.7 s behind, and the backup 0.7 to 5.5 s. With 16 jobs, backups made back to back raised the p99 from 7 to 32 ms.
+The next step would be to write a page's JSON over several turns, or off the worker's thread, so that its size no longer sets the delay.
 
 **What went wrong.** The first version gave a page's permit back once it had taken four times as long as usual, so that a lost shard would not hold up other readers. Slow pages then let more pages in.
 With 200 clients asking for one transaction of 7 MB, a node with `--memory 512MiB` grew to 2.1 GB, and there were 16 elections. Now a page that waits for a leader, or for half a second, must queue again before it sends anything more.

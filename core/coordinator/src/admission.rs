@@ -62,7 +62,7 @@ pub enum Resource {
     /// The memory for large messages. These two have a fixed limit, in bytes.
     LargeReads,
     LargeWrites,
-    /// Pages of the feed, of a key's history and of a backup. They go one at a time, so a turn has at
+    /// Pages of the feed and of a key's history. They go one at a time, so a turn has at
     /// most one to convert, and the longer the workers' turns are, the fewer pages they serve.
     BackgroundReads,
 }

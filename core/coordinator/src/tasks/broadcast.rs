@@ -83,16 +83,10 @@ impl Broadcast {
         }
     }
 
-    /// Whether this round reads a page of history or of a backup.
+    /// Whether this round reads a page of history. A backup's pages do not count, since its number
+    /// of jobs limits them, and one at a time they could not keep up with many shards.
     fn is_background_read(&self) -> bool {
-        match &self.purpose {
-            Purpose::History(task, _) => task.reads_records(),
-            Purpose::Relay(control) => matches!(
-                control,
-                ControlRequest::Export(_) | ControlRequest::History(ShardQuery::Scan { .. })
-            ),
-            Purpose::Open | Purpose::Fix(_) | Purpose::Read { .. } => false,
-        }
+        matches!(&self.purpose, Purpose::History(task, _) if task.reads_records())
     }
 
     pub fn sent_to(&self, shard: GroupId) -> Option<Sent> {

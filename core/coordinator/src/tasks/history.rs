@@ -20,7 +20,7 @@ use tallyport_model::{
 };
 
 /// About how many bytes of records one page of the feed has. Trades wait while a worker merges it.
-const FEED_BYTES: Threshold = Threshold::new(64 << 10, 600);
+const FEED_BYTES: Threshold = Threshold::new(256 << 10, 600);
 /// However many shards there are, each may return this much.
 const LEAST_SHARD_BYTES: Threshold = Threshold::new(2 << 10, 150);
 /// A page of a key's history is halved until its records on any one shard are no larger than this.

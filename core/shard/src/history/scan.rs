@@ -11,7 +11,7 @@ use super::pages::{self, Item, Loaded};
 use crate::row_keys::{self, RowName};
 
 /// How many pages one load asks for, if all of them are wanted and if only some buckets are.
-const DENSE_ROWS: Threshold = Threshold::new(16, 3);
+const DENSE_ROWS: Threshold = Threshold::new(64, 3);
 const SPARSE_ROWS: Threshold = Threshold::new(8, 2);
 /// A scan of the feed ends after so many loads, so that its answer is never late.
 const MAX_LOADS: Threshold = Threshold::new(64, 2);
