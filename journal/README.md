@@ -81,6 +81,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [placement](placement.md) | Forming, repairing and balancing up to 1,000 nodes, off the data path. |
 | [messages-and-packets](messages-and-packets.md) | What a trade sends on 400 nodes, and what the pacing of links costs and saves. |
 | [fleet](fleet.md) | Packets between machines, `ASYNC`, copysets against spreading, a choked network, and idle nodes. |
+| [fleet-generator](fleet-generator.md) | How generators start together, share a check and time the bare network. |
 | [scaling-runs](scaling-runs.md) | Every run on 5 to 40 machines and on 1,000 nodes, and an estimate for 400 machines. |
 | [broken-links](broken-links.md) | Relaying around a link that has failed, at no cost while links work. |
 | [slow-links](slow-links.md) | Keeping large transfers from delaying heartbeats, and from being sent twice. |
