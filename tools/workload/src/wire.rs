@@ -28,6 +28,10 @@ pub use pool::{Pool, Request};
 pub use resp::{Command, Ending, Reply, Word, number, parse};
 pub use sweep::progress_bar;
 
+const SWEEP_GATHER_PER_HOST: Duration = Duration::from_micros(300);
+/// A routed request that waits much longer for its own node is sent to any.
+const SWEEP_GATHER_MAX: Duration = Duration::from_millis(10);
+
 /// A read must not wait behind a write, so ordinarily each kind has its own connections. With
 /// `--async` or `--multiplex` both kinds share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,8 +115,10 @@ impl Cluster {
     }
 
     /// The same nodes, with every request sent by `ASYNC`, so that none waits for a connection.
+    /// The more nodes there are, the longer requests gather, so that packets stay few.
     fn with_async(&self) -> Cluster {
-        let gather = self.gather.or(Some(Duration::from_micros(500)));
+        let gather = (SWEEP_GATHER_PER_HOST * self.hosts() as u32).min(SWEEP_GATHER_MAX);
+        let gather = self.gather.or(Some(gather));
         Cluster { gather, is_async: true, ..self.clone() }
     }
 

@@ -11,7 +11,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use super::{Cluster, Command, Kind, Pool, Reply, Request, window::Window};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
-/// A sweep has a thread for each host, and at least this many.
+/// Each thread writes to every host, so more of them would mostly add packets.
 const THREADS: usize = 4;
 /// The most requests under way for each host, however promptly it answers.
 const WINDOW_MAX_PER_HOST: usize = 4096;
@@ -37,7 +37,7 @@ impl Cluster {
     ) -> Result<()> {
         let count = subjects.size_hint().1.unwrap_or(usize::MAX);
         let bar = progress_bar(title, count as u64);
-        let threads = self.threads(THREADS.max(self.hosts()).min(count / 1000));
+        let threads = self.threads(THREADS.min(count / 1000));
         let (cluster, window_max) =
             (self.with_async(), WINDOW_MAX_PER_HOST * self.hosts() / threads);
         let subjects = Mutex::new(subjects.fuse());
