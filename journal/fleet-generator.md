@@ -25,6 +25,11 @@ With writes of 100 KB on 1,000 crowded nodes, far fewer were too many: all of th
 
 A sweep now [finds its window](../tools/workload/src/wire/window.rs) as TCP does, with a latency target of 400 ms, and sends everything with `ASYNC`. No fixed number was tried, since the two cases are a factor of 10,000 apart in bytes.
 
+That was not enough on 40 machines. Eight threads each wrote to every node twice a millisecond, a generator sent 60,000 packets a second, and 80 million IDs took 145 s.
+With four threads that gather for 10 ms, the whole check took 41 s, and one of 223 million IDs and 160 million items took 53 s. A sweep now gathers for longer the more nodes it has.
+
+The load on 1,000 nodes still fails. This time [the cluster itself congests its network](scaling-runs.md#1000-nodes-and-a-network-that-stays-congested), so the window has not been tested there.
+
 ## A shared check was weaker than it looked
 
 Share 0 checked the serial numbers of a `drop`, but only those that its own generator had been given. A number that was given to two different generators would have passed,
@@ -45,3 +50,7 @@ The budget across machines allows a multiple of the bare round trip's p99, so th
 
 Probes start on a schedule, so that a stall is sampled for as long as it lasts. One that fails, or takes over 500 ms, is left out, so that a dead machine cannot widen the budget.
 The probe does share the generator's own network card. A generator that saturates it widens its budget, so read the bare figures beside any verdict.
+
+## What has not been run
+
+The script's steps made every run on real machines, but they were started by other means than ssh. Its driver has run only on loopback addresses.

@@ -1,9 +1,153 @@
 # Every run on many machines
 
-**Conclusion.** The CPU that a trade costs stayed about the same as the cluster grew, but latency did not. No run under load on more than five machines was within budget, and the median trade on 40 took 13 or more bare round trips with most cores idle.
-The first runs blamed the network alone, which was wrong. No answer was found wrong in any run. [docs/scaling.md](../docs/scaling.md) turns these runs into advice, and [fleet](fleet.md) has the designs that were tried.
+**Conclusion.** With routing and parallel commits, the median trade on 40 machines at 60,000 a second fell from 42-54 ms to 21, and the best rate that was held for half a minute rose from 350,000 a second to 600,000.
+The budget is still missed there, first by reads. Five minutes at 600,000 failed, and 1,000 nodes on 40 machines could not be loaded. No answer was found wrong in any run.
+[docs/scaling.md](../docs/scaling.md) turns these runs into advice, and [fleet](fleet.md) has the designs that were tried.
 
 All runs were made on 2027-01-01, and each row is one run. The newest are first.
+
+## Five, 15 and 40 machines, with routing and parallel commits
+
+The machines were virtual, with 8 cores. Their hosts took 0.3 to 1 core away at the median and over 4 at worst. Sixty were started, and the twelve that lost most in a ten-second test were given back.
+That helped little, because the losses moved from machine to machine. Forty were servers and eight were generators. The steps of [`scripts/fleet`](fleet-generator.md) made every run.
+
+Nodes had their default six threads, `--memory 8GiB` and 100,000 players each. The builds were release builds without a profile. Latencies are the median / p99 in ms, merged over the generators.
+
+| build | what it was |
+|---|---|
+| A | `8705b31`, with a draft of `9ed193d` that behaved badly past capacity |
+| B | `28bb69f` |
+| A+, B+ | the same, with a delay target of 20 ms and a first window of 64 set by hand; 7 ms and 40 on 15 machines. `1e0e825` then made about those values the defaults. |
+
+### Where the median goes
+
+Each node logged the stages of all its requests for 0.15 s in every 5. These are the means for the middle fifth of them.
+
+| | nine machines, two rounds (`3cc7be9`) | 40 machines, nearly idle | 40 at 60,000, `ASYNC` | 40 at 60,000, stock | 40 at 600,000 |
+|---|--:|--:|--:|--:|--:|
+| bare round trip | 1.6 | 1.7 | 3.4 | 3.3 | 3.7 |
+| **a trade** | **14.7** | **9.7** | **21.4** | **28.7** | **89.6** |
+| `prepare`, which is all of a parallel commit | 6.3 | 7.5 | 15.6 | 17.4 | 65.4 |
+| `decide` | 3.7 | 0 | 0 | 0 | 10.8 |
+| the rest, nearly all outside the node | 4.7 | 2.2 | 5.8 | 11.3 | 13.4 |
+| **a read** | **8.9** | **6.0** | **10.9** | **18.6** | **48.4** |
+| `read`, which is mostly the ReadIndex round | 3.2 | 3.9 | 5.5 | 6.4 | 34.0 |
+| `lock`, which is the wait for an intent | 0 | 0 | 0 | 0 | 4.5 |
+| the rest | 5.7 | 2.1 | 5.4 | 12.2 | 9.9 |
+
+The nine machines had 1,500 trades a second each, from stock clients. The stages do not divide any further, so what follows is inferred.
+
+- Outside the node, `ASYNC` pays one bare round trip and up to 2 ms in which the generator gathers requests. A stock connection pays 6 ms more, for replies that wait behind slower ones.
+- At 60,000 a second, `prepare` is two bare round trips, which are 7 ms. Pacing adds up to 5.6 ms each way to a participant and 1.4 each way to its follower, and the slowest participant counts.
+- At 600,000 a second the bare network is no slower, but a round takes 34 ms. A routed read passes from one worker to another up to nine times, and each pass waits for a turn. Workers were 46 to 60% busy.
+  The slowest fiftieth of reads waited 275 ms for intents, since the most popular wallets then always have hundreds.
+
+### What was tried on 40 machines
+
+Each trial lasted 7 to 10 s, and the hosts' load changed between them, so only large differences mean anything.
+
+| at 60,000 a second, at `9562da2` | trades | reads | bare | packets a second from a node |
+|---|---|---|---|---|
+| parallel commits | 35 / 119 | 20 / 105 | 6.7 / 60 | 18,600 |
+| two rounds | 45 / 165 | 19 / 98 | 6.0 / 31 | 18,600 |
+| two rounds, with gaps between writes twice as long | 40 / 129 | 17 / 94 | 5.3 / 55 | 11,300 |
+| parallel commits, with the longest gap halved and four threads | 43 / 141 | 25 / 119 | 8.4 / 38 | 24,100 |
+
+So parallel commits stayed, and the default gaps grew. The two were not compared cleanly near the top rate.
+
+| build A | offered | committed | trades | failed or over 2 s |
+|---|--:|--:|---|--:|
+| a delay target of 3 ms | 400,000 | 396,000 | 61 / 3,293 | 1.0% |
+| **20 ms, and a first window of 64** | 400,000 | 399,000 | 62 / 189 | 0 |
+| 20 ms | 500,000 | 500,000 | 91 / 328 | 0 |
+| 3 ms | 600,000 | 524,000 | 88 / 3,441 | 19% |
+| 20 ms, with cold caches | 600,000 | 599,000 | 180 / 3,441 | 7%; void |
+| 3 ms, with a link for each worker to each Raft peer, and cold caches | 600,000 | 430,000 | 1,434 / 3,752 | 45%; void |
+
+**Admission control was the first limit.** Nodes shed load with half of their cores idle. A queue of 3 ms is nothing to a trade that takes 50, and a host that takes a core away makes one. The target now grows with the cluster.
+
+A link for each worker would save Raft's messages four passes between workers. It sent 60% more packets at 60,000 a second, and the median trade rose from 22 ms to 35. It was not kept.
+
+### 60,000 a second
+
+| build A | seconds | trades | reads | bare | allowed |
+|---|--:|---|---|---|---|
+| stock, one connection for writes and one for reads | 60 | 29 / 101 | 19 / 103 | 3.3 / 26 | 79 and 53 |
+| stock, two of each | 10 | 26 / 75 | 16 / 71 | 3.5 / 19 | 57 and 38 |
+| stock, pools with one request on each connection | 10 | 35 / 84 | 20 / 120 | 10 / 39 | 118 and 79 |
+| `ASYNC` | 10 | 21 / 61 | 11 / 46 | 3.4 / 19 | 56 and 37 |
+| `ASYNC`, at 30,000 | 12 | 16 / 44 | 9 / 32 | 2.5 / 14 | 50 and 29 |
+| `ASYNC`, at 10,000: **within budget** | 12 | 10 / 23 | 6 / 18 | 1.7 / 9 | 50 and 25 |
+| stock, at 10,000 | 12 | 10 / 44 | 6 / 31 | 1.6 / 13 | 50 and 26 |
+
+Two of the earlier trials at 60,000 were judged within budget, but only because starved generators had raised the bare p99 to 55 and 60 ms. They are not counted.
+
+### 600,000 a second
+
+![The cluster falls behind in its first seconds, and recovers after four and a half minutes](scaling-collapse.svg)
+
+| build B+, 4 million players | seconds | committed/s | trades | reads | failed or over 2 s |
+|---|--:|--:|---|---|--:|
+| 600,000, with a loss of power and a slow machine; void, as the generators fell behind | 300 | 453,000 | 241 / 11,338 | 254 / 14,811 | 40% |
+| 600,000, with no fault, from clients that drop what is refused | 30 | 598,000 | 90 / 303 | 48 / 371 | 0.26% |
+| 300,000, with a loss of power and a slow machine | 150 | 300,000 | 40 / 340 | 21 / 281 | 0.069% |
+
+The first run has two stable states. It was in the bad one within five seconds, a minute before its first fault, and in the good one for its last twenty, with a p99 of 256 ms.
+In between, the generators resent 1.2 billion requests, which is more than were offered, and nodes sent 746,000 messages a second where the good state needs 428,000.
+The generator backs off, but unlike the project's clients it has no retry budget. The second row suggests that one would prevent this. That was not tried, and nor was the second row with faults.
+
+The run at 300,000 also had eight slow seconds before its first fault, with a p99 of up to 2.9 s. Their cause is not known.
+`check` passed after the first run, with 142 million IDs, and again after all of them, with 223 million.
+
+### A hot key's leader dies
+
+![The drop's p99 is about 150 ms, except for four seconds](scaling-drop.svg)
+
+`drop --fee --numbered` ran at 50,000 a second for a minute, beside `peak` at 250,000, and the leader of the fee account was killed halfway.
+
+| build | the drop | failed or over 2 s | `peak`'s trades | time to recover |
+|---|---|--:|---|--:|
+| A+ | 101 / 10,224 | 11% | 49 / 700 | 24 s |
+| B+ | 64 / 885 | 0.051% | 36 / 124 | 4 s |
+
+A minute's p99 can be under 250 ms only if the outage and its backlog last less than 0.85 s. The key was unwritten for 0.6 s, and the backlog took three more to clear. Each of 3.1 million serial numbers was given out once, in both runs.
+
+### Five and fifteen machines
+
+Four clusters ran side by side at build B, for 20 s at each rate. The cells are the p99 of trades and of reads, and those in bold were within budget. All four checked clean.
+
+| for each machine | 5, `ASYNC` | 5, stock | 15, `ASYNC` | 15, stock |
+|--:|---|---|---|---|
+| 750 | | 50, 47 | | 48, 36 |
+| 1,500 | **22, 17** | **26, 25** | 49, 37 | 63, 67 |
+| 3,000 | **21, 15** | **23, 24** | 52, 42 | 47, 58 |
+| 5,000 | 46, 34 | 78, 104 | 52, 44 | 66, 100 |
+| 7,500 | 37, 27 | 53, 77 | 57, 51 | 88, 129 |
+| 10,000 | 191, 249 | 57, 116 | 74, 67 | 100, 158 |
+| 15,000 | 42% failed | | 159, 138 | |
+
+The bare p99 was 6 to 31 ms. Up to 7,500 a second, the hosts mattered more than the rate did.
+
+### 1,000 nodes, and a network that stays congested
+
+The same 40 machines each ran 25 nodes with one thread. **No attempt got as far as loading the 200 GB,** which `779f5c6` had loaded with `--connections 160`.
+
+| attempt | what happened |
+|---|---|
+| Start, while eight hosts poll `status` | Links were being relayed within a second of `init`. Nearly four minutes later, with no load at all, one node's `status` showed 975 nodes down. Each machine held 15,000 connections. |
+| Start, with no polling | It was healthy within 15 s. |
+| `load`, with its default options | Nothing was stored in 21 s. Each machine had 17,000 to 37,000 sockets, and logged 7,000 unreachable peers. |
+| The same, with at most eight relay searches on a node at once | Loading stalled, whether it was routed or not. Twenty-five seconds after the first load was stopped, 128 nodes still seemed down. |
+| 200 nodes, with that bound and no large filler, at 30,000 trades a second, losing a machine | It loaded in 3 s. It committed 9,500 a second, with 59,000 packets a second from each machine and a bare round trip of 72 / 483 ms. It then checked clean. |
+
+Any node may coordinate for any shard, so 1,000 nodes want half a million connections, and opening them fills this network. The cluster then keeps it full by itself.
+A link that is silent for 1.75 s is closed and dialled again. A peer that is silent for 150 ms starts a search for a relay, which opens more connections and makes that peer search too.
+That reading comes from the logs and the counts of sockets, and no experiment has separated the two mechanisms.
+
+The bound on searches was not kept. It did not cure the congestion, and it would stop a node with more than eight broken links from reaching every shard.
+What is needed is a budget for all of a node's dials and pings together, and timeouts that lengthen when many peers are late at once.
+
+An idle cluster of 100 nodes once stayed unhealthy on one machine, in a build that had no relays. Forty more such starts were all healthy within 6 s, so that case is still not explained.
 
 ## Nine and 22 machines, at `68ee86e`
 
@@ -73,7 +217,7 @@ The budget is a p99 of 50 ms for transactions and 25 ms for reads.
 CPU is the node's own, for a trade and its five reads. The tunnel took half a core more, and no machine had more than 5.4 of its 8 cores busy.
 The rows come from several builds of one morning.
 
-![CPU for a trade falls with the rate, and is alike on 5 machines and on 15](../docs/scaling-cpu.svg)
+![CPU for a trade falls with the rate, and is alike on 5 machines and on 15](scaling-cpu.svg)
 
 **Cost scales.** At 5,000 a second on each machine, a trade takes 365 µs on five and 345 on fifteen. With `ASYNC` a node sends 10,000 to 18,000 packets a second, whatever its load and its peers.
 
@@ -81,11 +225,11 @@ The rows come from several builds of one morning.
 and then a bare round trip alone took most of a read's 25 ms, or more. The slowest reads take several round trips, and their p99 is about three times the network's on five machines and on fifteen alike.
 So the budget needs a network whose own p99 is under about 8 ms.
 
-![The p99 of reads follows that of the bare network](../docs/scaling-latency.svg)
+![The p99 of reads follows that of the bare network](scaling-latency.svg)
 
 ### One machine loses power
 
-![Commits dip by a fifth for one second at the power cut](../docs/scaling-power.svg)
+![Commits dip by a fifth for one second at the power cut](scaling-power.svg)
 
 Fifteen machines took **150,000 trades and 750,000 reads a second** for 64 s, on 300,000 players (1.5 GB). One lost power, and with it its unsynced writes, and was restarted 10 s later.
 Of 58 million requests none failed or got a wrong answer, and 0.06% took over 2 s. `check` then found every coin and item, and all 10.2 million acknowledged IDs.
