@@ -88,6 +88,7 @@ The limiter removes the collapse, and the size of a page sets what is left. A wi
 We first chose pages of 64 KiB, and put a backup's pages through the same limiter (`b95a4b5`). An independent test then ran one follower of the feed beside one continuous backup, on a busy machine.
 With 6 shards and 8,000 trades a second, the feed fell 8.8 s behind, where it had been 0.1 s. With 48 shards the backup made no checkpoint in 17 s, since each took one round trip for every shard.
 A reader that cannot keep up loses data in the end, which is worse than a slower trade. So pages are 256 KiB again, and only `--jobs` limits a backup. In the same test the feed was then 0.1 to 0.7 s behind, and the backup 0.7 to 5.5 s. With 16 jobs, backups made back to back raised the p99 from 7 to 32 ms.
+Three more runs of the final code, on cores that other work was using, had a p99 of 12 to 16 ms alone, 17 to 22 ms with one consumer, and 37, 123 and 143 ms with 32. No trade was refused.
 The next step would be to write a page's JSON over several turns, or off the worker's thread, so that its size no longer sets the delay.
 
 **What went wrong.** The first version gave a page's permit back once it had taken four times as long as usual, so that a lost shard would not hold up other readers. Slow pages then let more pages in.
