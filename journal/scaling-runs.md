@@ -96,7 +96,8 @@ The first run has two stable states. It was in the bad one within five seconds, 
 In between, the generators resent 1.2 billion requests, which is more than were offered, and nodes sent 746,000 messages a second where the good state needs 428,000.
 The generator backs off, but unlike the project's clients it has no retry budget. The second row suggests that one would prevent this. That was not tried, and nor was the second row with faults.
 
-The run at 300,000 also had eight slow seconds before its first fault, with a p99 of up to 2.9 s. Their cause is not known.
+The run at 300,000 also had eight slow seconds before its first fault, with a p99 of up to 2.9 s. One machine was losing 3.3 cores to its host, was found slow, and gave up its twelve leaderships.
+Eight of them went to one neighbour, which was itself losing 1.9 cores, and which then refused 460,000 requests. That is a cost of copysets of three: only two machines can take a node's work.
 `check` passed after the first run, with 142 million IDs, and again after all of them, with 223 million.
 
 ### A hot key's leader dies
