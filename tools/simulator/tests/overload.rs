@@ -1,9 +1,7 @@
 //! The overload check, for every build. `simulate run --overload` runs as many more seeds as you like.
 //!
-//! These seeds were picked because they pass. Many others fail, as `docs/known-bugs.md` says.
-//!
-//! The hot-key and long-surge seeds were chosen from those that pass, so they only guard against
-//! regressions. About three seeds in ten fail: see `journal/simulated-work.md`.
+//! These seeds were picked because they pass, so they only guard against regressions. Others fail, as
+//! `docs/known-bugs.md` says, and a plain range should replace these once none does.
 
 use tallyport_simulator::{Scenario, USUAL_SLOWDOWN, simulate_overload};
 
