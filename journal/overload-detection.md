@@ -56,7 +56,20 @@ The simulator's counts are of 36 hard seeds. Any change reshuffles a run, so dif
 
 ## Results
 
-RESULTS
+Each figure is one run, and the design changed between them. **No surge of five minutes was run on real machines with this design.**
+
+| | before | now |
+|---|---|---|
+| simulator seeds that had never been run | 172 of 500 fail | 21 of 58 fail, of the seeds from 70500 that finished: 19 of 43 with 240 coordinators, and 2 of 15 with three or four |
+| the 115 seeds that were used for tuning, before the guard reads were mended | not run | 36 fail: 20 of 35 with 240 coordinators, and 16 of 80 with three or four |
+| `scripts/overload 1-18` on three nodes of one core, with the first form of the new test | 0 pass | 6 pass: 5 of 9 with `ASYNC`, and 1 of 9 with plain connections |
+| the p99 of `OVERLOADED` in those with `ASYNC` | 183 to 586 ms | 46 to 82 ms in six; 125, 228 and 2,032 ms in the others |
+| nine machines of four cores, `peak` at five times its 54,000 a second, for 12 s, at `20a2f7c` | two thirds; median 227 ms, on eight cores | 41,000 to 50,000 in each second; median 85 ms |
+| the same machines at about 65%, before fault backlogs were waited out: seconds until the p99 is under a second | 3 to 4, on eight cores | 7 after a pause; over 10 after a death; not until a delay ended |
+| seed 50399 | a reply missed the 3-second bound | none does, but its goodput is 64% |
+| seed 50104 | seemed to hang | passes |
+
+The faults on nine machines were worse than in [the earlier runs](pressure.md), and were not measured again with the final design. Seeds 50248 and 50392, which hung in the same way, were not run to their ends.
 
 ## What still fails, and why
 

@@ -128,6 +128,7 @@ mod tests {
     #[test]
     fn only_long_turns_that_are_crowded_and_recent_are_pressure() {
         assert!((195..=200).contains(&pressure_after(&[(20, 0); 100], 100)));
+        assert!(pressure_after(&[(20, 0); 20], 100) >= 160);
         assert!(pressure_after(&[(1, 0); 200], 100) <= 10);
         assert!(pressure_after(&[(500, 0)], 8) <= 50);
         assert!(pressure_after(&[(20, 100); 20], 100) <= 15);
