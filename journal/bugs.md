@@ -938,3 +938,10 @@ None of these could be caused by a client. The tests are `tools/simulator/tests/
 - **Cause.** The query waited only for the intents that the key had when it arrived, and then listed everything. Adds do not conflict, so one that prepared during that wait could commit below another that had been applied. The simulator asked only for commits that were acknowledged before the request.
 - **Fix.** After that wait, the leader fixes the page's newest timestamp at its clock, and waits once more for the key's intents. Whatever prepares later commits above it. The simulator now demands every commit below the first line that is shown.
 - **Test.** `a_keys_history_has_no_gap_among_adds_that_commit_while_it_waits`, and the mutant `history_no_gap`.
+
+## One flooded shard had bursts for an idle one refused
+
+- **Symptom.** While one shard was flooded through a node, 71% of the `ASYNC` commands that came in bursts of 200 for an idle shard were answered `OVERLOADED`. The same burst in a pipeline was served in 12 ms.
+- **Cause.** One detector judges all shards, and during an overload any request that met a long queue was refused before it was compiled. An idle shard's window is small, so every burst makes a long queue for a moment.
+- **Fix.** A request is not refused in that way while its queue is under 30 ms old and its shard's reports all let the window grow. None of those bursts was refused afterwards.
+- **Test.** `an_overload_of_one_shard_refuses_no_burst_for_another`.

@@ -347,13 +347,16 @@ impl Admission {
         tuning: &Tuning,
         now: Instant,
     ) -> bool {
-        let Limiter { resource, queue, .. } = &self.limiters[id.0 as usize];
+        let Limiter { resource, window, queue, .. } = &self.limiters[id.0 as usize];
         let may_fail_guard = has_time && resource.is_hot() && self.is_racing(now);
         let is_moving = now - queue.last_served < tuning.ping_delay || self.is_paced(id);
+        // A new queue for a shard that has time to spare is soon served, whatever the others suffer.
+        let is_burst = window.is_growing(tuning) && now - queue.formed < tuning.overload_timeout;
         let is_refused = self.shedding_from(id).is_some()
             && !self.is_recovering(id, now)
             && is_moving
             && self.is_long(id)
+            && !is_burst
             && !may_fail_guard;
         if is_refused {
             self.tie_breaker = self.tie_breaker.wrapping_add(TIE_BREAKER_STEP);
@@ -679,5 +682,30 @@ impl Admission {
             verify!(waiting == 0 || in_flight > 0, "requests wait for {resource:?}, which is idle");
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_overload_of_one_shard_refuses_no_burst_for_another() {
+        let (tuning, now) = (Tuning::default(), Instant(0));
+        let mut admission = Admission::new(&tuning);
+        let [busy, idle] = [(GroupId(0), 2.0), (GroupId(1), 0.0)].map(|(shard, pressure)| {
+            admission.add_shard(shard, &tuning);
+            let id = Admission::shard(shard, false);
+            admission.adjust(id, pressure, &tuning, now);
+            for serial in 0..100 {
+                let request =
+                    QueuedRequest { arrived: now, serial, call: 0, cost: 1, is_pipelined: false };
+                admission.enqueue(id, request, now);
+            }
+            id
+        });
+        admission.classes[0].detector.note_overload(now);
+        assert!(admission.refuses_unheard(busy, true, &tuning, now));
+        assert!(!admission.refuses_unheard(idle, true, &tuning, now));
     }
 }
