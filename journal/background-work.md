@@ -1,7 +1,7 @@
 # Background work on the workers' cores
 
 **Conclusion.** The tail of a busy node was mostly workers that had yielded their cores to background threads. Those threads now stay on the spare cores until a shard is about to stall, and while they do share, the workers sleep instead of yielding.
-A flush no longer breaks `peak`'s budget. A node's return still does, by less, and `drop` is limited by the engine's CPU. [Performance](../docs/performance.md) has the final figures.
+A flush no longer breaks `peak`'s budget at 45,000 a second, and its ceiling is back. A node's return still breaks it, and `drop` is limited by the engine's CPU. [Performance](../docs/performance.md) has the final figures.
 
 Unless it says otherwise, each figure here is one run without the compiler's profile. The nodes had 12 cores of an Intel virtual machine whose other 20 cores and whose disk were very busy, and they could not use the idle scheduling class.
 
@@ -52,9 +52,11 @@ Giving the background threads the batch class, so that they never preempt the lo
 
 Runs that alternate could not tell two builds apart here: `fa93d59` alone took from 118 to 157 µs a trade. So two clusters ran **at the same time on the same cores,** unpinned, where both meet the same noise. One build then differed from itself by 3%.
 
-| CPU µs a trade, `peak` in a closed loop | | |
+| CPU µs a trade, `peak` in a closed loop; compare only within a row | the first | the second |
 |---|--:|--:|
 | `fa93d59`, and `74021df`; three runs | 211, 202, 195 | 250, 232, 211 |
+| `fa93d59`, and `854f31f` with the changes on this page; two runs | 271, 247 | 278, 248 |
+| `f37566f`, and `1e0e825` with the features that came after it; three runs | 269, 282, 268 | 266, 284, 276 |
 | one build without and with the 100 µs time slices of `49e7e03` | 206 | 259 |
 
 The two profiles differed most in the kernel, in waking and switching threads. The short slices had been cleared on the evidence of alternating runs, wrongly, and they are gone. Only the log's thread keeps one.
@@ -68,26 +70,29 @@ These runs were `peak` at 28,000 a second, with the files in memory so that the 
 
 | cause | what was done |
 |---|---|
-| Clients came back before the node had links or routes, for a read p99 of 90 to 290 ms in that second. | It refuses them until it has heard from its leaders, or for 0.6 s. That second now has 9 to 27 ms. |
+| Clients came back before the node had links or routes, for a read p99 of 90 to 290 ms in that second. | It refuses them until it has heard from its leaders, or for 0.6 s. That second then had 9 to 27 ms in seven runs. But two of three later runs had 55 and 256 ms, which were not traced. |
 | A warm-up's loads ran on twelve readers, to which the workers yielded. | They have one background thread, which takes them in batches. Six such threads made the log's thread wait for a third of the time. |
 | The main thread freed a deposed leader's cache on a worker's core. | A thread on the spare cores does. |
 | The node was too lightly loaded to be pinned while it caught up. | A node now pins at a third of the load at which it polls. |
-| A growing cache took about six huge pages a second, and each fault took 5 to 7 ms. The host probably had to supply the page. | Nothing. A thread could touch the memory first, through the allocator's hooks. |
-| All three workers waited 3 to 5 ms for a lock that a preempted background thread held. | The batches take the queue's and the mailboxes' locks less often. The allocator's locks remain. |
+| About six turns a second took 5 to 7 ms of CPU, with one page fault each. Those were probably a growing cache's huge pages, which the host had to supply. | Nothing. A thread could touch the memory first, through the allocator's hooks. |
+| All three workers waited 3 to 5 ms for a lock, probably one that a preempted background thread held. | The batches take the queue's and the mailboxes' locks less often. The allocator's locks remain. |
 
-**The budget is still broken,** with a read p99 of 4 to 12 ms in each of about ten seconds. Allowing a warm-up 15 s in place of 4 only made that longer.
+**The budget is still broken,** with a read p99 of 4 to 12 ms in each of about ten seconds, which is no fewer than before. Allowing a warm-up 15 s in place of 4 only made that longer.
 
 ## An idle node
 
 Its time goes on waking up, at about 55 µs each. A group that has logged nothing for 0.3 s now runs Raft's ticks together, once in each heartbeat interval, and the check of the links waits for that turn.
 The first version ran all of each tick three times over. A leader transfer could then fall due and start with no turn for the shard between, so the new leader's clock leapt, which simulator seed 7184 found. The ticks that were put off now only advance the timers.
+They also made an idle follower campaign too early after its leader's exit, for a failover of 215 ms in place of 60, until `8536dc9`.
 
-Fewer heartbeats would save more, but would need a longer election timeout.
+An idle node then took 0.86% and 1.00% of a core, where it had taken 1.32% and 1.24%. Fewer heartbeats would save more, but would need a longer election timeout.
 
 ## What limits `drop`
 
 At 100,000 purchases a second the workers are busy for two thirds of the time, but the spare core is full. The log's thread takes 0.33 of it whatever the rate. The stage takes 0.3, spills and flushes 0.2, and compaction 0.2 to 0.35.
-So above about 90,000 a second on that machine, the engine lives on the time that the workers leave. Going further needs less work for each row: writing a stage straight to a table file would skip the write buffer and the flush, which are a third of the engine's time. That was not built.
+So from about that rate the engine lives on the time that the workers leave. Going further needs less work for each row: writing a stage straight to a table file would skip the write buffer and the flush, which are a third of the engine's time. That was not built.
+
+At the end, a `drop` with `--fee --numbered` was offered 300,000 a second for 8 s. It committed 94,700, was within budget a second after the surge, and every answer checked.
 
 ## Data larger than memory
 
