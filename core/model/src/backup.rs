@@ -30,12 +30,15 @@ use crate::{
 const CHANGES_BYTES: Threshold = Threshold::new(256 << 10, 600);
 
 /// Asks a shard to record its changes for a backup, and to keep them until they have been copied.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lease {
     /// The backup's ID.
     pub backup: u64,
     /// The backup no longer needs the records at or below this timestamp.
     pub keep_after: Timestamp,
+    /// A `keep_after` that this shard has already granted. A shard that has forgotten it was put back
+    /// to older disks. It answers `Lost`, since its changes no longer continue those in the backup.
+    pub granted: Timestamp,
     /// The lease ends unless it is renewed within this time. Zero ends it now.
     pub seconds: u32,
 }

@@ -62,7 +62,7 @@ impl Backup {
 
     fn lease(&self, seconds: u32) -> ControlRequest {
         let keep_after = self.checkpoint.unwrap_or_default();
-        ControlRequest::Lease(Lease { backup: self.id, keep_after, seconds })
+        ControlRequest::Lease(Lease { backup: self.id, keep_after, seconds, ..Lease::default() })
     }
 
     /// What to ask a shard next, unless it must wait for the others.

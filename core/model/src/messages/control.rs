@@ -111,7 +111,7 @@ pub enum ControlResponse {
     Outputs(Vec<Output>),
     /// The answer to an `Export`.
     Page(Page),
-    /// This leader does not hold the pin.
+    /// This leader does not hold the pin, or has forgotten a lease that the shard once granted.
     Lost,
     /// It holds as many pins as it may, or has no room for writes.
     Full,

@@ -18,9 +18,14 @@ use crate::{Leader, context::Caller};
 /// Further backups are refused.
 const MAX_LEASES: usize = 64;
 
-/// The leases, by the IDs of their backups.
+/// What a shard has promised to backups.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Leases(BTreeMap<u64, HeldLease>);
+pub struct Leases {
+    /// The leases, by the IDs of their backups.
+    held: BTreeMap<u64, HeldLease>,
+    /// The highest `keep_after` that was ever granted, which stands in for a lease that has lapsed.
+    highest_granted: Timestamp,
+}
 
 #[derive(Serialize, Deserialize)]
 struct HeldLease {
@@ -34,27 +39,31 @@ struct HeldLease {
 impl Leases {
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.held.is_empty()
     }
 
     /// Whether a backup needs records at or below this timestamp.
     pub fn need(&self, at: Timestamp) -> bool {
-        self.0.values().any(|held| held.keep_after < at)
+        self.held.values().any(|held| held.keep_after < at)
     }
 }
 
 impl Leader {
     /// Grants, renews or ends a backup's lease.
     pub(crate) fn lease_history(&mut self, caller: Caller, lease: Lease, clock: &mut Clock) {
-        let Lease { backup, keep_after, seconds } = lease;
+        let Lease { backup, keep_after, granted, seconds } = lease;
         let was_recording = self.history.is_recording();
-        let leases = &mut self.history.settings.leases.0;
+        let Leases { held: leases, highest_granted } = &mut self.history.settings.leases;
+        if leases.get(&backup).map_or(*highest_granted, |held| held.keep_after) < granted {
+            return self.reply_once_confirmed(caller, ControlResponse::Lost, clock);
+        }
         let held = leases.remove(&backup);
         if seconds > 0 && leases.len() >= MAX_LEASES {
             return self.outbox.send(caller.reply(ControlResponse::Full));
         }
         if seconds > 0 {
             let keep_after = held.map_or(keep_after, |held| held.keep_after.max(keep_after));
+            *highest_granted = keep_after.max(*highest_granted);
             leases.insert(backup, HeldLease { keep_after, seconds, renewed: Some(clock.now()) });
         }
         self.log_history_settings(was_recording, clock);
@@ -66,7 +75,7 @@ impl Leader {
 
     /// Ends the leases that were not renewed in time.
     pub(super) fn expire_history_leases(&mut self, clock: &mut Clock) {
-        let leases = &mut self.history.settings.leases.0;
+        let leases = &mut self.history.settings.leases.held;
         let (count, now) = (leases.len(), clock.now());
         leases.retain(|_, held| {
             now < *held.renewed.get_or_insert(now) + Duration::from_secs(held.seconds.into())

@@ -36,7 +36,7 @@ fn ask(harness: &mut Harness, control: ControlRequest) -> ControlResponse {
 
 /// Takes or renews a lease of 5 seconds, and returns a copy that starts now.
 fn lease(harness: &mut Harness) -> ShardCopy {
-    let lease = Lease { backup: 1, keep_after: Timestamp(0), seconds: 5 };
+    let lease = Lease { backup: 1, seconds: 5, ..Lease::default() };
     let ControlResponse::Leased(grant) = ask(harness, ControlRequest::Lease(lease)) else {
         panic!("no lease")
     };
@@ -176,9 +176,27 @@ fn the_snapshots_of_clients_cannot_block_a_backup() {
 }
 
 #[test]
+fn a_shard_that_has_forgotten_a_lease_does_not_continue_its_backup() {
+    let mut harness = Harness::new();
+    let is_granted = |harness: &mut Harness, keep_after, granted| {
+        let (keep_after, granted) = (Timestamp(keep_after), Timestamp(granted));
+        let lease = Lease { backup: 1, keep_after, granted, seconds: 1 };
+        matches!(ask(harness, ControlRequest::Lease(lease)), ControlResponse::Leased(_))
+    };
+    assert!(is_granted(&mut harness, 10, 0));
+    assert!(is_granted(&mut harness, 20, 10));
+    assert!(!is_granted(&mut harness, 40, 30));
+    // The lease lapses, but what was granted is remembered.
+    harness.pass(3000);
+    assert!(!is_granted(&mut harness, 40, 30));
+    assert!(is_granted(&mut harness, 30, 20));
+    harness.pass(3000);
+}
+
+#[test]
 fn a_cluster_does_not_serve_the_backup_of_another() {
     let mut harness = Harness::new();
-    let lease = Lease { backup: 1, keep_after: Timestamp(0), seconds: 1 };
+    let lease = Lease { backup: 1, seconds: 1, ..Lease::default() };
     for (cluster, count) in [(7, 0), (0, 1)] {
         let request = Box::new(request(ControlRequest::Lease(lease)));
         let ticket = harness.submit(Request::ForCluster(ClusterId(cluster), request));

@@ -136,7 +136,8 @@ impl Backup {
             let shards =
                 (0..overview.shards.len()).map(|it| (!down.contains(&it)).then(|| files.clone()));
             let (cluster, changes) = (overview.status.cluster.clone(), Series::default());
-            Manifest { id: random(), cluster, shards: shards.collect(), changes, checkpoints: None }
+            let (shards, granted) = (shards.collect(), Timestamp(0));
+            Manifest { id: random(), cluster, shards, changes, checkpoints: None, granted }
         });
         ensure!(
             manifest.cluster == overview.status.cluster,
@@ -198,7 +199,7 @@ impl Backup {
         match interval {
             Some(interval) => self.follow(interval),
             None => {
-                let lease = Lease { backup: self.id, keep_after: Timestamp(0), seconds: 0 };
+                let lease = Lease { backup: self.id, ..Lease::default() };
                 let release = |shard| {
                     self.cluster.notify(shard, ControlRequest::Lease(lease));
                     Ok(())
@@ -317,7 +318,8 @@ impl Backup {
         let manifest = &mut self.manifest().0;
         let checkpoints = Some(checkpoint.extend(manifest.checkpoints));
         let changes = open.into_inner().expect("no holder panics").series;
-        let next = Manifest { changes, checkpoints, ..manifest.clone() };
+        let granted = manifest.checkpoints.map_or(Timestamp(0), |[_, latest]| latest.at);
+        let next = Manifest { changes, checkpoints, granted, ..manifest.clone() };
         next.write(&self.store, self.writer)?;
         *manifest = next;
         Ok(())
@@ -395,6 +397,7 @@ impl Backup {
         match self.cluster.send(shard, self.lease_request(shard))? {
             ControlResponse::Leased(grant) => Ok(*grant),
             ControlResponse::Full => bail!("too many backups have begun in the last few minutes"),
+            ControlResponse::Lost => Err(explain(shard, LogGap::Rebuilt)),
             other => Err(unexpected(shard, other)),
         }
     }
@@ -411,7 +414,13 @@ impl Backup {
 
     fn lease_request(&self, shard: usize) -> ControlRequest {
         let (_, keep_after) = self.progress_of(shard);
-        ControlRequest::Lease(Lease { backup: self.id, keep_after, seconds: LEASE_SECONDS })
+        let granted = self.manifest().0.granted;
+        ControlRequest::Lease(Lease {
+            backup: self.id,
+            keep_after,
+            granted,
+            seconds: LEASE_SECONDS,
+        })
     }
 
     /// A shard's pages so far, and the timestamp after which the backup lacks its changes.
@@ -488,7 +497,7 @@ fn find_down_shards(cluster: &ClusterArgs, is_new: bool) -> Result<(Overview, Ve
 fn explain(shard: usize, gap: LogGap) -> anyhow::Error {
     let cause = match gap {
         LogGap::Truncated => "no longer has the changes that the backup lacks",
-        LogGap::Rebuilt => "was recovered, and may have lost changes",
+        LogGap::Rebuilt => "was recovered or put back to older disks, and may have lost changes",
     };
     anyhow!("shard {shard} {cause}; keep this backup if it was finished, and give --to a new one")
 }

@@ -51,6 +51,8 @@ pub struct Manifest {
     pub changes: Series,
     /// The first and the latest checkpoint. The backup is unfinished until it has them.
     pub checkpoints: Option<[Checkpoint; 2]>,
+    /// The checkpoint before the latest, which every shard has logged in its lease.
+    pub granted: Timestamp,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

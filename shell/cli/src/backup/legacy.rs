@@ -72,6 +72,7 @@ impl LegacyBackup {
         let time = taken.parse::<jiff::Timestamp>()?.as_millisecond();
         let checkpoint = Checkpoint { at: Timestamp(0), time, retention_cutoff: *retention_cutoff };
         Ok(Manifest {
+            granted: Default::default(),
             id: *id,
             cluster: None,
             shards: (0..).zip(files).map(shard).collect(),

@@ -1,7 +1,7 @@
 //! Requests for auditors and operators: reading and exporting a pinned snapshot, and retiring outcomes.
 
 use tallyport_model::{
-    GroupId, Timestamp,
+    GroupId,
     backup::{Export, Lease},
     control::{ControlRequest, ControlResponse, Pin, Retention},
     key_scan::{Cursor, Scope},
@@ -25,7 +25,7 @@ impl Workload {
             2 if self.features.backup => {
                 // A backup that is abandoned at once, so that recording starts and stops.
                 let lease =
-                    Lease { backup: 1, keep_after: Timestamp(0), seconds: self.rng.pick(&[0, 1]) };
+                    Lease { backup: 1, seconds: self.rng.pick(&[0, 1]), ..Lease::default() };
                 Request::Control { shard: None, control: ControlRequest::Lease(lease) }
             }
             _ => Request::Pin,
