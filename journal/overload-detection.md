@@ -67,9 +67,10 @@ Each figure is one run, and the design changed between them. **No surge of five 
 | nine machines of four cores, `peak` at five times its 54,000 a second, for 12 s, at `20a2f7c` | two thirds; median 227 ms, on eight cores | 41,000 to 50,000 in each second; median 85 ms |
 | the same machines at about 65%, before fault backlogs were waited out: seconds until the p99 is under a second | 3 to 4, on eight cores | 7 after a pause; over 10 after a death; not until a delay ended |
 | seed 50399 | a reply missed the 3-second bound | none does, but its goodput is 64% |
-| seed 50104 | seemed to hang | passes |
+| seeds 50104, 50248 and 50392 | seemed to hang | pass |
+| `scripts/overload` from seed 2001, with the final code, on three nodes of two cores of a busy machine | not run | 1 of 5 pass |
 
-The faults on nine machines were worse than in [the earlier runs](pressure.md), and were not measured again with the final design. Seeds 50248 and 50392, which hung in the same way, were not run to their ends.
+The faults on nine machines were worse than in [the earlier runs](pressure.md), and were not measured again with the final design.
 
 ## What still fails, and why
 
