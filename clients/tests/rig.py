@@ -87,7 +87,7 @@ class Cluster(ExitStack):
     def start(self, command, **options):
         """Starts a process that ends with the cluster."""
         process = self.enter_context(subprocess.Popen(command, **options))
-        self.callback(process.send_signal, signal.SIGINT)
+        self.callback(process.send_signal, signal.SIGTERM)
         return process
 
     def kill(self, node):
