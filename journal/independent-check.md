@@ -1,6 +1,91 @@
 # An independent check of the promises
 
-**Conclusion.** The fifth check was repeated three times on `9cbb104`, after the last fixes, and **passed each time: the five promises held, no commit was lost, and no read was partial or stale** in 14.9 million requests.
+**Conclusion.** [The sixth check](#the-sixth-check) ran on `61bf13d`, after the last fixes. In 25.6 million requests **no commit was lost and no answer was wrong,** on one machine or on separate machines that lost power.
+The change feed, the histories of keys and 32 restores all agreed exactly with what clients had seen. All 49 planted faults were caught, and all 21 scenarios of the fault harness passed.
+
+**Not everything passed.** Promise 4 failed in two of the three runs on separate machines: during a partition, ten writes to keys on healthy shards were refused. That fits a known bug of pipelines, whose own reproduction still fails.
+So did 14 of 130,175 ordinary seeds and one of 172,200 disaster seeds. No seed reported a wrong answer, though one that fails early does not reach its final check. Nothing that failed was run again in the hope of a pass.
+[Known bugs](../docs/known-bugs.md) has the seeds. These results say nothing about later commits.
+
+Tests written beside the code share its blind spots. So each check is made by someone who did not write the code, from what the documents promise.
+Their programs are not in this repository; [the fault harness](../docs/guarantees.md#checking-for-yourself) is the one that you can run.
+None of the first four found the [writes that a moved or restored disk could lose](old-disks.md#the-first-design-and-how-we-knew-that-it-was-wrong), which other experiments did.
+
+## The sixth check
+
+### What was added
+
+The recorder, the load and the 20 verdicts of [the fifth check](#the-fifth-check) were kept, and five verdicts were added for what is new since `74021df`. In the extended runs history is on,
+a continuous backup runs throughout, and half of the main load's connections use the cluster-mode port. The checker wrote none of Tallyport, but did read its tests, and read the code of key histories after finding the gap below.
+
+| promise | how it is judged |
+|---|---|
+| `MOVED` has no effect, and goes only to a single read or a command with an ID, on the cluster-mode port. | Each `MOVED` is checked against that list, and counts as a refusal in every other verdict. |
+| The feed has every commit, whole and once. | A consumer follows it through all the faults, asking a random node for each page. Each committed ID must have one line with exactly its changes, and the lines must reproduce the data. A consumer that has caught up must have all that was acknowledged. After the last restart the feed is read again in three shares. |
+| The feed is in commit order. | Every value that a transaction with an ID returned must be the value that the lines up to its own leave. |
+| A key's history has no gap. | Pages are read under load and at the end. They must be consecutive lines of the feed for that key, and lack nothing that was acknowledged. |
+| A restore gives exactly its moment. | Three moments and the latest are restored into a cluster of another size. Every balance, and the outcomes of the IDs around the moment, must match that prefix of the feed. |
+| Parallel commits keep all the other promises. | The runs are made with `--parallel-commits` set to `auto`, `always` and, on separate machines, `never`. |
+
+**Separate machines.** Three clusters each had five machines of four cores, and a recorder on a sixth. In four minutes each went through eleven faults: power was lost on one machine, on two at once,
+on one while another was cut off, and twice on all five. The others were pauses and partitions. A loss of power drops unsynced writes, and counts as a reboot. Four surges offered 60,000 to 90,000 requests a second,
+of which 13,000 to 35,000 got a final reply, and three of the faults struck during a surge. Every cluster was healthy again within 7.4 seconds of a fault's end, with no operator.
+
+Two judgments are weaker there, and were chosen before the first run. The 3 seconds count from the head of the pipeline, since another machine's kernel cannot be asked what it has read; `ASYNC` keeps only the limits from sending.
+Expiry has 100 ms of slack for the machines' clocks. Promise 5 is judged there only by the age of intents. On one machine, a dead coordinator's transactions were settled in 0.55 to 1.64 seconds.
+
+### Every run on `61bf13d`
+
+| machines | nodes | parallel commits | extended | requests | result |
+|---|--:|---|---|--:|---|
+| one | 3, 3 and 5 | `auto` | no | 4,828,280 | passed, and caught 35 of 35 planted faults |
+| one | 3 and 3 | `auto` | yes | 2,370,977 | passed, and caught 49 of 49 |
+| one | 5 | `auto` | yes | 2,208,514 | passed |
+| one | 3 | `always` | yes | 2,333,386 | passed |
+| one | 5 | `always` | yes | 2,335,771 | passed |
+| separate | 5 | `auto` | yes | 3,823,247 | **promise 4 failed 9 times** |
+| separate | 5 | `always` | yes | 3,890,529 | passed |
+| separate | 5 | `never` | yes | 3,798,277 | **promise 4 failed once** |
+
+The extended runs checked 5.1 million lines of the feed and 51,430 readings of a key's history. The scripts that reproduce earlier defects were run too: 47 of 48 hold.
+The one that fails shows that pipelined writes can leave keys of healthy shards blocked.
+
+### What it found
+
+- **A key that was only read can be blocked for as long as a partition lasts.** Ten writes to five keys got `UNAVAILABLE`, 5 seconds or more after the links were cut, although their shards had majorities.
+  Each key had been read just as the links were cut, in a pipeline that also carried writes without IDs. Such commands [share a transaction](../docs/commands.md#pipelines-many-callers-on-one-connection), which would hold what it read.
+  That cause is inferred from the record. The check's excuses were not widened for it, and it is not fixed.
+- **A key's history had gaps.** On `1a07930` and `cb6b081`, 8 of 4,576 readings showed an add to a hot counter, and lacked one that committed just before it and was still in flight. A reader who paged back would never have seen it.
+  The simulator asked only for commits that were known before the reading began. `4997562` fixed both, and the gap did not return in over 60,000 readings.
+- **One purchase got `UNKNOWN` with no fault,** in a trial on separate machines on `b95a4b5`. It had waited 2 seconds in a pipeline during a surge, and the reply came just as a shard changed its leader for balance. It had no effect. It did not recur, and no fix was aimed at it.
+- **The simulator's failures** are listed in [known bugs](../docs/known-bugs.md). Eight are about recovering within a minute or coming to rest, four are an `UNKNOWN` where another reply was due, one is a slow node that kept a leader, and one is a leap of the clock.
+  In the disaster, `recover` asked to be run again. Their causes were not investigated.
+
+**A fault in the check.** In the first trial, one old planted fault was missed: two writes on different keys were swapped in a pipeline. Such a swap is wrong only if some reader could tell, and the plant did not make sure of that.
+It is now planted only where a reader saw one write without the other, and it was then caught in the same record. No judgment was changed. Nobody else has read this correction or the new verdicts.
+
+**Not covered.** Stock cluster clients and `CLUSTER SLOTS`, S3, resuming a killed backup, `--since`, retention of history, sets and large values in the feed, overload seeds, any figure of speed, and what [the fifth check left out](#not-covered) apart from separate machines, power loss and backups.
+
+### Changed tests, read by someone else, after 74021df
+
+The checker read what the commits up to `61bf13d` removed from or altered in a test, a simulator check, a fault scenario or a mutant. **No check of a right answer was weakened.** One test was loosened to fit the code, and has been mended. No test was newly ignored, and `scripts/overload` is unchanged.
+
+| change | verdict |
+|---|---|
+| `only_long_turns_that_are_crowded_and_recent_are_pressure` gives the meter 100 turns, where it gave 20. | **Weaker, and the old test was not wrong.** Nothing then bounded how fast pressure rises. `6973556` added a bound of 160 after 20 turns; the old one was 195. |
+| `1a07930` reads a wallet before the kill, in the test of a recovery's listing. | Justified, and its assertions are the same. But **the case that it avoids is new, and no test asserts it.** An acknowledged parallel commit whose anchor is healthy can be aborted whole by `recover`, and is then listed as `IN DOUBT`. |
+| `3d8ae1f` lets the clocks leap once for each election after a disaster begins. | Justified. That is the rule of seeds with faults, earlier elections are not excused, and the check for cycles is the same. |
+| `b23aefb` lets the simulated operator trust a machine whose copied disk was wiped. | Justified. The machine no longer holds a copy, and no check changed. |
+| The two tests of admission that [had been loosened](#changed-tests-read-by-someone-else-after-68ee86e) ask for 30 ms and 99.9% of capacity. | Restored. |
+| *parallel-dead-coordinator* needs open intents, where *dead-coordinator* needs lookups. | The old scenario is as strict as before. The new one can pass `SharedLookups` with no lookup at all, so it shows little about that. |
+| `seeds_that_once_failed` and two tests of partial pins are gone. | Justified. The seeds no longer replayed their bugs, and mutants replace most of them. One test of a partial backup has the same dead anchor and overdue key. |
+| The slow log's test expects `prepare=`. Workers are unpinned at 5% in place of 10%. A test of a dead shard's queue lost a setting that is gone. | As strict, for behaviour that was changed on purpose. |
+| Not announced: the simulator draws other numbers of proposals and rounds in flight, an export may be refused after a restore, and the test of packet pacing names its rate. | Harmless. |
+| A scenario that cannot run fails the harness. Backups are not retried. The simulator checks key histories and a recovery's listing more closely. | Stricter. |
+
+## The fifth check
+
+The fifth check was repeated three times on `9cbb104`, after the last fixes, and **passed each time: the five promises held, no commit was lost, and no read was partial or stale** in 14.9 million requests.
 Each run caught all 35 planted faults. The three smaller promises that it had [first found broken](#the-fifth-check) held too: strict order, no `UNAVAILABLE` without a fault, and a reply within 3 seconds of the node's reading the request.
 The slowest reply took 2.6 s from then, and 5.6 s from being sent. On the same code, all 17 scenarios of the fault harness and 500 disaster seeds passed.
 
@@ -10,12 +95,6 @@ one because a reply was not given within 3 seconds, and three because the simula
 
 One of the check's excuses was widened beforehand, for [a key held by a write that was refused beyond a partition](anchor-confirmation.md#a-refused-transaction-can-block-keys-too). None of the three runs used it.
 A second reader agreed that the old check was wrong, and had the excuse limited to `UNAVAILABLE`. A client cannot see which shard was the anchor, so the excuse could still hide a key that is stuck although its anchor can be reached.
-
-Tests written beside the code share its blind spots. So each check is made by someone who has not read the code, from what the documents promise.
-Their programs are not in this repository; [the fault harness](../docs/guarantees.md#checking-for-yourself) is the one that you can run.
-None of the first four found the [writes that a moved or restored disk could lose](old-disks.md#the-first-design-and-how-we-knew-that-it-was-wrong), which other experiments did.
-
-## The fifth check
 
 ### What was done
 
