@@ -51,9 +51,17 @@ def test_with_tls_the_checks_close_the_connections_of_a_frozen_node_and_no_other
         start_haproxy(cluster, RECIPE.replace("/etc/haproxy/tallyport-ca.crt", authority))
         password = Path(cluster.dir, "certs/admin.password").read_text().strip()
         options = {"ssl_ca_certs": authority, "username": "admin", "password": password, "socket_timeout": None}
-        connections = [redis.SSLConnection(host="127.0.0.1", port=cluster.spare_port, **options) for _ in range(3)]
-        for connection in connections:
-            connection.connect()
+        connections = []
+
+        def reaches_every_node():
+            connection = redis.SSLConnection(host="127.0.0.1", port=cluster.spare_port, **options)
+            connection.send_command("INFO", "server")
+            connections.append((connection, int(re.search(rb"process_id:(\d+)", connection.read_response())[1])))
+            return {pid for _, pid in connections} == set(cluster.pids)
+
+        # The balancer chooses the node with fewest connections, and may still be counting our probe of its port.
+        eventually(reaches_every_node)
+        assert len(connections) <= 6
 
         def is_answered(connection):
             try:
@@ -64,7 +72,10 @@ def test_with_tls_the_checks_close_the_connections_of_a_frozen_node_and_no_other
 
         os.kill(cluster.pids[0], signal.SIGSTOP)
         try:
-            # Each node has one of them, since the balancer chooses the node with fewest.
-            assert sorted(map(is_answered, connections)) == [False, True, True]
+            # A signal takes a moment to stop every thread.
+            threads = Path(f"/proc/{cluster.pids[0]}/task")
+            eventually(lambda: all("State:\tT" in status.read_text() for status in threads.glob("*/status")))
+            for connection, pid in connections:
+                assert is_answered(connection) == (pid != cluster.pids[0])
         finally:
             os.kill(cluster.pids[0], signal.SIGCONT)
