@@ -56,7 +56,7 @@ The simulator's counts are of 36 hard seeds. Any change reshuffles a run, so dif
 
 ## Results
 
-Each figure is one run, and the design changed between them. **No surge of five minutes was run on real machines with this design.**
+Each figure is one run, and the design changed between them. **No surge of five minutes was run on separate machines with this design.** Two were run [on one machine](#five-minutes-on-one-machine).
 
 | | before | now |
 |---|---|---|
@@ -71,6 +71,19 @@ Each figure is one run, and the design changed between them. **No surge of five 
 | `scripts/overload` from seed 2001, with the final code, on three nodes of two cores of a busy machine | not run | 1 of 5 pass |
 
 The faults on nine machines were worse than in [the earlier runs](pressure.md), and were not measured again with the final design.
+
+## Five minutes on one machine
+
+Each row is one run of `peak` with `ASYNC` at `61bf13d`, built without a profile. Rates are commits a second. Neither run collapsed, and both recovered in about a second, but both miss the aim of 80% in every 10 seconds.
+
+| nodes of two cores | offered | first minute | last minute | best and worst 10 s | median |
+|---|--:|--:|--:|--:|--:|
+| 3, beside the client tests on other cores | 135,000 | 30,500 | 28,800 | 31,200 and 22,000 | 32 ms |
+| 9 | 190,000 | 89,000 | 74,000 | 99,000 and 66,000 | about 66 ms |
+
+The nine nodes lost a sixth of their rate, and the cause is not established. That run was stopped before its answers were checked. The coins and items of the three were exact.
+
+    NODES=9 SERVER_CPUS=0-17 THREADS=2 scripts/bench peak --async --rate 15000 --surge 190000@5s+300s --duration 310 --threads 14
 
 ## What still fails, and why
 
