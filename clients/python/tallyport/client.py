@@ -13,6 +13,7 @@ from redis.retry import Retry
 
 from .failover import NodeSelector
 from .retry import RetryBudget, pauses
+from .shared import SharedRedis
 from .slot_map import SlotMap
 from .transaction import Outcome, Transaction, Value
 
@@ -78,7 +79,10 @@ class Client:
 
     @property
     def redis(self) -> redis.Redis:
-        """redis-py's client for the node in use, for any other command. It never resends."""
+        """redis-py's client for the node in use, for other commands. It never resends.
+
+        Like `insist`, it refuses a command that would change a pooled connection, such as SNAPSHOT.
+        """
         return self._nodes[self._selector.preferred]
 
     def run(self, transaction: Transaction) -> Outcome:
@@ -143,7 +147,7 @@ class Client:
         with self._adding:
             if address not in self._numbers:
                 host, _, port = address.rpartition(":")
-                self._nodes.append(redis.Redis(host.strip("[]"), int(port), **self._options))
+                self._nodes.append(SharedRedis(host.strip("[]"), int(port), **self._options))
                 self._hosts.append(address)
                 self._numbers[address] = self._selector.add()
             return self._numbers[address]

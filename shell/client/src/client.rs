@@ -25,6 +25,9 @@ const SKIP_DURATION: Duration = Duration::from_secs(5);
 /// The prefixes of temporary errors, which describe one node at one moment and not the request.
 const NOT_FINAL: [&str; 5] =
     ["MOVED", "UNAVAILABLE", "OVERLOADED", "UNKNOWN", "ERR max number of clients"];
+/// The commands that change what later ones on their connection do.
+const STATEFUL: [&str; 9] =
+    ["ASYNC", "AUTH", "CLIENT", "HELLO", "MULTI", "QUIT", "RESET", "SNAPSHOT", "WATCH"];
 
 /// A blocking client for one cluster. It connects when it is first used.
 pub struct Client {
@@ -191,7 +194,15 @@ impl Client {
     }
 
     /// Sends a command that is harmless to repeat, such as a read, until its answer is final.
+    ///
+    /// It refuses a command that would change its connection, such as `SNAPSHOT`, since the next
+    /// command may go to another node.
     pub fn insist<T: FromRedisValue>(&mut self, command: &Cmd) -> Result<T, Error> {
+        if let Some(Arg::Simple(name)) = command.args_iter().next()
+            && let Some(name) = STATEFUL.iter().find(|it| it.as_bytes().eq_ignore_ascii_case(name))
+        {
+            return Err(Error::Refused(format!("ERR {name} needs a connection of its own")));
+        }
         let deadline = Instant::now() + self.timeout;
         let mut backoff = Backoff::new();
         self.route(command);
