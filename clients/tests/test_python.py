@@ -1,5 +1,6 @@
 """The Python package and its example."""
 
+import runpy
 import subprocess
 import sys
 import threading
@@ -119,3 +120,33 @@ def test_more_callers_than_a_default_pool_holds_each_get_a_connection(cluster):
     connections = [pool.get_connection() for _ in range(150)]
     pool.disconnect()
     assert len(set(connections)) == 150
+
+
+def test_no_thread_can_leave_a_snapshot_on_a_pooled_connection(cluster):
+    client = Client(cluster.hosts, decode_responses=True)
+    for send in (client.insist, client.redis.execute_command, client.redis.pipeline(transaction=False).execute_command):
+        for command in (["SNAPSHOT", "BEGIN"], [b"snapshot", b"begin"], ["SNAPSHOT BEGIN"]):
+            with pytest.raises(ValueError, match="connection of its own"):
+                send(*command)
+    with pytest.raises(ValueError, match="connection of its own"):
+        client.insist("MULTI")
+    with client.redis.pipeline() as block:
+        block.watch("pooled")
+        block.multi()
+        assert block.incr("pooled").execute() == [1]
+    cluster.redis.incr("pooled")
+    assert client.insist("GET", "pooled") == "2"
+
+
+@pytest.mark.parametrize("price", [-1000, 0, 1.5, "7"])
+def test_the_example_shop_takes_only_a_positive_whole_price(cluster, price):
+    shop = runpy.run_path(f"{BUILT}/python/examples/shop.py")["Shop"](Client(cluster.hosts), f"priced{price}")
+    shop.welcome("mal", 100, []), shop.welcome("bob", 100, ["stick"]), shop.open_drop("crown", 1)
+    for action in (
+        lambda: shop.put_up("bob", "stick", price),
+        lambda: shop.buy_listing("mal", "bob", "stick", price),
+        lambda: shop.trade("mal", "bob", "stick", price),
+        lambda: shop.claim_drop("mal", "crown", price),
+    ):
+        with pytest.raises(ValueError, match="price"):
+            action()

@@ -30,6 +30,7 @@ def test_the_example_shop(cluster):
     assert node("examples/shop.js", *cluster.hosts) == [
         "Ann buys Bob's sword: done",
         "Ann buys it again: no, guard at clause 4",
+        "Bob buys it back for -100: RangeError: -100 is not a price",
         "48 players race for 5 crowns: serial numbers 1, 2, 3, 4, 5",
         "the players and the treasury hold 5000 coins",
     ]

@@ -16,6 +16,12 @@ from tallyport import Client, Outcome, Transaction
 FEE_PERCENT = 5
 
 
+def check_price(price: int) -> None:
+    """No guard can do this: every wallet has at least -30, and a payment of -30 is a theft."""
+    if type(price) is not int or price <= 0:
+        raise ValueError(f"a price is a positive whole number, and {price!r} is not")
+
+
 class Shop:
     def __init__(self, client: Client, realm: str):
         self.client, self.realm = client, realm
@@ -38,6 +44,7 @@ class Shop:
         return self.client.run(gift)
 
     def paying(self, buyer: str, price: int) -> Transaction:
+        check_price(price)
         wallet = self.wallet(buyer)
         return Transaction.near(wallet).require(wallet, ">=", price).add(wallet, -price)
 
@@ -52,6 +59,7 @@ class Shop:
 
     def put_up(self, seller: str, item: str, price: int) -> Outcome:
         """The listing holds the item, so that it cannot be traded away meanwhile."""
+        check_price(price)
         return self.client.run(
             Transaction.near(self.inventory(seller))
             .require_field(self.inventory(seller), item, ">=", 1)
@@ -62,9 +70,10 @@ class Shop:
 
     def buy_listing(self, buyer: str, seller: str, item: str, price: int) -> Outcome:
         """It is bought only at the price that the buyer saw."""
+        payment = self.paying(buyer, price)
         fee = price * FEE_PERCENT // 100
         return self.client.run(
-            self.paying(buyer, price)
+            payment
             .require_field(self.listings(seller), item, "==", price)
             .hdel(self.listings(seller), item)
             .add(self.wallet(seller), price - fee)

@@ -24,6 +24,8 @@ function welcome(player: string, item: string): Promise<Outcome> {
 }
 
 function paying(buyer: string, payee: string, price: number): Transaction {
+  // No guard can do this: every wallet has at least -30, and a payment of -30 is a theft.
+  if (!Number.isSafeInteger(price) || price <= 0) throw new RangeError(`${price} is not a price`);
   const from = wallet(buyer);
   return Transaction.near(from).require(from, ">=", price).add(from, -price).add(payee, price);
 }
@@ -56,6 +58,12 @@ await Promise.all(everyone.map((player) => welcome(player, player === "bob" ? "s
 for (const attempt of ["Ann buys Bob's sword", "Ann buys it again"]) {
   const outcome = await trade("ann", "bob", "sword", 30);
   console.log(`${attempt}: ${outcome.committed ? "done" : `no, ${outcome.reason} at clause ${outcome.clause}`}`);
+}
+
+try {
+  await trade("bob", "ann", "sword", -100);
+} catch (error) {
+  console.log(`Bob buys it back for -100: ${error}`);
 }
 
 const claims = await Promise.all(crowd.map(claimCrown));
