@@ -93,3 +93,69 @@ def test_undo_does_not_make_an_expiring_string_last_for_ever(own_cluster):
     report = subprocess.run([sys.executable, EXAMPLES / "undo.py", host], input=line, text=True, capture_output=True)
     assert "CANNOT be reversed: it changed a string that expires" in report.stdout
     assert redis.ttl("boost") > 0
+
+
+def undo(cluster, *ids, through=None):
+    """Reverses these transactions, and returns the report. `through` rewrites their lines on the way."""
+    feed = subprocess.check_output([BINARY, "changes", "--host", cluster.hosts[0]], text=True)
+    picked = [transaction for transaction in map(through or json.loads, feed.splitlines()) if transaction["id"] in ids]
+    assert len(picked) == len(ids)
+    lines = "".join(json.dumps(transaction) + "\n" for transaction in picked)
+    return subprocess.run([sys.executable, EXAMPLES / "undo.py", *cluster.hosts], input=lines, text=True, stdout=subprocess.PIPE).stdout
+
+
+def with_history(cluster):
+    client = Client(cluster.hosts, decode_responses=True)
+    client.insist("HISTORY", "ENABLE", 3600)
+    return client
+
+
+def test_undo_does_not_wind_back_serial_numbers(own_cluster):
+    client = with_history(own_cluster)
+    for player in ("mal", "ann"):
+        client.run(Transaction(player).hadd("drop", "sold", 1).hget("drop", "sold").hset(f"inv:{player}", "crown", "new"))
+    client.run(Transaction("potions").hadd("inv:ann", "potion", 3))
+    assert "CANNOT be reversed: it may have given out a serial number" in undo(own_cluster, "mal")
+    assert undo(own_cluster, "potions") == "potions: reversed\n"
+    assert client.insist("HGET", "drop", "sold") == "2"
+
+
+def test_undo_does_not_make_an_expiring_hash_or_an_expired_key_last_for_ever(own_cluster):
+    client = with_history(own_cluster)
+    client.run(Transaction("start").hset("rented", "horse", 1).hset("lent", "a", 1).hset("lent", "b", 1).add("wallet:t", 100))
+    for key in ("rented", "lent", "wallet:t"):
+        client.insist("EXPIRE", key, 1000)
+    client.run(Transaction("swap").hset("rented", "dragon", 1).hdel("rented", "horse"))
+    client.run(Transaction("return").hdel("lent", "a"))
+    client.run(Transaction("spend").add("wallet:t", -30))
+    for key in ("lent", "wallet:t"):
+        client.insist("PEXPIRE", key, 1)
+    eventually(lambda: not client.insist("EXISTS", "lent", "wallet:t"))
+    assert undo(own_cluster, "swap", "return", "spend").count("CANNOT be reversed") == 3
+    assert client.insist("TTL", "rented") > 0 and not client.insist("EXISTS", "lent", "wallet:t")
+
+
+def test_a_huge_amount_is_reversed_exactly_through_a_tool_that_rounds_numbers(own_cluster):
+    client = with_history(own_cluster)
+    client.run(Transaction("welcome").add("wallet:mal", 100))
+    client.run(Transaction("exploit").add("wallet:mal", 2**62 + 500).get("wallet:mal"))
+    as_jq_does = lambda line: json.loads(line, parse_int=lambda digits: int(float(digits)))
+    assert undo(own_cluster, "exploit", through=as_jq_does) == "exploit: reversed\n"
+    assert client.insist("GET", "wallet:mal") == "100"
+
+
+def test_undo_reverses_a_chargeback(own_cluster):
+    client = with_history(own_cluster)
+    client.run(Transaction("grants").add("mint", -900).add("wallet:eve", 900))
+    client.run(Transaction("charge-back").add("mint", 500).add("wallet:eve", -500))
+    assert undo(own_cluster, "charge-back") == "charge-back: reversed\n"
+    assert client.insist("MGET", "mint", "wallet:eve") == ["-900", "900"]
+
+
+def test_the_sqlite_example_keeps_huge_amounts_exactly(own_cluster, tmp_path):
+    client, most = with_history(own_cluster), 2**63 - 1
+    client.run(Transaction("down").add("n", -most))
+    client.run(Transaction("up").add("n", most).add("n", most))
+    subprocess.run([sys.executable, EXAMPLES / "feed_to_sqlite.py", tmp_path / "ledger.db", *own_cluster.hosts], check=True)
+    with closing(sqlite3.connect(tmp_path / "ledger.db")) as database:
+        assert database.execute("SELECT amount FROM changes ORDER BY cursor").fetchall() == [(-most,), (str(2 * most),)]

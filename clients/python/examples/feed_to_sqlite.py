@@ -17,7 +17,7 @@ from tallyport import Client
 SCHEMA = """
 CREATE TABLE IF NOT EXISTS position (only INTEGER PRIMARY KEY CHECK (only = 1), cursor TEXT);
 CREATE TABLE IF NOT EXISTS transactions (cursor TEXT PRIMARY KEY, id, time TEXT);
-CREATE TABLE IF NOT EXISTS changes (cursor TEXT REFERENCES transactions, key, field, amount INTEGER, before, after);
+CREATE TABLE IF NOT EXISTS changes (cursor TEXT REFERENCES transactions, key, field, amount, before, after);
 CREATE INDEX IF NOT EXISTS changes_by_key ON changes (key, cursor);
 """
 
@@ -26,15 +26,22 @@ def column(value):
     """Bytes that are not text become a BLOB. An old value that was not kept stays as its marker."""
     if isinstance(value, dict):
         return base64.b64decode(value["base64"]) if "base64" in value else json.dumps(value)
-    # The net sum of several adds may not fit in SQLite's integers.
-    return str(value) if isinstance(value, int) and value.bit_length() > 63 else value
+    return value
+
+
+def amount(change):
+    """The net sum of several adds may not fit in SQLite's integers, and is then kept as text.
+    The column has no type, since one of INTEGER would round such a text to a float."""
+    if "add" in change:
+        return int(change["add"]) if -(2**63) <= int(change["add"]) < 2**63 else change["add"]
 
 
 def store(database, transaction):
     cursor = transaction["cursor"]
     database.execute("INSERT INTO transactions VALUES (?, ?, ?)", (cursor, column(transaction["id"]), transaction["time"]))
     for change in transaction["changes"]:
-        row = [column(change.get(name)) for name in ("key", "field", "add", "before", "after")]
+        key, field, before, after = (column(change.get(name)) for name in ("key", "field", "before", "after"))
+        row = (key, field, amount(change), before, after)
         database.execute("INSERT INTO changes VALUES (?, ?, ?, ?, ?, ?)", (cursor, *row))
 
 

@@ -6,14 +6,21 @@
 Each reversal is one guarded transaction. It commits only if every value that the original wrote is
 still there, and every counter that it raised still holds that much. It also leaves a marker, so
 running this again reverses nothing twice, and tries again those that failed.
+What it cannot reverse exactly, it refuses. Set BALANCES and MAY_BE_NEGATIVE to suit your game.
 """
 
 import base64
 import json
 import sys
+from fnmatch import fnmatchcase
 
+import redis
 from tallyport import Client, Transaction
 
+# The keys that hold amounts of coins, and never expire. Any other counter may give out serial numbers.
+BALANCES = ("wallet:*", "mint", "treasury")
+# The balances from which coins may be taken back whatever they hold.
+MAY_BE_NEGATIVE = ("mint",)
 MARKER = "undone:"
 MAX_CLAUSES = 1000
 
@@ -30,6 +37,20 @@ def decode(value):
     return base64.b64decode(value["base64"])
 
 
+def matches(key, patterns):
+    return isinstance(key, str) and any(fnmatchcase(key, pattern) for pattern in patterns)
+
+
+def amount(change):
+    """The feed writes a large amount as a string. A large number may have been rounded on its way here."""
+    added = change["add"]
+    if not isinstance(added, str) and not (type(added) is int and abs(added) <= 2**53):
+        raise Irreversible("an amount may have been rounded")
+    if abs(int(added)) >= 2**63:
+        raise Irreversible("an amount is too large for one clause")
+    return int(added)
+
+
 def reversed_clauses(change):
     """A guard that the change still stands, and then the write that takes it back."""
     if change.get("type") == "set":
@@ -37,8 +58,10 @@ def reversed_clauses(change):
     place = [decode(change[name]) for name in ("key", "field") if name in change]
     prefix = "H" if "field" in change else ""
     if "add" in change:
-        guards = [(f"{prefix}IF", *place, "GE", change["add"])] if change["add"] > 0 else []
-        return [*guards, (f"{prefix}ADD", *place, -change["add"])]
+        added = amount(change)
+        needs_guard = added > 0 and not matches(change["key"], MAY_BE_NEGATIVE)
+        guards = [(f"{prefix}IF", *place, "GE", added)] if needs_guard else []
+        return [*guards, (f"{prefix}ADD", *place, -added)]
     before, after = decode(change["before"]), decode(change["after"])
     guard = ("ABSENT",) if after is None else ("EQ", after)
     write = (f"{prefix}DEL", *place) if before is None else (f"{prefix}SET", *place, before)
@@ -50,12 +73,43 @@ def marker_of(original):
     return MARKER + original["cursor"][:32]
 
 
+def changes_since(client, key, original):
+    """The transactions that have changed a key since the original did, newest first."""
+    before = []
+    while True:
+        cursor, lines = client.insist("HISTORY", "KEY", decode(key), *before, "COUNT", 200)
+        for transaction in map(json.loads, lines):
+            if marker_of(transaction) <= marker_of(original):
+                return
+            yield transaction
+        if cursor is None:
+            raise Irreversible("the history of one of its keys no longer reaches back to it")
+        before = ["BEFORE", cursor]
+
+
 def check_expiries(client, original):
-    """A TXN's SET removes an expiry time, so putting back a string could make it last for ever."""
-    for change in original["changes"]:
-        is_overwrite = "field" not in change and None not in (change.get("before"), change.get("after"))
-        if is_overwrite and client.insist("PTTL", decode(change["key"])) >= 0:
-            raise Irreversible("it changed a string that expires")
+    """A TXN cannot set an expiry time, so a key that it overwrote or made anew would last for ever."""
+    for change in {json.dumps(change["key"]): change for change in original["changes"]}.values():
+        key = change["key"]
+        life = client.insist("PTTL", decode(key))
+        if life >= 0:
+            raise Irreversible(f"it changed a {'hash' if 'field' in change else 'string'} that expires")
+        # A balance can have a very long history, and one that has no expiry time never had one.
+        if life == -1 and matches(key, BALANCES):
+            continue
+        for later in changes_since(client, key, original):
+            if any(expiry["key"] == key for expiry in later.get("expiries", ())):
+                raise Irreversible("it changed a key that has had an expiry time since")
+
+
+def check_serials(client, original):
+    """Winding back a counter whose value was given out would give that serial number out again."""
+    counters = [change["key"] for change in original["changes"] if "add" in change and not matches(change["key"], BALANCES)]
+    if not counters:
+        return
+    outcome = client.peek(decode(original["id"])) if original["id"] is not None else None
+    if not outcome or outcome.values:
+        raise Irreversible(f"it may have given out a serial number from {counters[0]}, which is not in BALANCES")
 
 
 def reversal(original):
@@ -77,7 +131,8 @@ def undo(client, original):
     try:
         transaction = reversal(original)
         check_expiries(client, original)
-    except Irreversible as reason:
+        check_serials(client, original)
+    except (Irreversible, redis.ResponseError) as reason:
         return False, str(reason)
     outcome = client.run(transaction)
     if outcome.committed:

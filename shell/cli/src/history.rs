@@ -146,7 +146,7 @@ fn describe(line: &str) -> Result<String> {
     let edit = |it: &Value| format!("{} -> {}", show(&it["before"]), show(&it["after"]));
     for change in list("changes") {
         let field = change.get("field").map(|it| format!(" {}", show(it))).unwrap_or_default();
-        let edit = change.get("add").map_or_else(|| edit(change), |amount| format!("add {amount}"));
+        let edit = change.get("add").map_or_else(|| edit(change), |it| format!("add {}", show(it)));
         text += &format!("\n    {}{field}: {edit}", show(&change["key"]));
     }
     for expiry in list("expiries") {

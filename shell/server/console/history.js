@@ -37,8 +37,7 @@ function describe({ id, time, changes, expiries = [] }, heading = "") {
 async function page(key, before) {
   const response = await fetch(`api/history?before=${before ?? ""}&key=${encodeURIComponent(key)}`, { cache: "no-store" });
   if (!response.ok) throw new Error((await response.text()).trim());
-  // An amount may have more digits than a JavaScript number.
-  return JSON.parse(await response.text(), (name, value, context) => (name === "add" ? (context?.source ?? value) : value));
+  return response.json();
 }
 
 async function listChanges(key, before) {

@@ -11,6 +11,8 @@ use tallyport_model::{
 
 /// A value of this size is written in base64 if it has many control characters.
 const LONG_BYTES: usize = 1024;
+/// JavaScript and jq round a number that is larger, so such an amount is written as a string.
+const MAX_EXACT: u128 = 1 << 53;
 
 /// As JSON, the part of a transaction that a user may see, if there is any.
 pub fn line(
@@ -67,7 +69,10 @@ impl Json {
             self.raw(r#","field":"#).text(Some(name));
         }
         match edit {
-            Edit::Add(amount) => self.raw(r#","add":"#).number(Some(*amount)),
+            Edit::Add(amount) => {
+                let quote = if amount.unsigned_abs() > MAX_EXACT { "\"" } else { "" };
+                self.raw(r#","add":"#).raw(quote).number(Some(*amount)).raw(quote)
+            }
             Edit::Replace { before, after } => {
                 self.raw(r#","before":"#);
                 match before {
