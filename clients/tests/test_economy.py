@@ -1,5 +1,7 @@
 """The recipes of docs/economy.md, as the guide shows them and in races."""
 
+import sys
+
 import pytest
 
 from rig import Cluster
@@ -108,3 +110,45 @@ def test_a_payment_is_granted_once_to_one_player(economy):
     race(terminal, [f"grant pay-1 {player} 500" for player in PLAYERS[:3] * 4])
     assert int(redis.get("mint")) == minted - 500
     assert_no_coin_was_made_or_lost(redis)
+
+
+def stored_id(terminal, call):
+    """The ID that the recipe would send, as a game stores it beforehand."""
+    return terminal.run(f'(db() {{ echo "$2"; }}; {call})').strip()
+
+
+def test_every_recipe_can_be_tried_again_after_its_id_is_fenced(economy):
+    redis, terminal = economy
+    for call in (
+        "loot bob ring-1 +1",
+        "list 50 bob ring-1 +1 5",
+        "loot bob ring-2 +1",
+        "open_auction 51 bob ring-2 +1",
+        "close_auction 51 bob ring-2 +1 bob 0",
+        "grant pay-2 bob 500",
+        "charge_back pay-2 bob 500",
+    ):
+        assert redis.execute_command("OUTCOME", stored_id(terminal, call))[1] == "fenced"
+        assert race(terminal, [call] * 3) == 1, call
+    assert race(terminal, ["loot bob ring-1 +1"]) == 0
+    assert owners(redis, "ring-1") == ["listing:{50}"] and owners(redis, "ring-2") == ["inv:{bob}"]
+    assert_no_coin_was_made_or_lost(redis)
+
+
+def test_an_auction_can_be_closed_again_after_its_close_is_undone(economy):
+    redis, terminal = economy
+    close, host = "close_auction 60 bob harp-1 +1 p0 25", "127.0.0.1:%d" % redis.connection_pool.connection_kwargs["port"]
+    redis.execute_command("HISTORY", "ENABLE", 3600)
+    terminal.run(f"loot bob harp-1 +1; open_auction 60 bob harp-1 +1; bid harp-bid 60 p0 25 bob 0; {close}")
+    undo = f"{sys.executable} {DOCS.parent}/clients/python/examples/undo.py {host}"
+    assert terminal.run(f"tallyport history key auction:{{60}} --host {host} --json --limit 1 | {undo}").endswith(": reversed\n")
+    assert owners(redis, "harp-1") == ["auction:{60}"]
+    assert race(terminal, [close]) == 1 and owners(redis, "harp-1") == ["inv:{p0}"]
+    assert_no_coin_was_made_or_lost(redis)
+
+
+def test_a_claim_does_not_overwrite_an_item(economy):
+    redis, terminal = economy
+    terminal.run("db TXN {hat}stock HADD drop:{hat} left 1; loot p1 hat-p1 enchanted")
+    assert race(terminal, ["claim hat-1 p1 hat 10"]) == 0
+    assert redis.hget("inv:{p1}", "hat-p1") == "enchanted"
