@@ -35,3 +35,8 @@ def test_every_setting_is_in_the_table_and_nothing_else_is():
     flags = set(re.findall(r"^ +--([a-z-]+)", usage, re.MULTILINE)) - {"config"}
     rows = re.findall(r"^\| `([a-z][a-z-]*)` \|", (REPO / "docs/configuration.md").read_text(), re.MULTILINE)
     assert set(rows) == flags
+
+
+def test_the_runbook_does_not_mix_a_backup_with_newer_shards():
+    (advice,) = re.findall(r"^\| `NO REPLICA SURVIVES` .*", (REPO / "docs/runbook.md").read_text(), re.MULTILINE)
+    assert "as a whole" in advice and "copy" not in advice
