@@ -4,7 +4,7 @@
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 FAULTS := cargo run --release --locked --bin tallyport-faults -- run
 
-.PHONY: build unprofiled demo docs faults test setup
+.PHONY: build unprofiled demo docs faults defects audit test setup
 
 # The binary: target/release/tallyport, optimised for a profile of the workloads.
 build: unprofiled
@@ -26,6 +26,14 @@ docs:
 faults: unprofiled
 	$(FAULTS) $(SCENARIOS)
 
+# Runs the reproductions of bugs, fixed and open, on real processes. Try DEFECTS='lost wrong'.
+defects: unprofiled
+	scripts/defects $(DEFECTS)
+
+# Checks each promise of tools/PROMISES.md from outside, while nodes fail under load. It needs Go 1.26, and takes 13 minutes.
+audit: unprofiled
+	tools/audit/check target/release/tallyport $(AUDIT)
+
 # Every check. CI runs exactly this.
 test: setup
 	cargo fmt --all --check
@@ -38,6 +46,7 @@ test: setup
 	cargo build --release --locked
 	$(FAULTS) mixed lost-majority large-hashes broken-links pipelines change-feed parallel-dead-coordinator
 	scripts/test-clients
+	scripts/defects open
 
 setup:
 	@scripts/setup

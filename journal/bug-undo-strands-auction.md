@@ -10,6 +10,6 @@ A reversed transaction keeps its outcome, so a recipe with a fixed ID answered `
 
 **The test.** `test_an_auction_can_be_closed_again_after_its_close_is_undone`.
 
-**Wrong guesses.** The script first passed for no good reason, since it took the close's ID from a second call of the recipe, and so reversed nothing. It now gives the ID, and requires the reversal.
+**Wrong guesses.** The script first passed for no good reason, since it took the close's ID from a second call of the recipe, and so reversed nothing. It now takes the ID from history, and requires the reversal.
 
 **The cost.** There is none beyond that of the fenced auction.

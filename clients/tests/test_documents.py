@@ -40,3 +40,9 @@ def test_every_setting_is_in_the_table_and_nothing_else_is():
 def test_the_runbook_does_not_mix_a_backup_with_newer_shards():
     (advice,) = re.findall(r"^\| `NO REPLICA SURVIVES` .*", (REPO / "docs/runbook.md").read_text(), re.MULTILINE)
     assert "as a whole" in advice and "copy" not in advice
+
+
+def test_the_known_issues_name_every_script_that_is_expected_to_fail_and_no_other():
+    issues = (REPO / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
+    scripts = {script.stem for script in REPO.glob("tools/defects/*.py")}
+    assert set(re.findall(r"`(\w+)`", issues)) & scripts - {"recover"} == set((REPO / "tools/defects/open.txt").read_text().split())
