@@ -184,7 +184,14 @@ impl LogScan {
                     self.examined_pages.insert(number);
                     self.examine_records(value, &mut written, request)?;
                 }
-                (RecordRow::Page(number), None) => drop(self.examined_pages.remove(&number)),
+                // The page may be older than the log, and is then about to be lost to the audit.
+                (RecordRow::Page(number), None) => {
+                    if !self.examined_pages.remove(&number)
+                        && let Some(page) = self.txn_records.get(row).cloned()
+                    {
+                        self.examine_records(&page, &mut [], request)?;
+                    }
+                }
                 _ => {}
             }
         }
@@ -207,8 +214,12 @@ impl LogScan {
         if !is_whole_log {
             self.audit.covers_from = self.covers_from.unwrap_or(marks.highest_commit);
         }
+        let states = self.summarize()?.attempts;
         for (name, value) in std::mem::take(&mut self.txn_records) {
             match RecordRow::parse(&name)? {
+                // The anchor of a parallel commit resolves its own intent after it has the record.
+                RecordRow::Intent(attempt)
+                    if states.get(&attempt) == Some(&AttemptState::Committed) => {}
                 RecordRow::Intent(attempt) => {
                     self.examine_open(attempt, &self.decode_intent(&value)?, request);
                 }

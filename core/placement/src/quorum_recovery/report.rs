@@ -61,6 +61,9 @@ fn merge_findings(audits: &BTreeMap<GroupId, Audit>) -> Vec<AffectedTxn> {
         }
     }
     let unanimous = attempts_with_all_votes(audits);
+    // These are applied even if there was no room for the findings that say so.
+    let commits = audits.values().flat_map(|audit| &audit.commits);
+    let planned: BTreeSet<Attempt> = commits.map(|(_, attempt, _)| *attempt).collect();
     let mut transactions: BTreeMap<Attempt, AffectedTxn> = BTreeMap::new();
     let all = attempts.values().flatten();
     let aborted: Vec<_> = all.filter(|(_, it)| it.state == PartState::Aborted).copied().collect();
@@ -73,7 +76,8 @@ fn merge_findings(audits: &BTreeMap<GroupId, Audit>) -> Vec<AffectedTxn> {
         let first_start = findings.iter().find_map(|(_, it)| it.first_start).or_else(retried);
         let first = Attempt { start_ts: first_start.unwrap_or(attempt.start_ts), ..attempt };
         let has_all_votes = unanimous.contains(&attempt);
-        let described = describe_attempt(first.start_ts, &findings, has_all_votes);
+        let is_planned = planned.contains(&attempt);
+        let described = describe_attempt(first.start_ts, &findings, has_all_votes, is_planned);
         let Some(mut later) = described else { continue };
         if let Some(earlier) = transactions.remove(&first) {
             // A survivor that was a deposed leader can revive an attempt that was retried. The two
@@ -124,9 +128,11 @@ fn describe_attempt(
     started: Timestamp,
     found: &[(GroupId, &Finding)],
     has_all_votes: bool,
+    is_planned: bool,
 ) -> Option<AffectedTxn> {
     let findings = || found.iter().map(|(_, finding)| finding);
-    let is_committed = has_all_votes || findings().any(|finding| finding.is_committed);
+    let is_committed =
+        has_all_votes || is_planned || findings().any(|finding| finding.is_committed);
     let described = found.iter().filter(|(_, it)| it.is_committed || !it.writes.is_empty());
     let parts = described.map(|(shard, finding)| {
         let must_be_replaced = finding.state == PartState::Pending && !is_committed;
@@ -145,4 +151,32 @@ fn describe_attempt(
 
 fn milliseconds(at: Timestamp) -> u64 {
     at.0 / 1_000_000
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyport_model::protocol::Commit;
+
+    use super::*;
+
+    #[test]
+    fn an_intent_that_the_plan_commits_is_shown_so_though_its_anchors_finding_is_omitted() {
+        let (attempt, [anchor, participant]) = (Attempt::default(), [0, 1].map(GroupId));
+        let commits = vec![(participant, attempt, Commit { at: Timestamp(1), receipt: None })];
+        let intent = Finding {
+            attempt,
+            first_start: None,
+            is_committed: false,
+            fate: Some(TxnOutcome::InDoubt),
+            rebuilt: vec![anchor, participant],
+            id: None,
+            writes: vec!["ADD b 1".into()],
+            state: PartState::Pending,
+        };
+        let audits = [
+            (anchor, Audit { commits, omitted: 1, ..Audit::default() }),
+            (participant, Audit { findings: vec![intent], ..Audit::default() }),
+        ];
+        assert_eq!(merge_findings(&audits.into())[0].parts[0].state, PartState::Pending);
+    }
 }

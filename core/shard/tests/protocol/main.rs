@@ -19,6 +19,7 @@ mod large_requests;
 mod large_values;
 mod leader_transfer;
 mod limits;
+mod loss_scans;
 mod model;
 mod once;
 mod overload;

@@ -1,0 +1,97 @@
+//! What `tallyport recover` finds in the logs, when shards are to be rebuilt from their survivors.
+//!
+//! An operator makes again the writes that are listed as not applied, and no others. So an error in
+//! either direction changes somebody's balance.
+
+use std::collections::BTreeMap;
+
+use tallyport_model::{
+    GroupId,
+    quorum_recovery::{Audit, AuditRequest, TxnOutcome},
+};
+use tallyport_shard::{Leader, LogScan};
+
+use crate::{
+    harness::{Harness, Kind::*, TRANSFER},
+    script::{SHARDS, shard_number},
+    shard::apply,
+};
+
+/// A replica's disk. Its log runs from entry `first` to `end`, and its engine has all before that.
+#[derive(Clone, Copy)]
+struct Replica {
+    shard: char,
+    first: usize,
+    /// The entries from this one on are not known to be committed.
+    committed: usize,
+    end: usize,
+}
+
+impl Replica {
+    /// A replica that has the whole log, as it is now.
+    fn of(harness: &mut Harness, shard: char) -> Replica {
+        let end = harness.shard(shard).log.len();
+        Replica { shard, first: 0, committed: end, end }
+    }
+
+    fn group(self) -> GroupId {
+        GroupId(shard_number(self.shard) as u16)
+    }
+
+    fn scan(self, harness: &mut Harness, request: &AuditRequest) -> LogScan {
+        let (log, mut rows) = (&harness.shard(self.shard).log, BTreeMap::new());
+        log[..self.first].iter().for_each(|entry| apply(&mut rows, entry));
+        let txn_records = Leader::txn_records_query().answer(&rows);
+        let mut scan = LogScan::new(self.group(), SHARDS, txn_records);
+        for (index, entry) in log[..self.end].iter().enumerate().skip(self.first) {
+            scan.examine(entry, request).unwrap();
+            scan.apply(entry, index < self.committed).unwrap();
+        }
+        scan
+    }
+
+    fn audit(self, harness: &mut Harness, survivors: &[Replica]) -> Audit {
+        let nothing = AuditRequest { rebuilt: BTreeMap::new() };
+        let summary = |it: &Replica| (it.group(), it.scan(harness, &nothing).summarize().ok());
+        let request = AuditRequest { rebuilt: survivors.iter().map(summary).collect() };
+        self.scan(harness, &request).finish(self.first == 0, &request).unwrap()
+    }
+}
+
+fn fates(audit: &Audit) -> Vec<Option<TxnOutcome>> {
+    audit.findings.iter().map(|finding| finding.fate).collect()
+}
+
+/// Commits a transfer, and returns a replica of `b` that has its intent and will get nothing more.
+fn survivor_with_an_intent(harness: &mut Harness) -> Replica {
+    harness.delay(Resolve);
+    assert_eq!(harness.run(TRANSFER), "ok");
+    Replica::of(harness, 'b')
+}
+
+#[test]
+fn a_recorded_commit_is_not_in_doubt_though_it_is_older_than_the_anchors_log_and_threshold() {
+    let mut harness = Harness::new();
+    let survivor = survivor_with_an_intent(&mut harness);
+    harness.shard('b').cut_off();
+    assert_eq!(harness.run("SET a1 1"), "ok");
+    harness.pass(5000);
+    let anchor = Replica::of(&mut harness, 'a');
+    let audit = Replica { first: anchor.end, ..anchor }.audit(&mut harness, &[survivor]);
+    assert_eq!((fates(&audit), audit.commits.len()), (vec![Some(TxnOutcome::Completed)], 1));
+}
+
+#[test]
+fn an_intent_is_completed_from_a_record_of_which_the_anchors_log_has_only_the_deletion() {
+    let mut harness = Harness::new();
+    let participant = survivor_with_an_intent(&mut harness);
+    let recorded = Replica::of(&mut harness, 'a').end;
+    harness.allow(Resolve);
+    harness.pass(5000);
+    let anchor = Replica { first: recorded, committed: recorded, ..Replica::of(&mut harness, 'a') };
+    let [of_anchor, of_participant] =
+        [anchor, participant].map(|it| it.audit(&mut harness, &[anchor, participant]));
+    // The listing says that the recovery applies the intent, so the plan must have its commit.
+    assert_eq!(fates(&of_participant), [Some(TxnOutcome::Completed)]);
+    assert_eq!(of_anchor.commits.len(), 1);
+}
