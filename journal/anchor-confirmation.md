@@ -2,7 +2,7 @@
 
 **Conclusion.** A coordinator confirms that the anchor has a majority while the participants prepare, and asks for the decision only after that.
 A lost majority therefore blocks keys on healthy shards only for transactions that were already being decided. A counter is also delegated only to an anchor whose majority has been confirmed.
-This describes the commit in two rounds. A [parallel commit](parallel-commits.md) confirms nothing, and withdraws its votes instead.
+A [parallel commit](parallel-commits.md) confirmed nothing, and withdrew its votes instead. That protocol has been removed.
 
 **The problem.** Once a request to decide has been sent to an anchor, only that anchor can say what became of it. If the anchor has lost its majority, the transaction's intents on healthy shards stay until the majority returns.
 That cannot be avoided for a transaction that was about to be decided. But a coordinator went on trusting a shard for 500 ms after it last heard from it, so half a second of new transactions blocked their keys for the whole outage.

@@ -1,8 +1,8 @@
 # Parallel commits, and trades that start without a ping
 
-**Conclusion.** The first attempt of a small transaction with an ID commits in one round of consensus, unless its keys are hot or its shards are near or overloaded.
-No shard is pinged first unless it is suspected. A trade now takes three round trips, the client's own included, whether or not it is routed and however long the cluster has been silent.
-It took from four to seven. No lease is used, and no clock is trusted.
+**Conclusion.** Parallel commits have been removed, because they [broke promise 4](bug-parallel-commits.md). Their code is at commit `dffd4bf`. Every transaction on several shards takes two rounds of consensus.
+No shard is pinged first unless it is suspected. A trade takes four round trips if it is routed and five if not, the client's own included, however long the cluster has been silent.
+With parallel commits it took three. The rest of this entry describes the protocol as it was.
 
 ## The problem
 
@@ -43,7 +43,7 @@ The simulator's test warms each route and missed that. Real nodes showed it, wit
 
 ## The protocol
 
-[ARCHITECTURE.md](../ARCHITECTURE.md#in-one-round) describes it. The known bugs of such protocols are mostly second commits, and records that were collected too soon. So each choice below gives up some speed to remove a class of them.
+`ARCHITECTURE.md` at `dffd4bf` describes it. The known bugs of such protocols are mostly second commits, and records that were collected too soon. So each choice below gives up some speed to remove a class of them.
 
 | choice | what it rules out | what it costs |
 |---|---|---|

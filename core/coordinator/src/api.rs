@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Address, ClusterId, GroupId, NodeId, Pressure,
+    Address, ClusterId, GroupId, NodeId,
     event::Event,
     protocol::ToShard,
     request::{Answer, Ticket},
@@ -60,18 +60,6 @@ pub enum Effect {
     Event(Event),
 }
 
-/// When a transaction that could commit in one round of consensus does so, rather than in two.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub enum ParallelCommits {
-    /// Unless all of its shards have lately answered quickly, or have been short of processor time.
-    #[default]
-    Auto,
-    /// Unless a key is known to be hot.
-    Always,
-    /// Never.
-    Never,
-}
-
 /// A coordinator's timers and limits. None of them bears on safety.
 #[derive(Debug, Clone)]
 pub struct Tuning {
@@ -90,12 +78,6 @@ pub struct Tuning {
     pub leader_ttl: Duration,
     /// A Decide goes only to an anchor that has shown a majority since this long before the Prepares.
     pub majority_ttl: Duration,
-    /// When to commit in one round of consensus.
-    pub parallel_commits: ParallelCommits,
-    /// A shard that logs a write within this time is near enough for a second round to matter little.
-    pub near_latency: Duration,
-    /// At this pressure a shard has no processor time to spare for avoiding a second round.
-    pub busy_pressure: Pressure,
     /// How long `OUTCOME` lets a transaction that may be under way finish, before it fences the ID.
     pub fence_delay: Duration,
     /// How long a key counts as hot after a shard last said so.
@@ -143,9 +125,6 @@ impl Default for Tuning {
             leader_timeout: ms(250),
             leader_ttl: ms(500),
             majority_ttl: ms(5),
-            parallel_commits: ParallelCommits::Auto,
-            near_latency: ms(2),
-            busy_pressure: Pressure(20),
             fence_delay: ms(100),
             hot_key_ttl: ms(3000),
             pin_renewal_interval: ms(1000),
@@ -198,8 +177,6 @@ pub struct Counters {
     pub unknown: u64,
     /// Attempts after a transaction's first.
     pub retries: u64,
-    /// Attempts that were made as parallel commits.
-    pub parallel_attempts: u64,
     /// Passes after a read's first.
     pub rereads: u64,
     /// The time from a read's arrival to its answer, whatever that was.

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use tallyport_model::{
     Clock, GroupId, Instant,
     control::PinId,
-    protocol::{Attempt, RequestId, ToShard, WriteResult},
+    protocol::{Attempt, RequestId, ToShard},
     request::{Answer, Outcome, Ticket},
 };
 
@@ -83,21 +83,6 @@ impl TaskContext {
         let (to, sent) = self.routes.address(shard, now)?;
         self.effects.push(Effect::Send { to, message });
         Some(sent)
-    }
-
-    /// Tells the anchor of a parallel commit that every shard has voted for it. That is routine and has
-    /// no answer, so the shard's silence afterwards causes no ping.
-    pub fn commit_staged(
-        &mut self,
-        anchor: GroupId,
-        attempt: Attempt,
-        result: WriteResult,
-        now: Instant,
-    ) {
-        let message = ToShard::CommitStaged { attempt, result };
-        let sent = self.routes.as_sent(anchor, now);
-        self.outcome_notices.keep(anchor, message.clone(), sent);
-        self.effects.extend(self.routes.guess(anchor).map(|to| Effect::Send { to, message }));
     }
 
     /// Tells a shard that the attempt will never commit.

@@ -285,14 +285,9 @@ impl Coordinator {
                 }
                 self.drive(index, None, clock);
             }
-            ToCoordinator::Prepared { attempt, .. }
-            | ToCoordinator::Decided { attempt, .. }
-            | ToCoordinator::Voted { attempt, .. } => {
+            ToCoordinator::Prepared { attempt, .. } | ToCoordinator::Decided { attempt, .. } => {
                 routes.heard(shard, from.node, false, now);
                 routes.note_majority(shard, now);
-                if pressure >= tuning.busy_pressure {
-                    routes.note_near(shard, now);
-                }
                 if let Some(index) = self.note_reply(attempt.into(), shard, pressure, true, now) {
                     self.drive(index, Some((shard, message)), clock);
                 }

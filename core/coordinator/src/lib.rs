@@ -36,6 +36,6 @@ mod routes;
 mod shard_batches;
 mod tasks;
 
-pub use api::{Counters, Directory, Effect, ParallelCommits, Tuning};
+pub use api::{Counters, Directory, Effect, Tuning};
 pub use coordinator::Coordinator;
 pub use latency::Latency;

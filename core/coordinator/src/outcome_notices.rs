@@ -1,9 +1,9 @@
-//! The messages that tell a shard how an attempt has ended, `Release` and `CommitStaged`.
+//! The `Release`s that tell a shard that an attempt has ended.
 //!
-//! They have no answer, since a shard that misses one can ask the anchor, and the anchor can ask for
-//! votes. But one fault may kill both the leader that a notice went to and the majority that would be
-//! asked instead, and keys on a healthy shard would then stay locked. So each notice is kept for a
-//! moment, and is sent again if its shard turns out to have changed leaders.
+//! They have no answer, since a shard that misses one can ask the anchor. But one fault may kill both
+//! the leader that a notice went to and the anchor's majority, and keys on a healthy shard would then
+//! stay locked. So each notice is kept for a moment, and is sent again if its shard turns out to have
+//! changed leaders.
 
 use std::{collections::VecDeque, time::Duration};
 

@@ -25,8 +25,6 @@ const DEMAND_TTL: Duration = Duration::from_secs(10);
 /// long.
 const SLOW_LEADER_FACTOR: u32 = 3;
 const SLOW_LEADER_TTL: Duration = Duration::from_secs(5);
-/// How long one quick or hard-pressed answer counts for.
-const NEAR_TTL: Duration = Duration::from_secs(1);
 /// Up to this many silent shards, about what one node leads, are pinged at the full pace.
 const FEW_SILENT: usize = 16;
 /// The most by which that pace is divided, since intents must be settled soon after a network heals.
@@ -63,8 +61,6 @@ struct Route {
     /// Until when its disks are taken to be full.
     full_until: Instant,
     followers: Followers,
-    /// Until when a round of its consensus is taken to cost less than the work of avoiding it.
-    near_until: Instant,
 }
 
 /// When and under which leader a message left.
@@ -245,15 +241,6 @@ impl Routes {
             self.leader_ping(shard, now, effects);
         }
         is_confirmed
-    }
-
-    /// The shard has just logged a write quickly, or has spent the time on a queue and not the network.
-    pub fn note_near(&mut self, shard: GroupId, now: Instant) {
-        self.routes[usize::from(shard.0)].near_until = now + NEAR_TTL;
-    }
-
-    pub fn is_far(&self, shard: GroupId, now: Instant) -> bool {
-        now >= self.routes[usize::from(shard.0)].near_until
     }
 
     pub fn set_full(&mut self, shard: GroupId, until: Instant) {

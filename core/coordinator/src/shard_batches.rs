@@ -95,11 +95,6 @@ impl ShardBatches {
         self.order.len()
     }
 
-    /// For each output, the index of the batch that gives it.
-    pub fn output_order(&self) -> &[u16] {
-        &self.order
-    }
-
     pub fn reset(&mut self) {
         for batch in &mut self.batches {
             (batch.sent, batch.outputs) = (None, None);

@@ -112,10 +112,7 @@ impl CoordinatorHost {
         routine: bool,
         router: &mut Router,
     ) {
-        // The anchor of a parallel commit is one of its own participants.
-        let is_own = self.map.as_ref().is_some_and(|map| to.shard(map.shards) == from);
-        let own = is_own.then_some(Address { node: router.node, endpoint: Endpoint::Group(from) });
-        if let Some(to) = own.or_else(|| self.coordinator.route(to, routine, &router.clock)) {
+        if let Some(to) = self.coordinator.route(to, routine, &router.clock) {
             router.send(Endpoint::Group(from), to, Message::Shard(message));
         }
     }

@@ -46,7 +46,7 @@ mod worker_message;
 pub use admission::intake::IntakeBudget;
 pub use api::{Config, Counters, Effect, Input, Location, QuickLoad, ReplicaState, Report, Tuning};
 pub use health::links::LinkTuning;
-pub use tallyport_coordinator::{Latency, ParallelCommits};
+pub use tallyport_coordinator::Latency;
 pub use tallyport_model::disk::Stop;
 pub use tallyport_shard::Counters as ShardCounters;
 pub use worker::Worker;

@@ -157,7 +157,6 @@ impl Leader {
                 RecordRow::Retention => leader.receipt_gc.recover(row),
                 RecordRow::Intent(attempt) => leader.recover_intent(attempt, row, clock),
                 RecordRow::History => leader.history.recover(row, clock),
-                RecordRow::Sealed(attempt) => leader.recover_seal(attempt),
                 RecordRow::Emptied(attempt) => match leader.intents.get_mut(&attempt) {
                     Some(intent) => codec::decode(row).map(|keys| intent.emptied = Some(keys)),
                     None => Err(Malformed::new("the row's intent is missing")),
@@ -187,8 +186,8 @@ impl Leader {
         let now = clock.now();
         let requester = |left: TimeLeft| Requester { from, deadline: left.deadline(now) };
         match message {
-            ToShard::Prepare { txn_meta, participant, steps, id, time_left, parallel } => {
-                let prepare = Prepare { txn_meta, participant, parallel };
+            ToShard::Prepare { txn_meta, participant, steps, id, time_left } => {
+                let prepare = Prepare { txn_meta, participant };
                 self.prepare(requester(time_left), prepare, steps, id, clock)
             }
             ToShard::Decide(decide) => self.decide(requester(decide.time_left), decide, clock),
@@ -218,14 +217,6 @@ impl Leader {
                 self.handle_control(Caller { from, request_id }, *control, clock)
             }
             ToShard::CancelWait { attempt } => self.cancel(attempt, clock),
-            ToShard::CommitStaged { attempt, result } => self.commit_staged(attempt, result, clock),
-            ToShard::Withdraw { attempt } => self.withdraw_vote(from, attempt, clock),
-            ToShard::QueryVote { attempt, anchor, participant } => {
-                self.answer_vote_query(attempt, anchor, participant, clock)
-            }
-            ToShard::Vote { attempt, participant, vote } => {
-                self.count_vote(attempt, participant, vote, clock)
-            }
             ToShard::LeaderPing => {
                 let message = ToCoordinator::LeaderPong;
                 self.outbox.send_confirmed(BatchId::NONE, Effect::Reply { to: from, message });

@@ -63,8 +63,6 @@ struct Intent {
     anchor: GroupId,
     steps: Vec<Step>,
     id: Option<Blob>,
-    /// In a parallel commit, every shard whose vote is needed.
-    voters: Vec<GroupId>,
 }
 
 /// A key or a receipt that an entry wrote, and its new version unless it was deleted.
@@ -136,7 +134,6 @@ impl LogScan {
                 }
                 RecordRow::Page(_) => {
                     for (attempt, record) in decode_page(value)? {
-                        // The anchor of a parallel commit has an intent as well as a record.
                         let state = attempts.entry(attempt).or_insert(AttemptState::Ended);
                         match record.map(|record| record.result) {
                             Some(Ok(_)) => *state = AttemptState::Committed,
@@ -214,12 +211,8 @@ impl LogScan {
         if !is_whole_log {
             self.audit.covers_from = self.covers_from.unwrap_or(marks.highest_commit);
         }
-        let states = self.summarize()?.attempts;
         for (name, value) in std::mem::take(&mut self.txn_records) {
             match RecordRow::parse(&name)? {
-                // The anchor of a parallel commit resolves its own intent after it has the record.
-                RecordRow::Intent(attempt)
-                    if states.get(&attempt) == Some(&AttemptState::Committed) => {}
                 RecordRow::Intent(attempt) => {
                     self.examine_open(attempt, &self.decode_intent(&value)?, request);
                 }
@@ -237,15 +230,7 @@ impl LogScan {
     /// An intent that this shard still holds will follow whatever its anchor says afterwards.
     fn examine_open(&mut self, attempt: Attempt, intent: &Intent, request: &AuditRequest) {
         let is_rebuilt = |shard: &GroupId| request.rebuilt.contains_key(shard);
-        let is_affected_vote = intent.voters.iter().any(is_rebuilt);
-        if is_affected_vote {
-            self.audit.votes.push((attempt, intent.voters.len()));
-        }
         let fate = match request.rebuilt.get(&intent.anchor) {
-            // A staged attempt commits if all its votes survive, which only all the audits can show.
-            None if is_affected_vote => {
-                (intent.anchor == self.shard).then_some(TxnOutcome::InDoubt)
-            }
             // The anchor's own audit says what becomes of an intent on a rebuilt shard.
             None if request.rebuilt.contains_key(&self.shard) => None,
             None => return,
@@ -255,9 +240,7 @@ impl LogScan {
                 Some(AttemptState::Prepared { .. }) | None => Some(TxnOutcome::InDoubt),
             },
         };
-        let involved = [intent.anchor, self.shard];
-        let involved = if intent.voters.is_empty() { &involved } else { &intent.voters[..] };
-        let rebuilt = involved.iter().copied().filter(is_rebuilt).collect();
+        let rebuilt = [intent.anchor, self.shard].into_iter().filter(is_rebuilt).collect();
         let finding = intent.describe(attempt, rebuilt, PartState::Pending);
         self.report(Finding { fate, is_committed: fate == Some(TxnOutcome::Completed), ..finding });
     }
@@ -314,21 +297,13 @@ impl LogScan {
                     Some((None, it)) if attempt.start_ts >= it.gc_threshold => {
                         TxnOutcome::HalfApplied
                     }
-                    // The survivor was a deposed leader, and its "no" was never committed.
-                    Some((Some(AttemptState::Refused), _)) => TxnOutcome::HalfApplied,
                     // The survivor has applied it, or else the whole shard is reported as lost.
                     _ => continue,
                 };
                 fate = fate.max(Some(here));
                 rebuilt.push(shard);
             }
-            if fate.is_some()
-                && let Some(staged) = self.logged_intents.get(&attempt)
-            {
-                // The anchor of a parallel commit applies its part in a later entry.
-                let finding = staged.describe(attempt, rebuilt, PartState::Applied);
-                self.report(Finding { is_committed: true, fate, ..finding });
-            } else if fate.is_some() {
+            if fate.is_some() {
                 let own = |space| {
                     let own = own_rows.iter().map(|&place| &written[place]);
                     own.filter(move |it| it.space == space).map(|it| show(it.key))
@@ -371,10 +346,8 @@ impl LogScan {
     }
 
     fn decode_intent(&self, row: &[u8]) -> Result<Intent, Malformed> {
-        let (first_start, anchor, _, steps, id, parallel): IntentRow = codec::decode(row)?;
-        let voters = parallel.iter().flat_map(|parallel| &parallel.commit.participants);
-        let voters = voters.map(|slot| slot.shard(self.shards)).collect();
-        Ok(Intent { first_start, anchor: anchor.shard(self.shards), steps, id, voters })
+        let (first_start, anchor, _, steps, id): IntentRow = codec::decode(row)?;
+        Ok(Intent { first_start, anchor: anchor.shard(self.shards), steps, id })
     }
 }
 

@@ -4,7 +4,6 @@
 //! 0 0                          GC threshold, read-timestamp bound, highest commit and the number of keys
 //! 0 1 attempt                  an intent
 //! 0 1 attempt 0                when a hash was last emptied under that intent, if one was
-//! 0 1 attempt 1                present once that intent's vote is sealed
 //! 0 2 number                   a page of the record table
 //! 0 3                          the retention of outcomes, and its retention cutoff
 //! 0 4                          how far a restore has come
@@ -83,7 +82,6 @@ pub enum RecordRow {
     History,
     Intent(Attempt),
     Emptied(Attempt),
-    Sealed(Attempt),
     Page(u64),
 }
 
@@ -106,7 +104,6 @@ impl RecordRow {
             HISTORY => Ok(RecordRow::History),
             [0, PAGE, rest @ ..] => Ok(RecordRow::Page(number(rest)?)),
             [0, INTENT, rest @ .., 0] if rest.len() == 16 => attempt(rest).map(RecordRow::Emptied),
-            [0, INTENT, rest @ .., 1] if rest.len() == 16 => attempt(rest).map(RecordRow::Sealed),
             [0, INTENT, rest @ ..] => attempt(rest).map(RecordRow::Intent),
             _ => Err(bad_name(name)),
         }
@@ -119,10 +116,6 @@ pub fn intent(attempt: Attempt) -> RowName {
 
 pub fn emptied(attempt: Attempt) -> RowName {
     join(&[&intent(attempt), &[0]])
-}
-
-pub fn sealed(attempt: Attempt) -> RowName {
-    join(&[&intent(attempt), &[1]])
 }
 
 pub fn page(number: u64) -> RowName {

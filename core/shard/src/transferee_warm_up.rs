@@ -98,8 +98,7 @@ impl Standby {
             RecordRow::Retention
             | RecordRow::History
             | RecordRow::Intent(_)
-            | RecordRow::Emptied(_)
-            | RecordRow::Sealed(_) => {
+            | RecordRow::Emptied(_) => {
                 self.rows.insert(row.into(), value);
             }
         }

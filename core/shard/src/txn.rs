@@ -6,7 +6,6 @@
 
 pub mod delegation;
 pub mod job;
-pub mod parallel_commit;
 pub mod read;
 pub mod receipt_gc;
 pub mod records;

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use clap::value_parser;
 use tallyport_model::transport::DEFAULT_PACKET_RATE;
-use tallyport_server::{Config, ParallelCommits};
+use tallyport_server::Config;
 use tracing_subscriber::EnvFilter;
 
 use crate::{certs, options::address};
@@ -85,9 +85,9 @@ pub struct Args {
     /// when the process ends [default: /dev/shm/tallyport-UID]
     #[arg(long, value_name = "DIR")]
     run_dir: Option<PathBuf>,
-    /// When a transaction on several shards commits in one round of consensus rather than two
-    #[arg(long, value_enum, value_name = "WHEN", default_value_t = When::Auto)]
-    parallel_commits: When,
+    /// Has no effect, and is kept so that command lines which give `never` still work
+    #[arg(long, hide = true, value_name = "WHEN", value_parser = only_never)]
+    parallel_commits: Option<()>,
     /// After a reboot or a move, do not wait for a missing replica to confirm that this disk is
     /// current. If it was restored or copied, acknowledged writes can be lost
     #[arg(long, alias = "never-grown")]
@@ -113,11 +113,9 @@ pub struct Args {
     insecure: bool,
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum When {
-    Auto,
-    Always,
-    Never,
+fn only_never(when: &str) -> Result<()> {
+    ensure!(when == "never", "parallel commits have been removed, so leave this option out");
+    Ok(())
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -162,11 +160,6 @@ pub fn run(args: Args) -> Result<()> {
         copy_rate: args.copy_rate.as_u64(),
         packet_rate: args.packet_rate,
         run_dir: args.run_dir,
-        parallel_commits: match args.parallel_commits {
-            When::Auto => ParallelCommits::Auto,
-            When::Always => ParallelCommits::Always,
-            When::Never => ParallelCommits::Never,
-        },
         prefer_availability: args.prefer_availability,
         new_cluster: args.new_cluster,
         security,

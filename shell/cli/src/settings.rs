@@ -15,7 +15,8 @@ const FILE: &str = "config";
 /// Lets the environment set each of `node`'s flags.
 pub fn with_environment(program: Command) -> Command {
     let by_variable = |flag: Arg| {
-        let Some(name) = flag.get_long() else { return flag };
+        // A hidden flag is one that has been retired, and its variable is ignored like any unknown one.
+        let Some(name) = flag.get_long().filter(|_| !flag.is_hide_set()) else { return flag };
         let variable = format!("TALLYPORT_{}", name.to_uppercase().replace('-', "_"));
         let flag = flag.env(variable).hide_env(true);
         match flag.get_action() {

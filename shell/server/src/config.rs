@@ -46,8 +46,6 @@ pub struct Config {
     pub copy_rate: u64,
     /// About how many packets a second the node writes to its peers, if it has more than two.
     pub packet_rate: u32,
-    /// When a transaction commits in one round of consensus rather than two.
-    pub parallel_commits: tallyport_node::ParallelCommits,
     /// Whether replicas take part after a short wait, even without evidence that the disk is
     /// current.
     pub prefer_availability: bool,

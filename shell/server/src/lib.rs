@@ -41,7 +41,6 @@ use anyhow::{Result, ensure};
 use tallyport_redis::Hasher;
 
 use crate::{acceptor::Acceptor, data_files::DataFiles};
-pub use tallyport_node::ParallelCommits;
 
 pub use crate::{
     auth::new_password,

@@ -271,7 +271,6 @@ fn worker_config(shared: &Shared, index: u16, memory: usize, is_separating: bool
     tuning.coordinator.max_reply_bytes = Shares::of(config.memory).largest_reply();
     tuning.shard.max_request_memory = Shares::of(config.memory).largest_request();
     tuning.coordinator.max_edited_bytes = Shares::of(config.memory).largest_edits();
-    tuning.coordinator.parallel_commits = config.parallel_commits;
     tuning.placement.dead_timeout = config.dead_after;
     tuning.replication.prefer_availability = config.prefer_availability;
     tuning.replication.is_separating = is_separating;

@@ -43,8 +43,6 @@ pub enum Extra {
     Volumes,
     FalseClocks,
     LittleMemory,
-    /// Every transaction that can is a parallel commit, though the nodes are near each other.
-    ParallelCommits,
 }
 
 pub struct Cluster {
@@ -141,9 +139,6 @@ impl Cluster {
         command.args(["--listen", &self.host(node), "--peer-listen", &self.address(node, 1)]);
         command.args(["--peer-advertise", &self.address(node, 2), "--join", &join.join(",")]);
         command.args(["--cluster-listen", &self.cluster_mode_host(node)]);
-        if self.extra == Extra::ParallelCommits {
-            command.args(["--parallel-commits", "always"]);
-        }
         // As under `dev`, it dies with its parent, however that ends.
         command.env("TALLYPORT_STARTED_BY_DEV", "1");
         command.arg("--dir").arg(self.data(node));

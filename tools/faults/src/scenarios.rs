@@ -27,10 +27,6 @@ const fn plain(name: &'static str, execute: fn(&mut Testbed) -> Result<()>) -> S
     Scenario { name, extra: Extra::None, execute }
 }
 
-const fn parallel(name: &'static str, execute: fn(&mut Testbed) -> Result<()>) -> Scenario {
-    Scenario { name, extra: Extra::ParallelCommits, execute }
-}
-
 pub const ALL: &[Scenario] = &[
     plain("mixed", mixed::everything),
     plain("dead-coordinator", dead_coordinator::alone),
@@ -49,8 +45,5 @@ pub const ALL: &[Scenario] = &[
     plain("pipelines", mixed::pipelines),
     plain("change-feed", change_feed::execute),
     plain("moves", mixed::moves),
-    parallel("parallel-mixed", mixed::everything),
-    parallel("parallel-dead-coordinator", dead_coordinator::after_its_votes),
-    parallel("parallel-lost-majority", lost_majority::execute),
     Scenario { name: "clock-jumps", extra: Extra::FalseClocks, execute: pauses::clock_jumps },
 ];

@@ -273,19 +273,12 @@ impl History {
         let number = |memo: &Blob| {
             tallyport_model::integer(memo).expect("a memo is a call's number") as usize
         };
-        let (attempt, call) = match message {
-            ToShard::Decide(decide) => match &decide.idempotency_key {
-                Some(key) => (decide.txn_meta.attempt, number(&key.memo)),
-                None => (decide.txn_meta.attempt, self.call_at(decide.steps[0].position)),
-            },
-            ToShard::Prepare { txn_meta, parallel: Some(parallel), .. }
-                if let Some(staging) = &parallel.staging =>
-            {
-                (txn_meta.attempt, number(&staging.memo))
-            }
-            _ => return,
+        let ToShard::Decide(decide) = message else { return };
+        let call = match &decide.idempotency_key {
+            Some(key) => number(&key.memo),
+            None => self.call_at(decide.steps[0].position),
         };
-        self.attempts.insert(attempt, call);
+        self.attempts.insert(decide.txn_meta.attempt, call);
     }
 
     /// A shard has proposed to expire a key, which counts as a call to delete it. Returns a name for
@@ -316,8 +309,7 @@ impl History {
     /// In timestamp order.
     pub fn commits(&self) -> impl Iterator<Item = Commit> {
         self.commits.iter().map(|(&(at, attempt), &stored)| {
-            let call =
-                *self.attempts.get(&attempt).expect("only a Decide or a staged Prepare commits");
+            let call = *self.attempts.get(&attempt).expect("only a Decide commits");
             Commit { at, attempt, call, stored }
         })
     }

@@ -48,20 +48,16 @@ impl Kind {
     pub fn of(message: &Message) -> Kind {
         match message {
             Message::Shard(ToShard::Prepare { .. }) => Kind::Prepare,
-            Message::Shard(ToShard::Decide(_) | ToShard::CommitStaged { .. }) => Kind::Decide,
-            Message::Shard(ToShard::Release { .. } | ToShard::Withdraw { .. }) => Kind::Release,
+            Message::Shard(ToShard::Decide(_)) => Kind::Decide,
+            Message::Shard(ToShard::Release { .. }) => Kind::Release,
             Message::Shard(ToShard::Resolve { .. }) => Kind::Resolve,
             Message::Shard(ToShard::Resolved { .. }) => Kind::Resolved,
             Message::Shard(ToShard::Push { .. }) => Kind::Push,
-            Message::Shard(ToShard::CheckStatus(_) | ToShard::QueryVote { .. }) => {
-                Kind::CheckStatus
-            }
-            Message::Shard(ToShard::Status { .. } | ToShard::Vote { .. }) => Kind::Status,
+            Message::Shard(ToShard::CheckStatus(_)) => Kind::CheckStatus,
+            Message::Shard(ToShard::Status { .. }) => Kind::Status,
             Message::Shard(ToShard::FinalizeOutcome { .. }) => Kind::FinalizeOutcome,
             Message::Shard(ToShard::Read { .. }) => Kind::Read,
-            Message::Coordinator(ToCoordinator::Prepared { .. } | ToCoordinator::Voted { .. }) => {
-                Kind::Prepared
-            }
+            Message::Coordinator(ToCoordinator::Prepared { .. }) => Kind::Prepared,
             Message::Coordinator(ToCoordinator::Decided { .. }) => Kind::Decided,
             Message::Coordinator(ToCoordinator::OutcomeFinalized { .. }) => Kind::OutcomeFinalized,
             Message::Coordinator(ToCoordinator::Read { .. }) => Kind::Reading,

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tallyport_node::{ParallelCommits, Tuning};
+use tallyport_node::Tuning;
 
 use crate::{
     features::Features,
@@ -132,7 +132,6 @@ fn shrunken_tuning(rng: &mut SeededRng) -> Tuning {
         coordinator.resend_timeout => [millis(100)];
         coordinator.fence_delay => [millis(0), millis(5)];
         coordinator.hot_key_ttl => [millis(100)];
-        coordinator.parallel_commits => [ParallelCommits::Always, ParallelCommits::Always, ParallelCommits::Never];
         coordinator.majority_ttl => [millis(0)];
         coordinator.max_request_bytes => [200_000];
         coordinator.large => [40];

@@ -8,13 +8,10 @@
 //!
 //! Until its Decide is sent, the coordinator may abandon an attempt. From then on only the anchor's
 //! transaction record ends the attempt, and without that the answer is `Unknown`.
-//!
-//! Where a round of consensus is slow, the first attempt may be a [`parallel`] commit instead.
 
 mod cost;
 mod failure;
 mod lock_order;
-mod parallel;
 
 use std::time::Duration;
 
@@ -91,10 +88,6 @@ enum Phase {
     },
     /// The Decide has been sent or is about to be, so the attempt may have committed.
     Deciding(Box<Decide>),
-    /// Every shard has been sent a Prepare of a parallel commit. `at` is the highest vote so far.
-    Voting { attempt: Attempt, at: Timestamp },
-    /// The shards have been asked to withdraw their votes, and none has yet said that it has.
-    Withdrawing { attempt: Attempt, unanswered: Vec<GroupId> },
 }
 
 impl Phase {
@@ -103,7 +96,6 @@ impl Phase {
             Phase::Idle { .. } => None,
             Phase::Preparing { txn_meta, .. } => Some(txn_meta.attempt),
             Phase::Deciding(decide) => Some(decide.txn_meta.attempt),
-            Phase::Voting { attempt, .. } | Phase::Withdrawing { attempt, .. } => Some(*attempt),
         }
     }
 }
@@ -153,9 +145,7 @@ impl Write {
         match self.phase {
             _ if self.unproven_failure.is_some() => RequestStage::Read,
             Phase::Idle { .. } => RequestStage::Backoff,
-            Phase::Preparing { .. } | Phase::Voting { .. } | Phase::Withdrawing { .. } => {
-                RequestStage::Prepare
-            }
+            Phase::Preparing { .. } => RequestStage::Prepare,
             Phase::Deciding(_) => RequestStage::Decide,
         }
     }
@@ -185,7 +175,6 @@ impl Write {
             return self.resolve_unproven_failure(progress, context);
         }
         let is_out_of_time = deadline.has_passed(now);
-        self.poll_parallel(deadline, context, now);
 
         // Prepare: send the Prepares that are due, or abandon an attempt whose Prepare was lost.
         // Each phase below can lead to the next within one call.
@@ -231,10 +220,6 @@ impl Write {
             if now >= until {
                 if !has_permit && (is_large || self.cost.has_many_rows) {
                     return Progress::NeedsPermit(Resource::LargeWrites, self.cost.bytes);
-                }
-                if let Some(anchor) = self.parallel_anchor(context, now) {
-                    self.prepare_in_parallel(anchor, deadline.time_left(now), context, clock);
-                    return Progress::Waiting;
                 }
                 if !has_permit && std::mem::take(&mut self.has_used_admission) {
                     return Progress::Retrying;
@@ -376,14 +361,7 @@ impl Write {
                     self.idempotency_key.as_ref().filter(|_| self.receipt == Some(index));
                 let (steps, id) = (batch.steps.clone(), idempotency_key.map(|key| key.id.clone()));
                 let (participant, time_left) = (batch.slot, deadline.time_left(now));
-                let message = ToShard::Prepare {
-                    txn_meta,
-                    participant,
-                    steps,
-                    id,
-                    time_left,
-                    parallel: None,
-                };
+                let message = ToShard::Prepare { txn_meta, participant, steps, id, time_left };
                 batch.sent = context.send(batch.shard, message, now);
             }
         }
@@ -403,7 +381,7 @@ impl Write {
         clock: &mut Clock,
     ) {
         let now = clock.now();
-        if self.unproven_failure.is_some() || matches!(self.phase, Phase::Withdrawing { .. }) {
+        if self.unproven_failure.is_some() {
             return;
         }
         self.next_guard_check = now + (now - self.submitted).max(context.tuning.sweep_interval / 8);
@@ -439,7 +417,7 @@ impl Write {
         match self.phase {
             Phase::Idle { .. } => {}
             Phase::Preparing { .. } => self.abandon(context, now),
-            Phase::Deciding(_) | Phase::Voting { .. } | Phase::Withdrawing { .. } => return None,
+            Phase::Deciding(_) => return None,
         }
         coverage::reached("a waiting transaction's guard is found to be false");
         self.handle_refusal(Refusal::Failed(error), context, now)
@@ -459,8 +437,7 @@ impl Write {
             return;
         }
         match &self.phase {
-            Phase::Idle { .. } | Phase::Withdrawing { .. } => {}
-            &Phase::Voting { attempt, .. } => self.withdraw(attempt),
+            Phase::Idle { .. } => {}
             Phase::Preparing { .. } => self.abandon(context, now),
             Phase::Deciding(decide) => {
                 let (anchor, attempt) =
@@ -503,20 +480,7 @@ impl Write {
         let index = self.shard_batches.find(shard)?;
         let batch = &mut self.shard_batches.batches[index];
         let is_unanswered = batch.sent.is_some() && batch.outputs.is_none();
-        if batch.sent.is_some_and(|sent| clock.now() - sent.at <= context.tuning.near_latency)
-            && reply.is_logged_write()
-        {
-            context.routes.note_near(shard, clock.now());
-        }
         let refusal = match (reply, &mut self.phase) {
-            (ToCoordinator::Voted { result, .. }, _) => {
-                return self.receive_vote(index, result, context, clock);
-            }
-            // Recovery has committed a parallel commit before it could be withdrawn.
-            (ToCoordinator::Decided { result: Ok(done), .. }, Phase::Withdrawing { .. }) => {
-                clock.observe(done.at);
-                return Some(self.committed(done.outputs));
-            }
             // The answer to a check of its guards.
             (
                 ToCoordinator::Read {
@@ -527,9 +491,7 @@ impl Write {
                 return self.receive_guard_check(index, &outputs, context, clock.now());
             }
             // Notices about locks, which do not answer the Prepare or the Decide.
-            (ToCoordinator::Waiting { .. }, Phase::Preparing { .. } | Phase::Voting { .. })
-                if is_unanswered =>
-            {
+            (ToCoordinator::Waiting { .. }, Phase::Preparing { .. }) if is_unanswered => {
                 batch.is_waiting = true;
                 self.yield_if_deadlock_is_possible(context, clock.now());
                 return None;

@@ -10,14 +10,6 @@
 //! anchor      --Resolve--> participants    turn intents into writes
 //! ```
 //!
-//! In a *parallel commit* the anchor prepares with the rest, and the client need not wait for the record.
-//!
-//! ```text
-//! coordinator --Prepare-------> every shard    check guards, log intents and votes: the commit
-//! coordinator --CommitStaged--> anchor         log the transaction record
-//! anchor      --Resolve-------> every shard    turn intents into writes
-//! ```
-//!
 //! Any of them may be lost, late or repeated. Shards are named by slot, so that they can one day
 //! split.
 
@@ -48,8 +40,6 @@ pub enum ToShard {
         id: Option<Blob>,
         /// How long the coordinator will still wait.
         time_left: TimeLeft,
-        /// Present in a parallel commit, whose answer is [`ToCoordinator::Voted`].
-        parallel: Option<Box<ParallelCommit>>,
     },
     /// To the anchor: the second phase of the commit. Answered by [`ToCoordinator::Decided`].
     Decide(Box<Decide>),
@@ -148,38 +138,6 @@ pub enum ToShard {
         /// The attempt that the message is about.
         attempt: Attempt,
     },
-    /// To the anchor of a parallel commit: every shard has voted for the attempt. It has no answer,
-    /// since recovery comes to the same result if it is lost.
-    CommitStaged {
-        /// The attempt that the message is about.
-        attempt: Attempt,
-        /// The highest of the votes' timestamps, and the transaction's outputs.
-        result: WriteResult,
-    },
-    /// From the coordinator of a parallel commit: vote "no" after all, unless it is too late for that.
-    /// Answered by [`ToCoordinator::Voted`], or by [`ToCoordinator::Decided`] if it has committed.
-    Withdraw {
-        /// The attempt that the message is about.
-        attempt: Attempt,
-    },
-    /// From an anchor that is recovering a parallel commit: make your vote final, and send it.
-    QueryVote {
-        /// The attempt that the message is about.
-        attempt: Attempt,
-        /// Where to send the `Vote`.
-        anchor: Slot,
-        /// The slot that the `Prepare` gave as its `participant`.
-        participant: Slot,
-    },
-    /// The answer to a `QueryVote`.
-    Vote {
-        /// The attempt that the message is about.
-        attempt: Attempt,
-        /// The slot that the `Prepare` gave as its `participant`.
-        participant: Slot,
-        /// Missing if the shard holds no intent for the attempt, and now never will.
-        vote: Option<WriteResult>,
-    },
 }
 
 /// A reader's question about an intent that it has met. Unlike a `Push`, it aborts nothing.
@@ -263,27 +221,6 @@ pub struct Decide {
     pub above: Timestamp,
     /// How long the coordinator will still wait.
     pub time_left: TimeLeft,
-}
-
-/// What the shards of a parallel commit must know, so that it can be finished without its coordinator.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ParallelCommit {
-    /// One slot for each shard that must vote, the anchor included.
-    pub participants: Vec<Slot>,
-    /// Only for the anchor.
-    pub staging: Option<Staging>,
-}
-
-/// What an anchor needs, besides the votes, to write the transaction record and the receipt.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Staging {
-    /// See [`IdempotencyKey::fingerprint`].
-    #[serde(with = "postcard::fixint::le")]
-    pub fingerprint: u64,
-    /// See [`IdempotencyKey::memo`].
-    pub memo: Blob,
-    /// For each of the transaction's outputs, the index of the participant that gives it.
-    pub output_order: Vec<u16>,
 }
 
 /// What a participant needs to finish a committed attempt.
@@ -406,26 +343,6 @@ pub enum ToCoordinator {
         /// The attempt that the message is about.
         attempt: Attempt,
     },
-    /// The answer to a `Prepare` of a parallel commit, or to a `Withdraw`. A majority has logged it. So
-    /// a refusal means that the attempt will never commit, except for `TooOld`, which means nothing.
-    Voted {
-        /// The attempt that the message is about.
-        attempt: Attempt,
-        /// The earliest timestamp at which the attempt may commit, and the shard's outputs.
-        result: Result<WriteResult, Refusal>,
-    },
-}
-
-impl ToCoordinator {
-    /// Whether this reports a successful write, which has taken a round of consensus.
-    pub fn is_logged_write(&self) -> bool {
-        matches!(
-            self,
-            ToCoordinator::Prepared { result: Ok(_), .. }
-                | ToCoordinator::Decided { result: Ok(_), .. }
-                | ToCoordinator::Voted { result: Ok(_), .. }
-        )
-    }
 }
 
 /// A shard's place in the order in which transactions take their locks. A shard with a hotter key

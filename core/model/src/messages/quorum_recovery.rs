@@ -73,7 +73,7 @@ pub enum AttemptState {
     },
     /// The shard is the anchor, and has a record of the commit.
     Committed,
-    /// The shard has recorded an abort, or has said "no" to a parallel commit.
+    /// The shard is the anchor, and has a record of an abort.
     Refused,
     /// The shard has resolved its intent.
     Ended,
@@ -95,9 +95,6 @@ pub struct Audit {
     pub omitted: u64,
     /// Commits that a rebuilt shard holds an intent for. None of these is ever omitted.
     pub commits: Vec<(GroupId, Attempt, Commit)>,
-    /// This shard's open votes in parallel commits, each with the number of votes that its attempt
-    /// needs. None of these is ever omitted either.
-    pub votes: Vec<(Attempt, usize)>,
     /// The log no longer holds what happened before this. It is zero if the log is whole.
     pub covers_from: Timestamp,
 }

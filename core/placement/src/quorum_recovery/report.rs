@@ -60,7 +60,6 @@ fn merge_findings(audits: &BTreeMap<GroupId, Audit>) -> Vec<AffectedTxn> {
             attempts.entry(finding.attempt).or_default().push((shard, finding));
         }
     }
-    let unanimous = attempts_with_all_votes(audits);
     // These are applied even if there was no room for the findings that say so.
     let commits = audits.values().flat_map(|audit| &audit.commits);
     let planned: BTreeSet<Attempt> = commits.map(|(_, attempt, _)| *attempt).collect();
@@ -75,9 +74,8 @@ fn merge_findings(audits: &BTreeMap<GroupId, Audit>) -> Vec<AffectedTxn> {
         };
         let first_start = findings.iter().find_map(|(_, it)| it.first_start).or_else(retried);
         let first = Attempt { start_ts: first_start.unwrap_or(attempt.start_ts), ..attempt };
-        let has_all_votes = unanimous.contains(&attempt);
         let is_planned = planned.contains(&attempt);
-        let described = describe_attempt(first.start_ts, &findings, has_all_votes, is_planned);
+        let described = describe_attempt(first.start_ts, &findings, is_planned);
         let Some(mut later) = described else { continue };
         if let Some(earlier) = transactions.remove(&first) {
             // A survivor that was a deposed leader can revive an attempt that was retried. The two
@@ -94,17 +92,6 @@ fn merge_findings(audits: &BTreeMap<GroupId, Audit>) -> Vec<AffectedTxn> {
         transactions.insert(first, later);
     }
     transactions.into_values().collect()
-}
-
-/// The parallel commits whose votes have all survived. Their anchors will commit them once the shards
-/// serve, though no record says so yet.
-fn attempts_with_all_votes(audits: &BTreeMap<GroupId, Audit>) -> BTreeSet<Attempt> {
-    let mut missing = BTreeMap::new();
-    for &(attempt, needed) in audits.values().flat_map(|audit| &audit.votes) {
-        let count = missing.entry(attempt).or_insert(needed);
-        *count = count.saturating_sub(1);
-    }
-    missing.into_iter().filter(|&(_, count)| count == 0).map(|(attempt, _)| attempt).collect()
 }
 
 /// A transaction record does not say which attempt came first. But a retry comes from the same
@@ -127,21 +114,18 @@ fn is_retry((shard, new): &(GroupId, &Finding), (old_shard, old): &(GroupId, &Fi
 fn describe_attempt(
     started: Timestamp,
     found: &[(GroupId, &Finding)],
-    has_all_votes: bool,
     is_planned: bool,
 ) -> Option<AffectedTxn> {
     let findings = || found.iter().map(|(_, finding)| finding);
-    let is_committed =
-        has_all_votes || is_planned || findings().any(|finding| finding.is_committed);
+    let is_committed = is_planned || findings().any(|finding| finding.is_committed);
     let described = found.iter().filter(|(_, it)| it.is_committed || !it.writes.is_empty());
     let parts = described.map(|(shard, finding)| {
         let must_be_replaced = finding.state == PartState::Pending && !is_committed;
         let state = if must_be_replaced { PartState::Aborted } else { finding.state };
         TxnPart { shard: shard.0, state, writes: finding.writes.clone() }
     });
-    let fates = findings().filter_map(|finding| finding.fate);
     Some(AffectedTxn {
-        fate: fates.chain(has_all_votes.then_some(TxnOutcome::Completed)).max()?,
+        fate: findings().filter_map(|finding| finding.fate).max()?,
         id: findings().find_map(|finding| finding.id.clone()),
         started_ms: milliseconds(started),
         rebuilt: findings().flat_map(|finding| &finding.rebuilt).map(|shard| shard.0).collect(),

@@ -113,7 +113,7 @@ impl Leader {
         is_included: impl Fn(Slot) -> bool,
         clock: &mut Clock,
     ) {
-        let can_be_settled = |intent: &Intent| intent.deciders().iter().all(|&it| is_included(it));
+        let can_be_settled = |intent: &Intent| is_included(intent.anchor);
         let awaited = self.intents.iter().filter(|(_, intent)| can_be_settled(intent));
         if self.pins.fix(caller, pin, awaited.map(|(&attempt, _)| attempt), context!(self)) {
             clock.observe(pin.at);

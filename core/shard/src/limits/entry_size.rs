@@ -32,7 +32,7 @@ const RESERVE_BYTES: usize = 8 << 20;
 const LIMIT_BYTES: usize = MAX_ENTRY_BYTES - RESERVE_BYTES;
 const _: () = assert!(MAX_FULL_BYTES + MAX_CHANGE_BYTES + MAX_OUTCOME_BYTES < LIMIT_BYTES);
 /// Replies up to this size are bounded well enough by their number.
-pub const SMALL_REPLY_BYTES: usize = 1 << 10;
+const SMALL_REPLY_BYTES: usize = 1 << 10;
 /// However small the cache, the replies in transaction records may take this much.
 const LEAST_FOR_RECORDS: usize = 4 << 20;
 

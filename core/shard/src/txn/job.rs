@@ -11,9 +11,7 @@ use tallyport_model::{
     activity::{Action, Scope},
     coverage,
     cpu_cost::CpuCost,
-    protocol::{
-        Attempt, Decide, ParallelCommit, Refusal, RequestId, ToCoordinator, TxnMeta, WriteResult,
-    },
+    protocol::{Attempt, Decide, Refusal, RequestId, ToCoordinator, TxnMeta, WriteResult},
     request::{Outcome, Receipt, max_reply_bytes},
     step::{Output, Reason, Step, StepError},
 };
@@ -26,7 +24,6 @@ use crate::{
     mvcc::cache::{BlockedRequest, Cache, Stamp},
     txn::{
         delegation,
-        parallel_commit::ParallelIntent,
         records::{OwedReceipt, Record},
         resolve::NewIntent,
     },
@@ -64,7 +61,6 @@ pub struct Prepare {
     pub txn_meta: TxnMeta,
     /// This shard, as the anchor knows it.
     pub participant: Slot,
-    pub parallel: Option<Box<ParallelCommit>>,
 }
 
 enum Task {
@@ -106,10 +102,6 @@ impl Job {
     /// Whether it keeps its keys after it has run.
     fn holds(&self) -> bool {
         matches!(self.task, Task::Prepare(..))
-    }
-
-    fn parallel(&self) -> Option<&ParallelCommit> {
-        if let Task::Prepare(prepare) = &self.task { prepare.parallel.as_deref() } else { None }
     }
 
     /// A receipt counts here only if it merely fences an ID. For others, see [`crate::limits::full_disk`].
@@ -364,12 +356,6 @@ impl Leader {
             Ok(evaluation) if !self.has_room_for(&evaluation) => {
                 self.refuse(job, Refusal::Busy, clock)
             }
-            Ok(evaluation)
-                if job.parallel().is_some_and(|it| self.is_too_large_to_vote(it, &evaluation)) =>
-            {
-                coverage::reached("a reply is too large for a parallel commit");
-                self.refuse(job, Refusal::Wounded, clock)
-            }
             Ok(evaluation) => self.run(job, evaluation, clock),
             Err(fault) => self.refuse(job, Refusal::Failed(fault), clock),
         }
@@ -387,18 +373,9 @@ impl Leader {
         self.note_edits_logged(job.attempt);
         let Job { from, attempt, task, plan, requests, arrived, .. } = job;
         let message = match task {
-            Task::Prepare(Prepare { txn_meta, participant, parallel: Some(commit) }) => {
-                let vote =
-                    WriteResult { at: clock.issue(), outputs: evaluation.outputs.into_reply() };
-                let parallel = Box::new(ParallelIntent::new(commit, vote.clone()));
-                let intent =
-                    NewIntent { txn_meta, participant, plan, requests, parallel: Some(parallel) };
-                self.log_intent(from, intent, arrived, clock);
-                ToCoordinator::Voted { attempt, result: Ok(vote) }
-            }
-            Task::Prepare(Prepare { txn_meta, participant, parallel: None }) => {
+            Task::Prepare(Prepare { txn_meta, participant }) => {
                 let delegated = delegation::delegated_counters(&plan, &requests);
-                let intent = NewIntent { txn_meta, participant, plan, requests, parallel: None };
+                let intent = NewIntent { txn_meta, participant, plan, requests };
                 self.log_intent(from, intent, arrived, clock);
                 self.join_delegations(txn_meta.anchor, delegated, &mut evaluation.outputs, clock);
                 self.count_reply(evaluation.outputs.size());
@@ -514,9 +491,6 @@ impl Leader {
         let (attempt, batch) = (job.attempt, job.plan.certain_after(&self.cache));
         let reply = |message| Effect::Reply { to: job.from, message };
         match (&job.task, refusal) {
-            (Task::Prepare(Prepare { parallel: Some(_), .. }), refusal) => {
-                self.vote_no(job.from, attempt, refusal);
-            }
             (Task::Prepare(..), refusal) => {
                 // A failed guard is a read, so it must come from a leader that still leads.
                 let message =

@@ -4,10 +4,9 @@
 //! with a *lookup*, which changes nothing, for a reader; with a *push*, which aborts the attempt
 //! unless it has decided, when the coordinator seems dead.
 
-use std::{borrow::Cow, time::Duration};
+use std::borrow::Cow;
 
 use serde::{Serialize, Serializer};
-use smallvec::{SmallVec, smallvec};
 use tallyport_model::{
     Address, Blob, Clock, Instant, Slot, Timestamp,
     activity::Action,
@@ -30,7 +29,7 @@ use crate::{
         header::Value,
     },
     row_keys,
-    txn::{parallel_commit::ParallelIntent, records::Record},
+    txn::records::Record,
 };
 
 /// An attempt's durable claim on its keys in this shard.
@@ -40,7 +39,6 @@ pub struct Intent {
     pub participant: Slot,
     plan: Plan,
     pub requests: Vec<LockRequest>,
-    pub parallel: Option<Box<ParallelIntent>>,
     pub holder: LockHolder,
     /// Whom to tell if it is wounded. An inherited intent has nobody.
     pub coordinator: Option<Address>,
@@ -64,19 +62,6 @@ impl Intent {
     pub fn writes(&self, key: &Blob) -> bool {
         self.plan.steps.iter().any(|step| step.op.writes() && step.key == *key)
     }
-
-    /// The shards by which the rest of its transaction is found: the anchor, or from there the others.
-    fn peers(&self) -> SmallVec<[Slot; 8]> {
-        let is_anchor = self.parallel.as_ref().is_some_and(|parallel| parallel.is_staged());
-        let others = self.deciders().iter().copied().filter(|&slot| slot != self.participant);
-        if is_anchor { others.collect() } else { smallvec![self.anchor] }
-    }
-
-    /// The shards that may be needed to settle it.
-    pub fn deciders(&self) -> &[Slot] {
-        let anchor = std::slice::from_ref(&self.anchor);
-        self.parallel.as_ref().map_or(anchor, |parallel| &parallel.commit.participants)
-    }
 }
 
 /// An intent that has yet to be granted its locks.
@@ -85,12 +70,11 @@ pub struct NewIntent {
     pub participant: Slot,
     pub plan: Plan,
     pub requests: Vec<LockRequest>,
-    pub parallel: Option<Box<ParallelIntent>>,
 }
 
-/// An intent's row: its transaction's first start, its anchor, this shard's slot, its steps, the ID
-/// whose receipt it has locked, and its vote in a parallel commit.
-pub type IntentRow = (Timestamp, Slot, Slot, Vec<Step>, Option<Blob>, Option<Box<ParallelIntent>>);
+/// An intent's row: its transaction's first start, its anchor, this shard's slot, its steps, and the
+/// ID whose receipt it has locked.
+pub type IntentRow = (Timestamp, Slot, Slot, Vec<Step>, Option<Blob>);
 
 #[derive(Clone, Copy)]
 struct PendingLookup {
@@ -125,16 +109,14 @@ impl Leader {
         arrived: Instant,
         clock: &Clock,
     ) {
-        let NewIntent { txn_meta, participant, ref plan, ref parallel, .. } = new;
+        let NewIntent { txn_meta, participant, ref plan, .. } = new;
         let TxnMeta { attempt, first_start_ts, anchor } = txn_meta;
         let id = plan.receipt.map(|id| &self.cache[id].name);
-        let row = (first_start_ts, anchor, participant, Steps(&plan.steps), id, parallel);
+        let row = (first_start_ts, anchor, participant, Steps(&plan.steps), id);
         self.outbox.create(&row_keys::intent(attempt), &row);
         self.counters.prepares += 1;
         let batch = self.outbox.open_batch();
-        if parallel.is_none() {
-            self.unlogged_intents.push_back((batch, attempt, clock.reading()));
-        }
+        self.unlogged_intents.push_back((batch, attempt, clock.reading()));
         // If the time ran from the grant, each Prepare that a dead coordinator had left in a lock's
         // queue would hold the lock for that long in turn.
         let suspect_at = arrived + self.tuning.coordinator_timeout;
@@ -159,29 +141,24 @@ impl Leader {
         &mut self,
         attempt: Attempt,
         row: &[u8],
-        clock: &mut Clock,
+        clock: &Clock,
     ) -> Result<(), Malformed> {
         coverage::reached("a new leader inherits an intent");
-        let (first_start_ts, anchor, participant, steps, id, parallel): IntentRow =
-            codec::decode(row)?;
-        // A pinned snapshot is taken at the leaders' clocks, and must include an acknowledged commit.
-        parallel.iter().for_each(|parallel| clock.observe(parallel.vote.at));
+        let (first_start_ts, anchor, participant, steps, id): IntentRow = codec::decode(row)?;
         let plan = Plan::new(steps, id.as_ref(), &mut self.cache);
         let _activity = plan.enter(Action::Inherit, attempt, id.as_deref());
         let requests = plan.lock_requests(|_, _| false);
         let txn_meta = TxnMeta { attempt, first_start_ts, anchor };
-        let new = NewIntent { txn_meta, participant, plan, requests, parallel };
+        let new = NewIntent { txn_meta, participant, plan, requests };
         self.hold(new, clock.now(), BatchId::NONE);
         Ok(())
     }
 
     fn hold(&mut self, new: NewIntent, arrived: Instant, logged_in: BatchId) -> &mut Intent {
-        let NewIntent { txn_meta, participant, plan, requests, parallel } = new;
+        let NewIntent { txn_meta, participant, plan, requests } = new;
         let (attempt, priority) = (txn_meta.attempt, txn_meta.priority());
         let is_inherited = logged_in == BatchId::NONE;
-        // A vote cannot be raised once it is in the log, so readers must wait for it from the start.
-        let below_vote = parallel.as_ref().map(|it| Timestamp(it.vote.at.0.saturating_sub(1)));
-        let commits_above = below_vote.or(is_inherited.then_some(Timestamp(0)));
+        let commits_above = is_inherited.then_some(Timestamp(0));
         let owner = Owner { priority, attempt };
         let holder =
             LockHolder { owner, status: HolderStatus::Running, is_inherited, commits_above };
@@ -193,7 +170,6 @@ impl Leader {
             participant,
             plan,
             requests,
-            parallel,
             holder,
             coordinator: None,
             arrived,
@@ -267,7 +243,7 @@ impl Leader {
             (&intent.plan, Stamp { at: commit.at, now: clock.now(), certain_after: BatchId::NONE });
         let evaluation = plan.replay(&self.cache);
         let prepared_at = Some(intent.arrived).filter(|_| !intent.holder.is_inherited);
-        let origin = Origin { attempt, peers: &intent.peers(), prepared_at };
+        let origin = Origin { attempt, peers: &[intent.anchor], prepared_at };
         self.apply_writes(origin, plan, evaluation, &intent.requests, stamp, clock);
         self.locks.note_resolved(&intent.requests);
         self.note_emptied(plan);
@@ -363,7 +339,7 @@ impl Leader {
 
     /// As [`Leader::abort`], for when a successor may have resolved a commit instead. Only the log can
     /// show that the intent still stood, so nothing is revealed of its keys until then.
-    pub(crate) fn abort_if_still_leading(&mut self, attempt: Attempt, clock: &mut Clock) {
+    fn abort_if_still_leading(&mut self, attempt: Attempt, clock: &mut Clock) {
         for id in self.intents.get(&attempt).iter().flat_map(|intent| intent.plan.keys()) {
             self.cache[id].certain_after = self.outbox.open_batch();
         }
@@ -374,9 +350,6 @@ impl Leader {
         self.outbox.log(Change::Delete { row: &row_keys::intent(attempt) });
         if intent.emptied.is_some() {
             self.outbox.log(Change::Delete { row: &row_keys::emptied(attempt) });
-        }
-        if intent.parallel.as_ref().is_some_and(|parallel| parallel.is_sealed) {
-            self.outbox.log(Change::Delete { row: &row_keys::sealed(attempt) });
         }
         self.txn_records.resolve(attempt);
         self.locks.release(&intent.holder, &intent.requests);
@@ -409,13 +382,6 @@ impl Leader {
     /// the readers that were waiting when it was first sent.
     pub(crate) fn look_up(&mut self, attempt: Attempt, clock: &Clock) {
         let Some(intent) = self.intents.get_mut(&attempt) else { return };
-        if intent.parallel.is_some() {
-            // No anchor can let readers pass a vote. They can only have the attempt settled sooner.
-            let is_inherited = intent.holder.is_inherited;
-            let patience = if is_inherited { Duration::ZERO } else { self.tuning.resend };
-            intent.suspect_at = intent.suspect_at.min(intent.arrived + patience);
-            return;
-        }
         let now = clock.now();
         let in_flight = intent.lookup.is_some_and(|lookup| lookup.sent + self.tuning.resend > now);
         let commits_above = intent.holder.commits_above.unwrap_or_default();
@@ -487,9 +453,6 @@ impl Leader {
 // The anchor's side.
 impl Leader {
     pub(crate) fn answer_push(&mut self, attempt: Attempt, asker: Slot, clock: &mut Clock) {
-        if self.is_staged(attempt) {
-            return self.recover_staged(attempt, clock.now());
-        }
         clock.observe(attempt.start_ts);
         self.cancel(attempt, clock);
         if self.txn_records.record(attempt).is_none() && !self.txn_records.is_forgotten(attempt) {

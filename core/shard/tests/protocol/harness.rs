@@ -51,11 +51,6 @@ pub enum Kind {
     Leading,
     ReadPinned,
     StoreOutcome,
-    Voted,
-    CommitStaged,
-    Withdraw,
-    QueryVote,
-    Vote,
     Other,
 }
 
@@ -84,11 +79,6 @@ impl Letter {
             Message::Shard(ToShard::Status { .. }) => Kind::Status,
             Message::Shard(ToShard::Read { .. }) => Kind::Read,
             Message::Shard(ToShard::LeaderAckRequest { .. }) => Kind::LeaderAckRequest,
-            Message::Shard(ToShard::CommitStaged { .. }) => Kind::CommitStaged,
-            Message::Shard(ToShard::Withdraw { .. }) => Kind::Withdraw,
-            Message::Shard(ToShard::QueryVote { .. }) => Kind::QueryVote,
-            Message::Shard(ToShard::Vote { .. }) => Kind::Vote,
-            Message::Coordinator(ToCoordinator::Voted { .. }) => Kind::Voted,
             Message::Shard(ToShard::FinalizeOutcome { receipt: Some(_), .. }) => Kind::StoreOutcome,
             Message::Shard(ToShard::Control { control, .. })
                 if matches!(
@@ -160,7 +150,6 @@ impl Harness {
         let (now, mut tuning) = (Instant(0), Tuning::default());
         // Most stories start all of their requests at one instant, before a window could grow.
         tuning.coordinator.initial_window = 256;
-        tuning.coordinator.parallel_commits = coordinator::ParallelCommits::Never;
         tune(&mut tuning);
         let elect = |_| Shard::elect(BTreeMap::new(), &tuning.shard, Clock::new(now, Timestamp(0)));
         let shards = (0..SHARDS).map(elect).collect();

@@ -87,7 +87,7 @@ fn a_recovery_names_what_a_lagging_survivor_leaves_half_applied_and_keeps_the_lo
     cluster.kill(&[*survivor]);
     layout.pay(&mut client(&cluster, lost[0]), "late");
     layout.pay(&mut client(&cluster, lost[0]), "last");
-    // A parallel commit is acknowledged before it is applied, and would otherwise be lost whole.
+    // The healthy shard has applied its part before the other is lost.
     assert_eq!(get(&mut client(&cluster, lost[0]), &format!("{}ann", layout.healthy)), Some(-30));
     cluster.kill(lost);
     cluster.restart(*survivor);

@@ -59,11 +59,6 @@ fn node_metrics(
         ("Stats", "total_overloaded", sum(|metrics| metrics.counters.answers.overloaded)),
         ("Stats", "total_unknown", sum(|metrics| metrics.counters.answers.unknown)),
         ("Stats", "total_retries", sum(|metrics| metrics.counters.answers.retries)),
-        (
-            "Stats",
-            "total_parallel_attempts",
-            sum(|metrics| metrics.counters.answers.parallel_attempts),
-        ),
         ("Stats", "total_rereads", sum(|metrics| metrics.counters.answers.rereads)),
         ("Stats", "total_turns", sum(|metrics| metrics.counters.turns)),
         ("Stats", "total_envelopes_sent", sum(|metrics| metrics.counters.sent)),

@@ -12,7 +12,6 @@ use crate::{
     NODES,
     check::{ANSWER_WITHIN, Promise},
     client_pool::ClientPool,
-    harness::Extra,
     history::{Answer, Moment, Op, Verb},
     testbed::{Testbed, all_lanes, look, payment},
 };
@@ -35,11 +34,6 @@ pub fn alone(testbed: &mut Testbed) -> Result<()> {
 
 pub fn with_its_anchor(testbed: &mut Testbed) -> Result<()> {
     execute(testbed, READERS, true)
-}
-
-/// In a parallel commit the transactions have all their votes, so they are recovered and not aborted.
-pub fn after_its_votes(testbed: &mut Testbed) -> Result<()> {
-    [false, true].into_iter().try_for_each(|leads_anchor| execute(testbed, READERS, leads_anchor))
 }
 
 fn execute(testbed: &mut Testbed, readers: usize, leads_anchor: bool) -> Result<()> {
@@ -97,9 +91,7 @@ fn execute(testbed: &mut Testbed, readers: usize, leads_anchor: bool) -> Result<
         readers * PARTICIPANTS
     ));
 
-    // A reader cannot pass the intent of a parallel commit, and so looks nothing up.
-    let has_met_votes = testbed.cluster.extra == Extra::ParallelCommits && intents > 0;
-    ensure!(lookups > 0 || has_met_votes, "the readers met no intent, so nothing was shown");
+    ensure!(lookups > 0, "the readers met no intent, so nothing was shown");
     let shared = lookups as usize <= readers * PARTICIPANTS / 8;
     testbed.verdict.expect(Promise::SharedLookups, shared, || format!("there were {lookups}"));
 

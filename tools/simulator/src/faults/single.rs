@@ -208,8 +208,7 @@ impl Run {
         self.pass(millis(50))
     }
 
-    /// Gives half of all writes an ID, on the shard of one of their keys, so that they may be parallel
-    /// commits.
+    /// Gives half of all writes an ID, on the shard of one of their keys.
     fn perhaps_with_id(&mut self, mut request: Request) -> Request {
         if let Request::Write { steps, idempotency_key } = &mut request
             && self.rng.chance(0.5)

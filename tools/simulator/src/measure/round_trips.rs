@@ -136,17 +136,17 @@ mod tests {
 
     #[test]
     fn round_trips_of_a_trade_on_two_shards() {
-        assert_at_most(TWO_SHARD_TRADE, [3.4, 3.4]);
+        assert_at_most(TWO_SHARD_TRADE, [4.4, 5.4]);
     }
 
     #[test]
     fn round_trips_of_a_trade_on_eight_shards() {
-        assert_at_most(EIGHT_SHARD_TRADE, [3.6, 3.6]);
+        assert_at_most(EIGHT_SHARD_TRADE, [4.6, 5.6]);
     }
 
     #[test]
     fn round_trips_of_a_trade_after_silence() {
-        assert_at_most(TRADE_AFTER_SILENCE, [3.4, 3.4]);
+        assert_at_most(TRADE_AFTER_SILENCE, [4.4, 5.4]);
     }
 
     #[test]

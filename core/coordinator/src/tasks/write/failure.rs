@@ -158,3 +158,25 @@ impl Write {
         Some(Progress::Finalizing(Box::new(OutcomeRequest { in_doubt: self.in_doubt, ..request })))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tallyport_model::{
+        Slot, Timestamp,
+        protocol::{Attempt, TxnMeta},
+    };
+
+    use super::*;
+    use crate::Tuning;
+
+    #[test]
+    fn a_transaction_whose_decide_is_under_way_cannot_be_shed() {
+        let (context, first_start_ts) = (TaskContext::new(1, Tuning::default()), Timestamp(1));
+        let mut write = Write::new(Vec::new(), None, 2, Instant(0));
+        let txn_meta = TxnMeta { attempt: Attempt::default(), first_start_ts, anchor: Slot(0) };
+        write.first_start_ts = Some(first_start_ts);
+        write.phase = Phase::Deciding(write.decide(txn_meta, first_start_ts));
+        let progress = write.shed(Answer::Overloaded, &context);
+        assert!(matches!(progress, Progress::Done(Answer::Unknown)));
+    }
+}

@@ -84,7 +84,7 @@ impl Write {
 }
 
 /// Whether a step returns the value of a counter to which it, or the step before it, adds.
-pub(super) fn reads_back_counter(steps: &[Step]) -> bool {
+fn reads_back_counter(steps: &[Step]) -> bool {
     let is_add = |step: &Step| matches!(step.op, Op::Add { .. });
     let reads = |step: &Step| step.answered && step.is_counter_operation();
     let after_add = |it: &[Step]| is_add(&it[0]) && it[0].key == it[1].key && reads(&it[1]);

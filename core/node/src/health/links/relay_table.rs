@@ -80,11 +80,7 @@ fn expects_reply(message: &Message) -> bool {
         Message::Coordinator(_) => false,
         Message::Shard(message) => !matches!(
             message,
-            ToShard::Release { .. }
-                | ToShard::CommitStaged { .. }
-                | ToShard::Vote { .. }
-                | ToShard::Resolved { .. }
-                | ToShard::Status { .. }
+            ToShard::Release { .. } | ToShard::Resolved { .. } | ToShard::Status { .. }
         ),
         Message::Replication(message) => !matches!(
             message.body,

@@ -40,8 +40,7 @@ impl Leader {
     /// Works out which locks the job needs, which depends on its keys as they are now.
     pub(super) fn choose_locks(&mut self, job: &mut Job, now: Instant) {
         let mut requests = job.plan.lock_requests(|key, removes| self.is_indivisible(key, removes));
-        // A vote's outputs are final, so they cannot be relative to a delegation.
-        if job.holds() && job.parallel().is_none() {
+        if job.holds() {
             self.prefer_delegation(&mut requests);
         }
         if !job.is_queued {

@@ -1,0 +1,130 @@
+//! What becomes of a transaction's other keys when a shard, a leader or its coordinator is lost.
+
+use tallyport_model::request::Ticket;
+
+use crate::harness::{Harness, Kind, Kind::*, WAITING};
+
+/// Shard `a` is the anchor, and has the receipt.
+const TRADE: &str = "ID a7, IF b GE 1, ADD b -1, ADD a 1";
+
+/// Sends a request, and loses the messages of this kind that it causes.
+fn send_without(harness: &mut Harness, line: &str, kind: Kind) -> Ticket {
+    harness.delay(kind);
+    let ticket = harness.send(line);
+    assert!(!harness.intercept(kind).is_empty(), "{line:?} caused no {kind:?}");
+    ticket
+}
+
+/// The client has been told that the trade committed, and only the anchor knows that.
+fn acknowledged_and_orphaned(harness: &mut Harness) {
+    let trade = send_without(harness, TRADE, Resolve);
+    assert_eq!(harness.answer(trade), "ok");
+    harness.kill_coordinator();
+}
+
+/// Shard `name` elects a new leader, and the coordinator notices because a read goes unanswered.
+fn fail_over_noticeably(harness: &mut Harness, name: char) {
+    harness.shard(name).cut_off();
+    harness.send(&format!("GET {name}1"));
+    harness.pass(400);
+    harness.fail_over(name);
+}
+
+#[test]
+fn an_acknowledged_commit_keeps_its_outputs_when_its_coordinator_and_every_leader_fail() {
+    let mut harness = Harness::new();
+    let trade = send_without(&mut harness, "ID c7, SET c 1, GET b, GET a, GET c", Resolve);
+    assert_eq!(harness.outputs(trade), "10 10 1");
+    harness.kill_coordinator();
+    "abc".chars().for_each(|shard| drop(harness.fail_over(shard)));
+    harness.pass(1500);
+    assert_eq!(['a', 'b', 'c'].map(|shard| harness.report(shard).open_intents), [0; 3]);
+    let again = harness.send("OUTCOME c7");
+    assert_eq!([harness.wait(again), harness.outputs(again)], ["ok", "10 10 1"]);
+}
+
+#[test]
+fn an_acknowledged_commit_that_is_not_yet_resolved_is_neither_fenced_nor_repeated() {
+    for line in ["OUTCOME a7", TRADE] {
+        let mut harness = Harness::new();
+        acknowledged_and_orphaned(&mut harness);
+        assert_eq!([harness.run(line), harness.run("GET a, GET b")], ["ok", "11 9"]);
+    }
+}
+
+#[test]
+fn a_pin_includes_an_acknowledged_commit_whose_leaders_have_failed() {
+    let mut harness = Harness::new();
+    harness.use_coordinator_ahead_by(1);
+    acknowledged_and_orphaned(&mut harness);
+    "ab".chars().for_each(|shard| drop(harness.fail_over(shard)));
+    assert_eq!([harness.run("PIN"), harness.run("PINNED GET a, GET b")], ["pinned", "11 9"]);
+    harness.kill_coordinator();
+}
+
+#[test]
+fn a_lost_anchor_keeps_no_keys_locked_on_other_shards() {
+    let mut harness = Harness::new();
+    harness.pass(50);
+    harness.shard('a').cut_off();
+    let trade = harness.send(TRADE);
+    let read = harness.send("GET b");
+    assert_eq!([harness.wait(read), harness.run("SET b 1")], ["10", "ok"]);
+    assert_eq!(harness.wait(trade), "Unavailable");
+}
+
+#[test]
+fn a_lost_participant_keeps_no_keys_locked_on_other_shards() {
+    let mut harness = Harness::new();
+    harness.shard('b').cut_off();
+    let trade = harness.send("ID a7, ADD a 1, ADD b 1, ADD c 1");
+    let read = harness.send("GET a, GET c");
+    assert_eq!([harness.wait(read), harness.wait(trade)], ["10 10", "Unavailable"]);
+    assert_eq!(harness.run("SET a 1, SET c 1"), "ok");
+}
+
+#[test]
+fn a_second_transaction_for_a_lost_shard_takes_no_keys() {
+    let mut harness = Harness::new();
+    harness.shard('b').cut_off();
+    assert_eq!(harness.run(TRADE), "Unavailable");
+    let prepares = harness.sent(Prepare);
+    assert_eq!(harness.run("ID a8, ADD a 1, ADD b 1"), "Unavailable");
+    assert_eq!(harness.sent(Prepare), prepares);
+}
+
+#[test]
+fn a_release_is_told_again_to_a_new_leader_whose_anchor_is_lost() {
+    let mut harness = Harness::new();
+    send_without(&mut harness, "ID a7, IF c GE 11, ADD b 1, ADD a 1", Release);
+    harness.shard('a').cut_off();
+    fail_over_noticeably(&mut harness, 'b');
+    assert_eq!(harness.run("GET b"), "10");
+}
+
+#[test]
+fn a_prepare_that_comes_after_its_attempt_was_given_up_commits_nothing_twice() {
+    let mut harness = Harness::new();
+    harness.delay(Prepare);
+    let trade = harness.send("ID a7, ADD a 1, ADD b 1, ADD c 1");
+    let (early, late): (Vec<_>, _) =
+        harness.intercept(Prepare).into_iter().partition(|letter| letter.involves('b'));
+    harness.deliver(&early);
+    assert_eq!(harness.wait(trade), "ok");
+    harness.deliver(&late);
+    assert_eq!(harness.run("GET a, GET b, GET c"), "11 11 11");
+}
+
+#[test]
+fn a_trade_is_acknowledged_only_once_its_anchor_has_recorded_it() {
+    let mut harness = Harness::tuned(|tuning| tuning.coordinator = Default::default());
+    // Shards that have not answered lately may be far away.
+    harness.pass(2000);
+    harness.delay(Decide);
+    let trade = harness.send(TRADE);
+    assert_eq!(harness.answer(trade), WAITING);
+    harness.allow(Decide);
+    harness.shard('b').cut_off();
+    harness.fail_over('a');
+    assert_eq!([harness.answer(trade), harness.run("GET a")], ["ok", "11"]);
+}
