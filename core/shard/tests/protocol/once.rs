@@ -263,6 +263,8 @@ fn unanswered_resolves_and_pushes_are_sent_again_less_and_less_often() {
     harness.delay(Resolve);
     harness.delay(Push);
     assert_eq!(harness.run(TRANSFER), "ok");
+    // Otherwise it would answer in the anchor's place.
+    harness.kill_coordinator();
     harness.pass(5000);
     let sent = [harness.sent(Resolve), harness.sent(Push)];
     assert!(sent.iter().all(|count| (5..=10).contains(count)), "{sent:?}");
