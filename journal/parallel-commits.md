@@ -83,7 +83,7 @@ The simulator draws the protocol for each seed, and its single-fault drills give
 - **A withdrawing transaction was shed as if it were between attempts,** by an admission rule that was written at the same time. That was [a wrong answer](bugs.md#a-transaction-was-answered-overloaded-and-then-committed), which the simulator found once the two were merged.
 - **A fault kills leaders as well as majorities.** At first a seal was kept only in memory, and a new leader took every vote as sealed. `Release` and `CommitStaged` were sent once, since recovery would make up for their loss.
   But when two of five nodes die, some shards lose their majorities just as others change leaders, and then recovery cannot run. With every coordinator alive, 33 transactions kept keys locked on healthy shards, against 24 in two rounds.
-  The seal is now logged, and the coordinator [repeats both messages](../core/coordinator/src/outcome_notices.rs) to a new leader. Two more runs left 19 and 62, against 22 in two rounds. All of those had been acknowledged, and had lost their anchor before its `Resolve` left.
+  The seal is now logged, and the coordinator repeats both messages to a new leader. Two more runs left 19 and 62, against 22 in two rounds. All of those had been acknowledged, and had lost their anchor before its `Resolve` left.
 - **"Cannot tell" overtook "no".** One seed in 2,000 got `UNKNOWN` with no fault. A slow log held each shard's "no", while its answer to a repeated withdrawal, that the attempt had already ended somehow, left at once. That answer now waits for the log too.
   The first guess was that recovery had committed the attempt. It was wrong, but it showed another needless doubt, so an anchor that has committed now answers a withdrawal with the result.
 - **The fault harness never made a parallel commit,** even with `always`, and passed. Its transfers read their counters back, which ruled them out. `always` now includes those, and three scenarios use it.

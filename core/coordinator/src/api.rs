@@ -105,6 +105,9 @@ pub struct Tuning {
     pub max_requests: usize,
     /// Further large requests are `Overloaded` when they would together exceed this.
     pub max_request_bytes: usize,
+    /// How much memory the outcomes of recent attempts may take, and as much again for those whose
+    /// shards are silent. It must hold a second's worth, since a participant waits that long to ask.
+    pub max_outcome_bytes: usize,
     /// A read whose large replies add up to more than this fails, and they are never sent.
     pub max_reply_bytes: usize,
     /// A transaction whose participants would together edit strings larger than this is aborted.
@@ -138,6 +141,7 @@ impl Default for Tuning {
             queue_timeout: ms(800),
             max_requests: 16_384,
             max_request_bytes: 64 << 20,
+            max_outcome_bytes: 4 << 20,
             max_reply_bytes: 256 << 20,
             max_edited_bytes: 64 << 20,
             max_write_keys: 1 << 16,

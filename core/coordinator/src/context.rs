@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use tallyport_model::{
     Clock, GroupId, Instant,
     control::PinId,
-    protocol::{Attempt, RequestId, ToShard},
+    protocol::{RequestId, ToShard},
     request::{Answer, Outcome, Ticket},
 };
 
@@ -13,7 +13,7 @@ use crate::{
     Counters, Effect, Tuning,
     guard_check::CheckBudget,
     hot_keys::HotKeys,
-    outcome_notices::OutcomeNotices,
+    recent_attempts::RecentAttempts,
     routes::{Routes, Sent},
     shard_batches::ShardBatch,
 };
@@ -22,7 +22,7 @@ pub struct TaskContext {
     pub tuning: Tuning,
     pub routes: Routes,
     pub hot_keys: HotKeys,
-    pub outcome_notices: OutcomeNotices,
+    pub recent_attempts: RecentAttempts,
     pub check_budget: CheckBudget,
     pub random: fastrand::Rng,
     pub counters: Counters,
@@ -38,7 +38,7 @@ impl TaskContext {
             tuning,
             routes: Routes::default(),
             hot_keys: HotKeys::default(),
-            outcome_notices: OutcomeNotices::default(),
+            recent_attempts: RecentAttempts::default(),
             check_budget: CheckBudget::default(),
             random: fastrand::Rng::with_seed(incarnation),
             counters: Counters::default(),
@@ -83,13 +83,6 @@ impl TaskContext {
         let (to, sent) = self.routes.address(shard, now)?;
         self.effects.push(Effect::Send { to, message });
         Some(sent)
-    }
-
-    /// Tells a shard that the attempt will never commit.
-    pub fn release(&mut self, shard: GroupId, attempt: Attempt, now: Instant) {
-        if let Some(sent) = self.send(shard, ToShard::Release { attempt }, now) {
-            self.outcome_notices.keep(shard, ToShard::Release { attempt }, sent);
-        }
     }
 
     /// Whether a message has yet to be sent, or will probably never be answered.

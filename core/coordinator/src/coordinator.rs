@@ -18,7 +18,7 @@ use slab::Slab;
 use tallyport_model::{
     Address, Blob, Clock, Endpoint, GroupId, HashMap, Instant, NodeId, Pressure, Slot, coverage,
     cpu_cost::CpuCost,
-    protocol::{RequestId, ToCoordinator},
+    protocol::{RequestId, ToCoordinator, ToShard},
     request::{Answer, Outages, Request, Ticket},
     request_stage::{RequestStage, StageTimer},
 };
@@ -244,7 +244,8 @@ impl Coordinator {
             self.next_sweep = now;
             self.note_new_leader(shard, from.node, now);
         }
-        let TaskContext { routes, hot_keys, tuning, effects, .. } = &mut self.context;
+        let TaskContext { routes, hot_keys, recent_attempts, tuning, effects, .. } =
+            &mut self.context;
         match message {
             ToCoordinator::Hot { key, heat: rate, rank } => {
                 self.admission.note_key(&key, false, tuning, now);
@@ -258,6 +259,14 @@ impl Coordinator {
             ToCoordinator::NotLeading { leader } => {
                 if routes.not_leading(shard, from.node, leader, now, effects) {
                     self.next_sweep = now;
+                }
+                return;
+            }
+            ToCoordinator::StatusWanted { attempt, participant } => {
+                if let Some(status) = recent_attempts.status(attempt, participant) {
+                    coverage::reached("a coordinator tells a participant how an attempt ended");
+                    let message = ToShard::Status { attempt, status };
+                    effects.push(Effect::Send { to: from, message });
                 }
                 return;
             }
@@ -288,6 +297,9 @@ impl Coordinator {
             ToCoordinator::Prepared { attempt, .. } | ToCoordinator::Decided { attempt, .. } => {
                 routes.heard(shard, from.node, false, now);
                 routes.note_majority(shard, now);
+                if let ToCoordinator::Decided { result, .. } = &message {
+                    recent_attempts.note_decided(attempt, result);
+                }
                 if let Some(index) = self.note_reply(attempt.into(), shard, pressure, true, now) {
                     self.drive(index, Some((shard, message)), clock);
                 }
@@ -326,10 +338,10 @@ impl Coordinator {
             return;
         }
         self.context.renew_pins(now);
-        let TaskContext { routes, outcome_notices, tuning, effects, .. } = &mut self.context;
+        let TaskContext { routes, recent_attempts, tuning, effects, .. } = &mut self.context;
         self.next_sweep = now + tuning.sweep_interval;
         routes.sweep(now, tuning, effects);
-        outcome_notices.sweep(routes, tuning, now, effects);
+        recent_attempts.trim(routes, tuning, now);
 
         for (index, serial) in std::mem::take(&mut self.to_poll) {
             let Some(call) = self.calls.get_mut(index).filter(|it| it.serial == serial) else {
@@ -346,10 +358,8 @@ impl Coordinator {
 
     /// When [`Coordinator::tick`] is next needed.
     pub fn deadline(&self) -> Option<Instant> {
-        let busy = self.in_flight() > 0
-            || !self.context.routes.is_idle()
-            || !self.context.outcome_notices.is_empty()
-            || !self.is_admission_idle();
+        let busy =
+            self.in_flight() > 0 || !self.context.routes.is_idle() || !self.is_admission_idle();
         let renewal = || self.context.pins.values().min().map(|&due| due.max(self.next_sweep));
         busy.then_some(self.next_sweep).or_else(renewal)
     }

@@ -14,7 +14,7 @@
 //! | `admission` | admission control for each shard and hot key |
 //! | `deadline` | how long a request may wait, here and in the shards |
 //! | `routes` | the cache of each shard's leader, and the pings that keep it current |
-//! | `outcome_notices` | telling a new leader again how an attempt has ended |
+//! | `recent_attempts` | how attempts have ended, for a participant whose anchor is lost |
 //! | `hot_keys` | the contended keys, which decide the anchor and the order of locks |
 //! | `guard_check` | aborting a waiting transaction as soon as one of its guards is false |
 //! | `shard_batches` | dividing steps among shards, and putting their outputs back in order |
@@ -30,8 +30,8 @@ mod deadline;
 mod guard_check;
 mod hot_keys;
 mod latency;
-mod outcome_notices;
 mod progress;
+mod recent_attempts;
 mod routes;
 mod shard_batches;
 mod tasks;

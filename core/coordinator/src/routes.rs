@@ -166,12 +166,7 @@ impl Routes {
     pub fn address(&mut self, shard: GroupId, now: Instant) -> Option<(Address, Sent)> {
         self.watch(shard, now);
         self.routes[usize::from(shard.0)].wanted_at = now;
-        Some((self.guess(shard)?, self.as_sent(shard, now)))
-    }
-
-    /// The record of a message that goes to the shard's present leader.
-    pub fn as_sent(&self, shard: GroupId, at: Instant) -> Sent {
-        Sent { at, epoch: self.routes[usize::from(shard.0)].epoch }
+        Some((self.guess(shard)?, Sent { at: now, epoch: self.routes[usize::from(shard.0)].epoch }))
     }
 
     /// Where to send what will get no answer.

@@ -16,6 +16,8 @@ pub(crate) struct Fence {
     /// Sorted, and in most clusters empty.
     lost: Vec<NodeId>,
     cluster: Option<ClusterId>,
+    /// Whether a recovery has rebuilt a group that has yet to settle its intents.
+    is_rebuilding: bool,
 }
 
 impl Fence {
@@ -23,6 +25,14 @@ impl Fence {
         let lost = map.members.iter().filter(|(_, member)| member.role == Role::Lost);
         self.lost = lost.map(|(&node, _)| node).collect();
         self.cluster = Some(map.cluster);
+        self.is_rebuilding = map.groups.values().any(|group| group.rebuild.is_some());
+    }
+
+    /// Whether this is a coordinator's word on an attempt, while a recovery is settling intents. It may
+    /// be the word of a lost anchor, and the operator has been told what the rebuilt one will say.
+    pub fn overrules(&self, from: Endpoint, message: &ToShard) -> bool {
+        self.is_rebuilding
+            && matches!((from, message), (Endpoint::Coordinator(_), ToShard::Status { .. }))
     }
 
     /// A read's coordinator may not know that the follower which it has asked is lost.
@@ -55,13 +65,27 @@ impl Fence {
 
 #[cfg(test)]
 mod tests {
-    use tallyport_model::{Timestamp, protocol::ReadPass};
+    use tallyport_model::{
+        GroupId, Timestamp,
+        protocol::{ReadPass, Status},
+    };
 
     use super::*;
 
     #[test]
+    fn only_an_anchor_settles_an_intent_while_a_group_is_being_rebuilt() {
+        let status = ToShard::Status { attempt: Default::default(), status: Status::Aborted };
+        let overruled = |is_rebuilding| {
+            let fence = Fence { is_rebuilding, ..Fence::default() };
+            [Endpoint::Coordinator(0), Endpoint::Group(GroupId(0))]
+                .map(|it| fence.overrules(it, &status))
+        };
+        assert_eq!([false, true].map(overruled), [[false, false], [true, false]]);
+    }
+
+    #[test]
     fn a_read_that_has_asked_a_lost_follower_gets_a_round() {
-        let fence = Fence { lost: vec![NodeId(2)], cluster: None };
+        let fence = Fence { lost: vec![NodeId(2)], ..Fence::default() };
         let read = |confirmation| {
             let (request_id, steps, time_left) = Default::default();
             let (at, pass) = (Timestamp(0), ReadPass::First);

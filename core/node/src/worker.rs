@@ -413,6 +413,9 @@ impl Worker {
                 Endpoint::Group(shard),
                 Message::Shard(mut message),
             ) if shard != GroupId::MAP => {
+                if self.fence.overrules(from.endpoint, &message) {
+                    return;
+                }
                 self.fence.distrust_lost_follower(&mut message);
                 self.status_reporter.note_change();
                 ctx.metrics_sampler.note_request();

@@ -346,7 +346,7 @@ impl LogScan {
     }
 
     fn decode_intent(&self, row: &[u8]) -> Result<Intent, Malformed> {
-        let (first_start, anchor, _, steps, id): IntentRow = codec::decode(row)?;
+        let (first_start, anchor, _, steps, id, _): IntentRow = codec::decode(row)?;
         Ok(Intent { first_start, anchor: anchor.shard(self.shards), steps, id })
     }
 }

@@ -52,7 +52,8 @@ impl Kind {
             Message::Shard(ToShard::Release { .. }) => Kind::Release,
             Message::Shard(ToShard::Resolve { .. }) => Kind::Resolve,
             Message::Shard(ToShard::Resolved { .. }) => Kind::Resolved,
-            Message::Shard(ToShard::Push { .. }) => Kind::Push,
+            Message::Shard(ToShard::Push { .. })
+            | Message::Coordinator(ToCoordinator::StatusWanted { .. }) => Kind::Push,
             Message::Shard(ToShard::CheckStatus(_)) => Kind::CheckStatus,
             Message::Shard(ToShard::Status { .. }) => Kind::Status,
             Message::Shard(ToShard::FinalizeOutcome { .. }) => Kind::FinalizeOutcome,
@@ -80,6 +81,8 @@ pub struct Storm {
     /// For each kind, the share of messages that are held up, by as much as `lateness`.
     late: [f64; Kind::COUNT],
     lateness: Duration,
+    /// Every message of these kinds is lost.
+    lost: &'static [Kind],
     /// Envelopes arrive without the sender's clock. It keeps nodes so well in step that it would
     /// hide a broken read-timestamp bound, and safety must never depend on it.
     pub hides_clocks: bool,
@@ -96,6 +99,7 @@ impl Storm {
             loss: rng.pick(&[0.0, 0.0, 0.005, 0.03, 0.15]),
             repeat: rng.pick(&[0.0, 0.02, 0.3]),
             late,
+            lost: &[],
             hides_clocks: rng.chance(0.5),
             lateness: millis(rng.pick(&[0, 5, 50, 500, 3000])),
             congestion: rng.chance(0.2).then(|| Capacity::slow(rng.pick(&[30, 300, 1000]))),
@@ -107,6 +111,11 @@ impl Storm {
         let mut storm = Storm { lateness, ..Storm::default() };
         storm.late[Kind::Replication as usize] = 0.5;
         storm
+    }
+
+    /// No participant is told how an attempt has ended, unless it asks.
+    pub fn of_lost_outcomes() -> Storm {
+        Storm { lost: &[Kind::Resolve, Kind::Release], ..Storm::default() }
     }
 }
 
@@ -214,6 +223,9 @@ impl Network {
         }
         let rng = &mut self.rng;
         let Some(storm) = &self.storm else { return [Some(prompt), None] };
+        if storm.lost.contains(&Kind::of(&envelope.message)) {
+            return [None; 2];
+        }
         let late = rng.chance(storm.late[Kind::of(&envelope.message) as usize]);
         let first = if late { prompt + rng.up_to(storm.lateness) } else { prompt };
         let echo = rng.chance(storm.repeat).then(|| {

@@ -13,7 +13,7 @@ fn assert_passed(seed: u64, report: Report) {
 
 /// Paths that only several features together, or a shrunken threshold, lead to. If no seed reaches
 /// one any more, then the seeds pass for want of trying.
-const MUST_BE_REACHED: [&str; 10] = [
+const MUST_BE_REACHED: [&str; 11] = [
     "feature: no fault",
     "a request serves several statements",
     "a batch of writes is split",
@@ -22,6 +22,7 @@ const MUST_BE_REACHED: [&str; 10] = [
     "a command's fields are sorted",
     "an attempt joins a delegation",
     "a request waits for room to log an expiry",
+    "a coordinator tells a participant how an attempt ended",
     "a read needs room for its reply",
     "a failure is checked for being out of date",
 ];

@@ -253,7 +253,9 @@ impl Write {
                 coverage::reached("a Decide waits for its anchor to show a majority");
                 return Progress::AwaitingMajority(anchor);
             }
-            self.phase = Phase::Deciding(self.decide(txn_meta, above));
+            let decide = self.decide(txn_meta, above);
+            context.recent_attempts.note_deciding(&decide, &self.shard_batches.batches);
+            self.phase = Phase::Deciding(decide);
         }
 
         // Decide: send the Decide, and repeat it until the anchor answers or time runs out.
@@ -573,8 +575,9 @@ impl Write {
     fn abandon(&mut self, context: &mut TaskContext, now: Instant) {
         let attempt = self.phase.attempt().expect("only an attempt is abandoned");
         for batch in self.participants().filter(|batch| batch.sent.is_some()) {
-            context.release(batch.shard, attempt, now);
+            context.send(batch.shard, ToShard::Release { attempt }, now);
         }
+        context.recent_attempts.note_aborted(attempt, &self.shard_batches.batches);
         self.shard_batches.reset();
         self.phase = Phase::Idle { until: now };
     }

@@ -2,7 +2,8 @@
 //!
 //! Unlike the textbook's, our coordinator logs nothing. The decision is a transaction record on one
 //! of the transaction's own shards, the *anchor*, which does not prepare. A participant that waits
-//! too long pushes the anchor, so a dead coordinator blocks nobody.
+//! too long pushes the anchor, so a dead coordinator blocks nobody. It asks the coordinator too, so a
+//! lost anchor blocks nobody if the coordinator knows the outcome.
 //!
 //! ```text
 //! coordinator --Prepare--> participants    check guards, log intents
@@ -76,7 +77,7 @@ pub enum ToShard {
     /// To the anchor: answer with the attempt's `Status`. If it is undecided, it may from now on
     /// commit only above the reader's timestamp.
     CheckStatus(CheckStatus),
-    /// The answer to a `Push` or a `CheckStatus`.
+    /// The answer to a `Push` or a `CheckStatus`, or a coordinator's to a `StatusWanted`.
     Status {
         /// The attempt that the message is about.
         attempt: Attempt,
@@ -342,6 +343,14 @@ pub enum ToCoordinator {
     NextInLine {
         /// The attempt that the message is about.
         attempt: Attempt,
+    },
+    /// From a participant that is pushing the anchor, which may be lost. Answered by a
+    /// [`ToShard::Status`] if the coordinator knows that the attempt has ended.
+    StatusWanted {
+        /// The attempt that the message is about.
+        attempt: Attempt,
+        /// The slot that the `Prepare` gave as its `participant`.
+        participant: Slot,
     },
 }
 

@@ -375,8 +375,8 @@ impl Leader {
         let message = match task {
             Task::Prepare(Prepare { txn_meta, participant }) => {
                 let delegated = delegation::delegated_counters(&plan, &requests);
-                let intent = NewIntent { txn_meta, participant, plan, requests };
-                self.log_intent(from, intent, arrived, clock);
+                let intent = NewIntent { coordinator: from, txn_meta, participant, plan, requests };
+                self.log_intent(intent, arrived, clock);
                 self.join_delegations(txn_meta.anchor, delegated, &mut evaluation.outputs, clock);
                 self.count_reply(evaluation.outputs.size());
                 let done =

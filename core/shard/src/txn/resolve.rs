@@ -2,7 +2,8 @@
 //!
 //! Usually the anchor's Resolve arrives within a round trip. Otherwise this shard asks the anchor:
 //! with a *lookup*, which changes nothing, for a reader; with a *push*, which aborts the attempt
-//! unless it has decided, when the coordinator seems dead.
+//! unless it has decided, when the coordinator seems dead. With each push it asks the coordinator too,
+//! in case it is the anchor that is lost.
 
 use std::borrow::Cow;
 
@@ -12,7 +13,7 @@ use tallyport_model::{
     activity::Action,
     codec::{self, Malformed},
     coverage,
-    protocol::{Attempt, CheckStatus, Commit, Refusal, Status, ToShard, TxnMeta},
+    protocol::{Attempt, CheckStatus, Commit, Refusal, Status, ToCoordinator, ToShard, TxnMeta},
     rows::Change,
     step::{Op, Step, Test},
 };
@@ -40,8 +41,8 @@ pub struct Intent {
     plan: Plan,
     pub requests: Vec<LockRequest>,
     pub holder: LockHolder,
-    /// Whom to tell if it is wounded. An inherited intent has nobody.
-    pub coordinator: Option<Address>,
+    /// Who sent its Prepare.
+    pub coordinator: Address,
     pub arrived: Instant,
     /// The batch that its `Prepared` waits for, or none if it was inherited.
     pub logged_in: BatchId,
@@ -66,15 +67,16 @@ impl Intent {
 
 /// An intent that has yet to be granted its locks.
 pub struct NewIntent {
+    pub coordinator: Address,
     pub txn_meta: TxnMeta,
     pub participant: Slot,
     pub plan: Plan,
     pub requests: Vec<LockRequest>,
 }
 
-/// An intent's row: its transaction's first start, its anchor, this shard's slot, its steps, and the
-/// ID whose receipt it has locked.
-pub type IntentRow = (Timestamp, Slot, Slot, Vec<Step>, Option<Blob>);
+/// An intent's row: its transaction's first start, its anchor, this shard's slot, its steps, the ID
+/// whose receipt it has locked, and its coordinator.
+pub type IntentRow = (Timestamp, Slot, Slot, Vec<Step>, Option<Blob>, Address);
 
 #[derive(Clone, Copy)]
 struct PendingLookup {
@@ -102,17 +104,11 @@ impl Serialize for Steps<'_> {
 // The participant's side.
 impl Leader {
     /// `arrived` is when the Prepare did.
-    pub(crate) fn log_intent(
-        &mut self,
-        coordinator: Address,
-        new: NewIntent,
-        arrived: Instant,
-        clock: &Clock,
-    ) {
-        let NewIntent { txn_meta, participant, ref plan, .. } = new;
+    pub(crate) fn log_intent(&mut self, new: NewIntent, arrived: Instant, clock: &Clock) {
+        let NewIntent { coordinator, txn_meta, participant, ref plan, .. } = new;
         let TxnMeta { attempt, first_start_ts, anchor } = txn_meta;
         let id = plan.receipt.map(|id| &self.cache[id].name);
-        let row = (first_start_ts, anchor, participant, Steps(&plan.steps), id);
+        let row = (first_start_ts, anchor, participant, Steps(&plan.steps), id, coordinator);
         self.outbox.create(&row_keys::intent(attempt), &row);
         self.counters.prepares += 1;
         let batch = self.outbox.open_batch();
@@ -120,8 +116,7 @@ impl Leader {
         // If the time ran from the grant, each Prepare that a dead coordinator had left in a lock's
         // queue would hold the lock for that long in turn.
         let suspect_at = arrived + self.tuning.coordinator_timeout;
-        let intent = self.hold(new, clock.now(), batch);
-        (intent.coordinator, intent.suspect_at) = (Some(coordinator), suspect_at);
+        self.hold(new, clock.now(), batch).suspect_at = suspect_at;
     }
 
     /// Once an intent's `Prepared` has left, its attempt may commit at any moment, so from then on
@@ -144,18 +139,19 @@ impl Leader {
         clock: &Clock,
     ) -> Result<(), Malformed> {
         coverage::reached("a new leader inherits an intent");
-        let (first_start_ts, anchor, participant, steps, id): IntentRow = codec::decode(row)?;
+        let (first_start_ts, anchor, participant, steps, id, coordinator): IntentRow =
+            codec::decode(row)?;
         let plan = Plan::new(steps, id.as_ref(), &mut self.cache);
         let _activity = plan.enter(Action::Inherit, attempt, id.as_deref());
         let requests = plan.lock_requests(|_, _| false);
         let txn_meta = TxnMeta { attempt, first_start_ts, anchor };
-        let new = NewIntent { txn_meta, participant, plan, requests };
+        let new = NewIntent { coordinator, txn_meta, participant, plan, requests };
         self.hold(new, clock.now(), BatchId::NONE);
         Ok(())
     }
 
     fn hold(&mut self, new: NewIntent, arrived: Instant, logged_in: BatchId) -> &mut Intent {
-        let NewIntent { txn_meta, participant, plan, requests } = new;
+        let NewIntent { coordinator, txn_meta, participant, plan, requests } = new;
         let (attempt, priority) = (txn_meta.attempt, txn_meta.priority());
         let is_inherited = logged_in == BatchId::NONE;
         let commits_above = is_inherited.then_some(Timestamp(0));
@@ -171,7 +167,7 @@ impl Leader {
             plan,
             requests,
             holder,
-            coordinator: None,
+            coordinator,
             arrived,
             logged_in,
             emptied: None,
@@ -409,6 +405,8 @@ impl Leader {
         intent.pushed = Some((intent.pushed.map_or(now, |(first, _)| first), now));
         let message = ToShard::Push { attempt, asker: intent.participant };
         self.outbox.send(Effect::Tell { to: intent.anchor, message, routine: false });
+        let message = ToCoordinator::StatusWanted { attempt, participant: intent.participant };
+        self.outbox.send(Effect::Reply { to: intent.coordinator, message });
         self.counters.pushes += 1;
     }
 

@@ -128,3 +128,94 @@ fn a_trade_is_acknowledged_only_once_its_anchor_has_recorded_it() {
     harness.fail_over('a');
     assert_eq!([harness.answer(trade), harness.run("GET a")], ["ok", "11"]);
 }
+
+/// Commits a transaction, whose anchor then loses its majority before any Resolve has arrived.
+fn acknowledged_by_a_lost_anchor(harness: &mut Harness, line: &str) {
+    [Resolve, Push, CheckStatus].into_iter().for_each(|kind| harness.delay(kind));
+    assert_eq!(harness.run(line), "ok");
+    harness.shard('a').cut_off();
+}
+
+/// Lets the anchor be heard again, so that the harness finds nothing left over.
+fn restore_anchor(harness: &mut Harness) {
+    [Resolve, Push, CheckStatus].into_iter().for_each(|kind| drop(harness.intercept(kind)));
+}
+
+#[test]
+fn a_coordinator_tells_a_participant_of_a_commit_whose_anchor_is_lost() {
+    let mut harness = Harness::new();
+    acknowledged_by_a_lost_anchor(&mut harness, TRADE);
+    assert_eq!([harness.run("GET b"), harness.run("SET b 1")], ["9", "ok"]);
+    restore_anchor(&mut harness);
+}
+
+#[test]
+fn and_tells_its_next_leader_however_long_the_participant_is_away() {
+    let mut harness = Harness::new();
+    acknowledged_by_a_lost_anchor(&mut harness, TRADE);
+    harness.delay(Status);
+    harness.pass(20_000);
+    harness.intercept(Status);
+    harness.fail_over('b');
+    assert_eq!(harness.run("GET b"), "9");
+    restore_anchor(&mut harness);
+}
+
+#[test]
+fn and_gives_it_the_receipt() {
+    let mut harness = Harness::new();
+    let line = format!("ID b7, SET a {}, GET a1, GET c, ADD b 1", "x".repeat(2000));
+    acknowledged_by_a_lost_anchor(&mut harness, &line);
+    assert_eq!(harness.report('b').open_intents, 1);
+    let outcome = harness.send("OUTCOME b7");
+    assert_eq!([harness.wait(outcome), harness.outputs(outcome)], ["ok", "nil 10"]);
+    assert_eq!([harness.run(&line), harness.run("GET b")], ["ok", "11"]);
+    restore_anchor(&mut harness);
+}
+
+#[test]
+fn and_does_so_if_it_heard_of_the_commit_only_after_it_had_given_up() {
+    let mut harness = Harness::new();
+    [Resolve, Push, CheckStatus, Decided].into_iter().for_each(|kind| harness.delay(kind));
+    assert_eq!(harness.run(TRADE), "Unknown");
+    harness.allow(Decided);
+    harness.pass(1000);
+    assert_eq!(harness.run("GET b"), "9");
+    restore_anchor(&mut harness);
+}
+
+#[test]
+fn a_coordinator_that_has_not_heard_from_the_anchor_tells_a_participant_nothing() {
+    let mut harness = Harness::new();
+    [Resolve, Push, CheckStatus, Decided].into_iter().for_each(|kind| harness.delay(kind));
+    assert_eq!([harness.run(TRADE), harness.run("GET b")], ["Unknown", "Unavailable"]);
+    restore_anchor(&mut harness);
+    harness.pass(1000);
+    assert_eq!(harness.run("GET a, GET b"), "11 9");
+}
+
+#[test]
+fn a_coordinator_tells_a_participant_of_an_abort_whose_release_was_lost() {
+    // The first guard fails before any Decide is sent, and the second is the anchor's own.
+    for line in ["ID a7, IF c GE 11, ADD b 1, ADD a 1", "ID a7, IF a GE 11, ADD b 1"] {
+        let mut harness = Harness::new();
+        send_without(&mut harness, line, Release);
+        harness.shard('a').cut_off();
+        assert_eq!([harness.run("GET b"), harness.run("SET b 1")], ["10", "ok"]);
+    }
+}
+
+#[test]
+fn an_outcome_is_not_crowded_out_while_one_of_its_shards_is_silent() {
+    let mut harness = Harness::tuned(|tuning| tuning.coordinator.max_outcome_bytes = 1000);
+    acknowledged_by_a_lost_anchor(&mut harness, TRADE);
+    harness.delay(Status);
+    assert_eq!(harness.run("GET a1"), "Unavailable");
+    for number in 0..20 {
+        assert_eq!(harness.run(&format!("SET b{number} 1, SET c{number} 1")), "ok");
+        harness.pass(20);
+    }
+    harness.intercept(Status);
+    assert_eq!(harness.run("GET b"), "9");
+    restore_anchor(&mut harness);
+}

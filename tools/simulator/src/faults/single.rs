@@ -9,14 +9,14 @@ use tallyport_model::{
     Blob, GroupId, Slot,
     placement::LeaderStatus,
     request::{Answer, IdempotencyKey, Outcome, Request},
-    step::{Lifetime, Op, Output, Step, UnixMillis, WriteOp},
+    step::{Lifetime, Op, Output, Step, Test, UnixMillis, WriteOp},
 };
 
 use crate::{
     disk::Lane,
     history::Call,
     network::{Kind, Storm},
-    promise::{Verdict, ensure},
+    promise::{Verdict, Violation, ensure},
     rng::{millis, millis_of, seconds, wall_time},
     run::{Action, Run},
     setup::Setup,
@@ -89,6 +89,7 @@ impl Run {
         let mut near = self.cluster.running();
         self.rng.shuffle(&mut near);
         let far = near.split_off(1 + self.rng.below(near.len() - 1));
+        let under_way = self.start_transactions_at(&near)?;
         say!(self.cluster, "== {near:?} lose {far:?}");
         if self.rng.chance(0.5) {
             far.iter().for_each(|&machine| self.power_off(machine, THROUGHOUT));
@@ -107,6 +108,7 @@ impl Run {
                 if majority { &mut serving } else { &mut refusing }.push(shard);
             }
         }
+        self.check_keys_of(under_way, &serving, &near)?;
         let mut doomed = Vec::new();
         for &shard in &refusing {
             let key = [self.unused_key(shard)];
@@ -122,15 +124,7 @@ impl Run {
                 doomed.push(self.cluster.request(self.rng.pick(&near), request));
                 self.pass(millis(20))?;
             }
-            for request in [write, read].map(|request| request(std::slice::from_ref(&key))) {
-                let machine = self.rng.pick(&near);
-                let answer = self.call(machine, request)?;
-                let served = matches!(
-                    answer,
-                    Some(Answer::Final(Outcome::Committed { .. }) | Answer::Snapshot { .. })
-                );
-                ensure!(served, MajorityServes, "{shard:?} answers {answer:?} for {key:?}");
-            }
+            self.check_served(key, &near)?;
         }
         for call in doomed {
             let answer = self.await_answer(call)?;
@@ -139,6 +133,66 @@ impl Run {
                 MinorityRefuses,
                 "call {call}: {answer:?}"
             );
+        }
+        Ok(())
+    }
+
+    /// Starts transactions on several shards, so that a fault finds them at every stage. Some have a
+    /// guard that fails. Returns each one's call and its keys.
+    fn start_transactions_at(
+        &mut self,
+        machines: &[usize],
+    ) -> Result<Vec<(usize, Vec<Blob>)>, Violation> {
+        self.cluster.network.storm = self.rng.chance(0.5).then(Storm::of_lost_outcomes);
+        let mut started = Vec::new();
+        for _ in 0..8 {
+            let mut shards: Vec<_> = (0..self.cluster.setup.shards).map(GroupId).collect();
+            self.rng.shuffle(&mut shards);
+            shards.truncate(self.rng.pick(&[2, 3]));
+            let keys: Vec<_> = shards.into_iter().map(|shard| self.unused_key(shard)).collect();
+            let mut steps: Vec<_> = keys.iter().map(|key| set(key, None, "x".into())).collect();
+            if self.rng.chance(0.3) {
+                steps[0] = step(&keys[0], Op::Guard { field: None, test: Test::Exists });
+            }
+            let request = self.perhaps_with_id(Request::Write { steps, idempotency_key: None });
+            started.push((self.cluster.request(self.rng.pick(machines), request), keys));
+            let pause = self.rng.up_to(self.cluster.network.latency * 4);
+            self.pass(pause)?;
+        }
+        self.cluster.network.storm = None;
+        Ok(started)
+    }
+
+    /// A coordinator that has given any answer but `Unknown` knows how its attempts have ended. It is
+    /// still running, so they may block no key of a shard that has a majority.
+    fn check_keys_of(
+        &mut self,
+        transactions: Vec<(usize, Vec<Blob>)>,
+        serving: &[GroupId],
+        machines: &[usize],
+    ) -> Verdict {
+        let shards = self.cluster.setup.shards;
+        for (call, keys) in transactions {
+            if self.await_answer(call)?.is_some_and(|answer| answer != Answer::Unknown) {
+                keys.into_iter()
+                    .filter(|key| serving.contains(&Slot::of(key).shard(shards)))
+                    .try_for_each(|key| self.check_served(key, machines))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The key can be written and read through any of these machines.
+    fn check_served(&mut self, key: Blob, machines: &[usize]) -> Verdict {
+        let shard = Slot::of(&key).shard(self.cluster.setup.shards);
+        for request in [write, read].map(|request| request(std::slice::from_ref(&key))) {
+            let machine = self.rng.pick(machines);
+            let answer = self.call(machine, request)?;
+            let served = matches!(
+                answer,
+                Some(Answer::Final(Outcome::Committed { .. }) | Answer::Snapshot { .. })
+            );
+            ensure!(served, MajorityServes, "{shard:?} answers {answer:?} for {key:?}");
         }
         Ok(())
     }

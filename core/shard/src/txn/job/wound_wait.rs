@@ -224,13 +224,12 @@ impl Leader {
         coverage::reached("an older waiter wounds a holder");
         let wound = |holder: &mut LockHolder| holder.status = HolderStatus::Wounded;
         self.locks.update(&mut intent.holder, &intent.requests, wound);
-        match intent.coordinator {
-            Some(to) => {
-                self.outbox.send(Effect::Reply { to, message: ToCoordinator::Wound { attempt } })
-            }
-            // The log does not say who coordinates an inherited intent.
-            None => self.push(attempt, now),
+        // The coordinator of an inherited intent has probably given it up, or is gone.
+        if intent.holder.is_inherited {
+            return self.push(attempt, now);
         }
+        let message = ToCoordinator::Wound { attempt };
+        self.outbox.send(Effect::Reply { to: intent.coordinator, message });
     }
 
     /// Ends a parked job because its attempt was pushed or released.

@@ -1,0 +1,200 @@
+//! How this coordinator's latest attempts have ended, for a participant that was never told.
+//!
+//! A participant usually hears from the anchor, or can ask it. But a `Resolve` or a `Release` may be
+//! lost just as the anchor loses its majority, and keys on a healthy shard would then stay locked. So a
+//! participant that pushes the anchor asks the coordinator as well.
+//!
+//! Only final outcomes are told: what the anchor has logged, or that no Decide will ever be sent.
+//! Forgetting one is always safe, since the participant then waits for the anchor.
+
+use std::collections::BTreeMap;
+
+use smallvec::SmallVec;
+use tallyport_model::{
+    GroupId, Instant, Slot, Timestamp, coverage,
+    protocol::{Attempt, Commit, Decide, Refusal, Status, WriteResult},
+    request::{Outcome, Receipt},
+    step::Output,
+};
+
+use crate::{Tuning, routes::Routes, shard_batches::ShardBatch};
+
+/// What an entry costs besides its receipt, with its share of the tree.
+const ENTRY_BYTES: usize = 128;
+
+/// Each table holds up to [`Tuning::max_outcome_bytes`], and then drops its oldest attempts.
+#[derive(Default)]
+pub struct RecentAttempts {
+    latest: Table,
+    /// Those that left `latest` while one of their shards was silent, and so may yet be asked about.
+    stranded: Table,
+}
+
+#[derive(Default)]
+struct Table {
+    entries: BTreeMap<Attempt, Entry>,
+    bytes: usize,
+}
+
+struct Entry {
+    state: State,
+    shards: SmallVec<[GroupId; 8]>,
+    /// The participant that has locked the receipt, and the receipt. Its outputs come with the commit.
+    receipt: Option<Box<(Slot, Receipt)>>,
+}
+
+#[derive(Clone, Copy)]
+enum State {
+    Deciding,
+    Committed(Timestamp),
+    Aborted,
+    /// The anchor has said what [`Status::TooOld`] says.
+    TooOld,
+}
+
+impl RecentAttempts {
+    /// The Decide is about to be sent. Its answer counts even if it comes after the request has ended.
+    pub fn note_deciding(&mut self, decide: &Decide, batches: &[ShardBatch]) {
+        let receipt = decide.receipt_at.zip(decide.idempotency_key.as_ref()).map(|(to, key)| {
+            let outcome = Outcome::Committed { outputs: Vec::new(), memo: key.memo.clone() };
+            Box::new((to, Receipt { fingerprint: key.fingerprint, outcome }))
+        });
+        self.note(decide.txn_meta.attempt, State::Deciding, batches, receipt);
+    }
+
+    /// The attempt will never commit.
+    pub fn note_aborted(&mut self, attempt: Attempt, batches: &[ShardBatch]) {
+        self.note(attempt, State::Aborted, batches, None);
+    }
+
+    fn note(
+        &mut self,
+        attempt: Attempt,
+        state: State,
+        batches: &[ShardBatch],
+        receipt: Option<Box<(Slot, Receipt)>>,
+    ) {
+        // An attempt on one shard has no participant.
+        if batches.len() > 1 {
+            let shards = batches.iter().map(|batch| batch.shard).collect();
+            self.remove(attempt);
+            self.latest.insert(attempt, Entry { state, shards, receipt });
+        }
+    }
+
+    /// Takes the anchor's answer to a Decide.
+    pub fn note_decided(&mut self, attempt: Attempt, result: &Result<WriteResult, Refusal>) {
+        let Some(mut entry) = self.remove(attempt) else { return };
+        match (entry.state, result) {
+            (State::Deciding, Ok(done)) => {
+                entry.state = State::Committed(done.at);
+                if let Some((_, Receipt { outcome: Outcome::Committed { outputs, .. }, .. })) =
+                    entry.receipt.as_deref_mut()
+                {
+                    outputs.clone_from(&done.outputs);
+                }
+            }
+            // An earlier copy of the Decide may have committed.
+            (State::Deciding, Err(Refusal::TooOld)) => entry.state = State::TooOld,
+            (State::Deciding, Err(_)) => (entry.state, entry.receipt) = (State::Aborted, None),
+            (State::Committed(_) | State::Aborted | State::TooOld, _) => {}
+        }
+        self.latest.insert(attempt, entry);
+    }
+
+    /// What to tell `participant`, if the attempt is known to have ended.
+    pub fn status(&self, attempt: Attempt, participant: Slot) -> Option<Status> {
+        let entry = self.latest.entries.get(&attempt).or(self.stranded.entries.get(&attempt))?;
+        match entry.state {
+            State::Deciding => None,
+            State::Aborted => Some(Status::Aborted),
+            State::TooOld => Some(Status::TooOld),
+            State::Committed(at) => {
+                let owed = entry.receipt.as_deref().filter(|(to, _)| *to == participant);
+                let receipt = owed.map(|(_, receipt)| Box::new(receipt.clone()));
+                Some(Status::Committed(Commit { at, receipt }))
+            }
+        }
+    }
+
+    /// Drops the oldest attempts, until both tables are within their bound.
+    pub fn trim(&mut self, routes: &Routes, tuning: &Tuning, now: Instant) {
+        let is_silent = |&shard: &GroupId| {
+            routes.leader(shard).is_none() || routes.silence(shard, now) >= tuning.ping_delay
+        };
+        while let Some((attempt, entry)) = self.latest.pop_beyond(tuning.max_outcome_bytes) {
+            if entry.shards.iter().any(is_silent) {
+                coverage::reached("an outcome is kept for a silent shard");
+                self.stranded.insert(attempt, entry);
+            }
+        }
+        while self.stranded.pop_beyond(tuning.max_outcome_bytes).is_some() {}
+    }
+
+    fn remove(&mut self, attempt: Attempt) -> Option<Entry> {
+        self.latest.remove(attempt).or_else(|| self.stranded.remove(attempt))
+    }
+}
+
+impl Table {
+    fn insert(&mut self, attempt: Attempt, entry: Entry) {
+        self.bytes += entry.size();
+        self.entries.insert(attempt, entry);
+    }
+
+    fn remove(&mut self, attempt: Attempt) -> Option<Entry> {
+        self.entries.remove(&attempt).inspect(|entry| self.bytes -= entry.size())
+    }
+
+    fn pop_beyond(&mut self, max_bytes: usize) -> Option<(Attempt, Entry)> {
+        if self.bytes <= max_bytes {
+            return None;
+        }
+        self.entries.pop_first().inspect(|(_, entry)| self.bytes -= entry.size())
+    }
+}
+
+impl Entry {
+    fn size(&self) -> usize {
+        let receipt = match self.receipt.as_deref() {
+            Some((_, Receipt { outcome: Outcome::Committed { outputs, memo }, .. })) => {
+                let contents: usize = outputs.iter().map(Output::size).sum();
+                size_of::<(Slot, Receipt)>() + size_of_val(&outputs[..]) + contents + memo.len()
+            }
+            _ => 0,
+        };
+        ENTRY_BYTES + size_of_val(&self.shards[..]) + receipt
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn deciding() -> Entry {
+        Entry { state: State::Deciding, shards: SmallVec::new(), receipt: None }
+    }
+
+    #[test]
+    fn an_attempt_that_its_anchor_has_forgotten_is_not_said_to_have_aborted() {
+        let (mut recent, attempt) = (RecentAttempts::default(), Attempt::default());
+        recent.latest.insert(attempt, deciding());
+        assert_eq!(recent.status(attempt, Slot(0)), None);
+        recent.note_decided(attempt, &Err(Refusal::TooOld));
+        assert_eq!(recent.status(attempt, Slot(0)), Some(Status::TooOld));
+    }
+
+    #[test]
+    fn only_the_latest_attempts_are_kept() {
+        let (mut recent, routes) = (RecentAttempts::default(), Routes::default());
+        for start in 0..10 {
+            recent
+                .latest
+                .insert(Attempt { start_ts: Timestamp(start), incarnation: 1 }, deciding());
+        }
+        let tuning = Tuning { max_outcome_bytes: 2 * ENTRY_BYTES, ..Tuning::default() };
+        recent.trim(&routes, &tuning, Instant(0));
+        let kept: Vec<_> = recent.latest.entries.keys().map(|it| it.start_ts.0).collect();
+        assert_eq!((kept, recent.stranded.bytes), (vec![8, 9], 0));
+    }
+}
