@@ -125,7 +125,28 @@ impl Disaster<'_> {
         let answer = self.recover_within(MAX_POLLS)?;
         ensure!(answer == Some(AdminAnswer::Recovered), Recovers, "recover says {answer:?}");
         self.run.cluster.network.storm = None;
-        self.run.commit_on_every_shard()
+        self.run.commit_on_every_shard()?;
+        self.crash_survivors()
+    }
+
+    /// From a recovery on, a crash may again cost time and nothing else. What has been acknowledged
+    /// since must be there afterwards.
+    fn crash_survivors(&mut self) -> Verdict {
+        for round in 0..self.run.rng.pick(&[0, 1, 1, 3]) {
+            let total = self.run.cluster.setup.shards;
+            let stem = format!("after-{}-{round}", self.run.rng.bits());
+            let keys: Vec<_> = (0..total).map(|it| name_on(&stem, GroupId(it), total)).collect();
+            let steps = keys.iter().map(|key| set(key, None, "x".into())).collect();
+            self.run.retry_until_final(Request::Write { steps, idempotency_key: None })?;
+            let longest = millis(self.run.rng.pick(&[1, 100, 2000]));
+            let delay = self.run.rng.up_to(longest);
+            self.run.pass(delay)?;
+            coverage::reached("disaster: a survivor crashes after the recovery");
+            self.restart_a_survivor();
+            let present = self.count_present(&keys)?;
+            ensure!(present == keys.len(), Durable, "a crash leaves {present} keys of {stem}");
+        }
+        Ok(())
     }
 
     fn recover_within(&mut self, polls: usize) -> Result<Option<AdminAnswer>, Violation> {
@@ -219,7 +240,7 @@ impl Disaster<'_> {
         // New nodes take their addresses, and the cluster must become whole.
         self.lost.iter().for_each(|&machine| self.run.cluster.erase(machine));
         self.lost.iter().for_each(|&machine| self.run.cluster.start(machine));
-        Ok(())
+        self.crash_survivors()
     }
 
     fn judge(&mut self) -> Verdict {

@@ -134,7 +134,7 @@ impl Group {
             && applied.as_ref().is_some_and(|rows| rows.replica != replica);
         let (applied, membership) = match applied {
             Some(applied) if applied.replica == replica => (applied.position, applied.membership),
-            None if !record.initial_voters.is_empty() => {
+            _ if !record.initial_voters.is_empty() => {
                 (ORIGIN, Membership { voters: record.initial_voters, ..Membership::default() })
             }
             _ => Default::default(),

@@ -20,7 +20,7 @@ pub struct Disk {
     record: Option<ReplicaRecord>,
     entries: BTreeMap<u64, Entry>,
     pub engine: Engine,
-    flushed: Engine,
+    pub flushed: Engine,
     views: BTreeMap<u64, Rows>,
     log_queue: VecDeque<DiskOp>,
     engine_queue: VecDeque<DiskOp>,

@@ -132,3 +132,19 @@ fn a_founder_does_not_inherit_the_rows_of_an_earlier_replica() {
     };
     assert!(group.effects().any(wipes));
 }
+
+#[test]
+fn a_founder_that_finds_the_rows_of_an_earlier_replica_keeps_its_voters_and_its_log() {
+    let mut harness = Harness::new();
+    harness.write(5);
+    harness.run(500);
+    for node in 0..3 {
+        // The engine was never flushed, so a crash takes it back to what the node held before.
+        let mut earlier = harness.nodes[node].disk.engine.clone();
+        earlier.applied.as_mut().unwrap().replica = replica(4);
+        harness.nodes[node].disk.flushed = earlier;
+        harness.restart(node);
+    }
+    harness.within(5000, |harness| harness.is_settled());
+    harness.write(1);
+}
