@@ -68,7 +68,7 @@ Two groups of nodes that know nothing of each other are, of course, two clusters
 
 The map holds targets, not steps. A group's leader gets there by itself (learner, then joint change),
 so a move survives any crash with nothing to resume. The danger is a stale fact: a late report, or a
-leader with an old map. Every move brings in a replica of a new generation, so a late report cannot
+leader with an old map. Every target has a generation, which the group [logs before it acts](bug-called-off-move.md), so a late report cannot
 match a later target, and a leader whose group has a higher generation than its map does nothing.
 Only generation zero may start a group, and a founder that has forgotten its claim wipes its disk.
 

@@ -64,6 +64,16 @@ pub struct Membership {
     pub outgoing: Vec<ReplicaId>,
     /// The replicas that receive the log but do not vote.
     pub learners: Vec<ReplicaId>,
+    /// The [generation](crate::placement::Assignment::generation) of the latest target that the group
+    /// has adopted. No leader works towards an earlier one.
+    pub generation: u16,
+}
+
+impl Membership {
+    /// Whether the replica is a voter, old or new, or a learner.
+    pub fn contains(&self, replica: ReplicaId) -> bool {
+        [&self.voters, &self.outgoing, &self.learners].iter().any(|it| it.contains(&replica))
+    }
 }
 
 /// What a replica keeps beside its entries. The disk stores it whole and never looks inside.

@@ -126,6 +126,7 @@ impl Replica {
     fn apply_assignment(&mut self) {
         let target = &self.assignment.target;
         self.raft.defer_promotion(self.assignment.defers_promotion);
+        self.raft.set_target_generation(self.assignment.generation);
         if self.assignment.is_behind(&self.raft.report().membership) {
             coverage::reached("a replica is ahead of its node's map");
             self.raft.set_target(&[], None);

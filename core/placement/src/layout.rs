@@ -44,7 +44,7 @@ pub(crate) fn first_map(
             leaving: Vec::new(),
             generation: 0,
             rebuild: None,
-            replicas_before_recovery: 0,
+            replicas_before_loss: 0,
             defers_promotion: false,
         })
     };

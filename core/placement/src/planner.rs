@@ -204,17 +204,19 @@ impl Planner {
         }
     }
 
-    /// Lets leaving replicas go once their group has committed its target. A report may be late,
-    /// but every move brings in a new generation, so it cannot describe the target by accident.
+    /// Drops the leaving replicas that their group has let go. This is the only way in which a replica
+    /// leaves the map, outside a recovery. A report may be late, but then its generation is too.
     fn finish_moves(&mut self, report: &NodeReport, now: Instant, out: &mut Outbox) {
         for replica in &report.replicas {
-            if let Some(leading) = &replica.leading
-                && let Some(assignment) = self.map_store.draft().groups.get(&replica.group)
-                && !assignment.leaving.is_empty()
-                && assignment.is_met_by(&leading.membership)
-            {
-                self.map_store.edit_group(replica.group, |assignment| assignment.leaving.clear());
-                out.effects.push(Effect::Event(Event::ReplicaMoveEnded { group: replica.group }));
+            let (group, Some(leading)) = (replica.group, &replica.leading) else { continue };
+            let Some(assignment) = self.map_store.draft().groups.get(&group) else { continue };
+            let mut leaving = assignment.leaving.clone();
+            leaving.retain(|&old| !assignment.is_released(old, &leading.membership));
+            if leaving != assignment.leaving {
+                if assignment.is_met_by(&leading.membership) {
+                    out.effects.push(Effect::Event(Event::ReplicaMoveEnded { group }));
+                }
+                self.map_store.edit_group(group, |assignment| assignment.leaving = leaving);
                 self.plan_soon(now);
             }
         }
@@ -320,6 +322,7 @@ impl Planner {
         // Plan moves, the most urgent first, since each uses up some of the copies that may run at
         // once.
         let mut cluster_load = ClusterLoad::new(self.map_store.draft(), &self.liveness, now);
+        repair::keep_mended_voters(&mut cluster_load, &mut self.map_store);
         let short_of_room = repair::repair(&mut cluster_load, &mut self.map_store, &self.tuning);
         repair::promote_second_replicas(&mut cluster_load, &mut self.map_store);
         repair::relieve_full_disks(&mut cluster_load, &mut self.map_store, &self.tuning);

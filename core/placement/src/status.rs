@@ -253,7 +253,7 @@ fn has_live_majority(group: GroupId, assignment: &Assignment, responses: &Respon
 /// How many nodes must be added before the groups that a recovery rebuilt can be whole again.
 fn nodes_needed(map: &ShardMap) -> usize {
     let active = map.members.values().filter(|member| member.role == Role::Active).count();
-    let needed = map.groups.values().map(|group| group.replicas_before_recovery).max();
+    let needed = map.groups.values().map(|group| group.replicas_before_loss).max();
     usize::from(needed.unwrap_or(0)).saturating_sub(active)
 }
 

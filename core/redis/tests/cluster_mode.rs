@@ -98,7 +98,7 @@ fn topology() -> Box<Topology> {
         initial_voters: Vec::new(),
         generation: 0,
         rebuild: None,
-        replicas_before_recovery: 0,
+        replicas_before_loss: 0,
         defers_promotion: false,
     });
     let map = ShardMap {

@@ -6,6 +6,9 @@
 //! twice, the second time to no effect, and only then is it reported to be over: a majority will never
 //! again ask the old voters for a vote, even after a restart.
 //!
+//! Before its first step towards a target, a leader logs the target's generation. From then on no leader
+//! works towards an earlier target, however old its map is, so a replica that is left out stays out.
+//!
 //! Each step follows from the committed membership and the target alone, so any leader can carry on
 //! where another stopped. No step is taken that would leave the group short of live voters.
 
@@ -30,6 +33,8 @@ pub(crate) enum ConfChange {
     LeaveJoint,
     /// Makes this replica the only member. It needs no majority, so only a recovery logs it.
     Reset(ReplicaId),
+    /// Adopts the target of this generation, and changes no member.
+    AdoptTarget(u16),
 }
 
 impl ConfChange {
@@ -51,6 +56,10 @@ impl ConfChange {
 
     /// Changes the membership, here and in raft-rs. Returns whether raft-rs accepted the step.
     pub fn apply(&self, ctx: &mut Context) -> bool {
+        if let ConfChange::AdoptTarget(generation) = *self {
+            ctx.membership.generation = generation;
+            return true;
+        }
         let Ok(state) = ctx.raft.apply_conf_change(&self.to_raft()) else { return false };
         coverage::reached("replication: membership changed");
         let replicas = |ids: Vec<u64>| quorum::sorted(ids.into_iter().map(ReplicaId));
@@ -58,6 +67,7 @@ impl ConfChange {
             voters: replicas(state.voters),
             outgoing: replicas(state.voters_outgoing),
             learners: replicas(state.learners),
+            generation: ctx.membership.generation,
         };
         if !ctx.raft.promotable() && ctx.raft.state != StateRole::Follower {
             // It inherited its own removal from an earlier leader. raft-rs would carry on and panic.
@@ -94,6 +104,7 @@ impl ConfChange {
             }
             ConfChange::LeaveJoint => {}
             ConfChange::Reset(_) => unreachable!("a reset is applied as several ordinary steps"),
+            ConfChange::AdoptTarget(_) => unreachable!("raft-rs knows nothing of targets"),
         }
         whole
     }
@@ -104,6 +115,7 @@ impl ConfChange {
 pub(crate) struct MembershipTarget {
     /// Empty until placement has said.
     voters: Vec<ReplicaId>,
+    generation: u16,
     /// New replicas are filled as learners, but the voters stay as they are.
     defers_promotion: bool,
 }
@@ -115,6 +127,10 @@ impl MembershipTarget {
 
     pub fn set_voters(&mut self, voters: &[ReplicaId]) {
         self.voters = quorum::sorted(voters.iter().copied());
+    }
+
+    pub fn set_generation(&mut self, generation: u16) {
+        self.generation = generation;
     }
 
     pub fn defer_promotion(&mut self, defers: bool) {
@@ -132,16 +148,25 @@ impl MembershipTarget {
         }
 
         // Finish a joint change. A leader that is leaving lets its transferee take this step.
-        let Membership { voters, outgoing, learners } = &ctx.membership;
+        let Membership { voters, outgoing, learners, generation } = &ctx.membership;
         if !outgoing.is_empty() || leadership.left_joint.is_some() {
             return voters.contains(&ctx.replica).then_some(ConfChange::LeaveJoint);
         }
 
-        // Make the learners exactly the replicas that are to be promoted.
-        let target = &self.voters;
-        if target.is_empty() {
+        // Work only towards the target that the group has adopted last.
+        if self.voters.is_empty() || self.generation < *generation {
             return None;
         }
+        if self.generation > *generation {
+            return Some(ConfChange::AdoptTarget(self.generation));
+        }
+
+        // A replica cannot start while its node holds a voter, so that voter has to go first.
+        let must_wait =
+            |new: &ReplicaId| voters.iter().any(|old| old != new && old.node() == new.node());
+        let target = &self.voters.iter().copied().filter(|id| !must_wait(id)).collect::<Vec<_>>();
+
+        // Make the learners exactly the replicas that are to be promoted.
         if let Some(&unwanted) = learners.iter().find(|id| !target.contains(id)) {
             return Some(ConfChange::RemoveLearner(unwanted));
         }
@@ -158,7 +183,7 @@ impl MembershipTarget {
             |id| id == ctx.replica || leadership.peer(id).is_some_and(|peer| peer.caught_up);
         let is_safe =
             promote.iter().all(|&id| is_ready(id)) && quorum::is_majority(target, is_ready);
-        (target != voters && is_safe && !self.defers_promotion)
+        (target != voters && !target.is_empty() && is_safe && !self.defers_promotion)
             .then(|| ConfChange::EnterJoint { promote, demote: missing(voters, target) })
     }
 }

@@ -28,7 +28,7 @@ pub(crate) fn others(membership: &Membership, own: ReplicaId) -> impl Iterator<I
 }
 
 pub(crate) fn is_well_formed(membership: &Membership) -> bool {
-    let Membership { voters, outgoing, learners } = membership;
+    let Membership { voters, outgoing, learners, .. } = membership;
     let is_list = |ids: &&Vec<ReplicaId>| {
         ids.len() <= MAX_MEMBERS && ids.is_sorted_by(|a, b| a < b) && !ids.contains(&ReplicaId(0))
     };
@@ -63,8 +63,11 @@ mod tests {
     #[test]
     fn those_who_are_leaving_are_still_voters() {
         let ids = |ids: [u64; 3]| ids.map(ReplicaId).to_vec();
-        let joint =
-            Membership { voters: ids([2, 3, 4]), outgoing: ids([1, 2, 3]), learners: vec![] };
+        let joint = Membership {
+            voters: ids([2, 3, 4]),
+            outgoing: ids([1, 2, 3]),
+            ..Membership::default()
+        };
         assert!(voters(&joint).eq([2, 3, 4, 1].map(ReplicaId)));
     }
 }

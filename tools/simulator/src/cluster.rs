@@ -24,6 +24,7 @@ use crate::{
     campaign::heartbeat,
     check::ClockLeaps,
     cost::TurnCost,
+    deletions::Deletions,
     disk::{Contents, Disk, DiskProfile},
     history::History,
     machine::{LocalClock, Machine, Process, Thread},
@@ -84,6 +85,7 @@ pub struct Cluster {
     pub unchecked_answers: Option<Vec<(Ticket, Answer, Time)>>,
     worst_wall_error: Duration,
     leaps: ClockLeaps,
+    deletions: Deletions,
     rng: SeededRng,
     packets: BTreeMap<(Time, u64), Packet>,
     serial: u64,
@@ -124,6 +126,7 @@ impl Cluster {
             unchecked_answers: None,
             worst_wall_error: Duration::ZERO,
             leaps: ClockLeaps::default(),
+            deletions: Deletions::default(),
             packets: BTreeMap::new(),
             serial: 0,
             homes: BTreeMap::new(),
@@ -502,7 +505,26 @@ impl Cluster {
         Ok(())
     }
 
+    fn check_deletions(&mut self, effect: &Effect) -> Verdict {
+        let Effect::Disk(DiskRequest::Replica { group, replica, work }) = effect else {
+            return Ok(());
+        };
+        match (work, &self.map) {
+            (DiskOp::Drop, Some(map)) => {
+                let leading = self.leaders().remove(group).map(|(_, leading)| leading);
+                self.deletions.check_deletion(
+                    *group,
+                    *replica,
+                    &map.groups[group],
+                    leading.as_ref(),
+                )
+            }
+            _ => self.deletions.check_work(*group, work),
+        }
+    }
+
     fn carry_out(&mut self, index: usize, effect: Effect) -> Verdict {
+        self.check_deletions(&effect)?;
         let machine = &mut self.machines[index];
         let process = machine.process.as_mut().expect("effects come from running nodes");
         match effect {

@@ -23,6 +23,7 @@ mod campaign;
 mod check;
 mod cluster;
 mod cost;
+mod deletions;
 mod disaster;
 mod disk;
 mod fault_kinds;

@@ -140,6 +140,8 @@ pub struct Network {
     pub storm: Option<Storm>,
     /// Pairs of machines, from and to, between which nothing passes.
     pub cuts: BTreeSet<(usize, usize)>,
+    /// Machines, each with a kind of message that never reaches it.
+    pub blocked: Vec<(usize, Kind)>,
     /// Of every link, in each direction.
     pub capacity: Capacity,
     /// The core must never produce a message of more bytes than this, and a run fails if it does.
@@ -166,6 +168,7 @@ impl Network {
             rng,
             storm: None,
             cuts: BTreeSet::new(),
+            blocked: Vec::new(),
             capacity: Capacity::FAST,
             max_message: Capacity::FAST.limits.full_backlog,
             bytes_carried: 0,
@@ -191,7 +194,9 @@ impl Network {
         now: Time,
     ) -> [Option<Time>; 2] {
         self.link_messages += u64::from(matches!(envelope.message, Message::Link(_)));
-        if self.cuts.contains(&(from, to)) {
+        if self.cuts.contains(&(from, to))
+            || self.blocked.contains(&(to, Kind::of(&envelope.message)))
+        {
             return [None; 2];
         }
         let congestion = self.storm.as_ref().and_then(|storm| storm.congestion);

@@ -5,6 +5,7 @@ mod clocks;
 mod full_disks;
 mod links;
 mod memory;
+mod moves;
 mod slow_nodes;
 mod stalls;
 

@@ -18,7 +18,7 @@ use super::{
     liveness::GroupState,
     map_store::MapStore,
 };
-use crate::{Tuning, failure_domain::FailureDomain};
+use crate::{Tuning, failure_domain::FailureDomain, layout::REPLICAS};
 
 /// The space that a new replica must find, as a percentage of its size.
 const SPACE_FOR_REPAIR: u8 = 125;
@@ -65,7 +65,7 @@ pub(super) fn is_role_known(
 }
 
 /// Whether the group's leader has noticed that a damaged replica has stopped, and has heard from a
-/// sound majority since. Only then may a new replica on the same node delete the damaged one's data.
+/// sound majority since. Only then is the damaged one given up for a new replica on the same node.
 fn is_held_without(cluster_load: &ClusterLoad, group: GroupId, lost: ReplicaId) -> bool {
     let Some(state) = cluster_load.state(group) else { return false };
     let LeaderStatus { membership, caught_up, .. } = &state.leading;
@@ -100,9 +100,11 @@ pub(super) fn candidates<'a>(
     replaced: Option<ReplicaId>,
 ) -> impl Iterator<Item = &'a NodeLoad> {
     // A lost replica makes room only as it leaves the target, or its node would be there twice.
+    // The group is a voter short meanwhile, so it gives up one at a time.
     let yields = move |held| {
         cluster_load.is_lost(group, held)
             && is_held_without(cluster_load, group, held)
+            && replacement_in_place(assignment).is_none()
             && (Some(held) == replaced || !assignment.target.contains(&held))
     };
     cluster_load.node_loads.iter().filter(move |node_load| {
@@ -111,6 +113,14 @@ pub(super) fn candidates<'a>(
             && assignment.generation < u16::MAX
             && assignment.replica_on(node_load.node).is_none_or(yields)
     })
+}
+
+/// A leaving replica, and the new one that waits to take its place on the same node.
+pub(super) fn replacement_in_place(assignment: &Assignment) -> Option<(ReplicaId, ReplicaId)> {
+    assignment
+        .target
+        .iter()
+        .find_map(|&new| Some((assignment.replica_on(new.node()).filter(|&old| old != new)?, new)))
 }
 
 /// The failure domains of the group's replicas, leaving out `replica`.
@@ -138,6 +148,9 @@ pub(super) fn start_move(
     cluster_load.events.push(event);
     cluster_load.count_copy(leader, to);
     cluster_load.edit(map_store, group, |assignment| {
+        if assignment.replica_on(to).is_some() {
+            assignment.replicas_before_loss = assignment.replicas_needed().min(REPLICAS) as u8;
+        }
         from.into_iter().for_each(|replica| remove_from_target(assignment, replica));
         assignment.generation += 1;
         assignment.target.push(ReplicaId::new(to, assignment.generation));
@@ -146,8 +159,27 @@ pub(super) fn start_move(
     });
 }
 
-/// Marks a replica as leaving. It keeps its data until its group has committed the new target.
-pub(super) fn remove_from_target(assignment: &mut Assignment, replica: ReplicaId) {
+/// Takes a replica out of the target, and perhaps puts a leaving one back in its place.
+pub(super) fn withdraw(
+    cluster_load: &mut ClusterLoad,
+    map_store: &mut MapStore,
+    group: GroupId,
+    withdrawn: ReplicaId,
+    restored: Option<ReplicaId>,
+) {
+    let Some(generation) = map_store.draft().groups[&group].generation.checked_add(1) else {
+        return;
+    };
+    cluster_load.edit(map_store, group, |assignment| {
+        assignment.generation = generation;
+        remove_from_target(assignment, withdrawn);
+        assignment.leaving.retain(|&other| Some(other) != restored);
+        assignment.target.extend(restored);
+    });
+}
+
+/// Marks a replica as leaving. It keeps its data until its group has let it go.
+fn remove_from_target(assignment: &mut Assignment, replica: ReplicaId) {
     assignment.target.retain(|&other| other != replica);
     assignment.leaving.push(replica);
 }

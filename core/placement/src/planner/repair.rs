@@ -18,7 +18,8 @@ use super::{
     liveness::GroupState,
     map_store::MapStore,
     moves::{
-        best_target, candidates, is_role_known, nodes_with_space, remove_from_target, start_move,
+        best_target, candidates, is_role_known, nodes_with_space, replacement_in_place, start_move,
+        withdraw,
     },
 };
 use crate::{Tuning, layout};
@@ -83,30 +84,41 @@ pub(super) fn repair(
             }
             (None, Some(replaced)) if assignment.target.len() > layout::REPLICAS.max(active) => {
                 coverage::reached("placement: the map's group shrinks");
-                cluster_load
-                    .edit(map_store, group, |assignment| remove_from_target(assignment, replaced));
+                withdraw(cluster_load, map_store, group, replaced, None);
             }
             (None, Some(replaced)) => {
                 if let Some(restorable_voter) =
                     restorable_voter(cluster_load, group, assignment, replaced)
                 {
                     coverage::reached("placement: a move is called off");
-                    cluster_load.edit(map_store, group, |assignment| {
-                        remove_from_target(assignment, replaced);
-                        assignment.leaving.retain(|&other| other != restorable_voter);
-                        assignment.target.push(restorable_voter);
-                    });
+                    withdraw(cluster_load, map_store, group, replaced, Some(restorable_voter));
                 } else if is_pure_addition(cluster_load, group, assignment, replaced) {
                     coverage::reached("placement: an addition is called off");
-                    cluster_load.edit(map_store, group, |assignment| {
-                        remove_from_target(assignment, replaced)
-                    });
+                    withdraw(cluster_load, map_store, group, replaced, None);
                 }
             }
             _ => {}
         }
     }
     short_of_room
+}
+
+/// Calls off the replacement of a damaged voter that works again after a restart. Its group may
+/// have come to need it, and could then never give it up.
+pub(super) fn keep_mended_voters(cluster_load: &mut ClusterLoad, map_store: &mut MapStore) {
+    let moving = map_store.draft().groups.iter().filter(|(_, it)| !it.leaving.is_empty());
+    let mended = moving.filter_map(|(&group, assignment)| {
+        let (old, new) = replacement_in_place(assignment)?;
+        let leading = &cluster_load.state(group)?.leading;
+        let is_mended = leading.membership.voters.contains(&old)
+            && leading.caught_up.contains(&old)
+            && !cluster_load.is_unfit(group, old);
+        is_mended.then_some((group, old, new))
+    });
+    for (group, old, new) in mended.collect::<Vec<_>>() {
+        coverage::reached("placement: a damaged voter works again");
+        withdraw(cluster_load, map_store, group, new, Some(old));
+    }
 }
 
 /// A group of two voters stops if either fails, so a second replica at first stays a learner. It is
@@ -181,8 +193,9 @@ pub(super) fn relieve_full_disks(
     }
 }
 
-/// A leaving voter that could stay after all, because the new replica meant to replace it is failing
-/// and there is nowhere else to go. At worst a late report then drops that new replica early.
+/// The leaving voter that should stay after all, because the new replica meant to replace it is
+/// failing and there is nowhere else to go. Even one that is gone will do, if there is no better. The
+/// group counts it as a voter anyway, and is then rid of a learner that would hold up its repair.
 fn restorable_voter(
     cluster_load: &ClusterLoad,
     group: GroupId,
@@ -191,13 +204,11 @@ fn restorable_voter(
 ) -> Option<ReplicaId> {
     let membership = &cluster_load.state(group)?.leading.membership;
     let never_voted = !membership.voters.contains(&replaced) && membership.outgoing.is_empty();
-    assignment.leaving.iter().copied().find(|&replica| {
-        never_voted
-            && membership.voters.contains(&replica)
-            && cluster_load.node_load(replica.node()).is_available
-            && assignment.replica_on(replica.node()) == Some(replica)
-            && !cluster_load.is_lost(group, replica)
-    })
+    let is_vacant = |node| assignment.target.iter().all(|&it| it == replaced || it.node() != node);
+    let voters = assignment.leaving.iter().copied().filter(|replica| {
+        never_voted && membership.voters.contains(replica) && is_vacant(replica.node())
+    });
+    voters.min_by_key(|&replica| cluster_load.is_unfit(group, replica))
 }
 
 /// Whether the failing replica has never voted and replaces no voter, as when a cluster of one grows.

@@ -13,7 +13,7 @@ use tallyport_model::{
     replication::TERMS_PER_GENERATION,
 };
 
-use super::poll::{GroupState, highest_generation, is_quorum};
+use super::poll::{GroupState, is_quorum};
 use crate::layout::REPLICAS;
 
 /// A lost planner may have given out generations that no survivor heard of, so this many are skipped.
@@ -44,7 +44,7 @@ pub(super) fn choose(
     let mut planned = BTreeMap::new();
     for (&group, assignment) in &map.groups {
         let survivors = survivors_of(group);
-        let seen = survivors.iter().map(|survivor| highest_generation(&survivor.membership));
+        let seen = survivors.iter().map(|survivor| survivor.membership.generation);
         let highest = seen.fold(assignment.generation.max(groups[&group].generation), u16::max);
         let generation = highest.saturating_add(if refounds_map { GENERATION_MARGIN } else { 1 });
         let rebuild = has_lost_majority(group).then(|| {
@@ -142,7 +142,7 @@ pub(crate) fn amend(map: &ShardMap, plan: &RecoveryPlan) -> Option<Delta> {
             // The other survivors keep their data until the source leads.
             let survives = |it: &ReplicaId| it != source && !plan.lost.contains(&it.node());
             new.leaving = old.replicas().filter(|it| !is_new && survives(it)).collect();
-            new.replicas_before_recovery = old.replicas_needed().min(REPLICAS) as u8;
+            new.replicas_before_loss = old.replicas_needed().min(REPLICAS) as u8;
             (new.target, new.defers_promotion) = (vec![*source], false);
             new.initial_voters = if is_new { vec![*source] } else { Vec::new() };
             new.rebuild = Some(rebuild.clone());

@@ -154,7 +154,7 @@ impl Poll {
             else {
                 continue;
             };
-            state.generation = state.generation.max(highest_generation(&leading.membership));
+            state.generation = state.generation.max(leading.membership.generation);
             let has_majority = is_quorum(&leading.membership, &running[&replica.group]);
             if has_majority && state.leader.is_none_or(|(_, term)| term < leading.term) {
                 state.leader = Some((replica.replica, leading.term));
@@ -175,8 +175,4 @@ pub(super) fn is_quorum(membership: &Membership, replicas: &[ReplicaId]) -> bool
     };
     is_majority(&membership.voters)
         && (membership.outgoing.is_empty() || is_majority(&membership.outgoing))
-}
-
-pub(super) fn highest_generation(Membership { voters, outgoing, learners }: &Membership) -> u16 {
-    voters.iter().chain(outgoing).chain(learners).map(|it| it.generation()).max().unwrap_or(0)
 }

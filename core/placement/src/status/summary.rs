@@ -77,7 +77,7 @@ impl<'a> StatusSummary<'a> {
     /// Whether the group can do without its unsound replicas, now and after any change under way.
     pub fn has_sound_majority(&self, group: GroupId) -> bool {
         self.leader(group).is_some_and(|(_, leading)| {
-            let Membership { voters, outgoing, learners } = &leading.membership;
+            let Membership { voters, outgoing, learners, .. } = &leading.membership;
             // A learner may have become a voter since its leader reported, on the strength of
             // something that it said before it failed. So an unsound one counts as a voter.
             let is_sound = |it: &&ReplicaId| {
@@ -102,7 +102,7 @@ mod tests {
         let membership = Membership {
             voters: replicas.into(),
             outgoing: replicas[..2].into(),
-            learners: vec![],
+            ..Membership::default()
         };
         let leading =
             LeaderStatus { membership, caught_up: replicas.into(), ..LeaderStatus::default() };
@@ -115,8 +115,11 @@ mod tests {
     fn a_stopped_learner_counts_as_a_voter_that_is_missing() {
         let [voter, learner] = [1, 2].map(|node| ReplicaId::new(NodeId(node), 0));
         let has_sound_majority = |learners: &[ReplicaId]| {
-            let membership =
-                Membership { voters: vec![voter], outgoing: vec![], learners: learners.into() };
+            let membership = Membership {
+                voters: vec![voter],
+                learners: learners.into(),
+                ..Membership::default()
+            };
             let leading =
                 LeaderStatus { membership, caught_up: vec![voter], ..LeaderStatus::default() };
             let mut summary = StatusSummary::default();

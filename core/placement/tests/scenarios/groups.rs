@@ -23,6 +23,7 @@ pub struct Group {
     pub open_intents: u64,
     /// How long a copy takes, if not `COPY`.
     pub copy_time: Option<Duration>,
+    generation: u16,
     requests: u64,
     last_led: Instant,
 }
@@ -30,7 +31,8 @@ pub struct Group {
 impl Group {
     fn membership(&self) -> Membership {
         let learners = self.learners.keys().copied().collect();
-        Membership { voters: self.voters.clone(), outgoing: Vec::new(), learners }
+        let (voters, generation) = (self.voters.clone(), self.generation);
+        Membership { voters, outgoing: Vec::new(), learners, generation }
     }
 
     pub fn elect(&mut self, runs: impl Fn(ReplicaId) -> bool, now: Instant) {
@@ -60,7 +62,10 @@ impl Group {
         if assignment.is_behind(&self.membership()) {
             return;
         }
-        let (target, copied) = (&assignment.target, now + self.copy_time.unwrap_or(COPY));
+        self.generation = assignment.generation;
+        let mut target = assignment.target.clone();
+        target.retain(|new| self.voters.iter().all(|old| old == new || old.node() != new.node()));
+        let (target, copied) = (&target, now + self.copy_time.unwrap_or(COPY));
         self.learners.retain(|learner, _| target.contains(learner));
         for &newcomer in target.iter().filter(|replica| !self.voters.contains(replica)) {
             let done = self.learners.entry(newcomer).or_insert(copied);
@@ -68,7 +73,9 @@ impl Group {
                 *done = copied;
             }
         }
-        if !assignment.defers_promotion && self.learners.values().all(|&done| done <= now) {
+        let has_majority = target.iter().filter(|&&it| runs(it)).count() > target.len() / 2;
+        let is_filled = self.learners.values().all(|&done| done <= now);
+        if !assignment.defers_promotion && is_filled && has_majority {
             self.learners.clear();
             self.voters.clone_from(target);
         }

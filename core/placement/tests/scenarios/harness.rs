@@ -86,7 +86,6 @@ pub struct Harness {
     /// Messages and bytes that each node has sent.
     pub sent: Vec<(usize, usize)>,
     pub events: Vec<Event>,
-    damaged: BTreeSet<(GroupId, ReplicaId)>,
     dropped: BTreeSet<(GroupId, ReplicaId)>,
     by_id: HashMap<NodeId, usize>,
     by_address: HashMap<String, usize>,
@@ -112,7 +111,6 @@ impl Harness {
             cluster: None,
             sent: Vec::new(),
             events: Vec::new(),
-            damaged: BTreeSet::new(),
             dropped: BTreeSet::new(),
             by_id: HashMap::default(),
             by_address: HashMap::default(),
@@ -215,7 +213,6 @@ impl Harness {
     }
 
     pub fn damage(&mut self, index: usize, group: GroupId, replica: ReplicaId) {
-        self.damaged.insert((group, replica));
         self.nodes[index].stopped.push((group, replica));
         self.with_agent(index, |agent, _| agent.lose(group, replica));
     }
@@ -295,10 +292,7 @@ impl Harness {
                 let votes = self.groups[&replica_assignment.group]
                     .voters
                     .contains(&replica_assignment.replica);
-                assert!(
-                    !votes || self.damaged.contains(&replica),
-                    "{replica_assignment:?} dropped too soon"
-                );
+                assert!(!votes, "{replica_assignment:?} dropped too soon");
                 self.dropped.insert(replica);
             }
         }

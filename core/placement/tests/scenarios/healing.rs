@@ -2,7 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use tallyport_model::{GroupId, placement::AdminRequest};
+use tallyport_model::{
+    GroupId, ReplicaId,
+    disk::DiskCondition,
+    placement::{AdminRequest, Message},
+};
 use tallyport_placement::Stop;
 
 use crate::harness::{Harness, seconds, spread};
@@ -243,4 +247,116 @@ fn crashes_and_lost_messages_in_the_middle_of_moves_cost_only_time() {
         assert!(status.nodes.iter().all(|node| node.up && node.replicas > 0), "seed {seed}");
         assert!(harness.nodes.iter().all(|node| node.stops.is_empty()), "seed {seed}");
     }
+}
+
+/// Adds a node whose copies take a minute, and waits until shard 0 has a learner on it.
+fn add_a_slow_learner(harness: &mut Harness) -> ReplicaId {
+    harness.groups.get_mut(&GroupId(0)).unwrap().copy_time = Some(seconds(60));
+    harness.add();
+    let (newcomer, end) = (harness.nodes.last().unwrap().disk.id, harness.now + seconds(60));
+    loop {
+        let mut learners = harness.groups[&GroupId(0)].learners.keys();
+        if let Some(&learner) = learners.find(|learner| learner.node() == newcomer) {
+            return learner;
+        }
+        assert!(harness.now < end, "shard 0 is not moved");
+        harness.step();
+    }
+}
+
+#[test]
+fn a_leader_with_an_old_map_does_not_carry_out_a_move_that_was_called_off() {
+    let (mut harness, group) = (Harness::formed(3), GroupId(0));
+    harness.kill(2);
+    let newcomer = add_a_slow_learner(&mut harness);
+    let old = harness.map().groups[&group].clone();
+    harness.start(2);
+    harness.kill(3);
+    harness.run(seconds(30));
+    assert!(!harness.map().groups[&group].replicas().any(|replica| replica == newcomer));
+
+    // The newcomer's node will delete it when it gets that map, so it must never vote.
+    let raft = harness.groups.get_mut(&group).unwrap();
+    for later in [0, 60, 120] {
+        raft.follow(&old, |_| true, harness.now + seconds(later));
+    }
+    assert!(!raft.voters.contains(&newcomer));
+}
+
+#[test]
+fn a_node_whose_learner_was_abandoned_can_be_given_another() {
+    let mut harness = Harness::formed(3);
+    harness.kill(2);
+    add_a_slow_learner(&mut harness);
+    harness.kill(3);
+    add_a_slow_learner(&mut harness);
+    harness.kill(4);
+    harness.groups.get_mut(&GroupId(0)).unwrap().copy_time = None;
+    harness.start(3);
+    harness.await_status(seconds(60), |status| status.healthy);
+}
+
+#[test]
+fn a_node_that_is_damaged_while_it_is_being_filled_again_starts_once_more() {
+    for is_unusable in [true, false] {
+        let mut harness = Harness::formed(3);
+        harness.groups.get_mut(&GroupId(0)).unwrap().copy_time = Some(seconds(60));
+        harness.wipe(2);
+        harness.run(seconds(8));
+        assert!(!harness.groups[&GroupId(0)].learners.is_empty());
+        let mut disk = harness.nodes[2].disk.clone();
+        disk.condition = DiskCondition::Damaged;
+        if is_unusable {
+            let node = Some(disk.id);
+            disk = harness.empty_disk();
+            disk.condition = DiskCondition::Unusable { node, cluster: None };
+        }
+        harness.restart_with(2, disk);
+        harness.run(seconds(30));
+        assert_eq!(harness.nodes[2].stops, [Stop::Replaceable(harness.cluster.unwrap())]);
+
+        harness.groups.get_mut(&GroupId(0)).unwrap().copy_time = None;
+        harness.wipe(2);
+        harness.await_stable(seconds(60));
+    }
+}
+
+#[test]
+fn a_damaged_voter_that_works_again_is_kept_if_its_group_has_come_to_need_it() {
+    let (mut harness, group) = (Harness::formed(3), GroupId(4));
+    let before = harness.map().groups[&group].clone();
+    let leader = harness.leader_of(group).unwrap();
+    let [first, second] = [1, 2].map(|step| (leader + step) % 3);
+    let [mended, lost] =
+        [first, second].map(|node| before.replica_on(harness.nodes[node].disk.id).unwrap());
+    harness.damage(first, group, mended);
+    while harness.map().groups[&group].leaving.is_empty() {
+        harness.step();
+    }
+    harness.damage(second, group, lost);
+    harness.restart_with(first, harness.nodes[first].disk.clone());
+    harness.await_stable(seconds(30));
+    assert!(harness.groups[&group].voters.contains(&mended));
+}
+
+#[test]
+fn a_late_report_does_not_drop_a_newcomer_that_its_group_may_yet_promote() {
+    let (mut harness, group) = (Harness::formed(3), GroupId(0));
+    let leader = harness.leader_of(group).unwrap();
+    let planner = harness.leader_of(GroupId::MAP).unwrap();
+    let away = (0..3).find(|node| ![leader, planner].contains(node)).unwrap();
+    let Message::NodeReport(mut late) = harness.intercept_report(leader) else { unreachable!() };
+    harness.kill(away);
+    let newcomer = add_a_slow_learner(&mut harness);
+    harness.kill(3);
+    while harness.map().groups[&group].target.contains(&newcomer) {
+        harness.step();
+    }
+    // The report shows the very voters that are wanted again. It is from another process, so the
+    // planner cannot tell that it has been overtaken.
+    (late.incarnation, late.boot_sync_seq) = (!late.incarnation, u64::MAX);
+    harness.with_agent(planner, |agent, now| {
+        agent.receive(late.profile.id, Message::NodeReport(late), now);
+        assert!(agent.take_batch().is_none());
+    });
 }

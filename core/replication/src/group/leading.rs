@@ -261,6 +261,12 @@ impl Group {
         self.transfer.prefer(preferred);
     }
 
+    /// Says which generation the target is of. A leader adopts a later one than its group has, and
+    /// ignores an earlier one.
+    pub fn set_target_generation(&mut self, generation: u16) {
+        self.target.set_generation(generation);
+    }
+
     /// While this is set, the target's new replicas are filled as learners, and the voters stay.
     pub fn defer_promotion(&mut self, defers: bool) {
         self.target.defer_promotion(defers);

@@ -138,7 +138,8 @@ fn nonsense(rng: &mut fastrand::Rng, term: u64, index: u64) -> Body {
     let (at, other) = (position(), position());
     let (yes, also) = (rng.bool(), rng.bool());
     let mut replicas = || (0..NODES).filter(|_| rng.bool()).map(replica).collect();
-    let membership = Membership { voters: replicas(), outgoing: replicas(), learners: Vec::new() };
+    let membership =
+        Membership { voters: replicas(), outgoing: replicas(), ..Membership::default() };
     match rng.u8(..15) {
         0 | 1 => {
             let position = Position { term: other.term, index: at.index.wrapping_add(1) };

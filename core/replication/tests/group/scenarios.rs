@@ -1,7 +1,7 @@
 //! One story each. Node 0 leads when a story begins, and nodes 3 and 4 are blank.
 
 use tallyport_model::{
-    coverage,
+    ReplicaId, coverage,
     disk::LogPressure,
     disk::Position,
     replication::{Body, Health, Message, RecoveryState},
@@ -740,4 +740,35 @@ fn a_leader_can_leave_under_a_steady_load_though_no_follower_keeps_entries_in_me
         harness.run(20);
     }
     assert_ne!(harness.leader(), Some(0));
+}
+
+#[test]
+fn no_leader_goes_back_to_an_earlier_target_than_its_group_has_adopted() {
+    let mut harness = Harness::new();
+    // Only the leader hears that a move to node 3 was called off.
+    harness.group(0).set_target_generation(2);
+    harness.within(1000, |harness| harness.report(0).membership.generation == 2);
+    harness.kill(0);
+    harness.set_target(&[1, 2, 3], None);
+    for node in [1, 2] {
+        harness.restart(node);
+        harness.group(node).set_target_generation(1);
+    }
+    harness.run(5000);
+    let leader = harness.leader().unwrap();
+    assert!(!harness.report(leader).membership.contains(replica(3)));
+
+    harness.group(leader).set_target_generation(3);
+    harness.within(3000, |harness| harness.is_settled());
+}
+
+#[test]
+fn a_voter_is_removed_before_its_replacement_on_the_same_node_is_waited_for() {
+    let mut harness = Harness::new();
+    harness.kill(2);
+    let new = ReplicaId::new(replica(2).node(), 2);
+    harness.group(0).set_target(&[replica(0), replica(1), new], None);
+    harness.within(3000, |harness| harness.report(0).membership.learners == [new]);
+    assert_eq!(harness.report(0).membership.voters, [replica(0), replica(1)]);
+    harness.write(1);
 }

@@ -70,18 +70,18 @@ impl Role {
 pub struct Assignment {
     /// The voters that the group's leader should bring about, the preferred leader first.
     pub target: Vec<ReplicaId>,
-    /// No longer wanted, but kept until the group has committed `target`.
+    /// No longer wanted, but kept until the group has [let them go](Assignment::is_released).
     pub leaving: Vec<ReplicaId>,
     /// The voters that start the group from nothing, and no other may. They are of generation
     /// zero, unless a recovery has founded the group again.
     pub initial_voters: Vec<ReplicaId>,
-    /// The highest generation given out.
+    /// Rises whenever a replica enters or leaves `target`. A new replica is named after it.
     pub generation: u16,
     /// Set by a recovery, and cleared once the rebuilt group has settled.
     pub rebuild: Option<Rebuild>,
-    /// How many replicas the group had before a recovery cut its target down to one. It is zero if
-    /// no recovery has.
-    pub replicas_before_recovery: u8,
+    /// How many replicas the group had before a recovery cut its target down to one, or before it
+    /// gave up a damaged voter. It is zero if neither has happened.
+    pub replicas_before_loss: u8,
     /// The target's new replica is to stay a learner for now, even once it has caught up.
     pub defers_promotion: bool,
 }
@@ -89,7 +89,7 @@ pub struct Assignment {
 impl Assignment {
     /// With fewer sound replicas than this, the group is under-replicated.
     pub fn replicas_needed(&self) -> usize {
-        self.target.len().max(self.replicas_before_recovery.into())
+        self.target.len().max(self.replicas_before_loss.into())
     }
 
     /// Every replica that should exist, the likeliest leader first.
@@ -97,19 +97,22 @@ impl Assignment {
         self.target.iter().chain(&self.leaving).copied()
     }
 
-    /// The replica that `node` should run. A lost one yields to its replacement on the same node.
+    /// The replica that `node` should run. A replacement on the same node waits until the old one
+    /// has gone, since it would delete the old one's data.
     pub fn replica_on(&self, node: NodeId) -> Option<ReplicaId> {
-        self.replicas().filter(|replica| replica.node() == node).max()
+        self.replicas().filter(|replica| replica.node() == node).min()
     }
 
     /// Whether the group has moved on since this was written, so that a leader must not act on it.
     pub fn is_behind(&self, membership: &Membership) -> bool {
-        let Membership { voters, outgoing, learners } = membership;
-        voters
-            .iter()
-            .chain(outgoing)
-            .chain(learners)
-            .any(|replica| replica.generation() > self.generation)
+        membership.generation > self.generation
+    }
+
+    /// Whether the committed `membership` proves that a leaving replica will never vote again. Its
+    /// absence is not enough, for a leader with an older map could add it until the group has
+    /// adopted this target.
+    pub fn is_released(&self, replica: ReplicaId, membership: &Membership) -> bool {
+        membership.generation == self.generation && !membership.contains(replica)
     }
 
     /// Whether `membership` is exactly the target.

@@ -1,0 +1,70 @@
+//! Moves that meet nodes whose maps are old.
+
+use tallyport_model::GroupId;
+
+use super::cluster_with;
+use crate::{
+    fault_kinds::Fault,
+    network::Kind,
+    rng::{millis, seconds},
+    run::Run,
+};
+
+const NEWCOMER: usize = 3;
+
+/// The shards that the machine's own map gives to the newcomer.
+fn moving(run: &Run, machine: usize) -> Vec<GroupId> {
+    let machines = &run.cluster.machines;
+    let map = machines[machine].process.as_ref().and_then(|process| process.map.as_ref());
+    let replicas = map.into_iter().flat_map(|map| map.replicas_on(machines[NEWCOMER].node));
+    replicas.map(|(group, _)| group).filter(|&group| group != GroupId::MAP).collect()
+}
+
+/// Every deletion is checked as it happens, so this only has to provoke one.
+#[test]
+fn a_move_that_is_called_off_and_then_meets_a_leader_with_an_old_map_deletes_no_voter() {
+    let mut run = cluster_with(3, |setup| setup.tuning.placement.dead_timeout = seconds(3));
+    let planner = run.cluster.leaders()[&GroupId::MAP].0;
+    let [stale, replaced] = [1, 2].map(|step| (planner + step) % 3);
+
+    // The newcomer is given replicas, and dies before it can fill any.
+    run.cluster.crash(replaced);
+    run.cluster.network.blocked = vec![(NEWCOMER, Kind::Replication)];
+    run.inject(Fault::Join, planner);
+    run.pass(seconds(8)).unwrap();
+    let moved = moving(&run, stale);
+    assert!(!moved.is_empty());
+    run.cluster.crash(NEWCOMER);
+
+    // One node never hears that the moves are called off, and is deposed so that they can end.
+    run.cluster.network.blocked = vec![(stale, Kind::Placement), (NEWCOMER, Kind::Placement)];
+    run.cluster.start(replaced);
+    run.pass(seconds(2)).unwrap();
+    run.cluster.crash(stale);
+    run.pass(seconds(20)).unwrap();
+    assert_eq!(moving(&run, planner), []);
+
+    // It then becomes their leader, and the newcomer returns.
+    run.cluster.start(stale);
+    run.pass(seconds(2)).unwrap();
+    run.cluster.crash(planner);
+    let leads = |run: &Run| {
+        let leaders = run.cluster.leaders();
+        moved.iter().any(|group| leaders.get(group).is_some_and(|(at, _)| *at == stale))
+    };
+    for _ in 0..10 {
+        if !leads(&run) {
+            run.cluster.crash(replaced);
+            run.cluster.start(replaced);
+            run.pass(millis(2500)).unwrap();
+        }
+    }
+    assert!(leads(&run));
+    run.cluster.start(NEWCOMER);
+    run.pass(seconds(5)).unwrap();
+
+    run.cluster.network.blocked.clear();
+    run.cluster.start(planner);
+    run.recover().unwrap();
+    run.commit_on_every_shard().unwrap();
+}
