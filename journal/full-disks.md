@@ -14,7 +14,7 @@ left 3 of 6 shards refusing writes, because the planner evened out replica count
 - **The planner knows room and sizes** ([`moves.rs`](../core/placement/src/planner/moves.rs)). RocksDB cannot say whose rows its blob files hold, so a shard's size is an estimate:
   an even share of the engine, or its share of what was written if that is more. A copy that fills its disk all the same is called off, and the shard counts as twice what was copied.
 - **A full follower goes on following while half its reserve is left** ([`disk_space.rs`](../core/replication/src/disk_space.rs)). It used to stop at once. Disks never fill at quite the same moment,
-  so the first to fill would not have seen the deletes. One that falls behind anyway trades its rows for a snapshot when the leader's are smaller.
+  so the first to fill would not have seen the deletes. One that falls behind anyway trades its rows for a snapshot when the leader's are smaller, [if it will have room for the copy](bug-full-follower-wiped.md).
 
 Refusing writes as soon as *any* replica is full would keep every follower in step, and is simpler. It was rejected without being built, because one full disk would then stop a shard that has a healthy majority.
 

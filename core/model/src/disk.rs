@@ -400,6 +400,8 @@ pub enum LogPressure {
 pub struct DiskUsage {
     /// How many more bytes of rows the disk can take without becoming full.
     pub room: u64,
+    /// How many bytes a full disk must gain before most of its reserve is unused.
+    pub shortfall: u64,
     /// The bytes that each shard's rows take.
     pub sizes: BTreeMap<GroupId, u64>,
 }

@@ -255,6 +255,7 @@ impl ReplicaSet {
         raft.set_disk_full(self.disk_full);
         raft.set_spare_reserve(self.has_spare_reserve);
         raft.set_stored_bytes(self.disk_usage.size_of(wanted.group));
+        raft.set_shortfall(self.disk_usage.shortfall);
         raft.set_slow_nodes(&self.slow_nodes);
         raft
     }
@@ -302,7 +303,9 @@ impl ReplicaSet {
 
     pub fn set_disk_usage(&mut self, usage: Arc<DiskUsage>) {
         for (&group, slot) in &mut self.running {
-            slot.touch(group, &mut self.touched).raft.set_stored_bytes(usage.size_of(group));
+            let raft = &mut slot.touch(group, &mut self.touched).raft;
+            raft.set_stored_bytes(usage.size_of(group));
+            raft.set_shortfall(usage.shortfall);
         }
         self.disk_usage = usage;
     }

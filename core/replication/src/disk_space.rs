@@ -6,6 +6,8 @@
 //!
 //! A replica that has been left behind never sees later deletes, so it could stay full for ever.
 //! Instead it replaces its rows with a snapshot, once the leader's rows are smaller than its own.
+//! The copy may use the spare part of the reserve and no more, so the replica keeps its rows unless
+//! the exchange would leave the disk with that much. With them it can still make up a majority.
 
 use tallyport_model::{ReplicaId, replication::Health};
 
@@ -17,6 +19,8 @@ use crate::{
 
 /// A snapshot must be smaller by this fraction to be worth copying to a full disk.
 const WORTHWHILE_DIVISOR: u64 = 16;
+/// Sizes are estimates, so a snapshot must also free this many times the space that is missing.
+const SHORTFALL_MARGIN: u64 = 2;
 
 /// What the owner has said of this replica's disk.
 #[derive(Default)]
@@ -24,6 +28,8 @@ pub(crate) struct DiskSpace {
     pub is_full: bool,
     /// Most of the reserve is unused.
     pub has_spare_reserve: bool,
+    /// The bytes that the disk must gain for that to be so. It is measured only now and then.
+    pub shortfall: u64,
     /// About how many bytes this replica's rows take.
     pub stored_bytes: u64,
 }
@@ -34,10 +40,20 @@ impl DiskSpace {
         !self.is_full || self.has_spare_reserve || leader == Health::Full
     }
 
-    /// Whether a snapshot of this size would leave a full disk with more space than it has.
+    /// Whether this replica has the space to fetch a snapshot's rows. A learner gets none of the
+    /// reserve, since the planner can put it elsewhere.
+    pub fn has_room_for_rows(&self, ctx: &Context) -> bool {
+        let is_voter = quorum::voters(&ctx.membership).any(|voter| voter == ctx.replica);
+        !self.is_full || self.has_spare_reserve && is_voter
+    }
+
+    /// Whether a snapshot of this size would leave a full disk with more space than it has, and with
+    /// enough to fetch all of it.
     pub fn would_gain_from(&self, snapshot_bytes: Option<u64>) -> bool {
         let worthwhile = self.stored_bytes - self.stored_bytes / WORTHWHILE_DIVISOR;
-        self.is_full && snapshot_bytes.is_some_and(|bytes| bytes < worthwhile)
+        let is_measured = self.has_spare_reserve || self.shortfall > 0;
+        let limit = worthwhile.saturating_sub(self.shortfall.saturating_mul(SHORTFALL_MARGIN));
+        self.is_full && is_measured && snapshot_bytes.is_some_and(|bytes| bytes < limit)
     }
 }
 

@@ -308,7 +308,8 @@ impl Disk {
         let Shared { config, log, engine, space, .. } = &*self.shared;
         let room = space.room().saturating_sub(config.log_budget.saturating_sub(log.size()));
         let sizes = engine.shard_sizes().into_iter().map(|(shard, size)| (shard, rounded(size)));
-        DiskUsage { room: rounded(room), sizes: sizes.collect() }
+        let shortfall = space.shortfall().next_multiple_of(1 << 16);
+        DiskUsage { room: rounded(room), shortfall, sizes: sizes.collect() }
     }
 
     /// Measures the disk for the metrics.

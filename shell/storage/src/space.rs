@@ -88,6 +88,11 @@ impl Space {
         self.usable.load(Relaxed).saturating_sub(self.ample_from())
     }
 
+    /// How much must be freed before half of the reserve is left.
+    pub fn shortfall(&self) -> u64 {
+        (self.reserve / 2).saturating_sub(self.usable.load(Relaxed))
+    }
+
     /// A full disk must gain some space before it is full no longer, or it would fill again at once.
     fn ample_from(&self) -> u64 {
         self.reserve.saturating_add(self.reserve / 4)

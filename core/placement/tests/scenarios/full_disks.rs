@@ -33,7 +33,11 @@ impl Disks {
                 let sizes = held.into_iter().map(|shard| (shard, size)).collect();
                 harness.with_agent(node, |agent, _| {
                     agent.set_disk_full(room.is_none());
-                    agent.set_disk_usage(Arc::new(DiskUsage { room: room.unwrap_or(0), sizes }));
+                    agent.set_disk_usage(Arc::new(DiskUsage {
+                        room: room.unwrap_or(0),
+                        shortfall: 0,
+                        sizes,
+                    }));
                 });
             }
             harness.step();

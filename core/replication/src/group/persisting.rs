@@ -228,6 +228,11 @@ impl Group {
         self.disk_space.has_spare_reserve = spare;
     }
 
+    /// Says how many bytes the disk must gain before most of its reserve is unused.
+    pub fn set_shortfall(&mut self, bytes: u64) {
+        self.disk_space.shortfall = bytes;
+    }
+
     /// Says about how many bytes this replica's rows take.
     pub fn set_stored_bytes(&mut self, bytes: u64) {
         self.disk_space.stored_bytes = bytes;

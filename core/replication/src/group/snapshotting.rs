@@ -154,7 +154,8 @@ impl Group {
                 Body::SnapshotOutdated { commit: self.ctx.position(self.committed()) },
             );
         }
-        if self.disk_space.is_full && !frees_space {
+        let may_go_on = !self.applier.has_rows() && self.disk_space.has_room_for_rows(&self.ctx);
+        if self.disk_space.is_full && !frees_space && !may_go_on {
             return coverage::reached("replication: no room for a snapshot");
         }
 
@@ -165,9 +166,8 @@ impl Group {
     }
 
     pub(super) fn fetch_chunk_if_due(&mut self) {
-        if let Some((source, fetch)) =
-            self.snapshot_receiver.poll(&self.ctx, self.disk_space.is_full)
-        {
+        let has_space = self.disk_space.has_room_for_rows(&self.ctx);
+        if let Some((source, fetch)) = self.snapshot_receiver.poll(&self.ctx, has_space) {
             self.send(source, fetch);
         }
     }

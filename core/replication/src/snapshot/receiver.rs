@@ -73,11 +73,11 @@ impl SnapshotReceiver {
     }
 
     /// The request for the next chunk, if there is room for it and it has not lately been asked for.
-    pub fn poll(&mut self, ctx: &Context, is_disk_full: bool) -> Option<(ReplicaId, Body)> {
+    pub fn poll(&mut self, ctx: &Context, has_space: bool) -> Option<(ReplicaId, Body)> {
         let download = self.download.as_mut()?;
         let least = ctx.min_election_timeout();
         let timeout = download.retry_timeout.min(ctx.tuning.catch_up_timeout / 2).max(least);
-        let has_room = download.chunks < download.ingested + MAX_INGESTING && !is_disk_full;
+        let has_room = download.chunks < download.ingested + MAX_INGESTING && has_space;
         let is_due = download.requested_at.is_none_or(|at| ctx.age - at >= timeout);
         if !has_room || !is_due || download.is_installing {
             return None;

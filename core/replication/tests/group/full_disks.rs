@@ -61,6 +61,7 @@ fn a_full_follower_gives_up_its_rows_only_for_a_smaller_snapshot() {
     harness.within(1000, |harness| harness.has_everything(2));
     (0..3).for_each(|node| harness.group(node).set_stored_bytes(1000));
     harness.group(2).set_disk_full(true);
+    harness.group(2).set_shortfall(100);
     harness.write(5);
     harness.run(15_000);
     assert!(!harness.nodes[2].disk.engine.rows.is_empty());
@@ -78,8 +79,52 @@ fn a_full_follower_that_a_majority_needs_keeps_its_rows() {
     harness.within(1000, |harness| harness.has_everything(2));
     harness.group(2).set_stored_bytes(1000);
     harness.group(2).set_disk_full(true);
+    harness.group(2).set_shortfall(100);
     harness.kill(1);
     harness.write(5);
     harness.run(15_000);
     assert!(harness.has_everything(2));
+}
+
+/// Leaves node 2 full and behind, with rows that are twice the size of its leader's.
+fn leave_behind(shortfall: u64) -> Harness {
+    let mut harness = Harness::new();
+    harness.write(50);
+    harness.within(1000, |harness| harness.has_everything(2));
+    harness.group(2).set_stored_bytes(1000);
+    harness.group(2).set_disk_full(true);
+    harness.group(2).set_shortfall(shortfall);
+    harness.group(0).set_stored_bytes(500);
+    harness.write(5);
+    harness
+}
+
+#[test]
+fn a_full_follower_keeps_its_rows_if_deleting_them_would_not_make_room_for_the_copy() {
+    // A shortfall of zero is one that has not been measured since the disk filled.
+    for shortfall in [0, 600] {
+        let mut harness = leave_behind(shortfall);
+        harness.run(15_000);
+        assert!(!harness.nodes[2].disk.engine.rows.is_empty());
+        harness.kill(1);
+        harness.write(5);
+    }
+}
+
+#[test]
+fn a_full_follower_that_has_given_up_its_rows_is_filled_from_its_spare_reserve() {
+    for restarts in [false, true] {
+        let mut harness = leave_behind(100);
+        harness.within(15_000, |harness| harness.nodes[2].disk.engine.rows.is_empty());
+        if restarts {
+            harness.trim(2);
+            harness.restart(2);
+            harness.group(2).set_disk_full(true);
+        }
+        harness.group(2).set_stored_bytes(0);
+        harness.group(2).set_spare_reserve(true);
+        harness.kill(1);
+        harness.within(15_000, |harness| harness.has_everything(2));
+        harness.write(5);
+    }
 }
