@@ -125,6 +125,9 @@ impl Disaster<'_> {
         let answer = self.recover_within(MAX_POLLS)?;
         ensure!(answer == Some(AdminAnswer::Recovered), Recovers, "recover says {answer:?}");
         self.run.cluster.network.storm = None;
+        if self.run.rng.chance(0.3) {
+            self.restart_a_survivor();
+        }
         self.run.commit_on_every_shard()?;
         self.crash_survivors()
     }
@@ -142,7 +145,12 @@ impl Disaster<'_> {
             let delay = self.run.rng.up_to(longest);
             self.run.pass(delay)?;
             coverage::reached("disaster: a survivor crashes after the recovery");
-            self.restart_a_survivor();
+            for _ in 0..self.run.rng.pick(&[1, 1, 3]) {
+                self.restart_a_survivor();
+                let longest = millis(self.run.rng.pick(&[1, 30, 1000]));
+                let delay = self.run.rng.up_to(longest);
+                self.run.pass(delay)?;
+            }
             let present = self.count_present(&keys)?;
             ensure!(present == keys.len(), Durable, "a crash leaves {present} keys of {stem}");
         }
