@@ -36,6 +36,8 @@ pub struct ExpiryIndex {
     /// Where the pass under way goes on.
     resume: Option<Blob>,
     next_poll: Instant,
+    /// No page is read before this, however it is hurried.
+    paused_until: Instant,
     is_loading: bool,
     /// The last batch that the engine has.
     stored: BatchId,
@@ -52,6 +54,7 @@ impl ExpiryIndex {
             unstored: VecDeque::new(),
             resume: None,
             next_poll: Instant(0),
+            paused_until: Instant(0),
             is_loading: false,
             stored: BatchId::NONE,
             pass_began_after: BatchId::NONE,
@@ -87,8 +90,10 @@ impl ExpiryIndex {
             || is_between_passes && self.earliest.is_none_or(|at| at >= clock.wall())
     }
 
-    /// A key that was reported could not be deleted, so only a new pass is complete.
-    pub fn note_missed_key(&mut self) {
+    /// A key that was reported could not be deleted, so only a new pass is complete. That pass waits
+    /// until `retry_at`, since one that began at once would only be refused again.
+    pub fn note_missed_key(&mut self, retry_at: Instant) {
+        self.paused_until = retry_at;
         (self.pass_began_after, self.last_pass_began_after) = (BatchId::NONE, BatchId::NONE);
     }
 
@@ -101,7 +106,8 @@ impl ExpiryIndex {
 
     /// When [`ExpiryIndex::poll`] is next needed.
     pub fn deadline(&self) -> Option<Instant> {
-        (self.earliest.is_some() && !self.is_loading).then_some(self.next_poll)
+        (self.earliest.is_some() && !self.is_loading)
+            .then_some(self.next_poll.max(self.paused_until))
     }
 
     /// Asks for the next page if a key may be overdue, unless the shard is busy.

@@ -502,7 +502,9 @@ impl Leader {
                 let message = ToCoordinator::Decided { attempt, result: Err(refusal) };
                 self.outbox.send_after(self.outbox.open_batch(), reply(message));
             }
-            (Task::Expire, Refusal::Busy) => self.cache.expiry_index.note_missed_key(),
+            (Task::Expire, Refusal::Busy) => {
+                self.cache.expiry_index.note_missed_key(clock.now() + self.tuning.sweep)
+            }
             (Task::Expire, _) => {}
             (Task::FinalizeOutcome(_), Refusal::Settled(receipt)) => {
                 // A receipt never changes, but a successor may have called its ID expired.

@@ -174,3 +174,22 @@ fn reads_of_a_pin_share_the_budget_of_a_turn() {
     }
     harness.kill_coordinator();
 }
+
+#[test]
+fn a_pin_does_not_hurry_an_expiry_that_a_full_queue_refuses() {
+    let mut harness = Harness::tuned(|tuning| tuning.shard.max_queue = 1);
+    // The first coordinator has the same incarnation as an expiry, and its waiter would pass for one.
+    harness.use_coordinator_ahead_by(0);
+    let soon = harness.shard('b').clock.wall() + 100;
+    assert_eq!(harness.run(&format!("SET b1 1, EXPIRE b1 {soon}")), "ok");
+    let holder = harness.prepare("ADD a 1, ADD a1 1, IF b1 GE 1");
+    let waiter = harness.send("SET b1 2");
+    harness.pass(150);
+    // The harness fails if a shard goes on working while no time passes.
+    let pin = harness.send("PIN");
+    harness.pass(100);
+    assert_eq!([harness.answer(waiter), harness.answer(pin)], [WAITING; 2]);
+    harness.decide(&holder);
+    assert_eq!([harness.wait(waiter), harness.wait(pin)], ["ok", "pinned"]);
+    harness.run("UNPIN");
+}
