@@ -500,7 +500,10 @@ impl Coordinator {
         let (tuning, age) = (&self.context.tuning, now - self.calls[index].submitted);
         // Even a shard that has long been silent gets one ping's chance to be back.
         let is_out = self.is_in_outage(shard, now) && age >= tuning.ping_timeout();
-        age < tuning.deadline && !is_out
+        // A receipt that may have been stored is seen through, since a transfer of leadership is no fault.
+        let call = &self.calls[index];
+        let is_in_doubt = matches!(&call.task, Task::FinalizeOutcome(task) if task.is_in_doubt());
+        !Deadline::after(call.submitted, tuning).ends_task(is_in_doubt, now) && !is_out
     }
 
     fn is_in_outage(&self, shard: GroupId, now: Instant) -> bool {

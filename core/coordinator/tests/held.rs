@@ -147,3 +147,38 @@ fn pages_of_the_feed_go_one_at_a_time_and_a_stalled_one_lets_the_next_start() {
     coordinator.submit(Ticket(32), order, &mut clock);
     assert_eq!(queries_sent(&mut coordinator), 2);
 }
+
+#[test]
+fn a_fence_that_has_been_sent_is_seen_through_a_change_of_leader_at_its_deadline() {
+    let mut clock = Clock::new(Instant(0), Timestamp(0));
+    let mut coordinator = Coordinator::new(1, Tuning::default());
+    coordinator.set_routes(Arc::new(TwoShards));
+    let leader = Address { node: NodeId(2), endpoint: Endpoint::Group(GroupId(1)) };
+    coordinator.submit(Ticket(0), Request::Outcome { id: "foo".into() }, &mut clock);
+    let answer = (0..3000).step_by(10).find_map(|millis| {
+        clock.advance(Instant(0) + Duration::from_millis(millis));
+        coordinator.tick(&mut clock);
+        let mut replies = Vec::new();
+        for effect in coordinator.effects() {
+            let (request_id, receipt) = match effect {
+                Effect::Answer { answer, .. } => return Some(answer),
+                Effect::Send {
+                    message: ToShard::FinalizeOutcome { request_id, receipt, .. },
+                    ..
+                } => (request_id, receipt),
+                _ => continue,
+            };
+            // The fence waits for a lock for as long as the first leader leads.
+            if receipt.is_none() || millis > 2000 {
+                replies.push(ToCoordinator::OutcomeFinalized { request_id, result: Ok(receipt) });
+            }
+        }
+        replies.push(match millis {
+            1990..2020 => ToCoordinator::NotLeading { leader: None },
+            _ => ToCoordinator::LeaderPong,
+        });
+        replies.into_iter().for_each(|it| coordinator.receive(leader, it, Pressure(0), &mut clock));
+        None
+    });
+    assert!(matches!(answer, Some(Answer::Final(_))), "{answer:?}");
+}

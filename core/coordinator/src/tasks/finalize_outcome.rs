@@ -124,7 +124,8 @@ impl FinalizeOutcome {
         None
     }
 
-    fn is_in_doubt(&self) -> bool {
+    /// Whether to give up now would be to answer `Unknown`.
+    pub fn is_in_doubt(&self) -> bool {
         self.request.in_doubt || self.may_be_stored
     }
 
