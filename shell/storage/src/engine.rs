@@ -295,3 +295,32 @@ fn reading(tier: ReadTier) -> ReadOptions {
     options.set_read_tier(tier);
     options
 }
+
+#[cfg(test)]
+mod tests {
+    use tallyport_model::{NodeId, ReplicaId};
+
+    use super::*;
+    use crate::Disk;
+
+    #[test]
+    fn an_engine_that_has_dropped_its_last_replica_is_not_taken_for_one_that_lost_a_table() {
+        let dir = tempfile::tempdir().unwrap();
+        let config = Config { reserve: Some(0), ..Config::new(dir.path(), 8 << 20, 1) };
+        let (disk, _) = Disk::open(&config, |_, _| {}).unwrap();
+        let (engine, (position, membership)) = (&disk.shared.engine, Default::default());
+        let applied = Applied { replica: ReplicaId::new(NodeId(1), 0), position, membership };
+        let ledger = engine.family(Family::Ledger);
+        let compact =
+            || engine.db.compact_range_cf(ledger, None::<&[u8]>, Some(&[keys::APPLIED, 1]));
+        engine.db.set_options_cf(ledger, &[("disable_auto_compactions", "true")]).unwrap();
+        engine.db.compact_range_cf(ledger, None::<&[u8]>, None::<&[u8]>);
+        for applied in [Some(&applied), None] {
+            engine.clear(GroupId(0), applied).unwrap();
+            engine.flush().unwrap();
+            let flushed = engine.newest_table().unwrap();
+            compact();
+            assert!(engine.newest_table().unwrap() >= flushed);
+        }
+    }
+}

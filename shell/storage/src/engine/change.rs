@@ -123,6 +123,9 @@ impl Engine {
                 batch.delete_range_cf(self.family(family), &start, &end);
             }
             batch.delete_cf(self.family(Family::Ledger), keys::applied(group));
+            // A table of nothing but deletions is compacted to no table at all. The newest table's
+            // number would then fall, which is the sign of an engine that has lost its end.
+            batch.put_cf(self.family(Family::Ledger), keys::REMOVAL, []);
         }
         batch
     }

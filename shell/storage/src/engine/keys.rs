@@ -4,6 +4,7 @@
 //! ROW      group  name    a row, in the column family that its name picks
 //! APPLIED  group          the state that the group's rows are in
 //! OWNER                   the node that this engine belongs to
+//! REMOVAL                 nothing; it is written whenever a group's rows are removed
 //! ```
 //!
 //! [`Family::of`] and [`stem`] follow the way that shards name their rows. Rows with any other
@@ -14,6 +15,7 @@ use tallyport_model::GroupId;
 const ROW: u8 = 0;
 pub const APPLIED: u8 = 1;
 pub const OWNER: &[u8] = &[2];
+pub const REMOVAL: &[u8] = &[3];
 
 /// The bytes of a row's key that come before its name.
 pub const ROW_HEADER: usize = 3;
