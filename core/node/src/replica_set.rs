@@ -15,7 +15,7 @@ use tallyport_model::{
     Endpoint, GroupId, Instant, NodeId, ReplicaId,
     consistency::Consistency,
     coverage,
-    disk::{DiskOp, DiskRequest, DiskUsage, Evidence, Recovered, RecoveredReplica},
+    disk::{DiskCondition, DiskOp, DiskRequest, DiskUsage, Evidence, Recovered, RecoveredReplica},
     replication, verify,
 };
 use tallyport_placement::{PlacementView, ReplicaAssignment};
@@ -257,6 +257,9 @@ impl ReplicaSet {
         raft.set_stored_bytes(self.disk_usage.size_of(wanted.group));
         raft.set_shortfall(self.disk_usage.shortfall);
         raft.set_slow_nodes(&self.slow_nodes);
+        if ctx.disk_condition == DiskCondition::Damaged {
+            raft.note_disk_damage();
+        }
         raft
     }
 

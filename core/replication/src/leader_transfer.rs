@@ -38,6 +38,8 @@ pub(crate) struct LeaderTransfer {
     declines_until: Instant,
     /// It declines because it was asked to, and not because its disk has stalled.
     has_resigned: bool,
+    /// It declines for good, because its node's disk is damaged.
+    is_disk_damaged: bool,
 
     /// The replica that placement wants as the leader.
     preferred: Option<ReplicaId>,
@@ -72,8 +74,12 @@ impl LeaderTransfer {
         self.has_resigned = false;
     }
 
+    pub fn note_disk_damage(&mut self) {
+        self.is_disk_damaged = true;
+    }
+
     pub fn declines_to_lead(&self, ctx: &Context) -> bool {
-        ctx.age < self.declines_until
+        self.is_disk_damaged || ctx.age < self.declines_until
     }
 
     pub fn transferee(&self) -> Option<ReplicaId> {
@@ -145,6 +151,8 @@ impl LeaderTransfer {
             TransferReason::ReplicaLeaving
         } else if node.is_disk_full {
             TransferReason::DiskFull
+        } else if self.is_disk_damaged {
+            TransferReason::DiskDamaged
         } else if self.declines_to_lead(ctx) && self.has_resigned {
             TransferReason::ShuttingDown
         } else if self.declines_to_lead(ctx) {

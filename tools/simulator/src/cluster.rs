@@ -295,6 +295,7 @@ impl Cluster {
         say!(self, "m{index} gets an empty disk");
         let machine = &mut self.machines[index];
         machine.disk.contents = Contents::default();
+        machine.disk.has_bad_blocks = false;
         machine.node = NodeId::from_random(self.rng.bits());
         (machine.disk_spoiled, machine.condition) = (false, DiskCondition::Sound);
     }

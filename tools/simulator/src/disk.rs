@@ -118,6 +118,8 @@ pub struct Disk {
     slowness: [(Duration, Time); 3],
     /// Every sync fails for as long as this is set.
     pub fails_syncs: bool,
+    /// Each shard has a bad block, which only a read of all its rows meets.
+    pub has_bad_blocks: bool,
     /// A sync has failed, so the log answers nothing more until the disk is opened again.
     has_failed: bool,
 }
@@ -137,6 +139,7 @@ impl Disk {
             next_flush: Time::NEVER,
             slowness: Default::default(),
             fails_syncs: false,
+            has_bad_blocks: false,
             has_failed: false,
         }
     }
@@ -244,6 +247,10 @@ impl Disk {
         while let Some(read) = take_due(&mut self.reads, now) {
             match read {
                 Read::Answered(event) => events.push(event),
+                Read::Asked(group, _, DiskOp::ReadSnapshot { .. }) if self.has_bad_blocks => {
+                    let detail = "a bad block".into();
+                    events.push(DiskEvent::Damaged { group: Some(group), detail });
+                }
                 Read::Asked(group, replica, work) => {
                     let Some(done) = self.read(group, work) else { continue };
                     self.queue_read(

@@ -189,6 +189,8 @@ pub enum TransferReason {
     DiskStalled,
     /// The leader's neighbours find its node slow.
     NodeSlow,
+    /// The leader's disk is partly damaged or old.
+    DiskDamaged,
 }
 
 /// Why the planner takes a replica, or its preference as leader, away from a node.
@@ -356,6 +358,7 @@ impl TransferReason {
             TransferReason::DiskFull => "this node's disk is full",
             TransferReason::DiskStalled => "this node's disk has stalled",
             TransferReason::NodeSlow => "this node is slow",
+            TransferReason::DiskDamaged => "this node's disk is damaged",
         }
     }
 }

@@ -91,6 +91,13 @@ impl Group {
         self.transfer_if_due();
     }
 
+    /// Says that the node's disk is damaged somewhere, so that this replica leads only if no other
+    /// can. A leader reads rows, and all of them for a snapshot. That could meet the damage and stop a
+    /// replica whose vote is still needed.
+    pub fn note_disk_damage(&mut self) {
+        self.transfer.note_disk_damage();
+    }
+
     pub(super) fn transfer_if_due(&mut self) {
         let Some(leadership) = &self.leadership else { return };
         let node =

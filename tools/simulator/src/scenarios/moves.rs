@@ -1,6 +1,6 @@
 //! Moves that meet nodes whose maps are old.
 
-use tallyport_model::GroupId;
+use tallyport_model::{GroupId, disk::DiskEvent};
 
 use super::cluster_with;
 use crate::{
@@ -65,6 +65,29 @@ fn a_move_that_is_called_off_and_then_meets_a_leader_with_an_old_map_deletes_no_
 
     run.cluster.network.blocked.clear();
     run.cluster.start(planner);
+    run.recover().unwrap();
+    run.commit_on_every_shard().unwrap();
+}
+
+#[test]
+fn a_damaged_node_that_a_majority_needs_is_not_the_source_of_a_copy() {
+    let (mut run, damaged, unusable) = (cluster_with(3, |_| {}), 1, 2);
+    run.cluster.crash(unusable);
+    run.cluster.machines[unusable].disk.contents.unreadable = true;
+    run.cluster.machines[damaged].disk.has_bad_blocks = true;
+    for machine in [damaged, unusable] {
+        run.cluster.machines[machine].disk_spoiled = true;
+    }
+    let damage = DiskEvent::Damaged { group: None, detail: "a bad checksum".into() };
+    run.cluster.post_disk_event(damaged, damage);
+    run.pass(seconds(1)).unwrap();
+    run.cluster.start(unusable);
+    // This is long enough for the planner to share out the leaders again.
+    run.pass(seconds(30)).unwrap();
+    run.commit_on_every_shard().unwrap();
+
+    run.inject(Fault::Join, 0);
+    run.leaving = Some(unusable);
     run.recover().unwrap();
     run.commit_on_every_shard().unwrap();
 }
