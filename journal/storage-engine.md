@@ -99,7 +99,7 @@ tail. So we add evidence of our own:
 | the last mark, in a [file outside the directory](old-disks.md) | a copy or restore, which must then ask its peers |
 
 One case still passes for a tear: damage to the very last write, together with a power cut before the
-witness was synced. The marks that peers remember are the defence there. Damage inside an older entry
+witness was synced. The node then has no evidence, and [waits for its peers](bug-damaged-last-write.md). Damage inside an older entry
 or a row is found when that is read; nothing scrubs.
 
 raft-engine panics on a failed sync, and a restart would then trust the page cache. Our file layer

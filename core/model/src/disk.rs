@@ -106,6 +106,8 @@ pub struct DiskVerification {
     pub known: KnownIncarnations,
     /// A leader has contradicted one of its committed entries, so it is stopped, and kept for good.
     pub is_diverged: bool,
+    /// The disk is known to have lost synced writes, and the replica has yet to make up for them.
+    pub is_rolled_back: bool,
 }
 
 /// Which state a replica's rows are in. The disk stores it whole, atomically with those rows.
@@ -525,9 +527,11 @@ impl Evidence {
             // A process may end between a write and noting it. A disk that is further on than that
             // has been run somewhere else.
             Some(last) if (last.sync_seq..=last.sync_seq + 1).contains(&sync_seq) => last.evidence,
+            // After one rollback the mark is an old disk's, so a disk beyond it may be old too.
             _ => Evidence {
                 id: new_id,
-                is_rolled_back: last.is_some_and(|it| it.sync_seq > sync_seq),
+                is_rolled_back: last
+                    .is_some_and(|it| it.sync_seq > sync_seq || it.evidence.is_rolled_back),
             },
         }
     }

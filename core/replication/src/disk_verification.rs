@@ -13,6 +13,9 @@
 //! This is the recovery protocol of Viewstamped Replication, which textbook Raft lacks. A *witness*
 //! is a replica that is asked, and a *silent* replica neither votes nor accepts entries.
 //!
+//! The answers are enough only while one disk at most is old. So a replica that knows that it was
+//! rolled back is no witness, and itself believes only those whose disks are known to be current.
+//!
 //! The passing of time is not evidence, unless an operator has said to trust the disk.
 
 use std::collections::BTreeMap;
@@ -22,7 +25,7 @@ use tallyport_model::{
     disk::{Membership, Position},
     event::Event,
     placement::Participation,
-    replication::{Body, Health, RecoveryState, TERMS_PER_GENERATION},
+    replication::{Body, Credibility, Health, RecoveryState, TERMS_PER_GENERATION},
 };
 
 use crate::{context::Context, incarnation::Incarnations, quorum};
@@ -58,6 +61,8 @@ pub(crate) struct Recovery {
     has_evidence: bool,
     /// Whether to go on without a replica that does not answer, on an operator's word.
     is_trusted: bool,
+    /// The least that a witness must know of its own disk, for its answer to count.
+    required: Credibility,
     /// The incarnation that we ask for, once a first round has shown that enough replicas answer.
     /// So a copy that cannot reach them never shuts out its original.
     claim: Option<u64>,
@@ -75,6 +80,7 @@ struct Response {
     electable: bool,
     fit: bool,
     leads: bool,
+    credibility: Credibility,
     membership: Option<Box<Membership>>,
     heard_at: Instant,
 }
@@ -124,6 +130,15 @@ impl DiskStatus {
         }
     }
 
+    /// What we tell those who ask, unless the disk is known to have been rolled back.
+    pub fn credibility(&self) -> Credibility {
+        match self {
+            DiskStatus::Recovering(recovery) if recovery.is_vouched_for() => Credibility::Current,
+            DiskStatus::Verified => Credibility::Current,
+            _ => Credibility::Unverified,
+        }
+    }
+
     /// Whether we may help to elect a log that ends at `last`, our own included.
     pub fn may_support(&self, ctx: &Context, last: Position) -> bool {
         let best_witnessed = self.recovery().and_then(|recovery| recovery.best_witnessed(ctx));
@@ -153,12 +168,18 @@ impl DiskStatus {
 }
 
 impl Recovery {
-    pub fn new(ctx: &mut Context, has_evidence: bool, is_trusted: bool) -> Recovery {
+    pub fn new(
+        ctx: &mut Context,
+        has_evidence: bool,
+        is_trusted: bool,
+        is_rolled_back: bool,
+    ) -> Recovery {
         Recovery {
             nonce: ctx.rng.u64(..),
             began: ctx.age,
             has_evidence,
             is_trusted,
+            required: if is_rolled_back { Credibility::Current } else { Credibility::Unverified },
             claim: None,
             silent: true,
             has_reported_wait: false,
@@ -173,6 +194,12 @@ impl Recovery {
     /// Whether nothing has yet spoken for the disk.
     pub fn is_unverified(&self) -> bool {
         self.silent && !self.has_evidence
+    }
+
+    /// Witnesses alone are not enough until the replica has caught up with them, since it may have
+    /// forgotten entries that only they hold.
+    fn is_vouched_for(&self) -> bool {
+        self.has_evidence || self.is_trusted && !self.silent
     }
 
     /// Logs that the replica waits for witnesses, unless that has been logged already.
@@ -225,7 +252,7 @@ impl Recovery {
         witness: ReplicaId,
         term: u64,
         health: Health,
-        RecoveryState { last, electable, accepted, membership, .. }: RecoveryState,
+        RecoveryState { last, electable, accepted, membership, credibility, .. }: RecoveryState,
     ) -> Vec<ReplicaId> {
         let slot = self.witnesses.get_mut(&witness).expect("the response was expected");
         let membership = membership.filter(|membership| quorum::is_well_formed(membership));
@@ -236,6 +263,7 @@ impl Recovery {
             electable,
             fit: health == Health::Fit,
             leads: accepted.is_some(),
+            credibility,
             membership,
             heard_at: ctx.age,
         });
@@ -359,7 +387,8 @@ impl Recovery {
     }
 
     fn has_answered(&self, replica: ReplicaId) -> bool {
-        self.witnesses.get(&replica).is_some_and(Option::is_some)
+        let response = self.witnesses.get(&replica).and_then(Option::as_ref);
+        response.is_some_and(|response| response.credibility >= self.required)
     }
 }
 

@@ -70,6 +70,8 @@ pub struct Group {
 
     disk_status: DiskStatus,
     evidence: Evidence,
+    /// The disk is known to have lost synced writes, and we have yet to make up for them.
+    is_rolled_back: bool,
     /// In milliseconds. It only orders the terms of disks that are trusted.
     wall_at_start: u64,
     incarnations: Incarnations,

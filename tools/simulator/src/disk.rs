@@ -81,6 +81,10 @@ impl Contents {
         }
     }
 
+    pub fn sync_seq(&self) -> u64 {
+        self.log.sync_seq
+    }
+
     pub fn node_record(&mut self) -> Option<&mut bytes::Bytes> {
         self.log.node.as_mut()
     }

@@ -206,4 +206,17 @@ pub struct RecoveryState {
     /// Who votes now. The asker's disk may list replicas that are long gone, and lack new ones.
     /// `None` while the responder has committed entries to apply, which may change the voters.
     pub membership: Option<Box<Membership>>,
+    /// How far the responder's own disk can be believed.
+    pub credibility: Credibility,
+}
+
+/// What a witness knows of its own disk.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Credibility {
+    /// It has lost synced writes.
+    RolledBack,
+    /// Nothing speaks for it yet, as after any reboot.
+    Unverified,
+    /// Evidence, the other replicas or an operator have spoken for it.
+    Current,
 }

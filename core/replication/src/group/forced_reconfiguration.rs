@@ -48,6 +48,7 @@ impl Group {
         coverage::reached("replication: forced to be the only voter");
         // The operator has accepted that this disk may be old, and no witness is left to ask.
         self.disk_status = DiskStatus::Verified;
+        self.is_rolled_back = false;
         self.incarnations.adopt(self.incarnations.next(self.ctx.replica));
         self.ctx.become_follower(term);
         self.observe_raft();

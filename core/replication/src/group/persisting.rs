@@ -54,6 +54,7 @@ impl Group {
             incarnation: self.incarnations.own(),
             known: self.incarnations.highest().clone(),
             is_diverged: matches!(self.disk_status, DiskStatus::Diverged),
+            is_rolled_back: self.is_rolled_back,
         };
         let bytes = self.writer.write(&mut self.ctx, discard, verification);
         self.applier.note_appended(bytes);

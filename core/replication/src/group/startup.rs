@@ -61,6 +61,7 @@ impl Group {
     }
 
     fn unverified(mut self) -> Group {
+        self.is_rolled_back = self.evidence.is_rolled_back;
         self.begin_recovery(false, self.ctx.tuning.prefer_availability);
         self.write(Discard::Everything);
         self
@@ -83,6 +84,11 @@ impl Group {
             let has_evidence = verified_under == Some(evidence.id);
             // Evidence that has once failed to cover the replica must never do so again.
             if verified_under.is_some() && !has_evidence {
+                group.writer.mark_record_stale();
+            }
+            // The machine forgets a rollback when it reboots, so the record must remember.
+            if evidence.is_rolled_back && !has_evidence {
+                group.is_rolled_back = true;
                 group.writer.mark_record_stale();
             }
             let is_trusted = group.ctx.tuning.prefer_availability || group.ctx.tuning.is_separating;
@@ -182,6 +188,7 @@ impl Group {
             target: Default::default(),
             disk_status: DiskStatus::Verified,
             evidence,
+            is_rolled_back: record.verification.is_rolled_back,
             wall_at_start: 0,
             incarnations: Incarnations::new(
                 record.verification.incarnation,

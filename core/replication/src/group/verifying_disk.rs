@@ -6,7 +6,7 @@ use tallyport_model::{
     disk::{Discard, Position},
     event::Event,
     placement::Participation,
-    replication::{Body, Health, Message, RecoveryState},
+    replication::{Body, Credibility, Health, Message, RecoveryState},
     step::UnixMillis,
 };
 
@@ -20,8 +20,8 @@ use crate::{
 /// The recovering replica's side.
 impl Group {
     pub(super) fn begin_recovery(&mut self, has_evidence: bool, is_trusted: bool) {
-        self.disk_status =
-            DiskStatus::Recovering(Recovery::new(&mut self.ctx, has_evidence, is_trusted));
+        let recovery = Recovery::new(&mut self.ctx, has_evidence, is_trusted, self.is_rolled_back);
+        self.disk_status = DiskStatus::Recovering(recovery);
         self.ask_witnesses();
     }
 
@@ -51,6 +51,7 @@ impl Group {
         }
         if recovery.is_complete(&self.ctx) {
             self.disk_status = DiskStatus::Verified;
+            self.is_rolled_back = false;
             self.writer.mark_record_stale();
         } else {
             self.ask_witnesses();
@@ -197,8 +198,12 @@ impl Group {
         let membership = knows_voters.then(|| Box::new(self.ctx.membership.clone()));
         // What this replica has yet to apply may be its own promotion.
         let electable = !self.disk_status.is_stopped() && (self.is_electable() || !knows_voters);
-        let state =
-            RecoveryState { last: self.ctx.last(), electable, granted, accepted, membership };
+        let credibility = match self.disk_status.credibility() {
+            Credibility::Unverified if self.is_rolled_back => Credibility::RolledBack,
+            credibility => credibility,
+        };
+        let last = self.ctx.last();
+        let state = RecoveryState { last, electable, granted, accepted, membership, credibility };
         let response = Body::RecoveryResponse { nonce, state };
         if granted { self.send_once_recorded(asker, response) } else { self.send(asker, response) }
     }

@@ -4,7 +4,7 @@
 use tallyport_model::{
     disk::{Applied, Entry, EntryKind, Membership, Position},
     placement::Participation,
-    replication::{Body, Health, Message, RecoveryState},
+    replication::{Body, Credibility, Health, Message, RecoveryState},
 };
 
 use crate::harness::{Harness, NODES, replica};
@@ -170,6 +170,7 @@ fn nonsense(rng: &mut fastrand::Rng, term: u64, index: u64) -> Body {
                 granted: also,
                 accepted: Some(other),
                 membership: None,
+                credibility: Credibility::Current,
             };
             Body::RecoveryResponse { nonce: 0, state }
         }

@@ -333,3 +333,81 @@ fn a_leader_contradicts_no_commit_that_may_have_been_heard_from_a_later_term() {
         assert_eq!(harness.group(1).participation() == Participation::Diverged, !has_heard);
     }
 }
+
+/// Nodes 1 and 2 commit without node 0, and go back to copies from before that. The machines of
+/// those that `know` have not rebooted, and so find out.
+fn two_old_disks(know: &[usize]) -> Harness {
+    let mut harness = Harness::new();
+    harness.write(5);
+    harness.run(200);
+    let copies = [1, 2].map(|node| (node, harness.nodes[node].disk.clone()));
+    harness.kill(0);
+    harness.write(5);
+    harness.lose_messages();
+    for (node, copy) in copies {
+        harness.nodes[node].evidence.is_rolled_back = know.contains(&node);
+        harness.restore(node, copy);
+    }
+    harness
+}
+
+#[test]
+fn two_old_disks_wait_for_an_operator_if_either_knows_that_it_was_rolled_back() {
+    for know in [&[1, 2][..], &[1], &[2]] {
+        let mut harness = two_old_disks(know);
+        harness.restart(0);
+        harness.run(10_000);
+        for node in [1, 2] {
+            assert_eq!(harness.group(node).participation(), Participation::Waiting);
+        }
+        harness.checks_promises = false;
+        harness.group(1).trust_disk();
+        harness.within(5000, |harness| (0..3).all(|node| harness.report(node).verified));
+    }
+}
+
+#[test]
+fn a_reboot_does_not_make_a_replica_forget_that_it_was_rolled_back() {
+    let mut harness = two_old_disks(&[1, 2]);
+    harness.run(100);
+    for node in [1, 2] {
+        harness.nodes[node].evidence.is_rolled_back = false;
+        harness.reboot(node);
+    }
+    harness.restart(0);
+    harness.run(10_000);
+    assert!(harness.report(1).silent && harness.report(2).silent);
+}
+
+#[test]
+fn one_rolled_back_disk_catches_up_by_itself_and_is_then_a_witness_again() {
+    let mut harness = Harness::new();
+    harness.write(5);
+    harness.nodes[2].evidence.is_rolled_back = true;
+    move_node(&mut harness, 2);
+    harness.run(200);
+    harness.restart(2);
+    harness.reboot(0);
+    harness.reboot(1);
+    harness.within(5000, |harness| (0..3).all(|node| harness.report(node).verified));
+}
+
+/// After a power cut, storage cannot tell damage to its last write from a write that was torn.
+#[test]
+fn a_last_write_that_is_lost_in_a_power_cut_loses_no_commit_while_its_other_holder_is_away() {
+    let mut harness = Harness::new();
+    harness.write(5);
+    harness.run(200);
+    harness.isolate(1);
+    let without_last_write = harness.nodes[2].disk.clone();
+    harness.write(1);
+    harness.kill(0);
+    harness.lose_messages();
+    harness.cuts.clear();
+    harness.restore(2, without_last_write);
+    harness.run(10_000);
+    assert_eq!(harness.group(2).participation(), Participation::Waiting);
+    harness.reboot(0);
+    harness.write(1);
+    harness.within(5000, |harness| harness.is_settled());
+}

@@ -4,7 +4,7 @@ use tallyport_model::{
     ReplicaId, coverage,
     disk::LogPressure,
     disk::Position,
-    replication::{Body, Health, Message, RecoveryState},
+    replication::{Body, Credibility, Health, Message, RecoveryState},
 };
 use tallyport_replication::Effect;
 
@@ -668,8 +668,14 @@ fn a_restarted_replica_votes_in_no_term_that_has_begun() {
             _ => None,
         });
         let nonce = nonce.last().expect("it asks");
-        let state =
-            RecoveryState { last, electable: true, granted, accepted: None, membership: None };
+        let state = RecoveryState {
+            last,
+            electable: true,
+            granted,
+            accepted: None,
+            membership: None,
+            credibility: Credibility::Current,
+        };
         for from in 0..2 {
             send(&mut harness, from, 9, Body::RecoveryResponse { nonce, state: state.clone() });
         }

@@ -68,6 +68,23 @@ fn a_copy_that_lacks_one_acknowledged_write_is_known_to_be_rolled_back() {
 }
 
 #[test]
+fn so_is_a_later_copy_that_is_tried_next() {
+    let (dir, run_dir) = (crate::harness::scratch(), scratch());
+    let mut harness = open(dir.path(), run_dir.path());
+    let images = [(); 2].map(|()| {
+        let image = harness.crash_image();
+        (0..5).for_each(|_| _ = harness.append(1, Discard::Nothing, vec![]));
+        image
+    });
+    drop(harness);
+    for image in images {
+        fs::remove_dir_all(dir.path()).unwrap();
+        fs::rename(image.path(), dir.path()).unwrap();
+        assert!(run(dir.path(), run_dir.path()).is_rolled_back);
+    }
+}
+
+#[test]
 fn a_file_that_the_disk_has_left_behind_does_not_vouch_for_it() {
     let (dir, machine, other_machine) = (scratch(), scratch(), scratch());
     let first = run(dir.path(), machine.path());

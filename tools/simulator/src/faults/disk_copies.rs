@@ -106,6 +106,52 @@ impl Run {
         Ok(())
     }
 
+    /// Two replicas commit without the third, and go back to copies from before that. At least one
+    /// knows it, so nothing may be served without those commits. The operator then finds the mistake,
+    /// and puts the right disks back.
+    pub fn roll_back_two_disks(&mut self) -> Verdict {
+        let mut machines = self.cluster.in_service();
+        if machines.len() != 3 || machines != self.cluster.running() {
+            return self.start_a_copy_across_a_partition();
+        }
+        self.rng.shuffle(&mut machines);
+        let (behind, old) = (machines[0], [machines[1], machines[2]]);
+        say!(self.cluster, "== single fault: {old:?} are rolled back");
+        self.run_clients_for(seconds(60));
+        let copies = old.map(|machine| self.cluster.machines[machine].disk.contents.clone());
+        self.cut(millis(2500), |from, to| (from == behind) != (to == behind));
+        self.pass(millis(2400))?;
+
+        old.into_iter().for_each(|machine| self.cluster.crash(machine));
+        let disks = old.map(|machine| {
+            let disk = &self.cluster.machines[machine].disk;
+            (disk.contents.clone(), disk.last_marks.clone())
+        });
+        if self.rng.chance(0.5) {
+            self.cluster.machines[old[0]].disk.last_marks.clear();
+        }
+        let is_noticed = copies[1].sync_seq() < disks[1].0.sync_seq();
+        if is_noticed {
+            tallyport_model::coverage::reached("two disks are rolled back");
+            // What the old disks were sent must not reach the right ones, nor the reverse.
+            self.cut(millis(500), |_, _| true);
+            self.pass(millis(500))?;
+            for (machine, copy) in old.into_iter().zip(copies) {
+                self.cluster.machines[machine].disk.contents = copy;
+                self.cluster.start(machine);
+            }
+            self.pass(seconds(4))?;
+        }
+        for (machine, right) in old.into_iter().zip(disks) {
+            self.cluster.crash(machine);
+            let disk = &mut self.cluster.machines[machine].disk;
+            (disk.contents, disk.last_marks) = right;
+        }
+        old.into_iter().for_each(|machine| self.cluster.start(machine));
+        self.clients_until = self.cluster.now;
+        Ok(())
+    }
+
     /// Starts a copy from a moment ago. Returns its machine, and one that has missed that moment too.
     fn restore_disk(&mut self, original: usize) -> Result<(usize, usize), Violation> {
         self.copy_disk(original);

@@ -37,6 +37,7 @@ impl Run {
         match self.rng.below(if self.cluster.setup.features.copies { 4 } else { 2 }) {
             0 => self.kill_a_coordinator(),
             1 => self.split_the_cluster(),
+            _ if self.rng.chance(0.5) => self.roll_back_two_disks(),
             _ => self.start_a_copy_across_a_partition(),
         }
     }
