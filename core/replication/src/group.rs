@@ -190,6 +190,8 @@ impl Group {
         self.ctx.age = self.ctx.age + self.ctx.tuning.tick;
         if self.log_end.0 != self.ctx.last_index() {
             self.log_end = (self.ctx.last_index(), self.ctx.age);
+        } else {
+            self.writer.save_commit(&self.ctx);
         }
         self.applier.tick();
         self.tick_recovery();

@@ -1,8 +1,8 @@
 //! Writing the log and Raft's hard state: one synced write a turn, and the messages that wait for it.
 //!
 //! No vote, request for votes or acceptance leaves before everything that precedes it is durable.
-//! A leader's appends leave at once, while it writes the same entries itself. A change of the
-//! commit index alone costs no write.
+//! A leader's appends leave at once, while it writes the same entries itself. The commit index
+//! goes with each write, and gets one of its own only when the log has stopped growing.
 
 use std::{collections::VecDeque, mem, time::Duration};
 
@@ -37,6 +37,8 @@ pub(crate) struct LogWriter {
     is_record_stale: bool,
     /// The last write that carried the record.
     record_write: WriteId,
+    /// The commit index last written.
+    commit: u64,
     initial_voters: Vec<ReplicaId>,
     /// Messages, each with the write that it waits for.
     held: VecDeque<(WriteId, Message)>,
@@ -53,6 +55,7 @@ impl LogWriter {
     pub fn new(record: &ReplicaRecord) -> LogWriter {
         LogWriter {
             ballot: (record.term, record.vote.map_or(raft::INVALID_ID, |vote| vote.0)),
+            commit: record.commit,
             initial_voters: record.initial_voters.clone(),
             ..LogWriter::default()
         }
@@ -73,6 +76,12 @@ impl LogWriter {
     /// Makes the next write carry the replica's record, because its [`DiskVerification`] has changed.
     pub fn mark_record_stale(&mut self) {
         self.is_record_stale = true;
+    }
+
+    /// Makes sure of a write if the commit index has risen since the last. A replica that is killed
+    /// must still know what was committed, or it could not notice [`divergence`](crate::divergence).
+    pub fn save_commit(&mut self, ctx: &Context) {
+        self.is_record_stale |= ctx.committed() > self.commit;
     }
 
     pub fn record_write(&self) -> WriteId {
@@ -145,7 +154,9 @@ impl LogWriter {
         self.unwritten_bytes += bytes;
         self.pending.push_back(Write { id: self.latest, last, bytes, asked: ctx.age });
 
-        let record = needs_record.then(|| self.record(ctx, verification()));
+        // No message waits for the commit index, so it need not count as a write of the record.
+        let has_new_commit = mem::replace(&mut self.commit, ctx.committed()) < ctx.committed();
+        let record = (needs_record || has_new_commit).then(|| self.record(ctx, verification()));
         ctx.ask_disk(DiskOp::Append(Append { write: self.latest.0, discard, record, entries }));
         body_bytes
     }

@@ -411,3 +411,48 @@ fn a_last_write_that_is_lost_in_a_power_cut_loses_no_commit_while_its_other_hold
     harness.write(1);
     harness.within(5000, |harness| harness.is_settled());
 }
+
+/// Nodes 0 and 2 commit five rows, and 0 is killed `quiet_ms` later. Then 1 and 2 go on without those
+/// rows, from a disk that an operator trusts. That disk `is_old`, or else nothing is lost.
+fn trust_after_a_kill(quiet_ms: u64, is_old: bool) -> Harness {
+    let mut harness = Harness::new();
+    harness.run(20);
+    let copy = harness.nodes[2].disk.clone();
+    harness.isolate(1);
+    harness.write(5);
+    harness.run(quiet_ms);
+    harness.kill(0);
+    harness.lose_messages();
+    harness.cuts.clear();
+    if is_old {
+        harness.committed.clear();
+        harness.nodes[2].disk = copy;
+    }
+    harness.reboot(2);
+    harness.group(2).trust_disk();
+    harness.within(5000, |harness| harness.leader().is_some());
+    harness
+}
+
+fn has_diverged(harness: &mut Harness, node: usize) -> bool {
+    harness.group(node).participation() == Participation::Diverged
+}
+
+#[test]
+fn a_replica_that_is_killed_under_load_still_knows_what_was_committed() {
+    let mut harness = trust_after_a_kill(0, true);
+    harness.restart(0);
+    harness.within(5000, |harness| has_diverged(harness, 0));
+}
+
+#[test]
+fn a_replica_that_is_killed_when_idle_knows_of_its_last_commit() {
+    let mut harness = Harness::new();
+    harness.write(5);
+    harness.run(300);
+    let committed = harness.report(0).committed;
+    for node in 0..3 {
+        harness.restart(node);
+        assert_eq!(harness.report(node).committed, committed);
+    }
+}

@@ -61,6 +61,11 @@ impl Disk {
         ]
     }
 
+    /// A record's commit index is only a lower bound, and this is the least that it can be.
+    pub fn forget_commit(&mut self) {
+        self.record.iter_mut().for_each(|record| record.commit = 0);
+    }
+
     /// Loses all that is not durable, and returns what a restart finds.
     pub fn crash(&mut self) -> Option<RecoveredReplica> {
         let Disk { record, entries, flushed, .. } = std::mem::take(self);

@@ -71,8 +71,10 @@ fn an_entry_costs_four_messages_and_one_write_each() {
     let (messages, writes) = (harness.messages_sent, harness.nodes[1].disk.log_writes);
     harness.write(200);
     assert_eq!(harness.messages_sent - messages, 4 * 200);
-    harness.run(1000);
     assert_eq!(harness.nodes[1].disk.log_writes - writes, 200);
+    // The commit index gets one write of its own, once the log is quiet.
+    harness.run(1000);
+    assert_eq!(harness.nodes[1].disk.log_writes - writes, 200 + 1);
 }
 
 #[test]
@@ -289,6 +291,7 @@ fn restart_node_1_and_have_it_fill_node_2(harness: &mut Harness) {
     harness.run(10);
     harness.trim(2);
     harness.kill(0);
+    harness.nodes[1].disk.forget_commit();
     (1..3).for_each(|node| harness.restart(node));
     harness.within(4000, |harness| harness.leader() == Some(1) && harness.has_everything(2));
 }
