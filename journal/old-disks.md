@@ -74,6 +74,7 @@ for a rarer one and adds a mechanism, so it was not built. The price is one `tru
 
 If a leader's entry differs from one that a replica knows to be committed, it is the group that has lost something. That replica stops and records why. No shard map drops it,
 no node's files are set aside or deleted while it is there, and `status` says `DIVERGED`. It takes a wrongly trusted disk, or two old ones, to get there.
+The replica finds out even if it [was killed](bug-killed-witness.md), or [returns too late to see the log](bug-late-witness.md).
 
 ## Without a leader
 

@@ -95,6 +95,14 @@ pub struct ReplicaRecord {
     pub verification: DiskVerification,
 }
 
+impl ReplicaRecord {
+    /// The last entry that the record knows to be committed.
+    pub fn committed(&self) -> Position {
+        let run = self.terms.iter().rfind(|run| run.index <= self.commit);
+        run.map_or_else(Position::default, |run| Position { term: run.term, index: self.commit })
+    }
+}
+
 /// What a replica knows about whether its own disk, and each of the others', is the current one.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskVerification {
@@ -108,6 +116,25 @@ pub struct DiskVerification {
     pub is_diverged: bool,
     /// The disk is known to have lost synced writes, and the replica has yet to make up for them.
     pub is_rolled_back: bool,
+    /// The latest forks in the group's history that the log itself may no longer show.
+    pub forks: Vec<Fork>,
+}
+
+/// A place where a group's log went on from a disk that an operator had trusted. If that disk was
+/// old, a replica that was away holds another history from here on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Fork {
+    /// The last entry before the fork.
+    pub last: Position,
+    /// The term of the first entry after it, which is above every term of the other history.
+    pub term: u64,
+}
+
+impl Fork {
+    /// Whether an entry belongs to the other history.
+    pub fn leaves_out(&self, entry: Position) -> bool {
+        entry.term < self.term && (entry.term > self.last.term || entry.index > self.last.index)
+    }
 }
 
 /// Which state a replica's rows are in. The disk stores it whole, atomically with those rows.
@@ -497,6 +524,9 @@ pub enum Stop {
     /// These bytes are intact but make no sense, so another version wrote them: exit with an error,
     /// and erase nothing. Every replica holds the same, and each would be erased in turn.
     Foreign(String),
+    /// The cluster has forgotten this node, whose files hold commits that this group has lost: exit
+    /// with an error, and erase nothing.
+    Diverged(GroupId),
 }
 
 /// What the machine remembers about a disk, in a place that no copy of the disk includes.

@@ -407,6 +407,7 @@ impl Replica {
             let stall = self.stall;
             let mut leading =
                 LeaderStatus { term, membership, caught_up, stall, ..LeaderStatus::default() };
+            leading.forks = self.raft.forks();
             if let Some(shard) = &shard {
                 let shard::Counters { prepares, commits, reads, .. } = shard.counters;
                 leading.requests = prepares + commits + reads;

@@ -174,6 +174,7 @@ impl ReplicaSet {
             .iter()
             .filter(|wanted| ctx.router.owns(Endpoint::Group(wanted.group)));
         // Work out which replicas are wanted.
+        self.check_forks(view);
         let mut diverged = self.diverged();
         // The map holds no client's data, and a recovery cannot finish without founding it anew.
         let is_new_map_replica = |wanted: &&ReplicaAssignment| {
@@ -211,6 +212,24 @@ impl ReplicaSet {
                     Box::new(ReplicaSlot { replica, touched: false, timer: None, log_bytes: 0 }),
                 );
                 self.touch(group);
+            }
+        }
+    }
+
+    /// A replica that has been replaced hears from no leader, so only the map can tell it that it
+    /// has diverged.
+    fn check_forks(&mut self, view: &PlacementView) {
+        for (group, replica) in self.on_disk() {
+            let Some(assignment) = view.map.groups.get(&group) else { continue };
+            if assignment.forks.is_empty() || assignment.replicas().any(|it| it == replica) {
+                continue;
+            }
+            if let Some(running) = self.touch(group) {
+                running.raft.check_forks(&assignment.forks);
+            } else if let Some(RecoveredReplica { record, .. }) = self.recovered.get_mut(&group) {
+                let committed = record.committed();
+                record.verification.is_diverged |=
+                    assignment.forks.iter().any(|fork| fork.leaves_out(committed));
             }
         }
     }

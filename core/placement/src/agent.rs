@@ -14,7 +14,7 @@ use tallyport_model::{
     codec::Malformed,
     consistency::Consistency,
     coverage,
-    disk::{DiskCondition, DiskUsage, Recovered},
+    disk::{DiskCondition, DiskUsage, Position, Recovered},
     health::Slowness,
     placement::{AdminAnswer, AdminRequest, Delta, Message, Profile, ReplicaReport, ShardMap},
     quorum_recovery::RecoveryPlan,
@@ -72,6 +72,8 @@ pub struct Agent {
     init_ticket: Option<Ticket>,
     /// While this node leads the map's group.
     planner: Option<Planner>,
+    /// How far each replica on the disk had committed when the node started.
+    committed_at_start: Vec<(GroupId, Position)>,
     exit_at: Option<Instant>,
     stopped: bool,
 }
@@ -111,6 +113,11 @@ impl Agent {
             bootstrap: None,
             init_ticket: None,
             planner: None,
+            committed_at_start: disk
+                .replicas
+                .iter()
+                .map(|it| (it.group, it.record.committed()))
+                .collect(),
             exit_at: None,
             stopped: false,
             tuning,
@@ -595,7 +602,16 @@ impl Agent {
             self.local_map_store.adopt(map, now, &mut self.out);
         } else {
             coverage::reached("placement: a forgotten node returns");
-            self.stop(Stop::OldDisk(None));
+            self.stop(self.diverged_group(&map).map_or(Stop::OldDisk(None), Stop::Diverged));
         }
+    }
+
+    /// A group that has gone on without something that this node's replica had committed.
+    fn diverged_group(&self, map: &ShardMap) -> Option<GroupId> {
+        let is_left_out = |(group, committed): &&(GroupId, Position)| {
+            let mut forks = map.groups.get(group).into_iter().flat_map(|it| &it.forks);
+            forks.any(|fork| fork.leaves_out(*committed))
+        };
+        self.committed_at_start.iter().find(is_left_out).map(|&(group, _)| group)
     }
 }

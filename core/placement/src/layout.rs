@@ -46,6 +46,7 @@ pub(crate) fn first_map(
             rebuild: None,
             replicas_before_loss: 0,
             defers_promotion: false,
+            forks: Vec::new(),
         })
     };
 

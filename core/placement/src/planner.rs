@@ -216,7 +216,12 @@ impl Planner {
                 if assignment.is_met_by(&leading.membership) {
                     out.effects.push(Effect::Event(Event::ReplicaMoveEnded { group }));
                 }
-                self.map_store.edit_group(group, |assignment| assignment.leaving = leaving);
+                self.map_store.edit_group(group, |assignment| {
+                    assignment.leaving = leaving;
+                    if leading.forks.last() > assignment.forks.last() {
+                        assignment.forks.clone_from(&leading.forks);
+                    }
+                });
                 self.plan_soon(now);
             }
         }

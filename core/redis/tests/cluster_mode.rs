@@ -100,6 +100,7 @@ fn topology() -> Box<Topology> {
         rebuild: None,
         replicas_before_loss: 0,
         defers_promotion: false,
+        forks: Vec::new(),
     });
     let map = ShardMap {
         cluster: ClusterId(1),

@@ -36,7 +36,7 @@ const MAX_WITNESSES: usize = 64;
 const REPORT_WAIT_AFTER: u32 = 3;
 /// A trusted disk skips at least this many terms, which is more than it can have forgotten. It is
 /// far less than the leap of a recovery's term.
-const SKIPPED_TERMS: u64 = 1 << 16;
+pub(crate) const SKIPPED_TERMS: u64 = 1 << 16;
 /// It also skips to a term that grows with wall time, by this many a millisecond. Until the year
 /// 2109 that stays in the lower half of the terms between two recoveries.
 const TERMS_PER_MILLISECOND: u64 = 2;

@@ -3,10 +3,44 @@
 //! Raft rules this out, so it means that a disk which was trusted was old, or that two were. The
 //! replica that notices may have the only copy of acknowledged writes. It stops, and its record says
 //! why, so that no restart and no change of the shard map deletes its data.
+//!
+//! A replica that returns late may never see the entries that contradict its own, because it is sent
+//! a snapshot or has been replaced. So a group remembers its [`Fork`]s, and they go with every offer
+//! of a snapshot, and into the shard map with every replacement.
 
-use tallyport_model::{disk::Position, replication::Body};
+use tallyport_model::{
+    disk::{Fork, Position},
+    replication::{Body, TERMS_PER_GENERATION},
+};
 
-use crate::context::Context;
+use crate::{context::Context, disk_verification::SKIPPED_TERMS};
+
+/// A group remembers this many forks. An older one is forgotten.
+const MAX_FORKS: usize = 32;
+
+/// The latest forks among those that are `known` and those in the committed part of the log. A fork
+/// shows there as a trusted disk's leap in terms. A recovery leaps too, but into a new generation.
+pub(crate) fn forks<'a>(ctx: &Context, known: impl IntoIterator<Item = &'a Fork>) -> Vec<Fork> {
+    let mut forks: Vec<Fork> = known.into_iter().copied().collect();
+    for pair in ctx.log().terms().windows(2).filter(|pair| pair[1].index <= ctx.committed()) {
+        let (before, after) = (pair[0], pair[1]);
+        if after.term >= before.term + SKIPPED_TERMS
+            && after.term / TERMS_PER_GENERATION == before.term / TERMS_PER_GENERATION
+        {
+            let last = Position { term: before.term, index: after.index - 1 };
+            forks.push(Fork { last, term: after.term });
+        }
+    }
+    forks.sort();
+    forks.dedup();
+    forks.drain(..forks.len().saturating_sub(MAX_FORKS));
+    forks
+}
+
+/// Whether the group has gone on, at one of these forks, without our last committed entry.
+pub(crate) fn is_left_out(ctx: &Context, forks: &[Fork]) -> bool {
+    forks.iter().any(|fork| fork.leaves_out(ctx.position(ctx.committed())))
+}
 
 /// Tells a real contradiction from a late message. A pre-vote can tell us of a commit without
 /// raising our term, and a message from an earlier leader may then rightly contradict that commit.
@@ -40,7 +74,9 @@ pub(crate) fn is_contradicted(ctx: &Context, term: u64, body: &Body) -> bool {
             contradicts(*previous) || entries.iter().any(|entry| contradicts(entry.position))
         }
         Body::Heartbeat { commit, .. } => contradicts(*commit),
-        Body::SnapshotOffer { applied, .. } => contradicts(applied.position),
+        Body::SnapshotOffer { applied, forks, .. } => {
+            contradicts(applied.position) || term >= ctx.raft.term && is_left_out(ctx, forks)
+        }
         _ => false,
     }
 }

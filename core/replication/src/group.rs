@@ -17,7 +17,7 @@ use raft::{Progress, StateRole};
 use tallyport_model::{
     Instant, ReplicaId,
     consistency::Consistency,
-    disk::{DiskCompletion, Evidence},
+    disk::{DiskCompletion, Evidence, Fork},
     replication::{Body, Health, Message},
     verify,
 };
@@ -76,6 +76,8 @@ pub struct Group {
     wall_at_start: u64,
     incarnations: Incarnations,
     commit_source: CommitSource,
+    /// The forks that the log may no longer show.
+    earlier_forks: Vec<Fork>,
 
     memory_limit: MemoryLimit,
     disk_space: DiskSpace,

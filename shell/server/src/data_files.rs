@@ -122,6 +122,10 @@ impl DataFiles {
                  is untouched; to use this machine again, start it on an empty directory; to read \
                  that data, start it at another peer address with --new-cluster"
             ),
+            Stop::Diverged(group) => bail!(
+                "DIVERGED: this node has been replaced, but {dir} holds acknowledged writes that \
+                 {group:?} has lost; it is untouched; see \"Diverged\" in the runbook"
+            ),
             Stop::Foreign(what) => {
                 bail!("this version cannot read {what} in {dir}; run the version that wrote it")
             }

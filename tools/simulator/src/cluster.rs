@@ -610,7 +610,7 @@ impl Cluster {
         let gives_up = matches!(stop, Stop::OldDisk(_) | Stop::Damaged(_) | Stop::Replaceable(_));
         ensure!(!gives_up || is_spoiled, Durable, "m{index}, with a good disk: {stop:?}");
         // No fault makes bytes that are intact and senseless, or moves a whole cluster.
-        let is_impossible = matches!(stop, Stop::Foreign(_) | Stop::Separated)
+        let is_impossible = matches!(stop, Stop::Foreign(_) | Stop::Separated | Stop::Diverged(_))
             || matches!(stop, Stop::Relocated | Stop::Duplicate) && !is_spoiled;
         ensure!(!is_impossible, Recovers, "m{index} exits: {stop:?}");
         self.crash(index);

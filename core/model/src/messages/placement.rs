@@ -18,7 +18,7 @@ pub use topology::{Redirect, Topology};
 
 use crate::{
     ClusterId, GroupId, NodeId, ReplicaId,
-    disk::{DiskUsage, Membership},
+    disk::{DiskUsage, Fork, Membership},
     health::Slowness,
     quorum_recovery::{Inspection, InspectionResult, RecoveryPlan},
     users::Users,
@@ -338,6 +338,8 @@ pub struct LeaderStatus {
     pub oldest_intent: Duration,
     /// Set while the group is asked to commit and does not.
     pub stall: Option<StallCause>,
+    /// The latest forks in the group's history.
+    pub forks: Vec<Fork>,
 }
 
 /// The likeliest reason why a group that has a leader commits nothing.

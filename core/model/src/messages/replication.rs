@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Blob, ReplicaId,
-    disk::{Applied, Entry, Membership, Position},
+    disk::{Applied, Entry, Fork, Membership, Position},
     rows::Row,
 };
 
@@ -139,6 +139,8 @@ pub enum Body {
         /// The snapshot's size, given only while the group commits without the receiver. A full
         /// disk takes a snapshot that is smaller than the rows that it would replace.
         bytes: Option<u64>,
+        /// The forks behind the snapshot, which its rows do not show.
+        forks: Box<[Fork]>,
     },
     /// The snapshot on offer is older than the log that the sender has committed, through `commit`.
     SnapshotOutdated {

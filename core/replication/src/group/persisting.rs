@@ -55,6 +55,7 @@ impl Group {
             known: self.incarnations.highest().clone(),
             is_diverged: matches!(self.disk_status, DiskStatus::Diverged),
             is_rolled_back: self.is_rolled_back,
+            forks: self.earlier_forks.clone(),
         };
         let bytes = self.writer.write(&mut self.ctx, discard, verification);
         self.applier.note_appended(bytes);
@@ -170,6 +171,7 @@ impl Group {
         let through = unneeded.min(self.applier.flushed()).min(applied.index);
         if through > self.ctx.log().start().index {
             coverage::reached("replication: log trimmed");
+            self.earlier_forks = self.forks();
             self.ctx.raft.mut_store().discard_through(through);
             self.write(Discard::Through(through));
         }

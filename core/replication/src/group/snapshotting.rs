@@ -4,7 +4,7 @@ use std::mem;
 
 use tallyport_model::{
     Blob, ReplicaId, coverage,
-    disk::{Applied, Discard, DiskOp, Position},
+    disk::{Applied, Discard, DiskOp, Fork, Position},
     replication::{Body, Health},
     rows::Row,
 };
@@ -12,6 +12,7 @@ use tallyport_model::{
 use super::Group;
 use crate::{
     apply::Applier,
+    divergence,
     leader::{Leadership, peer::Peer},
     log::{Log, ORIGIN},
     wire::start_raft,
@@ -80,7 +81,8 @@ impl Group {
     fn offer_snapshot(&mut self, follower: ReplicaId) {
         if let Some(leadership) = &self.leadership
             && let Some(peer) = leadership.peer(follower)
-            && let Some(offer) = peer.snapshot.offer(&self.ctx, self.can_leave_behind(follower))
+            && let Some(offer) =
+                peer.snapshot.offer(&self.ctx, self.can_leave_behind(follower), self.forks())
         {
             self.send(follower, offer);
         }
@@ -129,6 +131,7 @@ impl Group {
         applied: Applied,
         log_start: Position,
         bytes: Option<u64>,
+        forks: &[Fork],
     ) {
         // Prefer the log. An empty append draws the acceptance that tells the leader so.
         let frees_space = self.disk_space.would_gain_from(bytes);
@@ -160,6 +163,11 @@ impl Group {
         }
 
         coverage::reached("replication: snapshot begun");
+        if !forks.is_empty() {
+            self.earlier_forks =
+                divergence::forks(&self.ctx, self.earlier_forks.iter().chain(forks));
+            self.writer.mark_record_stale();
+        }
         self.applier = Applier::new(None);
         self.snapshot_receiver.begin(&mut self.ctx, leader, term, applied);
         self.fetch_chunk_if_due();

@@ -80,6 +80,9 @@ impl Group {
         let (mut group, is_log_replaced) = Group::open(found, evidence, seed, tuning, now);
         if is_diverged {
             group.stop_as_diverged();
+            // The node may have found this out just now, from the shard map.
+            group.writer.mark_record_stale();
+            group.write(Discard::Nothing);
         } else {
             let has_evidence = verified_under == Some(evidence.id);
             // Evidence that has once failed to cover the replica must never do so again.
@@ -195,6 +198,7 @@ impl Group {
                 record.verification.known,
             ),
             commit_source: Default::default(),
+            earlier_forks: record.verification.forks,
             memory_limit: Default::default(),
             disk_space: Default::default(),
             slow_nodes: Default::default(),

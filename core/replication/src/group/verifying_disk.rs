@@ -3,7 +3,7 @@
 
 use tallyport_model::{
     ReplicaId, coverage,
-    disk::{Discard, Position},
+    disk::{Discard, Fork, Position},
     event::Event,
     placement::Participation,
     replication::{Body, Credibility, Health, Message, RecoveryState},
@@ -170,6 +170,18 @@ impl Group {
         self.stop_as_diverged();
         self.writer.mark_record_stale();
         self.write(Discard::Nothing);
+    }
+
+    /// The latest places where the group went on from a disk that an operator had trusted.
+    pub fn forks(&self) -> Vec<Fork> {
+        divergence::forks(&self.ctx, &self.earlier_forks)
+    }
+
+    /// Stops as diverged, if at one of these forks the group left out an entry that we have committed.
+    pub fn check_forks(&mut self, forks: &[Fork]) {
+        if !self.disk_status.is_stopped() && divergence::is_left_out(&self.ctx, forks) {
+            self.diverge();
+        }
     }
 
     pub(super) fn stop_as_diverged(&mut self) {

@@ -158,7 +158,12 @@ fn nonsense(rng: &mut fastrand::Rng, term: u64, index: u64) -> Body {
         9 => Body::ReadIndexResponse { round: at.index },
         10 => {
             let applied = Box::new(Applied { replica: replica(0), position: at, membership });
-            Body::SnapshotOffer { applied, log_start: other, bytes: yes.then_some(0) }
+            Body::SnapshotOffer {
+                applied,
+                log_start: other,
+                bytes: yes.then_some(0),
+                forks: [].into(),
+            }
         }
         11 => Body::SnapshotFetch { index: at.index, after: None },
         12 => Body::SnapshotChunk { index: at.index, after: None, rows: Vec::new(), last: yes },

@@ -456,3 +456,24 @@ fn a_replica_that_is_killed_when_idle_knows_of_its_last_commit() {
         assert_eq!(harness.report(node).committed, committed);
     }
 }
+
+#[test]
+fn a_snapshot_does_not_replace_commits_that_the_group_has_lost() {
+    for (is_old, leader) in [(true, 1), (true, 3), (false, 1)] {
+        let mut harness = trust_after_a_kill(300, is_old);
+        harness.write(50);
+        harness.run(500);
+        (1..3).for_each(|node| harness.trim(node));
+        harness.run(500);
+        // Node 1 knows of the fork only from its record, and node 3 only from its own snapshot.
+        (1..3).for_each(|node| harness.restart(node));
+        let target = [0, leader, 2];
+        harness.set_target(&target, Some(leader));
+        harness.within(10_000, |harness| harness.leader() == Some(leader));
+        assert!(harness.report(leader).first_index > 50);
+        harness.restart(0);
+        harness.run(5000);
+        assert_eq!(has_diverged(&mut harness, 0), is_old);
+        assert_eq!(harness.has_everything(0), !is_old);
+    }
+}

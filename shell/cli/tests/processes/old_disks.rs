@@ -80,6 +80,50 @@ fn a_rolled_back_disk_waits_and_if_it_is_trusted_the_lost_writes_are_kept() {
     nodes.expect(4, "acknowledged");
 }
 
+/// Node 0 is killed, and the others go on from an old disk without writes that it had committed.
+fn lose_writes_of_a_killed_node(flags: &str) -> Nodes {
+    let mut nodes = Nodes::form(3, "before");
+    nodes.stop(&[1, 2], Signal::KILL);
+    nodes.copy(2, 4);
+    nodes.start(&[2]);
+    // Each write saves the commit index of the one before.
+    (0..3).for_each(|_| nodes.write(0, "acknowledged"));
+    nodes.stop(&[0, 2], Signal::KILL);
+    fs::remove_dir_all(nodes.dir(2)).unwrap();
+    nodes.copy(4, 2);
+    nodes.flags = flags.into();
+    nodes.start(&[1, 2]);
+    nodes.await_advice_to_trust(2);
+    nodes.trust_disk(2);
+    nodes.write(1, "another history");
+    nodes
+}
+
+#[test]
+fn the_lost_writes_are_kept_by_a_node_that_was_killed_and_has_been_replaced() {
+    let mut nodes = lose_writes_of_a_killed_node("--dead-after 3s");
+    nodes.start(&[3]);
+    nodes.await_status(1, "the replacement", |status| {
+        let mut all = status["nodes"].as_array().unwrap().iter();
+        all.any(|node| node["addr"] == nodes.host(0) && node["replicas"] == 0)
+    });
+    nodes.start(&[0]);
+    nodes.await_log(0, "ACKNOWLEDGED WRITES ARE MISSING");
+    nodes.await_status(1, "the loss", |it| it["verdict"].as_str().unwrap().starts_with("DIVERGED"));
+}
+
+#[test]
+fn so_they_are_by_one_that_has_been_forgotten_since_a_new_node_took_its_address() {
+    let mut nodes = lose_writes_of_a_killed_node("");
+    fs::rename(nodes.dir(0), nodes.dir(3)).unwrap();
+    nodes.start(&[0]);
+    nodes.await_healthy(1, &ALL);
+    nodes.start(&[3]);
+    // If the planner has yet to forget it, the node stays and says the same in other words.
+    nodes.await_log(3, "see \"Diverged\" in the runbook");
+    assert!(!nodes.dir(3).join("quarantine").exists());
+}
+
 #[test]
 fn a_disk_from_when_its_cluster_had_one_node_does_not_serve_alone_after_a_reboot() {
     let mut nodes = Nodes::form(1, "before");

@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterId, GroupId, NodeId, ReplicaId, disk::Membership, quorum_recovery::Rebuild, users::Users,
+    ClusterId, GroupId, NodeId, ReplicaId,
+    disk::{Fork, Membership},
+    quorum_recovery::Rebuild,
+    users::Users,
 };
 
 /// What a node says about itself.
@@ -84,6 +87,9 @@ pub struct Assignment {
     pub replicas_before_loss: u8,
     /// The target's new replica is to stay a learner for now, even once it has caught up.
     pub defers_promotion: bool,
+    /// The forks in the group's history when it last let a replica go. A replica that was replaced
+    /// while it was away learns from these whether it holds commits that the group has lost.
+    pub forks: Vec<Fork>,
 }
 
 impl Assignment {
