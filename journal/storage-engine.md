@@ -94,6 +94,7 @@ tail. So we add evidence of our own:
 |---|---|
 | each write ends with its number, findable in a file that does not parse | a bad write with a later one after it |
 | the last synced number, in a file outside the log, itself synced twice a second | a lost tail, an old or empty log |
+| the writes' numbers and the entries run on from file to file | a file that has lost whole writes, or is from [another copy](bug-restored-over.md) |
 | a digest of all groups' records and index ranges in each write | a missing file, a lost record of a quiet group |
 | the node's name in both halves, and how far each log was trimmed | a foreign, empty or old engine |
 | the last mark, in a [file outside the directory](old-disks.md) | a copy or restore, which must then ask its peers |

@@ -17,19 +17,36 @@ pub struct Args {
 pub fn run(Args { dir }: Args) -> Result<()> {
     let salvaged = tallyport_server::salvage(&dir)
         .with_context(|| format!("cannot salvage {}", dir.display()))?;
-    for (group, lost) in salvaged.replicas {
+    for (group, lost) in salvaged.replicas.iter().copied() {
         let name = match group {
             GroupId::MAP => "the shard map".into(),
             GroupId(shard) => format!("shard {shard}"),
         };
-        match lost {
-            0 => println!("{name}: no entry is known to be lost"),
-            _ => println!("{name}: its last {lost} log entries are lost"),
+        match (lost, salvaged.is_accounted_for()) {
+            (0, true) => println!("{name}: no entry is known to be lost"),
+            (0, false) => println!("{name}: may have lost any number of its last log entries"),
+            (_, true) => println!("{name}: its last {lost} log entries are lost"),
+            (_, false) => println!("{name}: at least its last {lost} log entries are lost"),
         }
     }
+    match salvaged.lost_writes {
+        Some(0) => {}
+        Some(lost) => println!(
+            "The log's last {lost} synced writes are lost. Each may have held many acknowledged \
+             transactions, of any shard."
+        ),
+        None => {
+            println!("WITNESS is lost, so nothing shows how much is missing from the log's end.")
+        }
+    }
+    if salvaged.has_lost_records {
+        println!(
+            "Some shard's newest writes are lost from within the log, and nothing shows whose."
+        );
+    }
     println!(
-        "Any shard may also have lost its very last write. The files as they were are in {}; \
-         delete that when you no longer need it. Now start the node.",
+        "If the machine lost power, the writes of its last second may be missing without a trace. \
+         The files as they were are in {}; delete that when you no longer need it. Now start the node.",
         salvaged.original.display()
     );
     Ok(())

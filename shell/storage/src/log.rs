@@ -3,6 +3,7 @@
 //! Beside its entries each group has a [`Header`], and every write ends with a [`Trailer`] that
 //! counts it and sums up all the headers. Recovery uses them to prove that nothing is missing.
 
+mod continuity;
 mod files;
 mod replay;
 mod scan;
@@ -29,6 +30,8 @@ use crate::error::DiskError;
 const NODE: u64 = 1 << 16;
 /// The key of a group's header, and of the node's record.
 const RECORD: &[u8] = b"r";
+/// The key of a second copy of the node's record, which only a salvage reads.
+const SPARE_RECORD: &[u8] = b"s";
 
 pub(crate) struct Log {
     store: raft_engine::Engine<files::Files>,

@@ -37,6 +37,18 @@ pub struct Salvaged {
     pub original: PathBuf,
     /// Each replica, with how many entries at its log's end are known to be lost.
     pub replicas: Vec<(GroupId, u64)>,
+    /// How many synced writes are missing from the log's end, or `None` if `WITNESS` cannot say.
+    /// Nothing shows which replicas they were for.
+    pub lost_writes: Option<u64>,
+    /// Some replica's newest record is lost, and with it the count of its entries.
+    pub has_lost_records: bool,
+}
+
+impl Salvaged {
+    /// Whether the figures in `replicas` are known to cover every write that `WITNESS` has seen.
+    pub fn is_accounted_for(&self) -> bool {
+        self.lost_writes == Some(0) && !self.has_lost_records
+    }
 }
 
 /// Replaces the directory's log with one that holds all that is intact, and keeps the original.
@@ -51,6 +63,9 @@ pub fn salvage(config: &Config) -> Result<Salvaged, OpenError> {
     let mut stored =
         Engine::open(config, &directory, space.clone(), Access::ReadOnly)?.flushed()?;
     let mut surviving = log::scan(&config.dir.join(LOG), &directory.secret())?;
+    let has_lost_records = !surviving.has_newest_records();
+    let witnessed = directory.watermarks().sync_seq;
+    let lost_writes = (witnessed > 0).then(|| witnessed.saturating_sub(surviving.sync_seq));
     let no_map = || OpenError::Damaged("the log has no copy of the shard map left".into());
     let node = surviving.node.take().ok_or_else(no_map)?;
 
@@ -62,10 +77,14 @@ pub fn salvage(config: &Config) -> Result<Salvaged, OpenError> {
     }
     replicas.extend(stored.into_iter().map(|(group, rows)| Replica::from_rows(group, rows)));
     let losses = replicas.iter().map(|replica| (replica.group, replica.lost)).collect();
+    for replica in &mut replicas {
+        let may_have_lost = replica.lost > 0 || has_lost_records || witnessed > surviving.sync_seq;
+        replica.record.verification.is_rolled_back |= may_have_lost;
+    }
 
     // The sequence number must not go back. The planner would take the whole disk for old, while the replicas
     // that have lost entries are detected one by one.
-    let sync_seq = surviving.sync_seq.max(directory.watermarks().sync_seq);
+    let sync_seq = surviving.sync_seq.max(witnessed);
     let (path, new_path) = (config.dir.join(LOG), config.dir.join(NEW_LOG));
     fs_util::if_found(fs::remove_dir_all(&new_path))?;
     let files = Files { space, notifier, access: Access::ReadWrite };
@@ -77,7 +96,7 @@ pub fn salvage(config: &Config) -> Result<Salvaged, OpenError> {
         .map_err(std::io::Error::from)?;
     fs_util::sync_directory(&config.dir)?;
     fs::remove_dir_all(new_path)?;
-    Ok(Salvaged { original, replicas: losses })
+    Ok(Salvaged { original, replicas: losses, lost_writes, has_lost_records })
 }
 
 struct Replica {

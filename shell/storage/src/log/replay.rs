@@ -1,8 +1,9 @@
 //! Opens the log, and tells a torn last write from the loss of an acknowledged one.
 //!
 //! raft-engine cuts its newest file at the first write that does not parse, whatever follows, and
-//! skips files before a missing one. Three checks make that safe:
+//! skips files before a missing one. Four checks make that safe:
 //!
+//! - Its files must [follow on from each other](super::continuity).
 //! - The log must reach its watermark, which trails the last sync by moments.
 //! - If any trailer in the newest file has the number *n*, write *n* − 1 was synced, so it must reach that.
 //! - The headers must add up to the last trailer's digest, and their entries must all be there.
@@ -31,7 +32,9 @@ use tallyport_model::{
     disk::{Append, Discard, Entry, ReplicaRecord},
 };
 
-use super::{Header, Job, Log, NODE, RECORD, Trailer, Writer, files::Files, writer::TRIM_PERIODS};
+use super::{
+    Header, Job, Log, NODE, RECORD, Trailer, Writer, continuity, files::Files, writer::TRIM_PERIODS,
+};
 use crate::{
     Config, OpenError, Requester, config::Access, directory::Directory, error::DiskError, fs_util,
     layout::LOG,
@@ -55,6 +58,8 @@ pub(crate) fn recover(
     let (notifier, access) = (files.notifier.clone(), files.access);
     if access == Access::ReadWrite {
         rewrite_ends(&path)?;
+    } else {
+        continuity::check(&path, &secret)?;
     }
     let store =
         raft_engine::Engine::open_with_file_system(settings(config, &path)?, Arc::new(files));
@@ -76,6 +81,8 @@ pub(crate) fn recover(
     let mut writer = Writer::new(secret, trailer.sync_seq, config.log_budget);
     let node = log.store.get(NODE, RECORD);
     writer.account(NODE, node.as_deref());
+    let node = node.map(Bytes::from);
+    writer.keep_spare(node.clone());
     for group in log.store.raft_groups().into_iter().filter_map(|owner| owner.try_into().ok()) {
         recover_group(&log, GroupId(group), &mut writer)?;
     }
@@ -88,7 +95,7 @@ pub(crate) fn recover(
         writer.commit(&log, &notifier)?;
         directory.update_watermarks(|watermarks| watermarks.sync_seq = trailer.sync_seq)?;
     }
-    Ok((log, writer, node.map(Bytes::from)))
+    Ok((log, writer, node))
 }
 
 /// Writes a new log at `path` that holds just these records and entries.

@@ -9,7 +9,7 @@
 //! Nothing is replayed. A group's last header says which entries it should have, and an entry is
 //! known by its position, since two entries of one group at one position are the same entry.
 
-use std::{collections::BTreeMap, fs, io, path::Path};
+use std::{collections::BTreeMap, fs, io, ops::Range, path::Path};
 
 use bytes::Bytes;
 use protobuf::Message;
@@ -18,7 +18,7 @@ use tallyport_model::{
     disk::{Entry, Position},
 };
 
-use super::{Header, NODE, RECORD, Stored, Trailer};
+use super::{Header, NODE, RECORD, SPARE_RECORD, Stored, Trailer, digest};
 use crate::fs_util;
 
 const PREFIX_BYTES: usize = 16;
@@ -30,13 +30,32 @@ pub(crate) struct SurvivingState {
     pub entries: BTreeMap<(GroupId, Position), Entry>,
     pub node: Option<Bytes>,
     pub sync_seq: u64,
+    /// The digest of that write.
+    digest: u64,
 }
 
-/// One write, as far as it passes its checksums.
-struct Write<'a> {
-    length: usize,
-    entries: Option<&'a [u8]>,
+/// One write whose items pass their checksum. Its entries have a checksum of their own.
+pub(super) struct Write<'a> {
+    pub length: usize,
+    entries: &'a [u8],
     items: &'a [u8],
+}
+
+/// One thing that a write does to a group's log, or to the node's.
+pub(super) enum Item<'a> {
+    /// `bytes` says where it is among the write's entries.
+    Entry {
+        index: u64,
+        bytes: Range<usize>,
+    },
+    Compact {
+        below: u64,
+    },
+    Clean,
+    Put {
+        key: &'a [u8],
+        value: &'a [u8],
+    },
 }
 
 pub(crate) fn scan(path: &Path, secret: &[u8]) -> io::Result<SurvivingState> {
@@ -57,7 +76,7 @@ pub(crate) fn scan(path: &Path, secret: &[u8]) -> io::Result<SurvivingState> {
             while at < bytes.len() {
                 let write = Write::parse(&bytes[at..], number as u32).filter(is_ours);
                 at += write.as_ref().map_or(1, |write| write.length);
-                write.and_then(|write| surviving.absorb(write, secret));
+                write.into_iter().for_each(|write| surviving.absorb(write, secret));
             }
         }
     }
@@ -65,47 +84,65 @@ pub(crate) fn scan(path: &Path, secret: &[u8]) -> io::Result<SurvivingState> {
 }
 
 impl<'a> Write<'a> {
-    fn parse(bytes: &'a [u8], file_number: u32) -> Option<Write<'a>> {
+    pub(super) fn parse(bytes: &'a [u8], file_number: u32) -> Option<Write<'a>> {
         let ([first, second], _) = bytes.get(..PREFIX_BYTES)?.as_chunks() else { return None };
         let (length, items_at) = (u64::from_be_bytes(*first) >> 8, u64::from_be_bytes(*second));
         let (length, items_at) = (usize::try_from(length).ok()?, usize::try_from(items_at).ok()?);
         let (entries, items) = (bytes.get(PREFIX_BYTES..items_at)?, bytes.get(items_at..length)?);
-        Some(Write { length, items: verified(items, file_number)?, entries: verified(entries, 0) })
+        Some(Write { length, items: verified(items, file_number)?, entries })
     }
-}
 
-impl SurvivingState {
     /// Returns `None` at an item that makes no sense, which an intact write does not have.
-    fn absorb(&mut self, Write { entries, mut items, .. }: Write, secret: &[u8]) -> Option<()> {
-        let (items, mut entries_read) = (&mut items, 0);
+    pub(super) fn visit(&self, mut visit: impl FnMut(u64, Item<'a>)) -> Option<()> {
+        let (items, mut entries_read) = (&mut { self.items }, 0);
         for _ in 0..take_varint(items)? {
             let owner = take_varint(items)?;
-            let group = owner.try_into().ok().map(GroupId);
             match items.split_off_first()? {
                 1 => {
                     let count = take_varint(items)?;
-                    let _first_index = if count > 0 { take_varint(items)? } else { 0 };
-                    for _ in 0..count {
+                    let first = if count > 0 { take_varint(items)? } else { 0 };
+                    for index in first..first.checked_add(count)? {
                         let end = take_varint(items)? as usize;
-                        let bytes = entries.and_then(|all| all.get(entries_read..end));
+                        visit(owner, Item::Entry { index, bytes: entries_read..end });
                         entries_read = end;
-                        group.zip(bytes).and_then(|(group, bytes)| self.add_entry(group, bytes));
                     }
                 }
                 2 => match items.split_off_first()? {
-                    1 => drop(group.map(|group| self.headers.remove(&group))),
-                    _ => drop(take_varint(items)?),
+                    1 => visit(owner, Item::Clean),
+                    _ => visit(owner, Item::Compact { below: take_varint(items)? }),
                 },
                 _ => {
                     let (is_put, key) =
                         (*items.split_off_first()? == 1, take_length_prefixed(items)?);
                     if is_put {
-                        self.add_record(owner, key, take_length_prefixed(items)?, secret);
+                        visit(owner, Item::Put { key, value: take_length_prefixed(items)? });
                     }
                 }
             }
         }
         Some(())
+    }
+}
+
+impl SurvivingState {
+    /// Whether the records are just those that the log had at its last surviving write.
+    pub fn has_newest_records(&self) -> bool {
+        let headers = self.headers.iter();
+        let headers = headers.map(|(group, header)| digest(group.0.into(), &codec::encode(header)));
+        let node = self.node.iter().map(|record| digest(NODE, record));
+        headers.chain(node).fold(0, u64::wrapping_add) == self.digest
+    }
+
+    fn absorb(&mut self, write: Write, secret: &[u8]) {
+        let entries = verified(write.entries, 0);
+        write.visit(|owner, item| match (item, owner.try_into().map(GroupId)) {
+            (Item::Entry { bytes, .. }, Ok(group)) => {
+                entries.and_then(|all| self.add_entry(group, all.get(bytes)?));
+            }
+            (Item::Clean, Ok(group)) => drop(self.headers.remove(&group)),
+            (Item::Put { key, value }, _) => self.add_record(owner, key, value, secret),
+            _ => {}
+        });
     }
 
     fn add_entry(&mut self, group: GroupId, bytes: &[u8]) -> Option<Entry> {
@@ -115,8 +152,11 @@ impl SurvivingState {
 
     fn add_record(&mut self, owner: u64, key: &[u8], value: &[u8], secret: &[u8]) {
         if owner == NODE && key == secret {
-            self.sync_seq = self.sync_seq.max(Trailer::decode(value).unwrap_or_default().sync_seq);
-        } else if owner == NODE && key == RECORD {
+            if let Some(trailer) = Trailer::decode(value).filter(|it| it.sync_seq >= self.sync_seq)
+            {
+                (self.sync_seq, self.digest) = (trailer.sync_seq, trailer.digest);
+            }
+        } else if owner == NODE && [RECORD, SPARE_RECORD].contains(&key) {
             self.node = Some(Bytes::copy_from_slice(value));
         } else if let (RECORD, Ok(group), Ok(header)) =
             (key, owner.try_into(), codec::decode(value))

@@ -12,7 +12,7 @@ use tallyport_model::{
     disk::{Append, Discard, DiskCompletion, DiskEvent},
 };
 
-use super::{Header, Log, NODE, RECORD, Stored, Trailer, digest};
+use super::{Header, Log, NODE, RECORD, SPARE_RECORD, Stored, Trailer, digest};
 use crate::{
     Requester, Shared, error::DiskError, fresh_marker, maintenance::MaintenanceTask,
     notifier::Notifier, quarantine, queue::Queue, send,
@@ -45,6 +45,10 @@ pub(crate) struct Writer {
     period_ends: VecDeque<Vec<(Requester, u64)>>,
     /// A replica has diverged, and the directory may not yet say so.
     must_mark_diverged: bool,
+    /// The node's record, without which nothing could be salvaged. So a spare copy goes into the
+    /// write after the one that saves it, and into each trim period.
+    node: Option<Bytes>,
+    is_spare_due: bool,
 }
 
 impl Writer {
@@ -59,6 +63,8 @@ impl Writer {
             written_this_period: 0,
             period_ends: VecDeque::new(),
             must_mark_diverged: false,
+            node: None,
+            is_spare_due: false,
         }
     }
 
@@ -81,6 +87,11 @@ impl Writer {
         }
         self.must_mark_diverged |= header.record.verification.is_diverged;
         self.headers.insert(group, header);
+    }
+
+    /// Takes the node's record, and has the next write repeat it.
+    pub(super) fn keep_spare(&mut self, node: Option<Bytes>) {
+        (self.node, self.is_spare_due) = (node, true);
     }
 
     /// Counts this record in the digest, in place of the owner's last.
@@ -133,6 +144,11 @@ impl Writer {
                 .map_err(|error| DiskError::Failed(error.to_string()))?;
         }
         self.trailer.sync_seq += 1;
+        if std::mem::take(&mut self.is_spare_due)
+            && let Some(node) = &self.node
+        {
+            self.batch.put(NODE, SPARE_RECORD.into(), node.to_vec())?;
+        }
         for turn in std::iter::once(first).chain(std::iter::from_fn(|| more.try_pop())) {
             for job in turn {
                 events.extend(self.stage(job)?);
@@ -169,7 +185,8 @@ impl Writer {
                 Some(requester.answer(done))
             }
             Job::SaveNode { save, record } => {
-                self.stage_record(NODE, record.into())?;
+                self.stage_record(NODE, record.to_vec())?;
+                self.keep_spare(Some(record));
                 Some(DiskEvent::NodeSaved { save, sync_seq })
             }
             Job::Drop(group) => {
@@ -229,6 +246,7 @@ impl Writer {
     /// with the last such entry. A quiet group is among them like any other.
     fn end_trim_period(&mut self, log_size: u64) -> Vec<(Requester, u64)> {
         self.written_this_period = 0;
+        self.is_spare_due = true;
         let ends = self.headers.iter().filter_map(|(&group, header)| {
             Some((
                 Requester { group, replica: header.record.replica },

@@ -155,6 +155,75 @@ fn a_missing_log_file_is_damage() {
     }
 }
 
+/// Writes entries that fill several of the log's files, and stores the last of them in the engine.
+fn grow(dir: &Path, term: u64, indexes: std::ops::RangeInclusive<u64>, size: usize) {
+    let mut harness = Harness::open(dir);
+    for index in indexes.clone() {
+        harness.append(1, Discard::Nothing, vec![entry(term, index, size)]);
+    }
+    harness.ask(1, DiskOp::Install { applied: applied(*indexes.end()) });
+}
+
+#[test]
+fn an_old_copy_that_is_put_over_the_files_is_damage() {
+    let (dir, old) = (scratch(), scratch());
+    grow(dir.path(), 1, 1..=2, 10 << 10);
+    copy(dir.path(), old.path()).unwrap();
+    grow(dir.path(), 1, 3..=20, 10 << 10);
+    copy(old.path(), dir.path()).unwrap();
+    assert_damaged(dir.path());
+}
+
+#[test]
+fn so_is_the_loss_of_a_whole_write_that_leaves_no_gap_in_the_entries() {
+    let (dir, old) = (scratch(), scratch());
+    grow(dir.path(), 1, 1..=2, 10 << 10);
+    copy(dir.path(), old.path()).unwrap();
+    grow(dir.path(), 2, 2..=2, 70 << 10);
+    grow(dir.path(), 2, 3..=3, 10 << 10);
+    let first = files(old.path(), "raftlog").remove(0);
+    fs::copy(&first, dir.path().join("log").join(first.file_name().unwrap())).unwrap();
+    assert_damaged(dir.path());
+}
+
+#[test]
+fn no_mixture_of_two_copies_of_a_directory_causes_a_panic() {
+    let (first, second) = (scratch(), scratch());
+    grow(first.path(), 1, 1..=2, 10 << 10);
+    copy(first.path(), second.path()).unwrap();
+    grow(first.path(), 1, 3..=30, 10 << 10);
+    // These have the same numbers as the other copy's writes, and hold other entries.
+    let mut harness = Harness::open(second.path());
+    for write in 0..28 {
+        let entries = (0..2).map(|nth| entry(2, 3 + 2 * write + nth, 5 << 10)).collect();
+        harness.append(1, Discard::Nothing, entries);
+    }
+    drop(harness);
+
+    let mut rng = fastrand::Rng::with_seed(1);
+    for _ in 0..40 {
+        let dir = scratch();
+        copy(first.path(), dir.path()).unwrap();
+        for (path, _) in listing(second.path()).into_iter().filter(|_| rng.bool()) {
+            fs::copy(&path, dir.path().join(path.strip_prefix(second.path()).unwrap())).unwrap();
+        }
+        let opened = Harness::try_open(&config(dir.path())).map(drop);
+        assert!(matches!(opened, Ok(()) | Err(OpenError::Damaged(_))), "{opened:?}");
+    }
+}
+
+#[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "it relies on how Linux treats files")]
+fn a_stray_file_whose_name_is_not_text_is_named_in_the_refusal() {
+    use std::os::unix::ffi::OsStrExt;
+    let dir = with_a_flushed_row();
+    let stray = dir.path().join("log").join(std::ffi::OsStr::from_bytes(b"notes\xff"));
+    fs::write(&stray, "").unwrap();
+    assert!(refusal(dir.path()).to_string().contains("notes"));
+    fs::remove_file(stray).unwrap();
+    assert_whole(Harness::open(dir.path()));
+}
+
 #[test]
 fn a_flipped_bit_in_a_row_is_reported_when_it_is_read() {
     for (extension, size) in [("sst", 100), ("blob", 2000)] {

@@ -109,3 +109,77 @@ fn the_files_after_a_missing_one_are_read_and_the_original_is_kept() {
     fs::write(original.join("log").join(lost.file_name().unwrap()), bytes).unwrap();
     assert_eq!(Harness::open(&original).fetch(0, 1, ENTRIES).len() as u64, ENTRIES);
 }
+
+/// Cuts the only log file off within the write that holds this text.
+fn cut_at(dir: &TempDir, text: &[u8]) {
+    let path = files(dir.path(), "raftlog").remove(0);
+    let bytes = fs::read(&path).unwrap();
+    fs::write(path, &bytes[..memchr::memmem::find(&bytes, text).unwrap()]).unwrap();
+}
+
+fn flip_at(path: &std::path::Path, text: &[u8]) {
+    let mut bytes = fs::read(path).unwrap();
+    let at = memchr::memmem::rfind(&bytes, text).unwrap();
+    bytes[at] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn the_writes_that_are_missing_from_the_end_are_counted() {
+    let dir = closed_disk(40);
+    assert!(salvage(&config(copy_of(&dir).path())).unwrap().is_accounted_for());
+    cut_at(&dir, b"<1.4><1.4>");
+
+    let without_witness = copy_of(&dir);
+    fs::remove_file(without_witness.path().join("WITNESS")).unwrap();
+    assert_eq!(salvage(&config(without_witness.path())).unwrap().lost_writes, None);
+
+    let report = salvage(&config(dir.path())).unwrap();
+    assert_eq!(report.lost_writes, Some(2 * u64::from(GROUPS)));
+    let replicas = Harness::open(dir.path()).recovered.replicas;
+    assert!(replicas.iter().all(|it| it.record.verification.is_rolled_back));
+}
+
+#[test]
+fn a_quiet_replica_whose_last_writes_are_lost_does_not_pass_for_whole() {
+    let dir = scratch();
+    let mut harness = Harness::open(dir.path());
+    harness.disk.submit([DiskRequest::SaveNode { save: 1, record: "the map".into() }]);
+    (1..=3).for_each(|index| append(&mut harness, 0, vec![entry(1, index, 40)]));
+    (5..=6).for_each(|index| append(&mut harness, 1, vec![entry(1, index, 40)]));
+    drop(harness);
+    let path = files(dir.path(), "raftlog").remove(0);
+    let mut bytes = fs::read(&path).unwrap();
+    let [from, to] = [b"<1.2><1.2>", b"<1.5><1.5>"].map(|it| memchr::memmem::find(&bytes, it));
+    bytes[from.unwrap()..to.unwrap()].fill(0);
+    fs::write(path, bytes).unwrap();
+
+    let report = salvage(&config(dir.path())).unwrap();
+    assert!(report.lost_writes == Some(0) && report.has_lost_records);
+}
+
+#[test]
+fn the_newest_record_of_the_node_survives_damage_to_the_write_that_saved_it() {
+    let dir = scratch();
+    let mut harness = Harness::open(dir.path());
+    for (save, record) in [(1, "the old map"), (2, "the new map")] {
+        harness.disk.submit([DiskRequest::SaveNode { save, record: record.into() }]);
+        (0..2).for_each(|_| append(&mut harness, 0, Vec::new()));
+    }
+    drop(harness);
+    flip_at(&files(dir.path(), "raftlog")[0], b"the new map");
+    salvage(&config(dir.path())).unwrap();
+    assert!(Harness::open(dir.path()).recovered.node == Some("the new map".into()));
+}
+
+#[test]
+fn so_it_does_the_loss_of_every_early_file() {
+    let dir = scratch();
+    let mut harness = Harness::open(dir.path());
+    harness.disk.submit([DiskRequest::SaveNode { save: 1, record: "the map".into() }]);
+    (1..=12).for_each(|index| append(&mut harness, 0, vec![entry(1, index, 70 << 10)]));
+    drop(harness);
+    files(dir.path(), "raftlog")[..3].iter().for_each(|path| fs::remove_file(path).unwrap());
+    salvage(&config(dir.path())).unwrap();
+    assert!(Harness::open(dir.path()).recovered.node == Some("the map".into()));
+}
