@@ -477,3 +477,25 @@ fn a_snapshot_does_not_replace_commits_that_the_group_has_lost() {
         assert_eq!(harness.has_everything(0), !is_old);
     }
 }
+
+#[test]
+fn a_copy_that_is_trusted_twice_loses_neither_history_unnoticed_whatever_the_clock_says() {
+    for seconds in [[0, 60], [60, 0], [0, 0]] {
+        let mut harness = Harness::new();
+        harness.run(20);
+        let copy = harness.nodes[2].disk.clone();
+        harness.checks_promises = false;
+        for (beside, seconds) in [0, 1].into_iter().zip(seconds) {
+            harness.kill(1 - beside);
+            harness.lose_messages();
+            harness.restart(beside);
+            harness.restore(2, copy.clone());
+            harness.group(2).set_start_time((1_800_000_000 + seconds) * 1000);
+            harness.group(2).trust_disk();
+            harness.within(5000, |harness| harness.report(2).verified);
+            harness.run(500);
+        }
+        harness.restart(0);
+        harness.within(5000, |harness| (0..3).any(|node| has_diverged(harness, node)));
+    }
+}
