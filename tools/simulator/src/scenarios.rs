@@ -8,6 +8,7 @@ mod memory;
 mod moves;
 mod slow_nodes;
 mod stalls;
+mod trial_reads;
 
 use tallyport_model::placement::{AdminAnswer, AdminRequest, Status};
 use tallyport_node::Tuning;

@@ -120,7 +120,8 @@ impl ReadModifyWrite {
     }
 
     fn restart(&mut self, moment: Moment) {
-        let read_phase = Some(Box::new(ReadPhase::new(moment, self.block.open)));
+        let draws_first = self.plan.draws_first();
+        let read_phase = Some(Box::new(ReadPhase::new(moment, self.block.open, draws_first)));
         (self.plan, self.done, self.copied) = (Plan { read_phase, ..Plan::default() }, 0, 0);
     }
 
@@ -147,9 +148,14 @@ impl ReadModifyWrite {
             self.plan.steps.extend_from_slice(&self.block.plan.steps[self.copied..command.place]);
             let (before, number) = (self.plan.steps.len(), command.number);
             (self.copied, self.plan.position) = (command.place, BLOCK_POSITIONS + number as u32);
-            let key_bytes = self.plan.key_bytes;
+            let (key_bytes, drew_first) = (self.plan.key_bytes, self.plan.draws_first());
             match (command.compile)(command.arguments.borrow(), &mut self.plan) {
                 Ok(reply_format) => self.block.reply_formats[number - 1] = reply_format,
+                Err(_) if self.plan.draws_first() != drew_first => {
+                    let moment = self.read_phase().moment();
+                    self.restart(moment);
+                    continue;
+                }
                 Err(error) => {
                     self.plan.steps.truncate(before);
                     self.plan.key_bytes = key_bytes;

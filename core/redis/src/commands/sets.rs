@@ -142,9 +142,27 @@ fn spop(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
         }
         _ => return Err(SYNTAX.into()),
     };
+    if plan.draws_first() {
+        let mut popped = draw_and_remove(&arguments[0], count, plan)?;
+        return Ok(match arguments.len() {
+            1 => popped.pop().map_or(ReplyFormat::Nil, ReplyFormat::Echo),
+            _ => ReplyFormat::Members(popped),
+        });
+    }
     let edit = Box::new(WriteOp::Pop { count, seed: plan.seed()? });
     plan.ask(&arguments[0], Op::WriteOp { field: None, edit })?;
     Ok(reply_format)
+}
+
+/// Pops by steps that name their members, and so do the same in a trial read as in the transaction.
+fn draw_and_remove(key: &[u8], count: u64, plan: &mut Plan) -> Result<Vec<Blob>> {
+    let count = count.try_into().unwrap_or(i64::MAX);
+    let draw = ReadOp::Sample { kind: Kind::Set, count, seed: plan.seed()? };
+    let found = plan.consult(vec![(key, Op::ReadOp(draw))])?;
+    let members: Vec<_> = reply::pairs(&found[0]).map(|(name, _)| Blob::new(name)).collect();
+    plan.afford(members.len(), members.iter().map(|member| key.len() + member.len()).sum())?;
+    members.iter().try_for_each(|member| plan.apply(key, remove(member.clone())))?;
+    Ok(members)
 }
 
 fn smove(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {

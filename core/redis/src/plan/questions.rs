@@ -4,7 +4,7 @@ use tallyport_model::{
     Blob, HashSet,
     key_scan::{KeyScan, Scope},
     request::{Answer, Request},
-    step::{Op, Output, Reason, Step, UnixMillis},
+    step::{Op, Output, Reason, Step, UnixMillis, WriteOp},
 };
 
 use super::Plan;
@@ -25,6 +25,11 @@ impl Plan {
         self.read_phase.as_ref().is_some_and(|read_phase| read_phase.is_in_block())
     }
 
+    /// See [`ReadPhase::draws_first`](super::ReadPhase::draws_first).
+    pub fn draws_first(&self) -> bool {
+        self.read_phase.as_ref().is_some_and(|read_phase| read_phase.draws_first)
+    }
+
     pub fn now(&self) -> Result<UnixMillis> {
         Ok((self.moment()?.wall.0 / 1_000_000) as UnixMillis)
     }
@@ -43,6 +48,14 @@ impl Plan {
         reads.into_iter().try_for_each(|(key, op)| asking.ask(key, op))?;
         let reads = asking.steps;
         let keys: HashSet<_> = reads.iter().map(|step| &step.key).collect();
+        // What a shard pops depends on the request's other steps, so a replay could pop other members.
+        let pops = |op: &Op| matches!(op, Op::WriteOp { edit, .. } if matches!(**edit, WriteOp::Pop { .. }));
+        if let Some(read_phase) = &mut self.read_phase
+            && self.steps.iter().any(|step| pops(&step.op) && keys.contains(&step.key))
+        {
+            read_phase.draws_first = true;
+            return Err(Error::Deferred);
+        }
         let answer = self.run_read_phase(|earlier| {
             let earlier =
                 earlier.iter().filter(|step| step.op.writes() && keys.contains(&step.key));

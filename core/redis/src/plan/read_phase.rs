@@ -16,6 +16,9 @@ use crate::{
 pub struct ReadPhase {
     moment: Moment,
     is_in_block: bool,
+    /// Whether each `SPOP` draws its members by a read, and then removes exactly those. A trial read
+    /// sets this when it meets one that has not, and the block is then compiled again.
+    pub draws_first: bool,
     /// What the current command has been told, and how much of that it has asked for on this run.
     answers: Vec<Answer>,
     asked: usize,
@@ -25,10 +28,11 @@ pub struct ReadPhase {
 }
 
 impl ReadPhase {
-    pub fn new(moment: Moment, is_in_block: bool) -> ReadPhase {
+    pub fn new(moment: Moment, is_in_block: bool, draws_first: bool) -> ReadPhase {
         ReadPhase {
             moment,
             is_in_block,
+            draws_first,
             answers: Vec::new(),
             asked: 0,
             question: None,
