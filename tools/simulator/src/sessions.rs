@@ -197,7 +197,9 @@ impl Connections {
 impl Connection {
     fn process<'a>(&self, cluster: &'a Cluster) -> Option<&'a Process> {
         let process = cluster.machines[self.machine].process.as_ref();
-        process.filter(|process| process.clock.origin == self.clock_origin)
+        // A session ends when it has refused a write because of an earlier `MOVED`.
+        let is_open = !self.session.is_finished();
+        process.filter(|process| is_open && process.clock.origin == self.clock_origin)
     }
 
     /// Gives the session some of the input, which may end in the middle of a command.

@@ -36,7 +36,7 @@ fn the_port_names_the_leaders_serves_any_key_and_seldom_redirects() {
     // Another node serves the key, and other slots with it, until it says where the key lives.
     let other = (leader + 1) % 3;
     let mut session = Session::open(&hosts[other]);
-    session.expect("MSET k 1 a 2 b 3 c 4", "OK");
+    Session::open(&hosts[other]).expect("MSET k 1 a 2 b 3 c 4", "OK");
     let moved = eventually("MOVED", || Some(session.ask("GET k")).filter(|reply| reply != "1"));
     assert!(moved.starts_with(&format!("-MOVED {} 127.0.0.1:", Slot::of(b"k").0)), "{moved}");
     session.expect("GET k", "1");
