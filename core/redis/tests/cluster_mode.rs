@@ -180,8 +180,41 @@ fn writes_without_ids_pipelines_and_blocks_are_never_moved() {
 #[test]
 fn moved_waits_for_the_replies_before_it() {
     let mut connection = Connection::new(true);
-    assert_eq!(connection.moved("GET foo", 7), []);
-    let write = connection.start("MSET foo 1");
-    assert!(connection.start("GET foo").is_empty());
-    assert_eq!(connection.finish(write), "+OK -MOVED 12182 ::1:2");
+    assert_eq!(connection.moved("GET foo", 6), []);
+    let write = connection.start("TXN {foo}1 DEL foo");
+    assert!(connection.start("TXN {foo}2 DEL foo").is_empty());
+    assert_eq!(connection.finish(write), "*2 $9 committed *0 -MOVED 12182 ::1:2");
+}
+
+/// Each of these writes without an ID.
+const PLAIN_WRITES: [&str; 3] = ["MSET foo 1", "MULTI; MSET foo 1; EXEC", "ASYNC 1 MSET foo 1"];
+
+#[test]
+fn no_moved_follows_a_write_that_its_client_might_repeat() {
+    for write in PLAIN_WRITES {
+        for command in ["GET foo", "TXN {foo}1 DEL a"] {
+            let mut connection = Connection::new(true);
+            connection.send(write);
+            assert_eq!(connection.moved(command, 100), [], "{command} after {write}");
+        }
+    }
+    // A write counts although it is still waiting for its key.
+    let mut connection = Connection::new(true);
+    assert_eq!(connection.moved("PEEK foo", 7), []);
+    let mut started = connection.start("TXN 1 DEL a; MSET a 1");
+    started.extend(connection.start("TXN foo DEL a"));
+    assert!(!connection.finish(started).contains("MOVED"));
+}
+
+#[test]
+fn no_write_follows_a_moved_that_would_repeat_or_reorder_it() {
+    let after_read = PLAIN_WRITES.into_iter().chain(["TXN 1 DEL foo"]).map(|it| ("GET foo", it));
+    for (command, write) in after_read.chain(PLAIN_WRITES.map(|it| ("TXN foo DEL a", it))) {
+        let mut connection = Connection::new(true);
+        assert_eq!(connection.moved(command, 8), [8]);
+        let reply = connection.send(write);
+        assert!(reply.contains("-OVERLOADED"), "{write} after {command} got {reply}");
+        assert_eq!(connection.requests, 7);
+        assert!(connection.session.is_finished(), "only a new connection can take the write");
+    }
 }

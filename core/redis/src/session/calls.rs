@@ -22,7 +22,9 @@ impl Session {
             // An `ASYNC` command was authorized as it was compiled, and the pipeline acts for no user.
             let is_authorized = matches!(id, Caller::Async(_) | Caller::Clock | Caller::Redirects);
             match if is_authorized { Ok(call) } else { self.client.authorize(call) } {
-                Ok(Call::Request(_)) if self.has_waited_too_long(id, now) => {
+                Ok(Call::Request(request))
+                    if !self.redirects.admit(&request) || self.has_waited_too_long(id, now) =>
+                {
                     self.respond(CallId(id), Response::Answer(Answer::Overloaded));
                 }
                 Ok(Call::Request(request)) => {
@@ -40,6 +42,7 @@ impl Session {
         }
         self.needs_poll = false;
         self.limit_unauthenticated_input();
+        self.close_if_writes_are_ruled_out();
         None
     }
 

@@ -49,9 +49,6 @@ impl Session {
                 {
                     return None;
                 }
-                if is_behind_others && let Ok(command) = command {
-                    self.redirects.note_pipelined(command);
-                }
                 self.run_bytes += words.size().bytes;
                 bytes += words.size().bytes;
                 if self.overload.refuses(self.pipeline.len())

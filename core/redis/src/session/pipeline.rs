@@ -189,6 +189,11 @@ impl Pipeline {
         }
     }
 
+    /// The requests of the queued commands, apart from those that have gone alone.
+    pub fn unstarted(&self) -> impl Iterator<Item = &Request> {
+        self.entries.iter().filter_map(|entry| entry.request.as_ref())
+    }
+
     pub fn source(&self, sequence: Sequence) -> Source {
         self.entries[(sequence - self.first) as usize].source
     }

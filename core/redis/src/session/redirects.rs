@@ -4,20 +4,25 @@
 //! stale map fetch a new one. It is decided before the command is compiled, so it has no effect.
 //!
 //! A client sends a redirected command again, after the commands that it had sent behind it, and
-//! some clients send its whole pipeline again. So only a command that arrived by itself is ever
-//! redirected, and only a read or a command with an ID. A write without an ID, a block, and anything
-//! that depends on a `WATCH` or a snapshot always run where they arrive.
+//! some clients send its whole pipeline again. TCP may cut a pipeline anywhere and delay any part, so
+//! every other command of the connection may belong to that pipeline. Hence one connection never has
+//! both a `MOVED` and a write without an ID, nor both a redirected read and any write. Whichever
+//! comes first rules out the other. A write that is ruled out is refused, and the connection is then
+//! closed so that its client can send the write again on a new one.
+//!
+//! Only a read or a command with an ID is redirected, and only if it arrived by itself and depends on
+//! no block, `WATCH` or snapshot.
 
 use std::time::Duration;
 
-use tallyport_model::{Instant, Slot, Threshold, coverage, placement::Redirect};
+use tallyport_model::{Instant, Slot, Threshold, coverage, placement::Redirect, request::Request};
 
 use super::Session;
 use crate::{
     api::Response,
     commands::{
         cluster::host_and_port,
-        command::{Command, Keys, Run},
+        command::{Keys, Run},
         table::TABLE,
     },
     resp::Frame,
@@ -30,13 +35,38 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 const FIRST_THRESHOLD: Threshold = Threshold::new(8, 1);
 const MAX_THRESHOLD: usize = 8192;
 
+/// The kinds of write, in order of the harm that a redirect beside them can do.
+#[derive(Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Writes {
+    #[default]
+    Nothing,
+    /// It could overtake a redirected read.
+    WithId,
+    /// It could also be repeated.
+    WithoutId,
+}
+
+impl Writes {
+    fn of(request: &Request) -> Writes {
+        match request {
+            Request::Write { idempotency_key: None, .. } => Writes::WithoutId,
+            Request::Write { .. } | Request::Abort { .. } | Request::Outcome { .. } => {
+                Writes::WithId
+            }
+            _ => Writes::Nothing,
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Redirects {
     /// Whether the last read began at the start of a command, and has yet to be looked at.
     pub is_read_fresh: bool,
-    /// Whether the client has ever sent a write without waiting for its earlier replies. One of its
-    /// writes might then overtake a read that is redirected.
-    has_pipelined_writes: bool,
+    /// The worst that the connection has started.
+    started: Writes,
+    /// Once it has been answered `MOVED`, the worst that it may start.
+    allowed: Option<Writes>,
+    has_refused_write: bool,
     /// The slot that the node has been asked about. No command runs until it answers.
     pub asked: Option<Slot>,
     next_sample: Instant,
@@ -52,7 +82,7 @@ impl Session {
         if !std::mem::take(&mut self.redirects.is_read_fresh) || now < self.redirects.next_sample {
             return None;
         }
-        self.redirects.asked = Some(self.redirectable_slot()?);
+        self.redirects.asked = Some(self.redirectable()?.0);
         self.redirects.next_sample = now + SAMPLE_INTERVAL;
         self.redirects.asked
     }
@@ -62,9 +92,13 @@ impl Session {
         let slot = self.redirects.asked.take().expect("a response follows a call");
         let Response::Redirect(Some(Redirect { address, map_version })) = response else { return };
         // More input may have arrived since the node was asked.
-        if self.redirectable_slot().is_none() || !self.redirects.count_misrouted(map_version) {
+        let Some((_, allowed)) = self.redirectable() else { return };
+        if self.pipeline.unstarted().any(|request| Writes::of(request) > allowed)
+            || !self.redirects.count_misrouted(map_version)
+        {
             return;
         }
+        self.redirects.allowed = Some(self.redirects.allowed.map_or(allowed, |it| it.min(allowed)));
         coverage::reached("a command is answered MOVED");
         self.parser.consume();
         let (unsent, (host, port)) = (self.output().len(), host_and_port(&address));
@@ -74,31 +108,42 @@ impl Session {
         }
     }
 
-    fn redirectable_slot(&mut self) -> Option<Slot> {
+    /// Ends a connection that has been refused a write, once it is between commands and blocks.
+    pub(super) fn close_if_writes_are_ruled_out(&mut self) {
+        self.client.closing |= self.redirects.has_refused_write
+            && self.parser.backlog() == 0
+            && !self.client.block.is_in_use();
+    }
+
+    /// The next command's slot if it may be redirected, and the worst writes that are safe beside it.
+    fn redirectable(&mut self) -> Option<(Slot, Writes)> {
         let client = &self.client;
         let is_bound_to_connection = client.block.is_in_use() || client.pin.is_some();
         let is_blocked = client.awaited.is_some() || client.async_requests.len() > 0;
         if is_bound_to_connection || is_blocked || !self.is_logged_in() || !self.may_run() {
             return None;
         }
-        let may_move_reads =
-            !client.is_read_only && (client.is_unordered || !self.redirects.has_pipelined_writes);
         let Some(Frame::Command(words)) = self.parser.peek() else { return None };
         let command = TABLE.resolve(words).ok()?;
         let is_read =
             matches!(command.run, Run::Read(_)) && matches!(command.keys, Keys::First | Keys::All);
-        let is_movable = is_read && may_move_reads || command.starts_with_id();
-        let slot = is_movable.then(|| Slot::of(&words[1]))?;
-        self.parser.holds_one_small_command().then_some(slot)
+        let allowed =
+            if is_read && !client.is_unordered { Writes::Nothing } else { Writes::WithId };
+        let is_movable = is_read && !client.is_read_only || command.starts_with_id();
+        let is_safe = self.redirects.started <= allowed;
+        let slot = (is_movable && is_safe).then(|| Slot::of(&words[1]))?;
+        self.parser.holds_one_small_command().then_some((slot, allowed))
     }
 }
 
 impl Redirects {
-    /// Notes a command that is compiled while earlier ones are unanswered.
-    pub fn note_pipelined(&mut self, command: &Command) {
-        self.has_pipelined_writes = self.has_pipelined_writes
-            || matches!(command.run, Run::Write(_))
-            || matches!(command.name, "txn" | "exec");
+    /// Notes a request that is about to start, and says whether it may.
+    pub fn admit(&mut self, request: &Request) -> bool {
+        let writes = Writes::of(request);
+        self.started = self.started.max(writes);
+        let is_ruled_out = self.allowed.is_some_and(|allowed| writes > allowed);
+        self.has_refused_write |= is_ruled_out;
+        !is_ruled_out
     }
 
     /// Counts a misrouted sample, and says whether it is to be answered `MOVED`.
