@@ -262,7 +262,19 @@ impl Worker {
     /// Brings that clock up to date within a turn. Call it after reading requests, so that none
     /// commits at a timestamp from before it was sent.
     pub fn catch_up_clock(&mut self, now: Instant) {
+        self.notice_standstill(now);
         self.ctx.router.clock.catch_up(now);
+    }
+
+    /// Takes a time that was read after the next inputs had arrived. A turn keeps the time at which it
+    /// began, unless the thread has stood still since. A request whose deadline passed meanwhile
+    /// could otherwise start an attempt, with a timestamp from those inputs that hides its age.
+    #[inline]
+    pub fn notice_standstill(&mut self, now: Instant) {
+        const STANDSTILL: std::time::Duration = std::time::Duration::from_secs(1);
+        if now - self.ctx.router.now() >= STANDSTILL {
+            self.ctx.router.clock.advance(now);
+        }
     }
 
     /// Checks the consistency of the worker's state, just after a turn. It is too slow for a server.

@@ -132,6 +132,12 @@ impl Session {
         self.needs_poll = true;
     }
 
+    /// Says that the input so far may have waited for a long time, because the node has stood still.
+    /// Those of its commands that would change anything, and have yet to start, are refused.
+    pub fn mark_input_stale(&mut self, now: Instant) {
+        self.arrivals.mark_stale(now);
+    }
+
     /// Whether the connection acts as some user. Until it does, it is allowed very little memory.
     pub fn is_logged_in(&self) -> bool {
         self.client.access.user_name().is_some()

@@ -258,3 +258,27 @@ fn a_key_that_keeps_failing_does_not_keep_splitting_batches() {
     let reads = requests_beside_a_failing_key("GET KEY|", Answer::Unavailable);
     assert!(writes <= 110 && reads <= 110, "{writes} and {reads} requests");
 }
+
+#[test]
+fn input_that_waited_while_the_node_stood_still_changes_nothing() {
+    for (before, after) in [
+        ("SET k 1|SET k 2|INCR n|", ""),
+        ("SET k 1 EX 5|", ""),
+        ("TXN 1 DEL k|", ""),
+        ("MULTI|DEL k|EXEC|", ""),
+        ("ASYNC 1 DEL k|", ""),
+        ("ACL DELUSER ann|", ""),
+        ("*2|$3|DEL|$1|", "k|"),
+    ] {
+        let mut harness = Harness::new(before);
+        harness.session.mark_input_stale(harness.instant());
+        assert!(harness.poll().is_none(), "{before}");
+        harness.now = 1;
+        harness.send(after);
+        assert!(harness.poll().is_none(), "{before}");
+        assert!(String::from_utf8_lossy(harness.session.output()).contains("-OVERLOADED"));
+        harness.now = 2;
+        harness.send("DEL k|");
+        assert_eq!(harness.answer(1, success), Some(2), "{before}");
+    }
+}

@@ -87,6 +87,10 @@ pub struct Tuning {
     pub undo_log: Duration,
     /// How long finished attempts are remembered. Longer than any request lives.
     pub gc_delay: Duration,
+    /// No attempt commits once it is this old, which is well after its client has been answered. Its
+    /// Decide may have waited on a node that stood still, and would now replace later writes. The age
+    /// is by the leader's clock, so one that has leapt refuses a live attempt, which is made again.
+    pub max_attempt_age: Duration,
     /// How far ahead of its reads the logged read-timestamp bound runs.
     pub max_read_ts_lead: Duration,
     /// How long changes that no client waits for may wait for others to share their log entry.
@@ -129,6 +133,7 @@ impl Default for Tuning {
             sweep: ms(20),
             undo_log: ms(1000),
             gc_delay: ms(3000),
+            max_attempt_age: ms(4000),
             max_read_ts_lead: ms(500),
             linger: ms(20),
             max_batch_bytes: 4 << 20,

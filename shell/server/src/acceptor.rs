@@ -47,6 +47,8 @@ const MAX_PENDING_PEERS: usize = 1024;
 const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
 /// How soon to accept again after running out of file descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A port is found empty at least this often, which bounds how long a new client can have waited.
+const MAX_SLEEP: Duration = Duration::from_millis(500);
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// Under a flood a port's queue is never empty, so one pass takes only this many from it.
 const ACCEPTS_PER_PASS: usize = 32;
@@ -112,6 +114,7 @@ impl Acceptor {
             return Ok(());
         }
         for (port, option) in self.client_ports.iter_mut().zip(["--listen", "--cluster-listen"]) {
+            port.empty_at = Instant::now();
             ports::start_listening(&port.listener).context(format!("choose another {option}"))?;
             self.receiver.registry().register(
                 &mut port.listener,
@@ -161,7 +164,7 @@ impl Acceptor {
         while self.notices.is_empty() && Instant::now() < deadline {
             let next_timeout = (!self.pending_peers.is_empty()).then_some(ACCEPT_RETRY_DELAY);
             let ports = self.client_ports.iter().chain([&self.peer_port]);
-            let timers = ports.map(|port| port.retry_delay).chain([next_timeout]);
+            let timers = ports.map(|port| port.retry_delay).chain([next_timeout, Some(MAX_SLEEP)]);
             let limit = timers.flatten().fold(deadline - Instant::now(), Ord::min);
             self.receiver.sleep(limit, &mut events, &mut mail);
             self.notices.extend(mail.drain(..));
@@ -178,8 +181,13 @@ impl Acceptor {
             }
             for index in 0..self.client_ports.len() {
                 let is_cluster_mode = self.client_ports[index].token == CLUSTER_MODE_PORT;
-                for stream in self.client_ports[index].accept_batch(&events) {
-                    self.admit_client(stream, is_cluster_mode, node);
+                let port = &mut self.client_ports[index];
+                let not_before = port.empty_at;
+                if self.takes_clients && not_before.elapsed() >= MAX_SLEEP / 2 {
+                    port.retry_delay.get_or_insert(Duration::ZERO);
+                }
+                for stream in port.accept_batch(&events) {
+                    self.admit_client(stream, is_cluster_mode, not_before, node);
                 }
             }
         }
@@ -187,7 +195,13 @@ impl Acceptor {
     }
 
     /// Gives the client to the worker that has fewest.
-    fn admit_client(&mut self, mut stream: TcpStream, is_cluster_mode: bool, node: &Shared) {
+    fn admit_client(
+        &mut self,
+        mut stream: TcpStream,
+        is_cluster_mode: bool,
+        not_before: Instant,
+        node: &Shared,
+    ) {
         if node.clients.total_connections() >= self.max_clients {
             _ = stream.write(b"-ERR max number of clients reached\r\n");
             return;
@@ -201,7 +215,7 @@ impl Acceptor {
         count.fetch_add(1, Relaxed);
         self.last_client_id += 1;
         let socket = Socket::new(stream).with_tls(tunnel);
-        let client = NewClient { socket, id: self.last_client_id, is_cluster_mode };
+        let client = NewClient { socket, id: self.last_client_id, is_cluster_mode, not_before };
         match node.config.security {
             Some(_) => node.tls_handshaker.send(Some(PendingClient {
                 client,
@@ -251,11 +265,13 @@ struct BatchListener {
     token: Token,
     /// Set while connections are left in the queue, since those raise no further event.
     retry_delay: Option<Duration>,
+    /// When the queue was last found empty.
+    empty_at: Instant,
 }
 
 impl BatchListener {
     fn new(listener: TcpListener, token: Token) -> BatchListener {
-        BatchListener { listener, token, retry_delay: None }
+        BatchListener { listener, token, retry_delay: None, empty_at: Instant::now() }
     }
 
     fn accept_batch(&mut self, events: &Events) -> Vec<TcpStream> {
@@ -263,6 +279,7 @@ impl BatchListener {
         if self.retry_delay.is_none() && events.iter().all(|event| event.token() != self.token) {
             return batch;
         }
+        let began = Instant::now();
         self.retry_delay = loop {
             if batch.len() == ACCEPTS_PER_PASS {
                 break Some(Duration::ZERO);
@@ -274,6 +291,9 @@ impl BatchListener {
                 }
             }
         };
+        if self.retry_delay.is_none() {
+            self.empty_at = began;
+        }
         batch
     }
 }

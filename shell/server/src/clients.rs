@@ -8,6 +8,9 @@
 //!
 //! A connection with many requests in flight is written only now and then, so that its replies share
 //! packets. How its commands are ordered, batched and timed is up to its [`Session`].
+//!
+//! After a [standstill](STANDSTILL), nobody knows how long the bytes in a socket have waited. They
+//! are given to the session as stale, until the socket has been found empty.
 
 pub mod console_requests;
 mod large_requests;
@@ -48,6 +51,9 @@ const LARGE_REQUESTS_DIVISOR: usize = 4;
 const PIPELINES_DIVISOR: usize = 16;
 /// When memory is short, the connections that have not logged in may keep this fraction of it.
 const UNAUTHENTICATED_DIVISOR: usize = 16;
+/// A thread that has not looked at its sockets for this long has stood still. One that is idle looks
+/// at least twice as often.
+const STANDSTILL: Duration = Duration::from_secs(2);
 /// A ticket is a count of calls, then 8 bits for the worker, then these for the connection.
 const KEY_BITS: u32 = 24;
 
@@ -108,6 +114,8 @@ struct Connection {
     in_rotation: bool,
     /// Whether it has been read in this turn.
     was_read: bool,
+    /// Whether its socket may still hold input that waited during a standstill.
+    has_stale_input: bool,
     /// No more will be read, but the client may still be waiting for replies.
     ended: bool,
     /// Its part of [`Clients::buffered`].
@@ -154,6 +162,8 @@ pub struct Clients {
     /// The memory for commands that are compiled ahead, and how many connections are sharing it.
     pipeline_budget: usize,
     pipelining: usize,
+    /// When the worker last showed that it was running.
+    awake_at: Option<Instant>,
     calls: u64,
     evicted: u64,
     buffered: usize,
@@ -187,6 +197,7 @@ impl Clients {
             burst_length: 0,
             coalescing: Vec::new(),
             pending_unpins: Vec::new(),
+            awake_at: None,
             calls: 0,
             evicted: 0,
             buffered: 0,
@@ -195,7 +206,7 @@ impl Clients {
         }
     }
 
-    pub fn accept(&mut self, NewClient { socket, id, is_cluster_mode }: NewClient) {
+    pub fn accept(&mut self, NewClient { socket, id, is_cluster_mode, not_before }: NewClient) {
         let key = self.connections.insert(Connection {
             address: socket.peer_address(),
             socket,
@@ -206,6 +217,7 @@ impl Clients {
             to_flush: false,
             in_rotation: false,
             was_read: false,
+            has_stale_input: false,
             ended: false,
             buffered: 0,
             arriving: None,
@@ -214,7 +226,29 @@ impl Clients {
         let socket = &mut self.connections[key].socket;
         if self.closing || socket.register(&self.registry, Token(key)).is_err() {
             self.close(key);
+        } else if not_before.elapsed() >= STANDSTILL {
+            self.drain_stale_input(key);
         }
+    }
+
+    /// Takes the time, which must be read afresh before any connection is served.
+    pub fn note_time(&mut self, now: Instant) {
+        if self.awake_at.replace(now).is_none_or(|before| now - before < STANDSTILL) {
+            return;
+        }
+        for key in 0..self.connections.capacity() {
+            let Some(connection) = self.connections.get_mut(key) else { continue };
+            connection.session.mark_input_stale(now);
+            self.drain_stale_input(key);
+        }
+    }
+
+    fn drain_stale_input(&mut self, key: usize) {
+        let connection = &mut self.connections[key];
+        connection.has_stale_input = true;
+        // The event that says so may not have been collected yet.
+        connection.socket.presume_readable();
+        self.add_to_rotation(key);
     }
 
     /// Applies a policy to every connection, and closes those whose users have been revoked.
@@ -314,6 +348,10 @@ impl Clients {
                     self.close(key);
                     return None;
                 }
+            }
+            if connection.has_stale_input {
+                connection.session.mark_input_stale(now);
+                connection.has_stale_input = connection.socket.is_readable();
             }
         }
         Some(())

@@ -60,6 +60,8 @@ pub struct NewClient {
     pub id: u64,
     /// Whether it came to the cluster-mode port.
     pub is_cluster_mode: bool,
+    /// It connected no earlier than this. It may have waited since in the port's queue or a mailbox.
+    pub not_before: Instant,
 }
 
 /// A client whose TLS handshake is unfinished. It already counts as a connection of `worker`.

@@ -5,6 +5,9 @@
 //! ahead, as a bulk load does. In two cases, therefore, input that the node holds counts as if it
 //! were still in the socket: while the client is not taking its replies, and while it lies far behind
 //! commands that are all being served promptly.
+//!
+//! The time of a read says nothing about input that waited while the node stood still. Its client may
+//! have given up long ago, so such input is *stale*, and changes nothing.
 
 use std::collections::VecDeque;
 
@@ -23,6 +26,9 @@ pub struct Arrivals {
     /// How many times in a row the oldest command has been served, and when that run began.
     run: usize,
     run_began: Instant,
+    /// The input before this offset is stale, and so are the commands that were read by this time.
+    stale_bytes: u64,
+    stale_until: Option<Instant>,
 }
 
 impl Arrivals {
@@ -45,6 +51,22 @@ impl Arrivals {
     pub fn read_at(&mut self, end: u64) -> Instant {
         while self.reads.pop_front_if(|(read_end, _)| *read_end < end).is_some() {}
         self.reads.front().expect("a command ends in some read").1
+    }
+
+    /// All the input so far is stale.
+    pub fn mark_stale(&mut self, now: Instant) {
+        (self.stale_bytes, self.stale_until) = (self.received, Some(now));
+    }
+
+    /// A command that begins in stale input is stale, however late its end was read.
+    pub fn note_command(&mut self, start: u64, read_at: Instant) {
+        if start < self.stale_bytes {
+            self.stale_until = self.stale_until.max(Some(read_at));
+        }
+    }
+
+    pub fn is_stale(&self, read_at: Instant) -> bool {
+        Some(read_at) <= self.stale_until
     }
 
     /// When the time of a command that was read at `read_at` began to run.

@@ -2,6 +2,7 @@
 
 use tallyport_model::{
     Instant,
+    history::HistoryRequest,
     request::{Answer, Request},
 };
 
@@ -11,6 +12,7 @@ use crate::{
     client::{Awaited, read_modify_write::ReadModifyWrite},
     commands::async_requests,
     limits::{BUFFER_BYTES, BULK_LOAD_DEPTH},
+    reply::outcome::OVERLOADED,
 };
 
 impl Session {
@@ -22,6 +24,13 @@ impl Session {
             // An `ASYNC` command was authorized as it was compiled, and the pipeline acts for no user.
             let is_authorized = matches!(id, Caller::Async(_) | Caller::Clock | Caller::Redirects);
             match if is_authorized { Ok(call) } else { self.client.authorize(call) } {
+                Ok(call) if self.arrivals.is_stale(self.client.read_at) && changes_state(&call) => {
+                    let refusal = match call {
+                        Call::Request(_) => Response::Answer(Answer::Overloaded),
+                        _ => Response::Refused(OVERLOADED.into()),
+                    };
+                    self.respond(CallId(id), refusal);
+                }
                 Ok(Call::Request(request))
                     if !self.redirects.admit(&request) || self.has_waited_too_long(id, now) =>
                 {
@@ -205,5 +214,21 @@ impl Session {
         (client.call, client.awaited) =
             (Some(Call::Moment), Some(Awaited::ReadModifyWrite(read_modify_write)));
         None
+    }
+}
+
+/// Whether a call may change something that outlasts its connection.
+fn changes_state(call: &Call) -> bool {
+    match call {
+        Call::Request(Request::History(it)) => matches!(**it, HistoryRequest::Configure(_)),
+        Call::Request(request) => matches!(
+            request,
+            Request::Write { .. }
+                | Request::Abort { .. }
+                | Request::Outcome { .. }
+                | Request::Control { .. }
+                | Request::ForCluster(..)
+        ),
+        _ => matches!(call, Call::EditUsers(_) | Call::Admin { .. }),
     }
 }

@@ -81,6 +81,7 @@ impl Session {
         self.parser.consume();
         let end = self.arrivals.received() - self.parser.backlog() as u64;
         client.read_at = self.arrivals.read_at(end);
+        self.arrivals.note_command(self.current.end, client.read_at);
         self.current = Source { name: client.command, bytes, end, read_at: client.read_at };
         self.is_current_alone = bytes >= LARGE_COMMAND_BYTES.get();
         self.enqueue_current(unsent);

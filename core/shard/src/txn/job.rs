@@ -302,6 +302,12 @@ impl Leader {
         if self.is_too_old(&job) {
             return self.refuse(job, Refusal::TooOld, clock);
         }
+        if matches!(job.task, Task::Decide(_))
+            && job.attempt.start_ts + self.tuning.max_attempt_age < clock.reading()
+        {
+            coverage::reached("a Decide is too late to commit");
+            return self.refuse(job, Refusal::Wounded, clock);
+        }
         if self.restoration.is_under_way() {
             return self.refuse(job, Refusal::Blocked, clock);
         }

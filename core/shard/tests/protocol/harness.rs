@@ -150,6 +150,8 @@ impl Harness {
         let (now, mut tuning) = (Instant(0), Tuning::default());
         // Most stories start all of their requests at one instant, before a window could grow.
         tuning.coordinator.initial_window = 256;
+        // Clocks that are hours apart, and stay so, say nothing of an attempt's age.
+        tuning.shard.max_attempt_age = Duration::from_nanos(u64::MAX);
         tune(&mut tuning);
         let elect = |_| Shard::elect(BTreeMap::new(), &tuning.shard, Clock::new(now, Timestamp(0)));
         let shards = (0..SHARDS).map(elect).collect();

@@ -52,6 +52,18 @@ fn a_decide_that_comes_after_a_push_commits_nothing() {
 }
 
 #[test]
+fn a_decide_that_has_waited_long_does_not_replace_a_later_write() {
+    let max_attempt_age = tallyport_shard::Tuning::default().max_attempt_age;
+    let mut harness = Harness::tuned(|tuning| tuning.shard.max_attempt_age = max_attempt_age);
+    let abandoned = harness.prepare("SET a 1");
+    harness.kill_coordinator();
+    harness.pass(30_000);
+    assert_eq!(harness.run("SET a 2"), "ok");
+    harness.decide(&abandoned);
+    assert_eq!(harness.run("GET a"), "2");
+}
+
+#[test]
 fn a_parked_decide_that_is_pushed_commits_nothing_on_waking() {
     let mut harness = Harness::new();
     let transfer = harness.prepare(TRANSFER);

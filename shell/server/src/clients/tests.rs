@@ -37,13 +37,19 @@ impl Node {
     }
 
     fn connect(&mut self) -> TcpStream {
+        self.connect_after(Duration::ZERO)
+    }
+
+    /// The connection may have waited this long to be accepted.
+    fn connect_after(&mut self, wait: Duration) -> TcpStream {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let (ours, _) = listener.accept().unwrap();
         ours.set_nonblocking(true).unwrap();
         self.clients.load.connections[0].fetch_add(1, Relaxed);
         let socket = Socket::new(mio::net::TcpStream::from_std(ours));
-        self.clients.accept(NewClient { socket, id: 1, is_cluster_mode: false });
+        let not_before = std::time::Instant::now() - wait;
+        self.clients.accept(NewClient { socket, id: 1, is_cluster_mode: false, not_before });
         client
     }
 
@@ -324,4 +330,29 @@ fn a_client_that_stops_in_the_middle_of_a_large_request_holds_up_no_other() {
     }
     let _other = converse(node.connect(), large_set());
     node.await_call(Instant(0) + Duration::from_secs(1));
+}
+
+#[test]
+fn writes_that_waited_in_a_socket_or_a_listen_queue_during_a_standstill_are_refused() {
+    for was_accepted in [true, false] {
+        let mut node = Node::new(usize::MAX);
+        node.clients.note_time(Instant(0));
+        let mut client = node.connect_after(if was_accepted { Duration::ZERO } else { STANDSTILL });
+        let mut events = Events::with_capacity(16);
+        let mut send = |node: &mut Node, command: &[u8], now| {
+            client.write_all(command).unwrap();
+            events.clear();
+            while !events.iter().any(Event::is_readable) {
+                node.poll.poll(&mut events, None).unwrap();
+            }
+            node.clients.note_time(now);
+            events.iter().for_each(|event| node.clients.handle_event(event));
+            let call = node.next_call(now);
+            node.clients.flush(now);
+            call
+        };
+        let woken = Instant(0) + if was_accepted { STANDSTILL } else { Duration::ZERO };
+        assert_eq!(send(&mut node, b"SET owner ann\r\n", woken), None);
+        assert!(send(&mut node, b"SET owner bob\r\n", woken + COALESCE_DELAY).is_some());
+    }
 }

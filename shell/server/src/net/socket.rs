@@ -96,6 +96,11 @@ impl Socket {
         self.writable |= event.is_writable() || event.is_error();
     }
 
+    /// Has the next read ask the kernel, although no event has come.
+    pub fn presume_readable(&mut self) {
+        self.readable = true;
+    }
+
     pub fn is_readable(&self) -> bool {
         self.readable || self.has_plaintext()
     }

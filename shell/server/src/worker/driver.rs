@@ -131,6 +131,7 @@ impl Driver {
             turns.begin_turn();
             self.await_input(&mut events);
             let now = self.dispatcher.node.now();
+            self.clients.note_time(now);
             self.worker.set_wall(now, system::wall_time());
             let polled = self.pacer.polling_time();
             self.worker.sample_metrics(now, || system::thread_cpu_time().saturating_sub(polled));
@@ -243,6 +244,7 @@ impl Driver {
         peers.read(&mut self.scratch, now, |envelope| {
             let owner = envelope.to.endpoint.worker(node.config.threads);
             if owner == *index {
+                self.worker.notice_standstill(node.now());
                 self.worker.handle(now, Input::Envelope(envelope));
             } else {
                 for_siblings[usize::from(owner)].push(Mail::Input(Input::Envelope(envelope)));
@@ -261,6 +263,7 @@ impl Driver {
 
     fn handle_mail(&mut self, now: Instant) {
         self.pacer.count(self.mail.len());
+        self.worker.notice_standstill(self.dispatcher.node.now());
         for mail in self.mail.drain(..) {
             match mail {
                 Mail::Input(input) => self.worker.handle(now, input),
@@ -289,6 +292,7 @@ impl Driver {
         let mut given = false;
         while self.clients.may_have_calls() && !self.intake.is_spent() {
             let began = self.dispatcher.node.now();
+            self.clients.note_time(began);
             self.worker.catch_up_clock(began);
             given |= self.take_call_batch(now);
             let ended = self.dispatcher.node.now();
