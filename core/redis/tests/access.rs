@@ -244,3 +244,23 @@ fn a_forbidden_command_in_a_pipeline_fails_alone_and_none_of_it_reaches_the_node
     let replies: Vec<_> = replies.lines().map(|line| line.split(' ').next().unwrap()).collect();
     assert_eq!(replies, ["+OK", "+OK", "-NOPERM", "+OK", "-NOPERM", "+OK"]);
 }
+
+#[test]
+fn a_block_that_is_malformed_or_forbidden_in_part_leaves_its_id_unused() {
+    let long = "k".repeat(5000);
+    for commands in [
+        "WATCH secret; MULTI; TXID mine:1; DEL mine:a",
+        "WATCH; MULTI; TXID mine:1; DEL mine:a",
+        "WATCH LONG; MULTI; TXID mine:1; DEL mine:a",
+        "MULTI; TXID mine:1; WATCH mine:a; DEL mine:a",
+        "MULTI; TXID mine:1; SET mine:LONG 1 EX 10",
+        "MULTI; TXID mine:1; EXPIRE mine:LONG 10",
+        "MULTI; TXID mine:1; SPOP mine:LONG",
+        "MULTI; TXID mine:1; RENAME mine:a mine:LONG",
+    ] {
+        let mut harness = Harness::with("~mine:* +@all");
+        let replies = harness.say(&format!("{}; EXEC", commands.replace("LONG", &long)));
+        assert_eq!(harness.requests, [], "{commands}");
+        assert!(replies.contains("-EXECABORT"), "{commands}: {replies}");
+    }
+}

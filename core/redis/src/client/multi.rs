@@ -29,6 +29,8 @@ pub struct Block {
     pub lacked_memory: bool,
     /// A `WATCH` failed, so nobody can say that its keys are unchanged.
     pub watch_failed: bool,
+    /// That `WATCH` was malformed or forbidden, so the block must not use up an ID.
+    pub watch_was_invalid: bool,
     /// The watches, and then the commands.
     pub plan: Plan,
     pub reply_formats: Vec<ReplyFormat>,
@@ -68,6 +70,11 @@ impl Block {
     /// Whether there is an open block, or a `WATCH` on which the next one will depend.
     pub fn is_in_use(&self) -> bool {
         self.open || self.watch_failed || !self.plan.steps.is_empty()
+    }
+
+    /// Whether `EXEC` must be refused without a request, and so leave any ID unused.
+    pub fn is_invalid(&self) -> bool {
+        self.spoiled || self.watch_was_invalid && self.id.is_some()
     }
 
     /// Makes room for a command, or for the keys of a `WATCH`.

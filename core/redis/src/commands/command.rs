@@ -54,6 +54,21 @@ pub enum Keys {
     Clauses,
 }
 
+impl Keys {
+    /// The keys that have fixed places among a command's arguments.
+    pub fn among<'a>(self, arguments: Arguments<'a>) -> impl Iterator<Item = &'a [u8]> {
+        let (first, count, step) = match self {
+            Keys::None | Keys::Counted | Keys::Clauses => (0, 0, 1),
+            Keys::First => (0, 1, 1),
+            Keys::Second => (1, 1, 1),
+            Keys::FirstTwo => (0, 2, 1),
+            Keys::All => (0, usize::MAX, 1),
+            Keys::EveryOther => (0, usize::MAX, 2),
+        };
+        arguments.iter().skip(first).step_by(step).take(count)
+    }
+}
+
 impl Command {
     pub const fn new(name: &'static str, arity: i64, keys: Keys, run: Run) -> Command {
         Command { name, arity, keys, run, syntax: "", summary: "" }

@@ -1,19 +1,21 @@
 //! Checks of every command's declaration against its fingerprint and against the reference.
 
-use tallyport_model::request::Request;
+use tallyport_model::request::{Answer, Request};
 
 use super::{
     command::{Keys, Run},
     table::TABLE,
 };
-use crate::{Call, Session};
+use crate::{Call, Response, Session};
 
 /// The fingerprint of a block that has an ID and this one command. Its `WATCH` is refused, so
 /// the block goes straight to the ID's outcome, whatever the command would have asked first.
 fn fingerprint(command: &str) -> u64 {
     let mut session = Session::new(1);
-    let block = format!("WATCH\r\nMULTI\r\nTXID id\r\n{command}\r\nEXEC\r\n");
+    let block = format!("WATCH k\r\nMULTI\r\nTXID id\r\n{command}\r\nEXEC\r\n");
     session.receive(block.as_bytes(), Default::default());
+    let (watch, _) = session.poll(Default::default()).unwrap();
+    session.respond(watch, Response::Answer(Answer::Overloaded));
     match session.poll(Default::default()) {
         Some((_, Call::Request(Request::Abort { idempotency_key, .. }))) => {
             idempotency_key.fingerprint

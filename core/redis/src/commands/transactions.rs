@@ -83,7 +83,7 @@ fn exec(client: &mut Client, _: Arguments) -> Result {
     if block.lacked_memory {
         return Err(Limit::Memory.into());
     }
-    if block.spoiled {
+    if block.is_invalid() {
         return Err("EXECABORT Transaction discarded because of previous errors.".into());
     }
     if !block.deferred.is_empty() && !block.watch_failed {

@@ -17,7 +17,7 @@ use crate::{
         table::TABLE,
     },
     error::{Error, Limit, Result},
-    limits::LARGE_COMMAND_BYTES,
+    limits::{LARGE_COMMAND_BYTES, MAX_KEY_BYTES},
     plan::Plan,
     reply::outcome::OVERLOADED,
     resp::{Arguments, Frame, is},
@@ -144,6 +144,10 @@ fn dispatch(client: &mut Client, command: &Command, arguments: Arguments) -> Res
     match command.run {
         Run::Control(handle) => handle(client, arguments)?,
         Run::Read(compile) | Run::Write(compile) | Run::Constant(compile) if client.block.open => {
+            // A command that must ask something first is compiled only once its ID is at stake.
+            if command.keys.among(arguments).any(|key| key.len() > MAX_KEY_BYTES) {
+                return Err(Limit::Key.into());
+            }
             client
                 .block
                 .queue(command.name, compile, arguments, || command.normalize(arguments))?;
@@ -176,12 +180,13 @@ fn dispatch(client: &mut Client, command: &Command, arguments: Arguments) -> Res
 
 /// Answers a command with an error, and sees that no `EXEC` goes ahead without it.
 fn refuse(client: &mut Client, name: &[u8], error: Error) {
-    client.replies.error(error);
     if is(name, "watch") {
         client.block.watch_failed = true;
+        client.block.watch_was_invalid |= error != Limit::Memory.into();
     } else if client.block.open {
         client.block.spoiled = true;
     }
+    client.replies.error(error);
     // A web page can make a browser post to a local port, with commands for a body.
     client.closing |= is(name, "post") || is(name, "host:");
 }

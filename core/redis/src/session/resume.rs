@@ -29,7 +29,9 @@ impl Client {
                 connection::conclude(self, *login, Err(line.into()))?;
             }
             (awaited, Response::Refused(line)) => {
-                self.block.watch_failed |= matches!(awaited, Awaited::Watch(_));
+                if let Awaited::Watch(_) = awaited {
+                    (self.block.watch_failed, self.block.watch_was_invalid) = (true, true);
+                }
                 return Err(line.into());
             }
             (Awaited::SetUser, Response::UsersEdited { .. }) => replies.ok(),
