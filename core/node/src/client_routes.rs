@@ -42,6 +42,10 @@ impl ClientRoutes {
         self.map = Some(map.clone());
     }
 
+    pub fn shards(&self) -> Option<u16> {
+        self.map.as_ref().map(|map| map.shards)
+    }
+
     pub fn note_exit(&mut self, peer: NodeId, now: Instant) {
         self.exits.retain(|&(node, _)| node != peer);
         self.exits.push((peer, now));

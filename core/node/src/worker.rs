@@ -114,6 +114,11 @@ impl Worker {
         self.dispatch(input);
     }
 
+    /// How many shards the cluster has, once that is known.
+    pub fn shards(&self) -> Option<u16> {
+        self.client_routes.shards()
+    }
+
     /// Tells the wall time, by which keys expire. It may jump either way.
     pub fn set_wall(&mut self, now: Instant, wall: Timestamp) {
         self.ctx.router.clock.set_wall(now, wall);

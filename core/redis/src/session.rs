@@ -71,6 +71,8 @@ pub struct Session {
     has_served: bool,
     /// How many commands the pipeline had served at the last poll.
     served_at_poll: u64,
+    /// Whether it is working through a long run of plain commands.
+    is_loading: bool,
     /// Whether a write has left the output full since the last poll.
     is_client_stalled: bool,
     /// The bytes of the commands that were run since the output was last written.
@@ -95,6 +97,7 @@ impl Session {
             has_served: false,
             served_at_poll: 0,
             needs_poll: false,
+            is_loading: false,
             is_client_stalled: false,
             run_bytes: 0,
         }
@@ -110,6 +113,12 @@ impl Session {
     pub fn in_cluster_mode(mut self, is_cluster_mode: bool) -> Session {
         self.client.is_cluster_mode = is_cluster_mode;
         self
+    }
+
+    /// Says how many shards the cluster has, since only writes to one shard may share a transaction.
+    /// Until it is told, a session supposes that there is one.
+    pub fn set_shards(&mut self, shards: u16) {
+        self.pipeline.set_shards(shards);
     }
 
     /// Applies from the next call. The session ends if its user could no longer log in as it did.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Instant, Timestamp,
+    Instant, Slot, Timestamp,
     request::{Answer, Outages, Outcome, Request},
     step::{Output, Reason, StepError},
 };
@@ -280,5 +280,56 @@ fn input_that_waited_while_the_node_stood_still_changes_nothing() {
         harness.now = 2;
         harness.send("DEL k|");
         assert_eq!(harness.answer(1, success), Some(2), "{before}");
+    }
+}
+
+#[test]
+fn only_commands_for_one_shard_share_a_transaction() {
+    let round =
+        |n| format!("SET {{a}}{n} 1|GET {{a}}|DEL {{a}}|GET b|SET {{a}} 1|DEL a b|DEL b|DEL b|");
+    let mut harness = Harness::new(&(0..20).map(round).collect::<String>());
+    harness.session.set_shards(16);
+    let mut widest = 0;
+    while let Some((id, request, _)) = harness.poll() {
+        if let Request::Write { steps, .. } = &request {
+            let commands = harness.session.commands_of(id).len();
+            let mut shards = steps.iter().map(|step| Slot::of(&step.key).shard(16));
+            let first = shards.next();
+            assert!(commands == 1 || shards.all(|shard| Some(shard) == first), "{request:?}");
+            widest = commands.max(widest);
+        }
+        harness.session.respond(id, Response::Answer(success(&request)));
+    }
+    assert_eq!(widest, 3);
+}
+
+#[test]
+fn a_long_pipeline_of_plain_writes_is_slowed_down_and_never_refused() {
+    // A loader may fill every read, or write each command by itself.
+    for (total, at_once) in [(100_000, 2000), (100_000, 1), (1000, 1000)] {
+        let mut harness = Harness::new("");
+        harness.session.set_shards(16);
+        let (mut sent, mut served, mut in_flight) = (0, 0, None);
+        while served < total {
+            for _ in 0..200 {
+                if sent < total && harness.session.wants_input() {
+                    harness.send(
+                        &(sent..sent + at_once).map(|n| format!("SET {n} v|")).collect::<String>(),
+                    );
+                    sent += at_once;
+                    in_flight = in_flight.or_else(|| harness.poll());
+                }
+            }
+            assert!(harness.poll().is_none() || in_flight.is_none());
+            harness.now += 30;
+            let (id, request, begun) = in_flight.take().expect("something is unanswered");
+            assert!(harness.now - begun < 2000, "the node would refuse write {served}");
+            harness.session.respond(id, Response::Answer(success(&request)));
+            in_flight = harness.poll();
+            let replies = String::from_utf8_lossy(harness.session.output());
+            assert!(replies.lines().all(|reply| reply == "+OK"), "write {served} was refused");
+            served += replies.lines().count();
+            harness.take_replies();
+        }
     }
 }

@@ -30,7 +30,7 @@ use std::{
 use mio::{Registry, Token, event::Event};
 use slab::Slab;
 use tallyport_model::{
-    HashMap, Instant,
+    HashMap, Instant, Slot,
     request::{Answer, Request, Ticket},
 };
 use tallyport_redis::{Call, CallId, LoadShedder, Policy, Response, Session, limits::BUFFER_BYTES};
@@ -143,6 +143,8 @@ impl Connection {
 /// A worker's connections, and the round-robin order in which they are served.
 pub struct Clients {
     pub times: RequestTimes,
+    /// How many shards the cluster has. Until that is known, each slot may be one.
+    pub shards: u16,
     registry: Registry,
     load: Arc<ClientLoad>,
     worker: usize,
@@ -187,6 +189,7 @@ impl Clients {
             large_requests: LargeRequests::new(large_budget),
             pipeline_budget: load.max_buffered / PIPELINES_DIVISOR / load.connections.len(),
             pipelining: 0,
+            shards: Slot::COUNT,
             registry,
             load,
             worker: worker.into(),
@@ -299,6 +302,7 @@ impl Clients {
         self.read(key, scratch, now)?;
         let burst_length = std::mem::take(&mut self.burst_length) + 1;
         let connection = &mut self.connections[key];
+        connection.session.set_shards(self.shards);
         connection.session.limit_pipeline(self.pipeline_budget / (self.pipelining + 1));
         if let Some(refuses) = shedder
             && connection.session.shed_async(BURST, refuses) == BURST

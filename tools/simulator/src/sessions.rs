@@ -148,6 +148,7 @@ impl Connections {
         let Some(process) = connection.process(cluster) else { return Ok(()) };
         let (now, wall) =
             (process.clock.read(cluster.now), wall_time(cluster.now) + process.wall_error);
+        connection.session.set_shards(cluster.setup.shards);
         let resumed = process.clock.read(process.paused_until);
         loop {
             let has_read = connection.read(now, rng);

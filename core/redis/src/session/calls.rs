@@ -11,7 +11,7 @@ use crate::{
     api::{Call, CallId, Caller, Moment, Response},
     client::{Awaited, read_modify_write::ReadModifyWrite},
     commands::async_requests,
-    limits::{BUFFER_BYTES, BULK_LOAD_DEPTH},
+    limits::{BUFFER_BYTES, BULK_LOAD_DEPTH, PROMPT_RUN},
     reply::outcome::OVERLOADED,
 };
 
@@ -56,19 +56,35 @@ impl Session {
     }
 
     fn note_progress(&mut self, now: Instant) {
+        self.update_loading();
         self.overload.advance(self.pipeline.served, self.parser.backlog() >= BUFFER_BYTES, now);
         let served = self.pipeline.served
             - std::mem::replace(&mut self.served_at_poll, self.pipeline.served);
         if std::mem::take(&mut self.has_served) {
             // A busy node answers hundreds of a bulk load's commands between two polls.
             let count = if self.is_bulk_load() { served.max(1) as usize } else { 1 };
-            self.arrivals.note_served(count, self.parser.backlog() > 2 * BUFFER_BYTES, now);
+            let is_far_ahead = self.is_loading || self.parser.backlog() > 2 * BUFFER_BYTES;
+            self.arrivals.note_served(count, is_far_ahead, now);
         }
         if self.is_client_stalled {
             self.arrivals.restart(now);
             self.overload.excuse();
             self.is_time_fresh = false;
             self.is_client_stalled = self.is_output_full();
+        }
+    }
+
+    /// Plain writes to different shards commit one after another, so a long run of them takes long
+    /// however idle the cluster is. It is slowed down and not refused, to its very end, for as long as
+    /// its commands succeed. A loader may write each command by itself, as independent callers do.
+    fn update_loading(&mut self) {
+        let (queued, is_shared) = (self.pipeline.plain_len(), self.overload.is_shared());
+        let is_long = queued > PROMPT_RUN
+            && (!is_shared || queued > BULK_LOAD_DEPTH || self.pipeline.is_full());
+        self.is_loading = (is_long || self.is_loading && queued > 0)
+            && (!is_shared || self.pipeline.has_only_plain_writes());
+        if self.is_loading {
+            self.overload.excuse();
         }
     }
 

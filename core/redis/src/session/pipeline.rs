@@ -51,6 +51,8 @@ pub struct Pipeline {
     /// The unanswered plain commands, in the order sent.
     plain: VecDeque<Sequence>,
     batching: Batching,
+    /// No command from this one on is anything but a plain write.
+    only_plain_writes_from: Sequence,
     /// The memory that the entries' requests take, and that their replies take.
     request_bytes: usize,
     reply_bytes: usize,
@@ -102,6 +104,15 @@ impl Pipeline {
         self.entries.len()
     }
 
+    /// How many plain commands are unanswered.
+    pub fn plain_len(&self) -> usize {
+        self.plain.len()
+    }
+
+    pub fn has_only_plain_writes(&self) -> bool {
+        self.only_plain_writes_from <= self.first
+    }
+
     pub fn is_full(&self) -> bool {
         let most = self.allowance.unwrap_or(usize::MAX).min(MAX_IN_FLIGHT_BYTES);
         self.request_bytes + self.reply_bytes > most
@@ -139,6 +150,9 @@ impl Pipeline {
                 self.order_by(&run[0].key, sequence, id.is_some() && run.iter().all(adds));
             }
             id.inspect(|id| self.order_by(id, sequence, false));
+        }
+        if !(is_plain && matches!(request, Request::Write { .. })) {
+            self.only_plain_writes_from = sequence + 1;
         }
         if is_plain {
             self.plain.push_back(sequence);

@@ -289,6 +289,7 @@ impl Driver {
     /// Reads clients and starts their requests, while the turn's budget lasts. Says whether the
     /// worker was given anything.
     fn take_calls(&mut self, now: Instant) -> bool {
+        self.clients.shards = self.worker.shards().unwrap_or(self.clients.shards);
         let mut given = false;
         while self.clients.may_have_calls() && !self.intake.is_spent() {
             let began = self.dispatcher.node.now();

@@ -5,6 +5,9 @@
 //! batches, so that an error is only ever reported by a command that went alone. The exception is a
 //! transaction whose outcome is unknown, which must never be tried again.
 //!
+//! A transaction takes in only commands that name one and the same shard. One that spanned shards
+//! would hold the keys of healthy shards for as long as its anchor was lost. A snapshot holds nothing.
+//!
 //! Trying commands alone is too slow for a connection that keeps sending some for a lost shard. So
 //! when a batch is unavailable, the node is first asked which shards are lost. The commands that
 //! name those are refused, and the others go again together.
@@ -18,7 +21,7 @@ use std::{
 };
 
 use tallyport_model::{
-    Blob, coverage,
+    Blob, Slot, coverage,
     request::{Answer, Outcome, Request},
     step::{Op, Output, Reason, Step},
 };
@@ -35,6 +38,8 @@ use crate::{
 const MAX_FAILING_KEYS: usize = 16;
 
 pub struct Batching {
+    /// How many shards the cluster has.
+    shards: u16,
     /// How many of the first plain commands are in flight, and whether as a transaction.
     in_flight: usize,
     is_write: bool,
@@ -66,6 +71,7 @@ enum Retry {
 impl Default for Batching {
     fn default() -> Batching {
         Batching {
+            shards: 1,
             in_flight: 0,
             is_write: false,
             read_width: 1,
@@ -84,6 +90,10 @@ pub fn must_go_alone(steps: &[Step]) -> bool {
 }
 
 impl Pipeline {
+    pub fn set_shards(&mut self, shards: u16) {
+        self.batching.shards = shards;
+    }
+
     /// How many commands the batch in flight has.
     pub fn batch_len(&self) -> usize {
         self.batching.in_flight
@@ -213,6 +223,9 @@ impl Pipeline {
             Some(Retry::Survivors { count }) => width.min(count),
             _ => width,
         };
+        let shard_of = |key: &Blob| Slot::of(key).shard(self.batching.shards);
+        let home = self.plain_entries().next().and_then(Entry::first_key).map(shard_of);
+        let is_home = |step: &Step| Some(shard_of(&step.key)) == home;
         let (mut count, mut steps, mut bytes, mut comparisons) = (1, 0, 0, 0);
         for (entry, length) in self.plain_entries().take(width).zip(1..) {
             steps += entry.steps().len();
@@ -225,6 +238,7 @@ impl Pipeline {
                 || entry.blockers > 0
                 || self.goes_alone(entry)
                 || entry.is_write() && !is_write
+                || is_write && !entry.steps().iter().all(is_home)
             {
                 break;
             }
