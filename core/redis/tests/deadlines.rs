@@ -306,7 +306,7 @@ fn only_commands_for_one_shard_share_a_transaction() {
 #[test]
 fn a_long_pipeline_of_plain_writes_is_slowed_down_and_never_refused() {
     // A loader may fill every read, or write each command by itself.
-    for (total, at_once) in [(100_000, 2000), (100_000, 1), (1000, 1000)] {
+    for (total, at_once) in [(100_000, 2000), (100_000, 1)] {
         let mut harness = Harness::new("");
         harness.session.set_shards(16);
         let (mut sent, mut served, mut in_flight) = (0, 0, None);

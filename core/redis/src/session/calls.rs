@@ -6,7 +6,10 @@ use tallyport_model::{
     request::{Answer, Request},
 };
 
-use super::{Session, pipeline::has_succeeded};
+use super::{
+    Session,
+    pipeline::{has_succeeded, lacks_shard},
+};
 use crate::{
     api::{Call, CallId, Caller, Moment, Response},
     client::{Awaited, read_modify_write::ReadModifyWrite},
@@ -79,8 +82,7 @@ impl Session {
     /// its commands succeed. A loader may write each command by itself, as independent callers do.
     fn update_loading(&mut self) {
         let (queued, is_shared) = (self.pipeline.plain_len(), self.overload.is_shared());
-        let is_long = queued > PROMPT_RUN
-            && (!is_shared || queued > BULK_LOAD_DEPTH || self.pipeline.is_full());
+        let is_long = queued > BULK_LOAD_DEPTH || queued > PROMPT_RUN && self.pipeline.is_full();
         self.is_loading = (is_long || self.is_loading && queued > 0)
             && (!is_shared || self.pipeline.has_only_plain_writes());
         if self.is_loading {
@@ -160,9 +162,8 @@ impl Session {
     pub fn respond(&mut self, id: CallId, response: Response) {
         use Answer::{Overloaded, Unavailable, Unknown};
         let has_failed = matches!(response, Response::Answer(Overloaded | Unavailable | Unknown));
-        if let Response::Answer(Unavailable | Unknown) = response {
-            self.overload.note_unavailable();
-        }
+        let is_queued = matches!(id.0, Caller::Batch | Caller::Queued(_));
+        let unqueued_failures = usize::from(!is_queued && lacks_shard(&response));
         let (unsent, client) = (self.client.replies.unsent().len(), &mut self.client);
         if let Response::Moment(moment) = response {
             (self.pipeline.moment, self.is_time_fresh) = (Some(moment), true);
@@ -174,6 +175,9 @@ impl Session {
             Caller::Batch => self.pipeline.finish_batch(client, response),
             Caller::Queued(sequence) => self.pipeline.finish_single(client, sequence, response),
             Caller::Async(place) => async_requests::finish(client, place, response),
+        }
+        if let count @ 1.. = unqueued_failures + std::mem::take(&mut self.pipeline.unavailable) {
+            self.overload.note_unavailable(count);
         }
         if has_failed {
             self.arrivals.note_failure();

@@ -61,10 +61,10 @@ impl Overload {
         self.overlaps >= OVERLAPS_OF_SHARED
     }
 
-    /// A request has failed for want of a shard. The backlog is that shard's doing only if it has just
+    /// Commands have failed for want of a shard. The backlog is that shard's doing only if it has just
     /// held up the pipeline. Once it is known to be lost its requests fail at once, and are no load.
-    pub fn note_unavailable(&mut self) {
-        self.offered = self.offered.saturating_sub(1);
+    pub fn note_unavailable(&mut self, count: usize) {
+        self.offered = self.offered.saturating_sub(count);
         if self.interval_began < self.stall_excused_until {
             self.excuse();
         }

@@ -21,7 +21,7 @@ use std::{
 
 use tallyport_model::{
     Blob, Instant, coverage,
-    request::Request,
+    request::{Answer, Request},
     step::{Op, Step},
 };
 
@@ -43,6 +43,8 @@ pub struct Pipeline {
     first: Sequence,
     /// How many commands have left the pipeline that did not fail.
     pub served: u64,
+    /// How many have just failed for want of a shard. One response may fail many, or none.
+    pub unavailable: usize,
     key_order: KeyOrder,
     /// The commands that are not plain and may start, earliest first, and how many others are in
     /// flight.
@@ -284,6 +286,7 @@ impl Pipeline {
         self.drop_read_modify_write(sequence);
         let awaited = self.entry(sequence).awaited.take().expect("a command is answered once");
         let before = client.replies.unsent().len();
+        self.unavailable += usize::from(lacks_shard(&response));
         let result = client.resume(awaited, response).map_err(|it| client.replies.error(it));
         let bytes = client.replies.unsent().len() - before;
         self.entry(sequence).has_failed = result.is_err();
@@ -326,6 +329,10 @@ impl Pipeline {
             }
         }
     }
+}
+
+pub fn lacks_shard(response: &Response) -> bool {
+    matches!(response, Response::Answer(Answer::Unavailable | Answer::Unknown))
 }
 
 fn id_and_steps(request: &Request) -> (Option<&Blob>, &[Step]) {

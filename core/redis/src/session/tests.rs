@@ -119,6 +119,37 @@ fn a_lost_shard_is_no_overload_and_does_not_hide_one() {
 }
 
 #[test]
+fn commands_for_a_lost_shard_get_no_others_refused_when_they_leave_a_batch_together() {
+    use tallyport_model::{Slot, request::Outages, step::Output};
+    let outages = Outages { shards: 16, lost: vec![Slot::of(b"lost").shard(16)] };
+    let (mut session, mut started) = (Session::new(1), None);
+    for ms in 0..3000 {
+        let now = NOW + std::time::Duration::from_millis(ms);
+        session.receive(b"GET lost\r\nGET lost\r\nGET k\r\n", now);
+        if let Some((id, Call::Request(mut request))) = started.take_if(|_| ms % 5 == 0) {
+            if let Request::Continuation { request: inner, .. } = request {
+                request = *inner;
+            }
+            let answer = match request {
+                Request::Read(steps) | Request::MergedRead(steps) => {
+                    let outputs = vec![Output::Nil; steps.len()];
+                    match steps.iter().any(|step| outages.include(&step.key)) {
+                        true => Answer::Unavailable,
+                        false => Answer::Snapshot { at: Default::default(), outputs },
+                    }
+                }
+                _ => Answer::Outages(outages.clone()),
+            };
+            session.respond(id, Response::Answer(answer));
+        }
+        started = started.or_else(|| session.poll(now));
+        assert_eq!(session.poll(now), None);
+        assert!(!String::from_utf8_lossy(session.output()).contains("OVERLOADED"), "at {ms} ms");
+        session.written(session.output().len());
+    }
+}
+
+#[test]
 fn a_bulk_load_and_a_burst_on_a_shared_connection_are_not_refused() {
     assert_eq!(offer(|ms| if ms == 0 { 100_000 } else { 0 }).0, 0);
     assert_eq!(offer(|ms| if ms == 500 { 5000 } else { 5 }).0, 0);
