@@ -48,8 +48,10 @@ pub struct Lease {
 pub struct LeaseGrant {
     /// Its clock is at or above every commit that this shard has decided.
     pub status: HistoryStatus,
-    /// The leader's wall time.
+    /// The earliest that the wall time can be.
     pub wall: UnixMillis,
+    /// The latest that it can be.
+    pub latest_wall: UnixMillis,
     /// IDs that were made before this have expired.
     pub retention_cutoff: UnixMillis,
 }

@@ -33,7 +33,7 @@ pub struct ChangeRecord {
 pub struct Transaction {
     /// Its place in the feed.
     pub position: Position,
-    /// The wall time of its commit, by the latest of its shards' clocks. It orders nothing.
+    /// The wall time of its commit, by the latest of its shards' agreed times. It orders nothing.
     pub time: UnixMillis,
     /// Its ID and the outcome that was stored under it, if it had an ID.
     pub receipt: Option<(Blob, Receipt)>,

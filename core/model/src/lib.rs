@@ -36,6 +36,7 @@ pub use types::{
     pressure::Pressure,
     slot::Slot,
     time::{Clock, Instant, TimeLeft, Timestamp},
+    wall_time,
 };
 
 /// A map whose order depends only on what was put in it, so that a seed replays exactly.

@@ -6,3 +6,4 @@ pub mod overload;
 pub mod pressure;
 pub mod slot;
 pub mod time;
+pub mod wall_time;

@@ -192,7 +192,8 @@ impl Replica {
             ctx.router.send(Endpoint::Group(self.group), from, warning);
         }
         self.note_caller(from);
-        if let Some(leader) = self.leader_state.leader_mut() {
+        let can_date_commits = self.can_date_commits(ctx);
+        if let Some(leader) = self.leader_state.leader_mut().filter(|_| can_date_commits) {
             if let ToShard::Read { confirmation, .. } = &mut message {
                 let required = match *confirmation {
                     Confirmation::FollowerAsked(node) => self.raft.required_ack(node),
@@ -212,6 +213,12 @@ impl Replica {
         } else {
             coverage::reached("too many messages waited for a new leader");
         }
+    }
+
+    /// A node that has just started, or whose wall clock has just jumped, must first hear the
+    /// time from a peer. A shard that needs no peer does not wait for one.
+    fn can_date_commits(&self, ctx: &WorkerContext) -> bool {
+        ctx.router.clock.has_witness() || self.raft.report().membership.voters == [self.id()]
     }
 
     /// The start of a turn: runs timers, and acts on what has arrived.

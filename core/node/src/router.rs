@@ -7,7 +7,7 @@ use std::{collections::VecDeque, vec::Drain};
 
 use tallyport_model::{
     Address, Clock, Endpoint, Envelope, Instant, Message, NodeId, Pressure, event::Event,
-    link::RelayPath,
+    link::RelayPath, wall_time::Witnesses,
 };
 
 use crate::{
@@ -35,9 +35,11 @@ pub(crate) struct Router {
 
 impl Router {
     pub fn new(config: &Config, now: Instant) -> Router {
+        let mut clock = Clock::new(now, config.wall);
+        clock.set_witnesses(Witnesses::default());
         Router {
             node: config.node,
-            clock: Clock::new(now, config.wall),
+            clock,
             counters: Counters::default(),
             relay_table: RelayTable::new(config.tuning.links.silence_timeout),
             pressure: Pressure(0),

@@ -25,6 +25,7 @@ use crate::{
     health::links::{LinkEffect, LinkMonitor},
     health::metrics_sampler::WorkerSamples,
     router::Router,
+    wall_clocks::WallClocks,
     worker_message::{SupervisorCommand, WorkerReport, WorkerStatus},
 };
 
@@ -35,6 +36,7 @@ pub(crate) struct Supervisor {
     may_have_changed: bool,
     detector: SlowNodeDetector,
     samples: WorkerSamples,
+    pub wall_clocks: WallClocks,
     /// What the workers were last told.
     slow_nodes: Vec<NodeId>,
     /// For each worker, whether its last status said that it has drained.
@@ -68,6 +70,7 @@ impl Supervisor {
             may_have_changed: true,
             detector: SlowNodeDetector::new(config.node, !seed, &config.tuning.placement, now),
             samples: WorkerSamples::new(config.workers),
+            wall_clocks: WallClocks::new(seed),
             slow_nodes: Vec::new(),
             drained,
             drain: Drain::NotAsked,
@@ -174,13 +177,14 @@ impl Supervisor {
         if self.detector.deadline().is_some_and(|due| due <= now) {
             self.detector.tick(self.samples.total(now), now);
         }
+        self.wall_clocks.tick(router);
         if matches!(self.drain, Drain::Until(limit) if limit <= now) {
             self.end_drain(router);
         }
     }
 
     pub fn deadline(&self, now: Instant) -> Instant {
-        let timers = [self.links.deadline(), self.detector.deadline()];
+        let timers = [self.links.deadline(), self.detector.deadline(), self.wall_clocks.deadline()];
         let due = timers.into_iter().flatten().fold(self.agent.deadline(), Instant::min);
         match self.drain {
             _ if self.may_have_changed => now,
@@ -220,6 +224,7 @@ impl Supervisor {
                 placement::Effect::Publish(view) => {
                     self.links.set_map(view.map.clone());
                     self.detector.set_view(&view, router.now());
+                    self.wall_clocks.set_view(&view, router);
                     router.emit(Effect::Map(view.map.clone()));
                     router.tell_workers(SupervisorCommand::Adopt(Arc::new(view)));
                 }

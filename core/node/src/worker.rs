@@ -13,6 +13,7 @@ use tallyport_model::{
     health::PacketCount,
     placement::{self, Redirect, Topology},
     protocol::{ToCoordinator, ToShard},
+    wall_time::Interval,
 };
 
 use crate::{
@@ -119,9 +120,14 @@ impl Worker {
         self.client_routes.shards()
     }
 
-    /// Tells the wall time, by which keys expire. It may jump either way.
+    /// Tells what this node's wall clock shows. It may jump either way.
     pub fn set_wall(&mut self, now: Instant, wall: Timestamp) {
         self.ctx.router.clock.set_wall(now, wall);
+    }
+
+    /// Bounds on the wall time that this node and others agree on.
+    pub fn agreed_wall(&self, now: Instant) -> Interval {
+        self.ctx.router.clock.agreed_wall(now)
     }
 
     /// Lets the worker see how late it is running. Call it on waking, before the inputs. A few times
@@ -490,6 +496,10 @@ impl Worker {
                 let (supervisor, router) = ctx.supervisor();
                 supervisor.receive_health(from.node, *message, router.now());
             }
+            (Endpoint::Agent, Endpoint::Agent, Message::WallTime(message)) => {
+                let (supervisor, router) = ctx.supervisor();
+                supervisor.wall_clocks.receive(from.node, message, router);
+            }
             _ => ctx.router.counters.dropped += 1,
         }
     }
@@ -571,6 +581,13 @@ impl Worker {
                 leaders
                     .into_iter()
                     .for_each(|(group, it)| coordinator.note_local_leader(group, it));
+            }
+            SupervisorCommand::Witnesses(witnesses) => {
+                if !self.ctx.router.clock.has_witness() {
+                    // Leaders may have been waiting for this.
+                    self.replica_set.touch_all().for_each(drop);
+                }
+                self.ctx.router.clock.set_witnesses(witnesses);
             }
             SupervisorCommand::Drain => {
                 self.ctx.coordinator_host.begin_drain();

@@ -4,7 +4,9 @@
 
 use std::sync::Arc;
 
-use tallyport_model::{GroupId, NodeId, ReplicaId, health::NodeMetrics, placement::ReplicaReport};
+use tallyport_model::{
+    GroupId, NodeId, ReplicaId, health::NodeMetrics, placement::ReplicaReport, wall_time::Witnesses,
+};
 use tallyport_placement::PlacementView;
 
 /// A message between two workers of one node. The driver only carries it.
@@ -32,6 +34,8 @@ pub(crate) enum SupervisorCommand {
     SlowNodes(Vec<NodeId>),
     /// This node's replicas of these groups have come to follow these leaders, or none.
     Leaders(Vec<(GroupId, Option<NodeId>)>),
+    /// What other nodes' wall clocks show.
+    Witnesses(Witnesses),
 }
 
 /// From a worker to the supervisor.

@@ -105,8 +105,11 @@ pub enum Response {
 pub struct Moment {
     /// By the coordinator's monotonic clock.
     pub now: Instant,
-    /// Nanoseconds since 1970.
+    /// By this node's own wall clock, in nanoseconds since 1970. It may be wrong by any amount.
     pub wall: Timestamp,
+    /// The earliest and the latest that the time can be, in milliseconds since 1970, if
+    /// [enough clocks agree](tallyport_model::wall_time).
+    pub agreed: Option<[i64; 2]>,
     /// Differs between calls that are answered at the same time, so that their random draws do.
     pub serial: u64,
 }

@@ -22,6 +22,8 @@ pub type Result<T = ()> = std::result::Result<T, Error>;
 pub const NOT_INTEGER: &str = "ERR value is not an integer or out of range";
 pub const NOT_FLOAT: &str = "ERR value is not a valid float";
 pub const SYNTAX: &str = "ERR syntax error";
+pub const NO_AGREED_TIME: &str =
+    "UNAVAILABLE no other node confirms this node's wall clock; the command had no effect";
 const OUT_OF_MEMORY: &str = "OVERLOADED too many large requests are under way; this one had no effect, so back off and send it again";
 
 impl Error {

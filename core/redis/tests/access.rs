@@ -77,9 +77,12 @@ impl Harness {
             Call::Locate(_) => Response::Location(None),
             Call::Topology => Response::Topology(None),
             Call::Redirect(_) => Response::Redirect(None),
-            Call::Moment => {
-                Response::Moment(Moment { now: Instant(0), wall: Timestamp(0), serial: 0 })
-            }
+            Call::Moment => Response::Moment(Moment {
+                now: Instant(0),
+                wall: Timestamp(0),
+                agreed: Some([0; 2]),
+                serial: 0,
+            }),
             Call::InfoFields => Response::InfoFields(Vec::new()),
         }
     }

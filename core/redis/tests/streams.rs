@@ -60,9 +60,12 @@ impl Harness {
                 Call::Admin { verb, .. } => Response::Admin(Err(verb)),
                 Call::Verify { .. } => Response::Verified(None),
                 Call::EditUsers(_) => Response::UsersEdited { removed: 0 },
-                Call::Moment => {
-                    Response::Moment(Moment { now: Instant(0), wall: Timestamp(0), serial: 0 })
-                }
+                Call::Moment => Response::Moment(Moment {
+                    now: Instant(0),
+                    wall: Timestamp(0),
+                    agreed: Some([0; 2]),
+                    serial: 0,
+                }),
                 Call::SlowLog(_) => Response::Refused("ERR there is no log".into()),
                 Call::InfoFields => Response::InfoFields(vec![]),
             };

@@ -55,6 +55,8 @@ struct Settings {
     leases: Leases,
     /// Only pages from before this wall time are past the retention period. See [`gc`].
     retention_cutoff: UnixMillis,
+    /// Every page in a bucket up to this one was written by this wall time, whatever its date says.
+    written_by: Option<(TimeBucket, UnixMillis)>,
 }
 
 impl Settings {
@@ -62,9 +64,9 @@ impl Settings {
         Duration::from_secs(self.retain_seconds.into())
     }
 
-    /// The start of the retention period, by this leader's wall clock.
+    /// The start of the retention period, by the wall time that has surely come.
     fn retained_since(&self, clock: &Clock) -> UnixMillis {
-        clock.wall().saturating_sub(self.period().as_millis() as UnixMillis)
+        clock.wall_reached().saturating_sub(self.period().as_millis() as UnixMillis)
     }
 }
 
@@ -147,6 +149,8 @@ impl Leader {
         }
         (settings.retain_seconds, settings.set_by) = (seconds, request_id);
         settings.retention_cutoff = settings.retained_since(clock);
+        // Nothing has been lost that is yet to happen, though a time in dispute may have said so.
+        settings.complete_since = settings.complete_since.min(clock.wall().saturating_add(1));
         if std::mem::take(&mut settings.is_interrupted) {
             (settings.complete_after, settings.complete_since) = (clock.reading(), clock.wall());
         }

@@ -84,6 +84,8 @@ pub struct Cluster {
     /// the history, and no worker's state is verified.
     pub unchecked_answers: Option<Vec<(Ticket, Answer, Time)>>,
     worst_wall_error: Duration,
+    /// The [`Process::wall_fault`] with which the next process starts.
+    pub next_wall_fault: i64,
     leaps: ClockLeaps,
     deletions: Deletions,
     rng: SeededRng,
@@ -125,6 +127,7 @@ impl Cluster {
             longest_turn: Default::default(),
             unchecked_answers: None,
             worst_wall_error: Duration::ZERO,
+            next_wall_fault: 0,
             leaps: ClockLeaps::default(),
             deletions: Deletions::default(),
             packets: BTreeMap::new(),
@@ -228,7 +231,9 @@ impl Cluster {
         let rate = (1000 + rng.between(-setup.drift, setup.drift)) as u64;
         let clock = LocalClock { origin: (1 << 40) + (rng.bits() >> 20), rate };
         let wall_error = rng.up_to(setup.skew);
+        let wall_fault = std::mem::take(&mut self.next_wall_fault);
         let wall = wall_time(self.now) + wall_error;
+        let wall = Timestamp(wall.0.saturating_add_signed(wall_fault * 1_000_000_000));
         let workers = rng.pick(&setup.workers);
         let recovered = machine.open_disk(|| NodeId::from_random(rng.bits()));
         let tuning = &setup.tuning;
@@ -263,6 +268,8 @@ impl Cluster {
             threads: (0..workers).map(thread).collect(),
             clock,
             wall_error,
+            wall_fault,
+            has_slept: false,
             paused_until: self.now,
             map: None,
             callers: Default::default(),
@@ -319,7 +326,8 @@ impl Cluster {
         }
     }
 
-    fn request_of(&mut self, index: usize, worker: usize, request: Request) -> usize {
+    /// As [`Cluster::request`], through a chosen worker.
+    pub fn request_of(&mut self, index: usize, worker: usize, request: Request) -> usize {
         let call = self.history.send(request, self.now, self.slowest_clock());
         self.submit(index, worker, call, self.history.calls[call].request.clone())
     }
@@ -464,13 +472,22 @@ impl Cluster {
         };
         let overdue = process.overdue(self.now);
         ensure!(overdue.is_none(), Answered, "m{index} has left call {overdue:?} unanswered");
+        let wall = process.wall(self.now);
         let thread = process.threads.iter_mut().min_by_key(|thread| thread.next_turn);
         let thread = thread.expect("there is one");
         let had_input = thread.has_input();
         let Some(effects) = thread.unsent.take() else {
             let now = process.clock.read(self.now);
             self.worst_wall_error = self.worst_wall_error.max(process.wall_error);
-            thread.worker.set_wall(now, wall_time(self.now) + process.wall_error);
+            thread.worker.set_wall(now, wall);
+            if let Some([earliest, latest]) = thread.worker.agreed_wall(now).if_agreed() {
+                let right = wall_time(self.now);
+                // A wall clock that is set back while the machine sleeps hides that much of the sleep.
+                let hidden = if process.has_slept { self.setup.skew.as_millis() as i64 } else { 0 };
+                let is_right = millis_of(right) <= latest + hidden
+                    && earliest <= millis_of(right + self.worst_wall_error);
+                ensure!(is_right, Durable, "m{index} goes by {earliest} to {latest} at {right:?}");
+            }
             thread.worker.sample_metrics(now, || thread.cpu_time);
             let mut cost = TurnCost::begin(self.setup.slowdown);
             let woke = Time(self.now.0.saturating_sub(self.setup.wake_up.as_nanos() as u64));

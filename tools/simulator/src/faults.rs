@@ -27,7 +27,7 @@ use crate::{
     network::Kind,
     rng::{millis, seconds},
     run::{Action, Run},
-    setup::client_address,
+    setup::{Setup, client_address},
     trace::say,
 };
 
@@ -48,6 +48,9 @@ const TRIGGER_MESSAGES: [Kind; 11] = {
     ]
 };
 
+/// In seconds.
+pub const YEAR: i64 = 365 * 86_400;
+
 impl Run {
     /// Injects a fault at a machine, a leader, or the machine that next sends or is sent a chosen message.
     pub fn inject_somewhere(&mut self) {
@@ -56,9 +59,17 @@ impl Run {
         if self.rng.chance(0.3) {
             self.copy_disk(anyone);
         }
-        // Only expiry heeds the wall clock, so this comes on top of the fault and not instead.
+        // A wall clock's jump comes on top of the fault and not instead.
         if let Some(process) = &mut self.cluster.machines[anyone].process {
             process.wall_error = self.rng.up_to(self.cluster.setup.skew);
+        }
+        // The checks allow for the skew, but not for this, since the other clocks must outvote it.
+        let Setup { nodes, features, .. } = self.cluster.setup;
+        if let Some(process) = &mut self.cluster.machines[0].process
+            && nodes >= 3
+            && features.faults
+        {
+            process.wall_fault = self.rng.pick(&[0, 0, -YEAR, -60, 60, YEAR]);
         }
         match self.rng.below(3) {
             0 => self.inject(fault, anyone),

@@ -21,7 +21,7 @@ impl Run {
         self.configure_history(LONG_RETENTION)
     }
 
-    fn configure_history(&mut self, seconds: u32) -> Verdict {
+    pub fn configure_history(&mut self, seconds: u32) -> Verdict {
         self.eventually(|run| {
             Ok(match run.ask_about_history(HistoryRequest::Configure(seconds))? {
                 HistoryAnswer::Status(status) if status.retain_seconds == seconds => None,
@@ -73,7 +73,10 @@ impl Run {
     }
 
     /// Sends a request until it is served.
-    fn ask_about_history(&mut self, request: HistoryRequest) -> Result<HistoryAnswer, Violation> {
+    pub fn ask_about_history(
+        &mut self,
+        request: HistoryRequest,
+    ) -> Result<HistoryAnswer, Violation> {
         let mut served = None;
         self.eventually(|run| {
             let machine = run.rng.pick(&run.cluster.running());

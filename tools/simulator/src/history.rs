@@ -90,6 +90,11 @@ pub struct Exchange {
 }
 
 impl Exchange {
+    /// While a node does not know the time, a queued statement keeps the last one that it had.
+    pub fn note_time(&mut self, wall: Option<UnixMillis>) {
+        self.wall = wall.unwrap_or(self.wall);
+    }
+
     pub fn new(connection: usize, statement: Statement, is_unordered: bool) -> Exchange {
         let (calls, replies) = Default::default();
         Exchange { connection, statement, is_unordered, wall: 0, calls, replies, heard: None }
@@ -139,10 +144,10 @@ pub struct History {
 impl History {
     /// A request is about to be made for an exchange. If it is the first, or the first since a
     /// shared one failed, lifetimes must count from now, however long the statement was queued.
-    pub fn note_start(&mut self, exchange: usize, wall: UnixMillis) {
+    pub fn note_start(&mut self, exchange: usize, wall: Option<UnixMillis>) {
         let exchange = &mut self.exchanges[exchange];
         if exchange.calls.last().is_none_or(|&call| self.calls[call].exchanges.len() > 1) {
-            exchange.wall = wall;
+            exchange.note_time(wall);
         }
     }
 

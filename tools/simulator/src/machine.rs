@@ -13,13 +13,14 @@ use tallyport_model::{
     cpu_cost::CpuCost,
     disk::{DiskCondition, DiskEvent, Recovered},
     placement::ShardMap,
+    wall_time::Interval,
 };
 use tallyport_node::{Effect, Input, IntakeBudget, Worker};
 
 use crate::{
     cost::TurnCost,
     disk::{Contents, Disk},
-    rng::{Time, seconds},
+    rng::{Time, seconds, wall_time},
     setup::peer_address,
 };
 
@@ -50,12 +51,31 @@ pub struct Process {
     pub clock: LocalClock,
     /// How far ahead its wall clock is. This jumps.
     pub wall_error: Duration,
+    /// How many seconds it is wrong by besides, either way. Only one machine's ever is.
+    pub wall_fault: i64,
+    /// Whether its monotonic clock has ever stood still.
+    pub has_slept: bool,
     pub paused_until: Time,
     pub map: Option<Arc<ShardMap>>,
     /// Nodes whose addresses are known because they have been heard from, and on which machine.
     pub callers: BTreeMap<NodeId, usize>,
     /// Unanswered calls, and since when the node has had them and been running.
     pub calls: BTreeMap<usize, Time>,
+}
+
+impl Process {
+    /// What its own wall clock shows.
+    pub fn wall(&self, now: Time) -> Timestamp {
+        let right = wall_time(now) + self.wall_error;
+        Timestamp(right.0.saturating_add_signed(self.wall_fault * 1_000_000_000))
+    }
+
+    /// The wall time that it would go by in a turn that began now.
+    pub fn agreed_wall(&mut self, now: Time) -> Interval {
+        let (wall, now) = (self.wall(now), self.clock.read(now));
+        self.threads[0].worker.set_wall(now, wall);
+        self.threads[0].worker.agreed_wall(now)
+    }
 }
 
 pub struct Thread {
@@ -212,6 +232,7 @@ impl Process {
     /// A pause that the node's clock does not notice.
     pub fn suspend(&mut self, now: Time, length: Duration) {
         let lost = now + length - self.paused_until.max(now);
+        self.has_slept = true;
         self.clock.origin -= lost.as_micros() as u64 * self.clock.rate;
         self.pause(now + length);
     }

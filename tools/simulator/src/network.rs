@@ -69,7 +69,7 @@ impl Kind {
             | Message::LeaderTransfer(_)
             | Message::Link(_) => Kind::Routing,
             Message::Replication(_) => Kind::Replication,
-            Message::Placement(_) | Message::Health(_) => Kind::Placement,
+            Message::Placement(_) | Message::Health(_) | Message::WallTime(_) => Kind::Placement,
         }
     }
 }

@@ -9,6 +9,7 @@ mod moves;
 mod slow_nodes;
 mod stalls;
 mod trial_reads;
+mod wrong_clocks;
 
 use tallyport_model::placement::{AdminAnswer, AdminRequest, Status};
 use tallyport_node::Tuning;

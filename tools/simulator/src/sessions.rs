@@ -16,7 +16,7 @@ use crate::{
     history::Exchange,
     machine::{ANSWER_WITHIN, Process},
     promise::{Promise, Verdict, ensure},
-    rng::{SeededRng, millis_of, wall_time},
+    rng::SeededRng,
     statement::{Reply, Statement},
     trace::say,
 };
@@ -46,6 +46,8 @@ struct Connection {
     partial_reply: Vec<u8>,
     unanswered: VecDeque<Unanswered>,
     is_unordered: bool,
+    /// When the session last ran, and the wall time then.
+    told: Option<(Instant, Option<[i64; 2]>)>,
 }
 
 struct Unanswered {
@@ -133,6 +135,7 @@ impl Connections {
             clock_origin: process.clock.origin,
             unread: VecDeque::new(),
             bytes_read: 0,
+            told: None,
             partial_reply: Vec::new(),
             unanswered: VecDeque::new(),
             is_unordered: false,
@@ -146,9 +149,14 @@ impl Connections {
         let Connections { open, awaited } = self;
         let connection = open.get_mut(&number).expect("it is open");
         let Some(process) = connection.process(cluster) else { return Ok(()) };
-        let (now, wall) =
-            (process.clock.read(cluster.now), wall_time(cluster.now) + process.wall_error);
         connection.session.set_shards(cluster.setup.shards);
+        let (now, wall) = (process.clock.read(cluster.now), process.wall(cluster.now));
+        let worker = &process.threads[connection.worker % process.threads.len()].worker;
+        // A session asks the time only once in an instant.
+        let told = connection.told.filter(|&(then, _)| then == now);
+        let agreed = told.map_or_else(|| worker.agreed_wall(now).if_agreed(), |(_, it)| it);
+        connection.told = Some((now, agreed));
+        let latest = agreed.map(|[_, latest]| latest);
         let resumed = process.clock.read(process.paused_until);
         loop {
             let has_read = connection.read(now, rng);
@@ -156,15 +164,15 @@ impl Connections {
                 match call {
                     Call::Moment => {
                         for exchange in connection.exchanges_of(id) {
-                            cluster.history.exchanges[exchange].wall = millis_of(wall);
+                            cluster.history.exchanges[exchange].note_time(latest);
                         }
-                        let moment = Moment { now, wall, serial: rng.bits() };
+                        let moment = Moment { now, wall, agreed, serial: rng.bits() };
                         connection.session.respond(id, Response::Moment(moment));
                     }
                     Call::Request(request) => {
                         let exchanges = connection.exchanges_of(id);
                         for &exchange in &exchanges {
-                            cluster.history.note_start(exchange, millis_of(wall));
+                            cluster.history.note_start(exchange, latest);
                         }
                         let call = cluster.request_for(
                             connection.machine,

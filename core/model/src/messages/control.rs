@@ -96,7 +96,7 @@ pub enum RestorePhase {
 pub struct Retention {
     /// How long an outcome is kept, or 0 for ever.
     pub seconds: u32,
-    /// The wall time on the node that took the operator's command.
+    /// The agreed wall time on the node that took the operator's command.
     pub wall: UnixMillis,
 }
 

@@ -7,7 +7,7 @@ use crate::{
     link::{self, RelayPath},
     placement,
     protocol::{ToCoordinator, ToShard},
-    replication,
+    replication, wall_time,
 };
 
 /// The sender or the receiver of a message.
@@ -87,4 +87,6 @@ pub enum Message {
     Link(link::Message),
     /// The slow-node detector's measurements.
     Health(Box<health::Message>),
+    /// A reading of another node's wall clock.
+    WallTime(wall_time::Message),
 }

@@ -132,7 +132,7 @@ impl Message {
                     | Body::RecoveryRequest { .. }
                     | Body::RecoveryResponse { .. }
             ),
-            Message::Link(_) => true,
+            Message::Link(_) | Message::WallTime(_) => true,
             Message::Health(message) => matches!(**message, health::Message::SuspicionReport(_)),
             _ => false,
         }

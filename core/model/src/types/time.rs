@@ -4,7 +4,10 @@ use std::{ops, time::Duration};
 
 use serde::{Deserialize, Deserializer, Serialize, de};
 
-use crate::step::UnixMillis;
+use crate::{
+    step::UnixMillis,
+    wall_time::{Interval, Witnesses},
+};
 
 /// A reading of this process's monotonic clock, in nanoseconds. It means nothing to another node.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -91,37 +94,72 @@ pub struct Clock {
     reading: Timestamp,
     /// The offset, as a reading and the instant from which it counts on.
     base: (Timestamp, Instant),
-    /// The wall time when it was last told, and when that was.
-    wall: (Timestamp, Instant),
+    /// This node's own wall clock when it was last told, and when that was.
+    own_wall: (Timestamp, Instant),
+    witnesses: Witnesses,
+    /// The wall time that they and this node agreed on at that instant.
+    agreed_wall: Interval,
 }
 
 impl Clock {
-    /// `wall` is only a first guess, and may be wrong by any amount.
+    /// `wall` is only a first guess, and may be wrong by any amount. Until it is given
+    /// [witnesses](Clock::set_witnesses), this is the clock of a cluster's only node.
     pub fn new(now: Instant, wall: Timestamp) -> Clock {
         let reading = wall.min(LATEST_START);
-        Clock { now, reading, base: (reading, now), wall: (wall, now) }
+        let witnesses = Witnesses::alone();
+        let agreed_wall = witnesses.agree(wall, now);
+        Clock { now, reading, base: (reading, now), own_wall: (wall, now), witnesses, agreed_wall }
     }
 
-    /// The wall clock may jump either way. Only expiry heeds it.
+    /// Tells what this node's own wall clock shows. It may jump either way.
     pub fn set_wall(&mut self, now: Instant, wall: Timestamp) {
-        self.wall = (wall, now);
+        self.own_wall = (wall, now);
+        self.agreed_wall = self.witnesses.agree(wall, now);
     }
 
-    /// The wall time now, counted on from when it was last set.
+    /// Tells what other nodes' wall clocks show.
+    pub fn set_witnesses(&mut self, witnesses: Witnesses) {
+        self.witnesses = witnesses;
+        self.set_wall(self.now.max(self.own_wall.1), self.own_wall());
+    }
+
+    /// Whether the wall time rests on more than this node's clock, where there is any other.
+    #[inline]
+    pub fn has_witness(&self) -> bool {
+        self.agreed_wall.earliest > Timestamp(0) || self.witnesses.is_alone
+    }
+
+    /// What this node's own wall clock shows now. Nothing may be decided by it.
+    pub fn own_wall(&self) -> Timestamp {
+        self.own_wall.0 + (self.now - self.own_wall.1)
+    }
+
+    /// Bounds on the [agreed wall time](crate::wall_time) at `now`.
+    pub fn agreed_wall(&self, now: Instant) -> Interval {
+        let (Interval { earliest, latest }, elapsed) = (self.agreed_wall, now - self.own_wall.1);
+        let earliest = if self.has_witness() { earliest + elapsed } else { earliest };
+        Interval { earliest, latest: latest + elapsed }
+    }
+
+    /// The earliest that the wall time can be now. Only this may say that something is old.
+    pub fn wall_reached(&self) -> UnixMillis {
+        (self.agreed_wall(self.now).earliest.0 / 1_000_000) as UnixMillis
+    }
+
+    /// The latest that the wall time can be now, which is how things are dated.
     pub fn wall(&self) -> UnixMillis {
-        let (wall, told) = self.wall;
-        ((wall + (self.now - told)).0 / 1_000_000) as UnixMillis
+        (self.agreed_wall(self.now).latest.0 / 1_000_000) as UnixMillis
     }
 
-    /// The wall time at a recent instant.
+    /// The same at a recent instant.
     pub fn wall_when(&self, instant: Instant) -> UnixMillis {
-        let (wall, told) = self.wall;
+        let (wall, told) = (self.agreed_wall.latest, self.own_wall.1);
         (wall.0.saturating_add(instant.0).saturating_sub(told.0) / 1_000_000) as UnixMillis
     }
 
     /// The wall time at which this clock read a recent timestamp, supposing that it has not leapt since.
     pub fn wall_at(&self, at: Timestamp) -> UnixMillis {
-        let (wall, told) = self.wall;
+        let (wall, told) = (self.agreed_wall.latest, self.own_wall.1);
         let wall = wall + (self.base.1 - told);
         (wall.0.saturating_add(at.0).saturating_sub(self.reading.0) / 1_000_000) as UnixMillis
     }

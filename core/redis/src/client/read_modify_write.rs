@@ -7,7 +7,7 @@
 //! that keeps starting again.
 
 use tallyport_model::{
-    Timestamp, coverage,
+    coverage,
     request::{Answer, Request},
     step::{Op, Output, Reason, Step, StepError},
 };
@@ -15,7 +15,7 @@ use tallyport_model::{
 use crate::{
     api::{Moment, Response},
     client::multi::{Block, Exec},
-    error::{Error, Result},
+    error::{Error, NO_AGREED_TIME, Result},
     plan::{Plan, read_phase::ReadPhase},
     reply::{
         ReplyFormat,
@@ -114,9 +114,11 @@ impl ReadModifyWrite {
 
     /// The same at a later time, unless it would make no difference. Random draws stay independent
     /// of other commands', because the read-modify-write keeps its own serial number.
-    pub fn recompile_at(&mut self, wall: Timestamp) -> Option<(Request, Ending)> {
-        let earlier = self.plan.moment().ok().filter(|moment| moment.wall != wall)?;
-        self.compile_at(Moment { wall, ..earlier })
+    pub fn recompile_at(&mut self, later: Moment) -> Option<(Request, Ending)> {
+        let Moment { wall, agreed, .. } = later;
+        let earlier =
+            self.plan.moment().ok().filter(|it| (it.wall, it.agreed) != (wall, agreed))?;
+        self.compile_at(Moment { wall, agreed, ..earlier })
     }
 
     fn restart(&mut self, moment: Moment) {
@@ -137,6 +139,8 @@ impl ReadModifyWrite {
             Ok(exec) => Ok(Next::Exec(exec)),
             Err((number, error)) => match self.read_phase().take_question() {
                 Some(question) => self.ask(question, None),
+                // This says nothing of the block, so it must not become its ID's outcome.
+                None if error == NO_AGREED_TIME.into() => Err(error),
                 None => self.fail_unless_outdated(number, error),
             },
         }

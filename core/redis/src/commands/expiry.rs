@@ -1,4 +1,4 @@
-//! Expiry times. Each becomes absolute here, by this node's wall clock, before any shard sees it.
+//! Expiry times. Each becomes absolute here, by the agreed wall time, before any shard sees it.
 
 use tallyport_model::step::{Conditions, Lifetime, Op, ReadOp, UnixMillis, WriteOp};
 
@@ -80,11 +80,12 @@ impl Unit {
     fn lifetime(self, command: &str, amount: i64, plan: &Plan) -> Result<Lifetime> {
         let millis = amount.checked_mul(self.millis).ok_or_else(|| invalid(command))?;
         let at = millis.checked_add(self.origin(plan)?).ok_or_else(|| invalid(command))?;
-        Ok(if at > plan.now()? { Lifetime::Until(at) } else { Lifetime::Over(at) })
+        let is_over = if self.from_now { millis <= 0 } else { at <= plan.now()?[0] };
+        Ok(if is_over { Lifetime::Over(at) } else { Lifetime::Until(at) })
     }
 
     fn origin(self, plan: &Plan) -> Result<UnixMillis> {
-        if self.from_now { plan.now() } else { Ok(0) }
+        if self.from_now { Ok(plan.now()?[1]) } else { Ok(0) }
     }
 }
 

@@ -70,7 +70,9 @@ fn retention(client: &mut Client, arguments: Arguments) -> Result {
 }
 
 pub fn set_retention(client: &mut Client, seconds: u32, moment: Moment) -> Result {
-    ask_retention(client, Some(Retention { seconds, wall: (moment.wall.0 / 1_000_000) as i64 }))
+    // Each leader also has a time of its own, which is never too late.
+    let wall = moment.agreed.map_or(i64::MAX, |[earliest, _]| earliest);
+    ask_retention(client, Some(Retention { seconds, wall }))
 }
 
 fn ask_retention(client: &mut Client, new: Option<Retention>) -> Result {

@@ -10,7 +10,7 @@ use tallyport_model::{
 use super::Plan;
 use crate::{
     api::Moment,
-    error::{Error, Limit, Result},
+    error::{Error, Limit, NO_AGREED_TIME, Result},
     limits::{MAX_ARGUMENTS, MAX_REQUEST_BYTES},
     reply::{self, ReplyFormat},
 };
@@ -30,13 +30,14 @@ impl Plan {
         self.read_phase.as_ref().is_some_and(|read_phase| read_phase.draws_first)
     }
 
-    pub fn now(&self) -> Result<UnixMillis> {
-        Ok((self.moment()?.wall.0 / 1_000_000) as UnixMillis)
+    /// The earliest and the latest that the wall time can be.
+    pub fn now(&self) -> Result<[UnixMillis; 2]> {
+        Ok(self.moment()?.agreed.ok_or(NO_AGREED_TIME)?)
     }
 
     /// The same on every run of one command. It is not fit for secrets.
     pub fn seed(&self) -> Result<u64> {
-        let Moment { now, wall, serial } = self.moment()?;
+        let Moment { now, wall, serial, .. } = self.moment()?;
         let words = [now.0, wall.0, serial, self.position.into()].map(u64::to_le_bytes);
         Ok(xxhash_rust::xxh3::xxh3_64(words.as_flattened()))
     }

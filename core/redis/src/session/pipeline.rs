@@ -257,10 +257,10 @@ impl Pipeline {
 
     /// Compiles a command again with the present time, if it depends on that. Its keys are the same.
     fn update_time(&mut self, sequence: Sequence) {
-        let Some(Moment { wall, .. }) = self.moment else { return };
+        let Some(moment) = self.moment else { return };
         let entry = self.entry(sequence);
         if let Some((request, ending)) =
-            entry.read_modify_write.as_mut().and_then(|it| it.recompile_at(wall))
+            entry.read_modify_write.as_mut().and_then(|it| it.recompile_at(moment))
         {
             coverage::reached("a queued command is compiled again with a later time");
             (entry.request, entry.awaited) = (Some(request), Some(ending.into()));

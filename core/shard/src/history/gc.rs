@@ -3,9 +3,10 @@
 //! The batch that deletes a page also logs that its records are no longer kept. So a consumer that
 //! has fallen behind gets an error, and never a gap.
 //!
-//! A node that starts with a fast wall clock has a fast hybrid clock too, so neither can be trusted
-//! to say that a page is old. The page must also be behind a logged **retention cutoff**, which
-//! follows the wall clock at a bounded speed and leaps only when an operator sets the period.
+//! A page is old once its date is behind a logged **retention cutoff**, which follows the
+//! [agreed wall time](tallyport_model::wall_time). The hybrid clock alone cannot say so, since a node
+//! that starts with a fast wall clock makes it leap. In case all clocks are wrong together, the
+//! cutoff moves at a bounded speed, and leaps only when an operator sets the period.
 
 use std::time::Duration;
 
@@ -69,10 +70,22 @@ impl Gc {
 impl Settings {
     /// Whether a page with this bucket and wall time is past the retention period.
     fn has_outlived(&self, bucket: TimeBucket, time: UnixMillis, clock: &Clock) -> bool {
-        // A page that a fast clock dated far ahead would keep all later pages from being deleted.
-        let future = self.retention_cutoff.saturating_add(2 * self.period().as_millis() as i64);
-        !(self.retention_cutoff..future).contains(&time)
+        let written_by = self.written_by.filter(|&(last, _)| bucket <= last);
+        written_by.map_or(time, |(_, by)| by.min(time)) < self.retention_cutoff
             && bucket.end() + self.period() < clock.reading()
+    }
+
+    /// A page that is dated far ahead would keep all later pages from being deleted. It cannot have
+    /// been written later than now, so its period counts from now. Returns whether that is news.
+    fn redate(&mut self, bucket: TimeBucket, time: UnixMillis, clock: &Clock) -> bool {
+        let period = self.period().as_millis() as UnixMillis;
+        let now = clock.wall().max(self.retention_cutoff.saturating_add(period));
+        let known = self.written_by.filter(|&(last, _)| bucket <= last);
+        let is_ahead = known.map_or(time, |(_, by)| by.min(time)) > now.saturating_add(period);
+        if is_ahead {
+            self.written_by = Some((TimeBucket::of(clock.reading()), now));
+        }
+        is_ahead
     }
 }
 
@@ -122,6 +135,9 @@ impl Leader {
         let (mut newest, mut has_young_page) = (None, false);
         for page in &rows {
             let (bucket, time) = row_keys::parse_history_page(&page.name)?;
+            if self.history.is_on() && self.history.settings.redate(bucket, time, clock) {
+                self.outbox.put(row_keys::HISTORY, &self.history.settings);
+            }
             let is_old = self.history.settings.has_outlived(bucket, time, clock);
             let is_given_up =
                 !self.history.is_recording() || bucket.end() <= self.history.settings.kept_after;

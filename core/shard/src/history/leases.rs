@@ -69,7 +69,8 @@ impl Leader {
         self.log_history_settings(was_recording, clock);
         let (status, retention_cutoff) =
             (self.history.status(clock), self.receipt_gc.retention_cutoff());
-        let grant = LeaseGrant { status, wall: clock.wall(), retention_cutoff };
+        let (wall, latest_wall) = (clock.wall_reached(), clock.wall());
+        let grant = LeaseGrant { status, wall, latest_wall, retention_cutoff };
         self.reply_once_confirmed(caller, ControlResponse::Leased(Box::new(grant)), clock);
     }
 

@@ -93,7 +93,9 @@ impl Pages {
         let mut recent = (0..self.open.len()).rev().take(8);
         let place = recent.find(|&place| self.open[place].0 == bucket).unwrap_or_else(|| {
             self.open_bytes += row_keys::HISTORY_PAGE_OVERHEAD;
-            self.open.push((bucket, clock.wall_at(bucket.end()), Vec::with_capacity(2048)));
+            // If the hybrid clock has leapt since the commit, the bucket alone makes it seem old.
+            let time = clock.wall_at(bucket.end()).max(clock.wall());
+            self.open.push((bucket, time, Vec::with_capacity(2048)));
             self.open.len() - 1
         });
         let page = &mut self.open[place].2;

@@ -87,7 +87,7 @@ impl ExpiryIndex {
     pub fn has_reported_all(&self, batch: BatchId, clock: &Clock) -> bool {
         let is_between_passes = !self.is_loading && self.resume.is_none();
         self.last_pass_began_after >= batch
-            || is_between_passes && self.earliest.is_none_or(|at| at >= clock.wall())
+            || is_between_passes && self.earliest.is_none_or(|at| at >= clock.wall_reached())
     }
 
     /// A key that was reported could not be deleted, so only a new pass is complete. That pass waits
@@ -116,7 +116,8 @@ impl ExpiryIndex {
             return;
         }
         self.next_poll = clock.now() + POLL_INTERVAL;
-        let Some(earliest) = self.earliest.filter(|&at| at < clock.wall() && !is_busy) else {
+        let Some(earliest) = self.earliest.filter(|&at| at < clock.wall_reached() && !is_busy)
+        else {
             return;
         };
         // Starting at the earliest row spares the engine the tombstones of all before it.
@@ -145,7 +146,7 @@ impl ExpiryIndex {
             let (at, key) = row_keys::parse_expiry(&row.name)?;
             // The row is expected again until the engine has lost it, in case the deletion fails.
             self.expect(at);
-            if at >= clock.wall() {
+            if at >= clock.wall_reached() {
                 self.last_pass_began_after = self.pass_began_after;
                 return Ok(overdue);
             }

@@ -115,7 +115,7 @@ pub struct KeyMeta {
 impl KeyMeta {
     #[inline]
     pub fn is_overdue(&self, clock: &Clock) -> bool {
-        self.expires.is_some_and(|at| at.get() < clock.wall())
+        self.expires.is_some_and(|at| at.get() < clock.wall_reached())
     }
 }
 

@@ -30,8 +30,8 @@ use crate::{
 
 /// How many receipts are looked at in one sweep, which is what paces their deletion.
 const PAGE: Threshold = Threshold::new(512, 5);
-/// The retention cutoff moves at most this many times as fast as the monotonic clock. A wall clock that
-/// jumps ahead would otherwise retire IDs that have yet to be made, and for good.
+/// The retention cutoff moves at most this many times as fast as the monotonic clock. Wall clocks that
+/// jump ahead together would otherwise retire IDs that have yet to be made, and for good.
 const MAX_SPEEDUP: u32 = 2;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -126,8 +126,9 @@ impl ReceiptGc {
             (self.logged.seconds, self.logged.set_by) = (new.seconds, caller.request_id);
             self.raised = clock.now();
             self.next_page = self.next_page.map(|_| clock.now());
-            // This is the retention cutoff's one leap, so it heeds the slower of two clocks.
-            let goal = if new.seconds > 0 { self.goal(new.wall.min(clock.wall())) } else { 0 };
+            // This is the retention cutoff's one leap, so it heeds the earlier of two nodes' times.
+            let goal =
+                if new.seconds > 0 { self.goal(new.wall.min(clock.wall_reached())) } else { 0 };
             self.raise(goal, outbox);
         }
         // The clock that made the setting may be gone. The reply carries this one, so that a command
@@ -146,7 +147,8 @@ impl ReceiptGc {
         if self.raised + self.raise_interval() <= now {
             let elapsed = now - std::mem::replace(&mut self.raised, now);
             let reach = (elapsed * MAX_SPEEDUP).as_millis() as UnixMillis;
-            let goal = self.goal(clock.wall()).min(self.retention_cutoff().saturating_add(reach));
+            let goal =
+                self.goal(clock.wall_reached()).min(self.retention_cutoff().saturating_add(reach));
             self.raise(goal, outbox);
         }
         if self.next_page.take_if(|due| *due <= now).is_some() {

@@ -216,6 +216,32 @@ fn a_page_that_is_dated_far_ahead_does_not_outlive_the_retention_period() {
 }
 
 #[test]
+fn a_page_that_is_dated_far_ahead_is_kept_for_the_retention_period_although_the_clock_leaps() {
+    let mut harness = with_history();
+    restart_clock_at(&mut harness, 'b', Duration::from_secs(40 * 3600));
+    assert_eq!(harness.run("SET b 1"), "ok");
+    restart_clock_at(&mut harness, 'b', Duration::from_secs(80 * 3600));
+    restart_clock_at(&mut harness, 'b', Duration::from_secs(1));
+    harness.pass(11_000);
+    assert_eq!(listed(ask(&mut harness, key_request("b"))), ["b"]);
+    end_history(harness);
+}
+
+#[test]
+fn a_commit_that_is_resolved_after_the_clock_has_leapt_does_not_seem_old() {
+    let mut harness = Harness::new();
+    restart_clock_at(&mut harness, 'b', Duration::from_secs(10 * 3600));
+    ask(&mut harness, HistoryRequest::Configure(3600));
+    harness.delay(Kind::Resolve);
+    assert_eq!(harness.run(TRANSFER), "ok");
+    harness.shard('b').clock.observe(Timestamp(0) + Duration::from_secs(40 * 3600));
+    harness.allow(Kind::Resolve);
+    harness.pass(11_000);
+    assert_eq!(listed(ask(&mut harness, key_request("b"))), ["ab"]);
+    end_history(harness);
+}
+
+#[test]
 fn a_shard_loads_pages_for_only_a_few_queries_at_once() {
     let mut harness = with_history();
     assert_eq!(harness.run("SET b 1"), "ok");

@@ -30,6 +30,7 @@ use tallyport_model::{
     control::{ControlRequest, ControlResponse, Page},
     history::Position,
     placement::{Condition, Overview},
+    step::UnixMillis,
 };
 
 use super::{
@@ -309,14 +310,14 @@ impl Backup {
     /// Copies every shard's changes up to now, and then says so in the manifest.
     fn make_checkpoint(&self) -> Result<()> {
         let stage = &Stage::new("copied changes of", self.jobs, None);
-        let checkpoint = self.read_clocks(stage)?;
+        let (checkpoint, latest_wall) = self.read_clocks(stage)?;
         let open = OpenSegment { series: self.manifest().0.changes.clone(), ..Default::default() };
         let open = Mutex::new(open);
         self.for_each_shard(stage, |shard| self.copy_changes(shard, checkpoint, &open, stage))?;
         self.write_segment(&open, 1, checkpoint)?;
 
         let manifest = &mut self.manifest().0;
-        let checkpoints = Some(checkpoint.extend(manifest.checkpoints));
+        let checkpoints = Some(checkpoint.extend(manifest.checkpoints, latest_wall));
         let changes = open.into_inner().expect("no holder panics").series;
         let granted = manifest.checkpoints.map_or(Timestamp(0), |[_, latest]| latest.at);
         let next = Manifest { changes, checkpoints, granted, ..manifest.clone() };
@@ -326,13 +327,15 @@ impl Backup {
     }
 
     /// Renews the leases, and chooses a checkpoint above every page and every acknowledged commit.
-    fn read_clocks(&self, stage: &Stage) -> Result<Checkpoint> {
+    /// With it comes the latest that the wall time can have been.
+    fn read_clocks(&self, stage: &Stage) -> Result<(Checkpoint, UnixMillis)> {
         let of_shard = |shard| {
-            let LeaseGrant { status, wall, retention_cutoff } = self.take_lease(shard)?;
+            let LeaseGrant { status, wall, latest_wall, retention_cutoff } =
+                self.take_lease(shard)?;
             let (ShardFiles { copy, .. }, after) = self.progress_of(shard);
             copy.check(status, Position::end_of(after)).map_err(|gap| explain(shard, gap))?;
             let at = status.clock.max(copy.newest()).max(after);
-            Ok(Checkpoint { at, time: wall, retention_cutoff })
+            Ok((Checkpoint { at, time: wall, retention_cutoff }, latest_wall))
         };
         let combine = |a: Checkpoint, b: Checkpoint| Checkpoint {
             at: a.at.max(b.at),
@@ -340,7 +343,8 @@ impl Backup {
             retention_cutoff: a.retention_cutoff.max(b.retention_cutoff),
         };
         let all = self.for_each_shard(stage, of_shard)?;
-        Ok(all.into_iter().reduce(combine).expect("a backup has a shard"))
+        let both = all.into_iter().reduce(|a, b| (combine(a.0, b.0), a.1.min(b.1)));
+        Ok(both.expect("a backup has a shard"))
     }
 
     fn copy_changes(

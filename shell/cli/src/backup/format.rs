@@ -16,6 +16,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyport_model::{
     Timestamp, backup::ShardCopy, codec, control::Entry, history::Transaction, step::UnixMillis,
+    wall_time::DISPUTE,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -74,8 +75,17 @@ pub struct Checkpoint {
 impl Checkpoint {
     /// The first and the latest checkpoint, once this one follows the `earlier` ones. A clock that
     /// goes back does not shorten the period that the backup covers.
-    pub fn extend(self, earlier: Option<[Checkpoint; 2]>) -> [Checkpoint; 2] {
-        let [first, latest] = earlier.unwrap_or([self; 2]);
+    ///
+    /// While clocks are in dispute, the true time may be as late as `latest_wall`. The period cannot
+    /// begin before that, since the backup has no earlier state.
+    pub fn extend(
+        self,
+        earlier: Option<[Checkpoint; 2]>,
+        latest_wall: UnixMillis,
+    ) -> [Checkpoint; 2] {
+        let is_disputed = latest_wall.saturating_sub(self.time) > DISPUTE.as_millis() as UnixMillis;
+        let begins = if is_disputed { latest_wall } else { self.time };
+        let [first, latest] = earlier.unwrap_or([Checkpoint { time: begins, ..self }, self]);
         [first, Checkpoint { time: self.time.max(latest.time), ..self }]
     }
 }
@@ -205,8 +215,16 @@ mod tests {
         let mut period = None;
         for (at, time) in [(1, 100), (2, 200), (3, 5)] {
             let checkpoint = Checkpoint { at: Timestamp(at), time, retention_cutoff: 0 };
-            period = Some(checkpoint.extend(period));
+            period = Some(checkpoint.extend(period, time));
         }
         assert_eq!(period.unwrap().map(|it| (it.at.0, it.time)), [(1, 100), (3, 200)]);
+    }
+
+    #[test]
+    fn a_slow_clock_at_the_first_checkpoint_does_not_widen_the_period() {
+        let checkpoint = |time| Checkpoint { at: Timestamp(1), time, retention_cutoff: 0 };
+        let period = checkpoint(5).extend(None, 100_000);
+        let period = checkpoint(200_000).extend(Some(period), 200_000);
+        assert_eq!(period.map(|it| it.time), [100_000, 200_000]);
     }
 }

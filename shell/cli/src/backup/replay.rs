@@ -30,6 +30,8 @@ use super::{
 
 /// How many segments are in memory at once.
 const SEGMENTS_AT_ONCE: usize = 8;
+/// A commit that is dated this long after the backup's latest checkpoint was dated by a wrong clock.
+const MISDATED_MILLIS: UnixMillis = 600_000;
 
 /// A finished backup.
 pub struct Reader {
@@ -75,6 +77,8 @@ struct SegmentSummary {
     first: Option<Position>,
     /// The first of its transactions that committed after the time to restore.
     first_late: Option<Position>,
+    /// The first whose date is known to be wrong, and so does not say whether it is late.
+    first_misdated: Option<Position>,
     retention_cutoff: UnixMillis,
     bytes: usize,
 }
@@ -118,6 +122,9 @@ impl Reader {
         // A node whose clock is ahead may have given a commit a time that is later than it should be.
         let newest_page = self.manifest.shards.iter().flatten().map(|it| it.copy.newest()).max();
         let last = last.max(Position::end_of(newest_page.unwrap_or_default()));
+        if summaries.iter().any(|it| it.first_misdated.is_some_and(|first| first <= last)) {
+            self.check_last_date(&names, last)?;
+        }
         let (mut segments, mut bytes) = (Vec::new(), self.manifest.bytes());
         for (name, summary) in names.into_iter().zip(summaries) {
             match summary.first.is_some_and(|first| first <= last) {
@@ -137,9 +144,36 @@ impl Reader {
         let (Segment { retention_cutoff, changes }, bytes) = self.read_segment(name, stage)?;
         let parts = || changes.iter().flat_map(|(_, parts)| parts);
         let late = parts().filter(|part| until.is_some_and(|until| part.time > until));
-        let first_late = late.map(|part| part.position).min();
+        let first_where = |is_misdated| {
+            let chosen = late.clone().filter(|part| self.is_misdated(part.time) == is_misdated);
+            chosen.map(|part| part.position).min()
+        };
+        let (first_late, first_misdated) = (first_where(false), first_where(true));
         let first = parts().map(|part| part.position).min();
-        Ok(SegmentSummary { first, first_late, retention_cutoff, bytes })
+        Ok(SegmentSummary { first, first_late, first_misdated, retention_cutoff, bytes })
+    }
+
+    fn is_misdated(&self, time: UnixMillis) -> bool {
+        time > self.checkpoints[1].time.saturating_add(MISDATED_MILLIS)
+    }
+
+    /// A misdated commit is known to be early enough only if a rightly dated one follows it in time.
+    fn check_last_date(&self, names: &[String], last: Position) -> Result<()> {
+        let stage = Stage::new("searched", self.jobs, None);
+        let last_part = |it: usize| {
+            let (segment, _) = self.read_segment(&names[it], &stage)?;
+            let parts = segment.changes.iter().flat_map(|(_, parts)| parts);
+            Ok(parts.map(|it| (it.position, it.time)).filter(|it| it.0 <= last).max())
+        };
+        let found = stage.run(names.len(), "segments", last_part)?.into_iter().flatten().max();
+        let time = found.map_or(0, |(_, time)| time);
+        ensure!(
+            !self.is_misdated(time),
+            "a wrong clock has dated the commits near that time as of {}, so it is not known which \
+             of them came before it; choose another time",
+            format_time(time)
+        );
+        Ok(())
     }
 
     /// Gives every entry of that moment to a sink, some outcomes perhaps twice. About `memory` bytes
@@ -277,4 +311,48 @@ impl Reader {
 fn bytes_held(pass: &BTreeMap<usize, Mutex<ShardReplay>>) -> u64 {
     let bytes = |it: &Mutex<ShardReplay>| it.lock().expect("no holder panics").roll_forward.bytes();
     pass.values().map(bytes).sum::<usize>() as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const YEAR: UnixMillis = 365 * 86_400_000;
+
+    /// How many of the commits with these dates are restored, from a backup that covers 0 to 1,000.
+    fn restored(dates: &[UnixMillis], until: UnixMillis) -> Result<u64> {
+        let directory = tempfile::tempdir()?;
+        let store = Store::open(directory.path().into())?;
+        let part = |(at, &time)| {
+            let position = Position::end_of(Timestamp(at));
+            Transaction { position, time, receipt: None, keys: Vec::new() }
+        };
+        let changes = vec![(0, (1..).zip(dates).map(part).collect())];
+        let checkpoints = [(0, 0), (dates.len() as u64, 1000)].map(|(at, time)| Checkpoint {
+            at: Timestamp(at),
+            time,
+            retention_cutoff: 0,
+        });
+        let mut manifest = Manifest {
+            id: 1,
+            cluster: None,
+            shards: Vec::new(),
+            changes: Default::default(),
+            checkpoints: Some(checkpoints),
+            granted: Timestamp(0),
+        };
+        let name = manifest.changes.push(CHANGES, 0);
+        format::write_file(&store, 1, &name, &Segment { retention_cutoff: 0, changes })?;
+        let reader = Reader { store, manifest, checkpoints, legacy: None, jobs: 1 };
+        Ok(reader.verify(Some(until))?.last.at.0)
+    }
+
+    #[test]
+    fn a_misdated_commit_does_not_end_a_restore_early() {
+        let dates = [100, YEAR, 300, 400];
+        assert!(restored(&dates, 350).unwrap() >= 3);
+        assert_eq!(restored(&dates, 500).unwrap(), 4);
+        assert!(restored(&dates, 200).is_err());
+        assert!(restored(&dates, 50).is_ok());
+    }
 }

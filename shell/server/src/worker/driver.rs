@@ -350,7 +350,9 @@ impl Driver {
                     continue;
                 }
                 Call::Moment => {
-                    Response::Moment(Moment { now, wall: system::wall_time(), serial: ticket.0 })
+                    let agreed = self.worker.agreed_wall(self.dispatcher.node.now()).if_agreed();
+                    let wall = system::wall_time();
+                    Response::Moment(Moment { now, wall, agreed, serial: ticket.0 })
                 }
                 Call::Topology => Response::Topology(self.worker.topology(now).map(Box::new)),
                 Call::Redirect(slot) => Response::Redirect(self.worker.redirect(slot, now)),

@@ -17,7 +17,7 @@ use crate::{
     history::Call,
     network::{Kind, Storm},
     promise::{Verdict, Violation, ensure},
-    rng::{millis, millis_of, seconds, wall_time},
+    rng::{millis, millis_of, seconds},
     run::{Action, Run},
     setup::Setup,
     steps::{answered, set, step},
@@ -233,12 +233,18 @@ impl Run {
     /// are small, their deletions fill several. The read may see only those that a transaction holds.
     pub fn read_keys_as_they_expire(&mut self) -> Verdict {
         say!(self.cluster, "== keys expire together");
+        // A clock that is outvoted cannot tell the moment to within a millisecond.
+        if let Some(process) = &mut self.cluster.machines[0].process
+            && std::mem::take(&mut process.wall_fault) != 0
+        {
+            self.pass(seconds(1))?;
+        }
         let shard = GroupId(self.rng.below(self.cluster.setup.shards.into()) as u16);
         let keys: Vec<_> = (0..self.rng.pick(&[20, 80])).map(|_| self.unused_key(shard)).collect();
         let Some((leader, leading)) = self.cluster.leaders().remove(&shard) else { return Ok(()) };
-        let process = self.cluster.machines[leader].process.as_ref().expect("a leader is running");
+        let process = self.cluster.machines[leader].process.as_mut().expect("a leader is running");
         let due = self.cluster.now + millis(300);
-        let expires = millis_of(wall_time(due) + process.wall_error);
+        let expires = millis_of(process.agreed_wall(self.cluster.now).latest + millis(300));
         for some in keys.chunks(Setup::FEW_WRITE_KEYS) {
             let steps = some.iter().flat_map(|key| set_until(key, expires)).collect();
             let machine = self.rng.pick(&self.cluster.running());
@@ -249,8 +255,16 @@ impl Run {
         self.pass(due + millis(1) - self.cluster.now)?;
 
         let machine = self.rng.pick(&self.cluster.running());
-        // Another leader would go by its own wall clock.
+        // Another leader would go by other wall clocks.
+        // Where those differ, the leader must be sure of the time all through the read.
+        let reached = |run: &mut Run| {
+            let process = run.cluster.machines[leader].process.as_mut();
+            process.map_or(0, |it| millis_of(it.agreed_wall(run.cluster.now).earliest))
+        };
+        let (sent, at_first) = (self.cluster.now, reached(self));
         if let Some(Answer::Snapshot { outputs, .. }) = self.call(machine, read(&keys))?
+            && let at_last = reached(self) - (self.cluster.now - sent).as_millis() as UnixMillis
+            && (self.cluster.history.skew.is_zero() || at_first.min(at_last) > expires)
             && self.cluster.leaders().get(&shard).is_some_and(|(_, now)| now.term == leading.term)
         {
             let bystanders = self.cluster.history.calls[first_bystander..].iter();
@@ -292,7 +306,7 @@ pub fn write(keys: &[Blob]) -> Request {
     }
 }
 
-fn set_until(key: &Blob, expires: UnixMillis) -> [Step; 2] {
+pub fn set_until(key: &Blob, expires: UnixMillis) -> [Step; 2] {
     let edit = WriteOp::Expire { lifetime: Lifetime::Until(expires), only: Default::default() };
     [set(key, None, "x".into()), step(key, Op::WriteOp { field: None, edit: Box::new(edit) })]
 }

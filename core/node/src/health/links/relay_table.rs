@@ -36,10 +36,10 @@ impl RelayTable {
         }
     }
 
-    /// A message has arrived from `peer`, by the direct link. The slow-node detector sends whether or
-    /// not it is heard, so its messages say nothing of the other direction.
+    /// A message has arrived from `peer`, by the direct link. Measurements of speed and of
+    /// time are sent whether or not they are heard, so they say nothing of the other direction.
     pub fn heard_from(&mut self, peer: NodeId, message: &Message) {
-        if !matches!(message, Message::Health(_)) {
+        if !matches!(message, Message::Health(_) | Message::WallTime(_)) {
             self.awaited_since.remove(&peer);
         }
     }
@@ -101,7 +101,7 @@ fn expects_reply(message: &Message) -> bool {
                 | DeclaredLost { .. }
         ),
         // The slow-node detector's traffic alone is not worth a relay.
-        Message::Health(_) => false,
+        Message::Health(_) | Message::WallTime(_) => false,
         _ => true,
     }
 }

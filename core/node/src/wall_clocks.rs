@@ -1,0 +1,128 @@
+//! Asks a few other nodes for the [wall time](tallyport_model::wall_time), and tells the workers.
+//!
+//! A node goes on asking those that answer. While fewer than two do, it also asks every node with
+//! which it shares a group, so a leader that has a majority always has a second clock. Besides
+//! those it tries the other members, a few at a time.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use tallyport_model::{
+    Address, Endpoint, Instant, Message, NodeId, Timestamp,
+    placement::Role,
+    wall_time::{self, MAX_ROUND_TRIP, Reading, Witnesses},
+};
+use tallyport_placement::PlacementView;
+
+use crate::{router::Router, worker_message::SupervisorCommand};
+
+const INTERVAL: Duration = Duration::from_millis(500);
+/// The interval while the node has only its own clock, since its leaders wait for another.
+const URGENT_INTERVAL: Duration = Duration::from_millis(100);
+/// It takes this many other clocks to outvote a wrong one.
+const WITNESSES_NEEDED: usize = 2;
+
+pub(crate) struct WallClocks {
+    witnesses: Witnesses,
+    /// The members that share a group with this node, and all the others.
+    neighbours: BTreeSet<NodeId>,
+    strangers: Vec<NodeId>,
+    next_stranger: usize,
+    /// Added to the instant of each question, so that no answer to an earlier process fits.
+    token_offset: u64,
+    last_round: Instant,
+    next_round: Option<Instant>,
+}
+
+impl WallClocks {
+    pub fn new(seed: u64) -> WallClocks {
+        let (witnesses, neighbours, strangers, last_round, next_round) = Default::default();
+        let next_stranger = seed as u16 as usize;
+        WallClocks {
+            witnesses,
+            neighbours,
+            strangers,
+            next_stranger,
+            token_offset: seed,
+            last_round,
+            next_round,
+        }
+    }
+
+    pub fn set_view(&mut self, view: &PlacementView, router: &mut Router) {
+        let members = view.map.members.iter().filter(|(node, member)| {
+            **node != router.node && !matches!(member.role, Role::Left | Role::Lost)
+        });
+        let groups = view.replica_assignments.iter().map(|it| it.group);
+        let sharers: BTreeSet<_> = groups.flat_map(|group| view.map.nodes_of(group)).collect();
+        let (neighbours, strangers): (Vec<_>, _) =
+            members.map(|(&node, _)| node).partition(|node| sharers.contains(node));
+        let is_alone = neighbours.is_empty() && strangers.is_empty();
+        (self.neighbours, self.strangers) = (neighbours.into_iter().collect(), strangers);
+        if is_alone != self.witnesses.is_alone {
+            self.witnesses.remember(router.clock.own_wall(), None, router.now());
+            self.witnesses.is_alone = is_alone;
+            self.publish(router);
+        }
+        self.next_round = (!is_alone).then(|| self.next_round.unwrap_or(router.now()));
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.next_round
+    }
+
+    pub fn tick(&mut self, router: &mut Router) {
+        let (now, own) = (router.now(), router.clock.own_wall());
+        let Some(due) = &mut self.next_round else { return };
+        let interval = if router.clock.has_witness() { INTERVAL } else { URGENT_INTERVAL };
+        *due = (self.last_round + interval).min(*due);
+        if now < *due {
+            return;
+        }
+        (self.last_round, *due) = (now, now + interval);
+        let mut asked: BTreeSet<_> = self.witnesses.fresh(own, now).collect();
+        if asked.len() < WITNESSES_NEEDED {
+            asked.extend(&self.neighbours);
+            for _ in 0..self.strangers.len().min(WITNESSES_NEEDED) {
+                self.next_stranger = (self.next_stranger + 1) % self.strangers.len();
+                asked.insert(self.strangers[self.next_stranger]);
+            }
+        }
+        let token = now.0.wrapping_add(self.token_offset);
+        let question = wall_time::Message::Ask { token, askers: own.0 };
+        asked.into_iter().for_each(|node| send(node, question, router));
+    }
+
+    pub fn receive(&mut self, from: NodeId, message: wall_time::Message, router: &mut Router) {
+        let (now, own) = (router.now(), router.clock.own_wall());
+        match message {
+            wall_time::Message::Ask { token, askers } => {
+                let remembered = self.witnesses.remembered(now).map(|time| time.0);
+                send(
+                    from,
+                    wall_time::Message::Tell { token, askers, own: own.0, remembered },
+                    router,
+                );
+            }
+            wall_time::Message::Tell { token, askers, own: theirs, remembered } => {
+                let asked = Instant(token.wrapping_sub(self.token_offset));
+                if asked <= now && now - asked <= MAX_ROUND_TRIP && from != router.node {
+                    let (time, own_when_asked) = (Timestamp(theirs), Timestamp(askers));
+                    let reading =
+                        Reading { node: from, time, asked, own_when_asked, answered: now };
+                    self.witnesses.add(reading, own);
+                    self.witnesses.remember(own, remembered.map(Timestamp), now);
+                    self.publish(router);
+                }
+            }
+        }
+    }
+
+    fn publish(&self, router: &mut Router) {
+        router.tell_workers(SupervisorCommand::Witnesses(self.witnesses.clone()));
+    }
+}
+
+fn send(node: NodeId, message: wall_time::Message, router: &mut Router) {
+    let to = Address { node, endpoint: Endpoint::Agent };
+    router.send(Endpoint::Agent, to, Message::WallTime(message));
+}

@@ -1,0 +1,55 @@
+"""One node's wall clock is wrong by a year, first fast and then slow, while keys have an hour to live. None may
+go early, whether that node leads the key's shard or takes the command, and a key that has two seconds to live
+must still go (docs/guarantees.md, promise 1). The same must hold while another node is down, and after the wrong
+node has restarted.
+
+A leader judges expiry by its own wall clock (core/shard/src/mvcc/header.rs:118), and the node that takes SET EX
+makes the time absolute by its own (core/redis/src/commands/expiry.rs:83). The control leaves the clock alone."""
+
+import time
+
+from rig import CONTROL, judge, require
+from wrong_clock import YEAR, ClockCluster
+
+HOUR = 3600
+
+
+def try_clock(cluster, error, name):
+    wrong, right = cluster.client(0), cluster.client(1)
+    before, during, brief = ([tag + name + end for tag in cluster.tags] for end in "abc")
+    for key in before:
+        right.insist("SET", key, 1, "EX", HOUR)
+    cluster.set_clock(0 if CONTROL else error)
+    if "restart" in name:
+        cluster.stop(0)
+        cluster.start(0)
+        cluster.set_clock(0 if CONTROL else error)
+        wrong = cluster.client(0)
+    soon = [key + "-at" for key in during]
+    for long, short, absolute in zip(during, brief, soon):
+        wrong.insist("SET", long, 1, "EX", HOUR)
+        wrong.insist("SET", absolute, 1, "EXAT", int(time.time()) + HOUR)
+        wrong.insist("SET", short, 1, "EX", 2)
+    time.sleep(3)
+    lives = [wrong.insist("TTL", key) for key in before + during + soon]
+    left = sum(right.insist("EXISTS", key) for key in brief)
+    cluster.set_clock(0)
+    gone = sum(life < 0 for life in lives)
+    require(gone == 0, f"with a clock {name}, {gone} of {len(lives)} keys that had an hour to live are gone")
+    require(left == 0, f"with a clock {name}, {left} of {len(brief)} keys have outlived their two seconds")
+    require(all(HOUR - 120 < life <= HOUR for life in lives), f"with a clock {name}, TTL says {lives}")
+
+
+def check():
+    with ClockCluster(memory_mib=512) as cluster:
+        cluster.tag_led_by_node_0()
+        try_clock(cluster, YEAR, "fast")
+        try_clock(cluster, -YEAR, "slow")
+        cluster.stop(2)
+        time.sleep(3)
+        try_clock(cluster, YEAR, "fast and a node down")
+        try_clock(cluster, -YEAR, "slow and a node down")
+        try_clock(cluster, -YEAR, "slow at a restart")
+
+
+judge(check)

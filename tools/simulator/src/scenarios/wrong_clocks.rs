@@ -1,0 +1,201 @@
+//! Nothing is deleted, refused for good or left out on the word of one node's wall clock.
+
+use std::time::Duration;
+
+use tallyport_model::{
+    Blob, GroupId,
+    control::{ControlRequest, Retention},
+    history::{HistoryAnswer, HistoryRequest, Partition, Start},
+    request::{Answer, IdempotencyKey, Outcome, Request},
+    step::{Output, UnixMillis},
+};
+
+use super::{SHARDS, cluster_with};
+use crate::{
+    faults::{
+        YEAR,
+        single::{read, set_until, write},
+    },
+    rng::{millis, millis_of, seconds, wall_time},
+    run::Run,
+};
+
+const DAY: u32 = 86_400;
+
+/// Three nodes, of which the first leads the shard of `key` and has the clock that goes wrong.
+struct Drill {
+    run: Run,
+    key: Blob,
+}
+
+impl Drill {
+    fn new() -> Drill {
+        let run = cluster_with(3, |setup| setup.skew = Duration::ZERO);
+        let mut drill = Drill { run, key: Blob::default() };
+        let shard = drill.await_leadership(None);
+        drill.key = drill.run.unused_key(shard);
+        drill
+    }
+
+    fn with_history() -> Drill {
+        let mut drill = Drill::new();
+        drill.run.configure_history(30 * DAY).unwrap();
+        drill
+    }
+
+    fn await_leadership(&mut self, wanted: Option<GroupId>) -> GroupId {
+        let led = |run: &Run| {
+            let leaders = run.cluster.leaders();
+            let leads = |shard: &GroupId| leaders.get(shard).is_some_and(|(at, _)| *at == 0);
+            (0..SHARDS).map(GroupId).filter(|&it| wanted.is_none_or(|one| one == it)).find(leads)
+        };
+        self.run.pass_until(seconds(60), |run| led(run).is_some()).unwrap();
+        led(&self.run).expect("leaderships are balanced")
+    }
+
+    fn now(&self) -> UnixMillis {
+        millis_of(wall_time(self.run.cluster.now))
+    }
+
+    fn pass(&mut self, duration: Duration) {
+        self.run.pass(duration).unwrap();
+    }
+
+    fn set_clock(&mut self, seconds_fast: i64) {
+        self.run.cluster.machines[0].process.as_mut().unwrap().wall_fault = seconds_fast;
+    }
+
+    /// This also starts the hybrid clock at the wrong time.
+    fn restart_with_clock(&mut self, seconds_fast: i64) {
+        self.run.cluster.crash(0);
+        self.run.cluster.next_wall_fault = seconds_fast;
+        self.run.cluster.start(0);
+        self.run.recover().unwrap();
+        self.await_leadership(Some(tallyport_model::Slot::of(&self.key).shard(SHARDS)));
+    }
+
+    fn trade(&mut self, count: usize) {
+        for _ in 0..count {
+            self.run.retry_until_final(write(std::slice::from_ref(&self.key))).unwrap();
+            self.pass(millis(100));
+        }
+    }
+
+    /// How many transactions the feed has from this start on.
+    fn feed(&mut self, mut start: Start) -> usize {
+        let mut count = 0;
+        loop {
+            let request = HistoryRequest::Changes(start, Partition::WHOLE);
+            match self.run.ask_about_history(request).unwrap() {
+                HistoryAnswer::Changes(page) if page.transactions.is_empty() => return count,
+                HistoryAnswer::Changes(page) => {
+                    (count, start) = (count + page.transactions.len(), Start::After(page.next));
+                }
+                other => panic!("{other:?}"),
+            }
+        }
+    }
+
+    fn set_until(&mut self, expires: UnixMillis) {
+        let steps = set_until(&self.key, expires).into();
+        self.run.retry_until_final(Request::Write { steps, idempotency_key: None }).unwrap();
+    }
+
+    fn has_key(&mut self) -> bool {
+        match self.run.call(1, read(std::slice::from_ref(&self.key))).unwrap() {
+            Some(Answer::Snapshot { outputs, .. }) => outputs != [Output::Nil],
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+#[test]
+fn a_fast_clock_retires_no_outcome_when_the_period_is_set() {
+    let mut drill = Drill::new();
+    drill.set_clock(YEAR);
+    let retention = Retention { seconds: 7 * DAY, wall: drill.now() + YEAR * 1000 };
+    let control = ControlRequest::Retain(Some(retention));
+    drill.run.call(0, Request::Control { shard: None, control }).unwrap();
+    drill.set_clock(0);
+    let (made, key) = (drill.now(), drill.key.escape_ascii());
+    let id = format!("{{{key}}}{:08x}-{:04x}-7000-8000-000000000000", made >> 16, made & 0xffff);
+    let id = IdempotencyKey { id: id.as_str().into(), fingerprint: 1, memo: Default::default() };
+    let steps = set_until(&drill.key, i64::MAX).into();
+    let answer = drill.run.call(1, Request::Write { steps, idempotency_key: Some(id) }).unwrap();
+    assert!(matches!(answer, Some(Answer::Final(Outcome::Committed { .. }))), "{answer:?}");
+}
+
+#[test]
+fn a_fast_clock_erases_no_history_when_the_period_is_set() {
+    let mut drill = Drill::with_history();
+    drill.trade(5);
+    drill.restart_with_clock(YEAR);
+    drill.run.configure_history(90 * DAY).unwrap();
+    drill.pass(seconds(11));
+    assert_eq!(drill.feed(Start::Oldest), 5);
+}
+
+#[test]
+fn what_a_fast_clock_commits_stays_in_history_when_the_hybrid_clock_leaps() {
+    let mut drill = Drill::with_history();
+    drill.set_clock(YEAR);
+    drill.trade(5);
+    drill.restart_with_clock(YEAR);
+    drill.pass(seconds(11));
+    assert_eq!(drill.feed(Start::Oldest), 5);
+}
+
+#[test]
+fn a_slow_clock_hides_no_commit_from_a_feed_that_starts_at_a_time() {
+    let mut drill = Drill::with_history();
+    drill.pass(seconds(1));
+    let since = drill.now();
+    drill.trade(5);
+    drill.set_clock(-YEAR);
+    drill.trade(50);
+    drill.set_clock(0);
+    drill.trade(1);
+    assert_eq!(drill.feed(Start::Since(since)), 56);
+}
+
+#[test]
+fn a_feed_can_start_at_a_time_although_a_clock_was_fast_when_history_began() {
+    let mut drill = Drill::new();
+    drill.set_clock(YEAR);
+    drill.run.configure_history(30 * DAY).unwrap();
+    drill.set_clock(0);
+    drill.pass(seconds(1));
+    let since = drill.now();
+    drill.trade(1);
+    assert_eq!(drill.feed(Start::Since(since)), 1);
+}
+
+#[test]
+fn a_key_expires_on_time_although_its_leader_has_a_wrong_clock() {
+    for (error, is_third_down) in [(YEAR, false), (-YEAR, false), (YEAR, true), (-YEAR, true)] {
+        let mut drill = Drill::new();
+        if is_third_down {
+            drill.run.cluster.crash(2);
+            drill.pass(seconds(3));
+        }
+        drill.set_until(drill.now() + 5000);
+        drill.set_clock(error);
+        drill.pass(seconds(4));
+        assert!(drill.has_key());
+        drill.pass(millis(1300));
+        assert!(!drill.has_key());
+    }
+}
+
+#[test]
+fn two_nodes_that_start_with_different_clocks_serve_and_delete_nothing() {
+    let mut drill = Drill::with_history();
+    drill.set_until(drill.now() + 3_600_000);
+    (0..3).for_each(|machine| drill.run.cluster.crash(machine));
+    drill.run.cluster.next_wall_fault = YEAR;
+    (0..2).for_each(|machine| drill.run.cluster.start(machine));
+    drill.run.configure_history(30 * DAY).unwrap();
+    drill.pass(seconds(11));
+    assert!(drill.has_key());
+    assert_eq!(drill.feed(Start::Oldest), 1);
+}
