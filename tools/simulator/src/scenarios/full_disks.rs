@@ -51,8 +51,13 @@ fn full_shards_take_a_receipt_only_for_a_transaction_that_deletes() {
             memo: Default::default(),
         }),
     };
-    let deleted = run.call(0, with_id("delete", Op::Delete { field: None })).unwrap();
+    // A coordinator learns that a shard is full from its first write, so one worker sends both.
+    let mut call = |request| {
+        let call = run.cluster.request_of(0, 0, request);
+        run.await_answer(call).unwrap()
+    };
+    let deleted = call(with_id("delete", Op::Delete { field: None }));
     assert!(matches!(deleted, Some(Answer::Final(Outcome::Committed { .. }))), "{deleted:?}");
-    let read = run.call(0, with_id("read", Op::Get { field: None })).unwrap();
+    let read = call(with_id("read", Op::Get { field: None }));
     assert_eq!(read, Some(Answer::DiskFull));
 }
