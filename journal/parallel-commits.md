@@ -69,11 +69,11 @@ No protocol that answers after one round can avoid that, because the lost vote m
 
 ### The model
 
-[`parallel_commit_model.rs`](../core/shard/tests/parallel_commit_model.rs) models one attempt, with messages that are lost, late or repeated for ever, failovers that lose unlogged state, false guards,
+`parallel_commit_model.rs` models one attempt, with messages that are lost, late or repeated for ever, failovers that lose unlogged state, false guards,
 garbage collection, twins, fences, readers and pins. It visits all 395,928 states of two shards and samples those of three, and finds no broken promise. It then leaves out each of 20 rules, and each breaks one.
 The rules were worked out on paper first, and the model and the code were written from them side by side. The model found no missing rule.
 
-It leaves out deposed leaders, shared locks and time. [Stories](../core/shard/tests/protocol/parallel_commits.rs) cover those on the real code, with 19 entries in `scripts/mutants.toml`.
+It leaves out deposed leaders, shared locks and time. Stories cover those on the real code, with 19 entries in `scripts/mutants.toml`.
 The simulator draws the protocol for each seed, and its single-fault drills give half of their writes IDs.
 
 ### What went wrong
