@@ -6,7 +6,8 @@
 
 use std::time::Duration;
 
-use tallyport_model::placement::{AdminAnswer, AdminRequest};
+use tallyport_model::placement::{AdminAnswer, AdminRequest, Participation};
+use tallyport_node::ReplicaState;
 
 use crate::{
     fault_kinds::{Duplicate, Fault, Repair},
@@ -206,11 +207,7 @@ impl Run {
     pub fn trust_waiting_disks(&mut self) -> Verdict {
         let mut running = self.cluster.running();
         running.retain(|&machine| self.cluster.is_member(machine));
-        let groups = self.cluster.map.iter().flat_map(|map| map.groups.values());
-        let has_lost_replica = groups.into_iter().any(|group| {
-            group.leaving.iter().any(|&old| group.replica_on(old.node()) != Some(old))
-        });
-        let is_needed = self.has_lost_disk || has_lost_replica || self.cluster.setup.nodes == 1;
+        let is_needed = self.has_lost_disk || self.cluster.setup.nodes == 1;
         if running.is_empty() || !is_needed {
             return Ok(());
         }
@@ -222,7 +219,10 @@ impl Run {
         let waiting: Vec<_> = waiting.map(|node| node.id).collect();
         for machine in self.cluster.running() {
             let name = format!("{:?}", self.cluster.machines[machine].node);
-            if waiting.contains(&name) && !self.old_disks.contains(&machine) {
+            if waiting.contains(&name)
+                && !self.old_disks.contains(&machine)
+                && self.waits_in_vain(machine)
+            {
                 let answer = self.ask(machine, AdminRequest::TrustDisk)?;
                 if let Some(AdminAnswer::DiskTrusted { replicas: 1.. }) = answer {
                     tallyport_model::coverage::reached("an operator trusts a disk");
@@ -230,5 +230,35 @@ impl Run {
             }
         }
         Ok(())
+    }
+
+    /// Whether each replica that waits on this machine is its group's only voter, or has a fellow
+    /// that is still in the map, and that a fault has destroyed or stopped.
+    fn waits_in_vain(&self, machine: usize) -> bool {
+        let replicas_on = |machine: usize| {
+            let threads = self.cluster.machines[machine].process.iter().flat_map(|it| &it.threads);
+            threads.flat_map(|thread| thread.worker.report().replicas)
+        };
+        let machines = self.cluster.running();
+        let running: Vec<_> = machines.iter().flat_map(|&machine| replicas_on(machine)).collect();
+        // A replica that its group has removed is left waiting, until its node hears of that.
+        let leaders = self.cluster.leaders();
+        let is_member = |it: &ReplicaState| {
+            leaders.get(&it.group).is_none_or(|(_, led)| led.membership.contains(it.replica))
+        };
+        let waiting = replicas_on(machine).filter(|it| it.participation == Participation::Waiting);
+        let mut waiting = waiting.filter(is_member).peekable();
+        waiting.peek().is_some()
+            && waiting.all(|ReplicaState { group, replica, .. }| {
+                let rows = self.cluster.machines[machine].disk.rows(group);
+                let stored = rows.and_then(|rows| rows.applied.as_ref()).map(|it| &it.membership);
+                let map = self.cluster.map.as_ref().expect("a replica runs");
+                let assignment = &map.groups[&group];
+                let voters =
+                    stored.map_or(&assignment.initial_voters, |membership| &membership.voters);
+                let is_missing =
+                    |other| !running.iter().any(|it| (it.group, it.replica) == (group, other));
+                *voters == [replica] || assignment.replicas().any(is_missing)
+            })
     }
 }
