@@ -35,9 +35,11 @@ pub struct Overload {
     /// How many requests have been offered in this interval, and had been served as it began.
     offered: usize,
     served_before: u64,
+    /// How many have failed in this interval for want of a shard.
+    unavailable: usize,
     has_refused: bool,
     stall_excused_until: Instant,
-    /// The average that is served in an interval, and the highest that this has been in the overload.
+    /// The average that is dealt with in an interval, and the highest that this has been in the overload.
     rate: usize,
     best_rate: usize,
 }
@@ -62,9 +64,10 @@ impl Overload {
     }
 
     /// Commands have failed for want of a shard. The backlog is that shard's doing only if it has just
-    /// held up the pipeline. Once it is known to be lost its requests fail at once, and are no load.
+    /// held up the pipeline. Once it is known to be lost its requests fail promptly, and count as
+    /// dealt with. They pass through the pipeline too, which must have room for them.
     pub fn note_unavailable(&mut self, count: usize) {
-        self.offered = self.offered.saturating_sub(count);
+        self.unavailable += count;
         if self.interval_began < self.stall_excused_until {
             self.excuse();
         }
@@ -89,7 +92,8 @@ impl Overload {
         let in_one_interval = |count| (count as f32 * INTERVAL.div_duration_f32(elapsed)) as usize;
         let offered = in_one_interval(std::mem::take(&mut self.offered) as u64);
         let served = in_one_interval(served - std::mem::replace(&mut self.served_before, served));
-        (self.interval_began, self.rate) = (now, (3 * self.rate + served) / 4);
+        let dealt_with = served + in_one_interval(std::mem::take(&mut self.unavailable) as u64);
+        (self.interval_began, self.rate) = (now, (3 * self.rate + dealt_with) / 4);
         if served == 0 || elapsed >= 2 * INTERVAL {
             self.stall_excused_until = now + MAX_QUEUE_WAIT;
         }
@@ -105,7 +109,7 @@ impl Overload {
         } else if served == 0 {
             // A stall says nothing about the load.
             self.streak
-        } else if is_backed_up || offered > served + served / 8 + LEAST_QUEUED / 4 {
+        } else if is_backed_up || offered > dealt_with + dealt_with / 8 + LEAST_QUEUED / 4 {
             self.streak + 1
         } else {
             0

@@ -120,13 +120,26 @@ fn a_lost_shard_is_no_overload_and_does_not_hide_one() {
 
 #[test]
 fn commands_for_a_lost_shard_get_no_others_refused_when_they_leave_a_batch_together() {
+    assert_eq!(last_refusal_beside_a_lost_shard(0..0), None);
+}
+
+#[test]
+fn commands_for_a_lost_shard_do_not_keep_an_overload_going() {
+    let last = last_refusal_beside_a_lost_shard(3000..4000);
+    assert!(last.is_some_and(|ms| ms < 6000), "the last refusal came at {last:?} ms");
+}
+
+/// Most of a shared connection's reads are for a lost shard, and during `surge` it sends far too
+/// many. Returns the last of 8,000 milliseconds in which one was answered `OVERLOADED`.
+fn last_refusal_beside_a_lost_shard(surge: std::ops::Range<u64>) -> Option<u64> {
     use tallyport_model::{Slot, request::Outages, step::Output};
     let outages = Outages { shards: 16, lost: vec![Slot::of(b"lost").shard(16)] };
-    let (mut session, mut started) = (Session::new(1), None);
-    for ms in 0..3000 {
+    let (mut session, mut started, mut last) = (Session::new(1), None, None);
+    for ms in 0..8000 {
         let now = NOW + std::time::Duration::from_millis(ms);
-        session.receive(b"GET lost\r\nGET lost\r\nGET k\r\n", now);
-        if let Some((id, Call::Request(mut request))) = started.take_if(|_| ms % 5 == 0) {
+        let reads = "GET lost\r\n".repeat(5) + "GET k\r\n";
+        session.receive(reads.repeat(if surge.contains(&ms) { 10 } else { 1 }).as_bytes(), now);
+        if let Some((id, Call::Request(mut request))) = started.take_if(|_| ms % 10 == 0) {
             if let Request::Continuation { request: inner, .. } = request {
                 request = *inner;
             }
@@ -144,9 +157,12 @@ fn commands_for_a_lost_shard_get_no_others_refused_when_they_leave_a_batch_toget
         }
         started = started.or_else(|| session.poll(now));
         assert_eq!(session.poll(now), None);
-        assert!(!String::from_utf8_lossy(session.output()).contains("OVERLOADED"), "at {ms} ms");
+        if String::from_utf8_lossy(session.output()).contains("OVERLOADED") {
+            last = Some(ms);
+        }
         session.written(session.output().len());
     }
+    last
 }
 
 #[test]
