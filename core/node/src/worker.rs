@@ -406,6 +406,10 @@ impl Worker {
         if self.fence.rejects(envelope.from.node, &envelope.message, &mut ctx.router) {
             return;
         }
+        if !ctx.router.clock.accepts(envelope.latest_timestamp()) {
+            ctx.router.counters.dropped += 1;
+            return;
+        }
         if envelope.relay.is_none() {
             ctx.router.relay_table.heard_from(envelope.from.node, &envelope.message);
         } else if envelope.to.node != ctx.router.node {

@@ -6,7 +6,7 @@ use tallyport_model::{
     Address, Endpoint, Envelope, GroupId, Instant, Message, NodeId, Timestamp,
     disk::Recovered,
     placement,
-    protocol::{ToCoordinator, ToShard},
+    protocol::{Attempt, ToCoordinator, ToShard},
     request::{Answer, Request, Ticket},
 };
 use tallyport_node::{Config, Effect, Input, Stop, Tuning, Worker};
@@ -85,6 +85,24 @@ fn a_missing_replica_says_so_with_a_clock_that_has_caught_up() {
     let Effect::Send(reply) = &effects[0] else { panic!("{effects:?}") };
     assert!(reply.clock >= ahead);
     assert!(matches!(reply.message, Message::Coordinator(ToCoordinator::NotLeading { .. })));
+}
+
+#[test]
+fn a_message_with_an_absurd_timestamp_is_dropped_and_raises_no_clock() {
+    let (shard, absurd) = (Endpoint::Group(GroupId(1)), Timestamp((1 << 63) - 1));
+    let attempt = Attempt { start_ts: absurd, incarnation: 1 };
+    for (clock, message) in
+        [(absurd, ToShard::LeaderPing), (Timestamp(0), ToShard::Release { attempt })]
+    {
+        let mut worker = worker(1);
+        turn(
+            &mut worker,
+            START,
+            [from_peer(Endpoint::Coordinator(0), shard, clock, Message::Shard(message))],
+        );
+        assert_eq!(worker.report().counters.dropped, 1);
+        assert!(worker.clock(START) < Timestamp(1 << 50));
+    }
 }
 
 #[test]

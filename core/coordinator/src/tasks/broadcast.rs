@@ -4,14 +4,17 @@
 //! A pin is taken at the highest clock of every shard's confirmed leader. A commit's timestamp
 //! came from its anchor's clock, so the pin is above every commit that was acknowledged before it
 //! was asked for, whatever this coordinator's own clock says.
+//!
+//! A timestamp from a client never takes the cluster's clocks forward. An operator's order may bring
+//! one shard up to a timestamp, but is refused unless another clock has already reached it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tallyport_model::{
     Clock, GroupId, Instant,
     control::{ControlRequest, ControlResponse, Pin, PinId},
     coverage,
-    history::{HistoryRequest, ShardQuery},
+    history::{HistoryRequest, Selection, ShardQuery},
     protocol::{RequestId, ToCoordinator, ToShard},
     request::Answer,
     step::{Output, Reason, Step},
@@ -43,6 +46,9 @@ enum Purpose {
     Read { pin: Pin, shard_batches: ShardBatches, large_bytes: Option<usize> },
     /// An operator's request, whose responses are passed back unread.
     Relay(ControlRequest),
+    /// The round that collects the shards' clocks, before a request that names a timestamp above this
+    /// coordinator's clock is relayed to these shards.
+    Vouch(ControlRequest, Vec<GroupId>),
     /// A request about history, and what this round asks each shard.
     History(HistoryTask, Queries),
 }
@@ -67,6 +73,19 @@ impl Broadcast {
         let (task, queries) = HistoryTask::start(request, shards);
         let asked: Vec<_> = queries.keys().copied().collect();
         Broadcast::new(Purpose::History(task, queries), asked.into_iter())
+    }
+
+    /// A partial backup took its timestamp from the shards that it includes, and the others are down.
+    fn vouch_for(&self, control: ControlRequest, shards: u16) -> Broadcast {
+        let excluded = match &control {
+            ControlRequest::History(ShardQuery::Scan {
+                selection: Selection::Through(_, excluded),
+                ..
+            }) => excluded.shards.iter().copied().collect(),
+            _ => BTreeSet::new(),
+        };
+        let purpose = Purpose::Vouch(control, self.awaited.keys().copied().collect());
+        Broadcast::new(purpose, all(shards).filter(|shard| !excluded.contains(shard)))
     }
 
     fn new(purpose: Purpose, shards: impl Iterator<Item = GroupId>) -> Broadcast {
@@ -104,6 +123,13 @@ impl Broadcast {
         let now = clock.now();
         if self.awaited.is_empty() {
             return self.finish_round(deadline, has_permit, context, clock);
+        }
+        if let Purpose::Relay(control) = &self.purpose
+            && control.raises_clock_to() > clock.reading()
+        {
+            coverage::reached("an order names a timestamp above its coordinator's clock");
+            *self = self.vouch_for(control.clone(), context.routes.shards());
+            return self.poll(deadline, has_permit, context, clock);
         }
         let shards = self.awaited.keys().copied();
         if let Some(shard) = shards.filter(|&shard| !context.reach(shard, now)).min() {
@@ -169,6 +195,19 @@ impl Broadcast {
         let next = match &mut self.purpose {
             Purpose::Relay(_) => {
                 return Progress::Done(Answer::Control(responses.map(|(_, it)| it).collect()));
+            }
+            Purpose::Vouch(control, shards) => {
+                for (_, response) in responses {
+                    if let ControlResponse::History(report) = response {
+                        clock.observe(report.status.clock);
+                    }
+                }
+                if control.raises_clock_to() > clock.reading() {
+                    let refusals = vec![ControlResponse::Lost; shards.len()];
+                    return Progress::Done(Answer::Control(refusals));
+                }
+                *self = Broadcast::new(Purpose::Relay(control.clone()), shards.iter().copied());
+                return self.poll(deadline, has_permit, context, clock);
             }
             Purpose::History(task, queries) => {
                 let responses = responses.map(|(_, response)| response);
@@ -264,6 +303,7 @@ impl Purpose {
                 control(*pin, shard_batches.batches[index].steps.clone())
             }
             Purpose::Relay(control) => control.clone(),
+            Purpose::Vouch(..) => ControlRequest::History(ShardQuery::Status),
             Purpose::History(_, queries) => ControlRequest::History(queries[&shard].clone()),
         }
     }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Blob, Slot, Timestamp,
     backup::{Export, Lease, LeaseGrant},
-    history::{ShardQuery, ShardReport},
+    history::{Selection, ShardQuery, ShardReport},
     key_scan::Scope,
     step::{Output, Step, UnixMillis},
     txn::attempt::RequestId,
@@ -71,6 +71,21 @@ pub enum ControlRequest {
     History(ShardQuery),
 }
 
+impl ControlRequest {
+    /// The timestamp to which a shard raises its clock for this request, or else zero. Any other
+    /// timestamp in a request is only compared.
+    pub fn raises_clock_to(&self) -> Timestamp {
+        match self {
+            ControlRequest::FixPin(pin) => pin.at,
+            ControlRequest::History(ShardQuery::Scan {
+                selection: Selection::Through(last, _),
+                ..
+            }) => *last,
+            _ => Timestamp(0),
+        }
+    }
+}
+
 /// The phases of a restore on one shard, in the order in which they happen.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RestorePhase {
@@ -112,6 +127,7 @@ pub enum ControlResponse {
     /// The answer to an `Export`.
     Page(Page),
     /// This leader does not hold the pin, or has forgotten a lease that the shard once granted.
+    /// It is also the answer to an order that names a timestamp which no shard has reached.
     Lost,
     /// It holds as many pins as it may, or has no room for writes.
     Full,

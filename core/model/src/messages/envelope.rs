@@ -90,3 +90,15 @@ pub enum Message {
     /// A reading of another node's wall clock.
     WallTime(wall_time::Message),
 }
+
+impl Envelope {
+    /// The latest timestamp to which it could raise its receiver's clock.
+    #[inline]
+    pub fn latest_timestamp(&self) -> Timestamp {
+        match &self.message {
+            Message::Shard(message) => self.clock.max(message.latest_timestamp()),
+            Message::Coordinator(message) => self.clock.max(message.latest_timestamp()),
+            _ => self.clock,
+        }
+    }
+}

@@ -354,6 +354,51 @@ pub enum ToCoordinator {
     },
 }
 
+impl ToShard {
+    /// The latest of the timestamps in it that a shard may follow with its clock, or log.
+    #[inline]
+    pub fn latest_timestamp(&self) -> Timestamp {
+        match self {
+            ToShard::Prepare { txn_meta, .. } => txn_meta.attempt.start_ts,
+            ToShard::Decide(decide) => decide.txn_meta.attempt.start_ts.max(decide.above),
+            ToShard::Resolve { attempt, commit, .. }
+            | ToShard::Status { attempt, status: Status::Committed(commit) } => {
+                attempt.start_ts.max(commit.at)
+            }
+            ToShard::Release { attempt }
+            | ToShard::Resolved { attempt, .. }
+            | ToShard::Push { attempt, .. }
+            | ToShard::Status { attempt, .. }
+            | ToShard::CancelWait { attempt } => attempt.start_ts,
+            ToShard::CheckStatus(lookup) => lookup.attempt.start_ts.max(lookup.at),
+            ToShard::Read { request_id, at, .. } => request_id.issued_at.max(*at),
+            ToShard::FinalizeOutcome { request_id, .. } => request_id.issued_at,
+            ToShard::Control { request_id, control } => {
+                request_id.issued_at.max(control.raises_clock_to())
+            }
+            _ => Timestamp(0),
+        }
+    }
+}
+
+impl ToCoordinator {
+    /// The latest of the timestamps in it that a coordinator may follow with its clock, or pass on.
+    #[inline]
+    pub fn latest_timestamp(&self) -> Timestamp {
+        match self {
+            ToCoordinator::Prepared { result: Ok(done), .. }
+            | ToCoordinator::Decided { result: Ok(done), .. } => done.at,
+            ToCoordinator::Read { result: Ok(read), .. } => read.at.max(read.newest),
+            ToCoordinator::Control { response, .. } => match &**response {
+                ControlResponse::Clock(clock) => *clock,
+                ControlResponse::History(report) => report.status.clock,
+                _ => Timestamp(0),
+            },
+            _ => Timestamp(0),
+        }
+    }
+}
+
 /// A shard's place in the order in which transactions take their locks. A shard with a hotter key
 /// gives itself a higher rank, so that this key is locked later, and if possible not held at all.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

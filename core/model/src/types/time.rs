@@ -65,7 +65,11 @@ pub struct Timestamp(
 /// No clock starts later than this, the year 2116, so none runs out of timestamps.
 const LATEST_START: Timestamp = Timestamp(1 << 62);
 
-/// Clocks only rise, so one absurd timestamp would stop every clock that saw it, for ever.
+/// The least and the most that a clock's [limit](Clock::accepts) can be. They are 36 years above the
+/// latest start, and 36 years below the first timestamp that does not decode.
+const LIMITS: (u64, u64) = (5 << 60, 7 << 60);
+
+/// No clock comes near this bound, so only damage or forgery passes it. See [`Clock::accepts`].
 fn plausible<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
     let nanoseconds = postcard::fixint::le::deserialize(deserializer)?;
     let plausible = nanoseconds < 2 * LATEST_START.0;
@@ -196,6 +200,18 @@ impl Clock {
         self.reading
     }
 
+    /// Whether a timestamp from another node is one that this clock may follow. Clocks only rise, so
+    /// an absurd one would take the whole cluster to the end of what can be decoded, for ever.
+    ///
+    /// No honest clock comes within decades of the limit. A fixed limit would not do, since clocks
+    /// that were raised to just below it would soon refuse each other. This one rises twice as fast
+    /// as they do, until the year 2061.
+    #[inline]
+    pub fn accepts(&self, seen: Timestamp) -> bool {
+        let limit = || self.agreed_wall.latest.0.saturating_mul(2).saturating_add(1 << 61);
+        seen <= self.reading || seen.0 <= limit().clamp(LIMITS.0, LIMITS.1)
+    }
+
     /// Keeps up with a timestamp from elsewhere.
     #[inline]
     pub fn observe(&mut self, seen: Timestamp) {
@@ -222,6 +238,30 @@ mod tests {
         assert_eq!(clock.reading(), Timestamp(1040));
         clock.advance(Instant(50));
         assert_eq!(clock.reading(), Timestamp(1050));
+    }
+
+    #[test]
+    fn a_clock_at_the_latest_start_is_accepted_whatever_the_wall_clocks_say() {
+        let decade = Duration::from_secs(10 * 365 * 86_400);
+        let fast = Clock::new(Instant(0), Timestamp(u64::MAX));
+        for wall in [0, 1 << 60, u64::MAX] {
+            let clock = Clock::new(Instant(0), Timestamp(wall));
+            assert!(clock.accepts(fast.reading() + decade));
+            assert!(!clock.accepts(Timestamp(2 * LATEST_START.0 - decade.as_nanos() as u64)));
+        }
+    }
+
+    #[test]
+    fn a_clock_that_was_raised_to_the_limit_is_soon_accepted_by_a_slower_node() {
+        let (wall, second) = (Timestamp(1_800_000_000_000_000_000), Duration::from_secs(1));
+        let mut raised = Clock::new(Instant(0), wall + second);
+        let limit = Timestamp(2 * (wall + second).0 + (1 << 61));
+        assert!(raised.accepts(limit) && !raised.accepts(Timestamp(limit.0 + 1)));
+        raised.observe(limit);
+        raised.advance(Instant(1));
+        assert!(!Clock::new(Instant(0), wall).accepts(raised.reading()));
+        let later = Instant(0) + 3 * second;
+        assert!(Clock::new(later, wall + 3 * second).accepts(raised.reading_at(later)));
     }
 
     #[test]

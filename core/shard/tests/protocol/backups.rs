@@ -5,7 +5,7 @@ use std::time::Duration;
 use tallyport_model::{
     Blob, ClusterId, GroupId, Timestamp,
     backup::{ExcludedShards, Export, Lease, LogGap, RollForward, ShardCopy, changes_request},
-    control::{Content, ControlRequest, ControlResponse, Page},
+    control::{Content, ControlRequest, ControlResponse, Page, Pin, PinId},
     history::{Position, Transaction},
     request::{Answer, Request},
 };
@@ -204,4 +204,31 @@ fn a_cluster_does_not_serve_the_backup_of_another() {
         assert!(matches!(answer, Answer::Control(responses) if responses.len() == count));
     }
     harness.pass(3000);
+}
+
+#[test]
+fn an_order_cannot_raise_a_clock_to_a_timestamp_that_no_shard_has_reached() {
+    for at in [Timestamp(1 << 50), Timestamp((1 << 63) - 1)] {
+        let (mut harness, id) = (Harness::new(), PinId::default());
+        let scan = changes_request(Position::default(), at, ExcludedShards::default());
+        assert_eq!(ask(&mut harness, scan), ControlResponse::Lost);
+        harness.submit(request(ControlRequest::OpenPin(id)));
+        assert_eq!(
+            ask(&mut harness, ControlRequest::FixPin(Pin { id, at })),
+            ControlResponse::Lost
+        );
+        assert!(harness.shard('b').clock.reading() < at);
+    }
+}
+
+#[test]
+fn an_order_brings_a_shard_up_to_the_clock_of_another_through_a_coordinator_that_is_behind() {
+    let (mut harness, last) = (Harness::new(), Timestamp(1 << 50));
+    let copy = lease(&mut harness);
+    harness.shard('d').clock.observe(last);
+    let after = Position::end_of(copy.start);
+    let response = ask(&mut harness, changes_request(after, last, ExcludedShards::default()));
+    let ControlResponse::History(report) = response else { panic!("got {response:?}") };
+    assert_eq!(copy.changes_in(*report, after), Ok((Vec::new(), Position::end_of(last))));
+    assert!(harness.shard('b').clock.reading() >= last);
 }

@@ -360,6 +360,7 @@ impl Backup {
             let request = changes_request(after, checkpoint.at, self.excluded.clone());
             let report = match self.cluster.send(shard, request)? {
                 ControlResponse::History(report) => *report,
+                ControlResponse::Lost => return Err(explain(shard, LogGap::Rebuilt)),
                 other => return Err(unexpected(shard, other)),
             };
             let changes;
