@@ -30,7 +30,7 @@ use tallyport_model::{
     Clock, Instant, Timestamp,
     codec::{self, Malformed},
     history::{HistoryStatus, TimeBucket},
-    protocol::RequestId,
+    protocol::{Attempt, RequestId},
     step::UnixMillis,
 };
 
@@ -57,6 +57,8 @@ struct Settings {
     retention_cutoff: UnixMillis,
     /// Every page in a bucket up to this one was written by this wall time, whatever its date says.
     written_by: Option<(TimeBucket, UnixMillis)>,
+    /// The intents that were too large to record when they prepared. Some may have ended since.
+    unrecordable: Vec<Attempt>,
 }
 
 impl Settings {

@@ -249,7 +249,8 @@ impl Plan {
         }
         let (mut evaluation, outputs) = self.run(cache, |_, _| true)?;
         evaluation.outputs = Order::restore(self.order(), outputs);
-        if self.is_too_large_to_log(&evaluation, cache) { Err(too_large) } else { Ok(evaluation) }
+        let is_too_large = self.is_too_large_to_log(&evaluation, cache.records_history, cache);
+        if is_too_large { Err(too_large) } else { Ok(evaluation) }
     }
 
     /// Each key that the evaluation writes, with what it becomes.
@@ -261,12 +262,17 @@ impl Plan {
         self.keys.iter().copied().zip(&evaluation.overlays).filter(|(_, overlay)| overlay.written)
     }
 
-    /// Whether its rows, and its record if history is on, could be too much for one log entry.
+    /// Whether its rows, and its record if it is to have one, could be too much for one log entry.
     #[inline]
-    pub fn is_too_large_to_log(&self, evaluation: &Evaluation, cache: &Cache) -> bool {
+    pub fn is_too_large_to_log(
+        &self,
+        evaluation: &Evaluation,
+        is_recorded: bool,
+        cache: &Cache,
+    ) -> bool {
         let written = || self.written(evaluation).map(|(key, overlay)| (&cache[key], overlay));
         let mut bytes: usize = written().map(|(key, overlay)| overlay.logged_bytes(key)).sum();
-        if cache.records_history {
+        if is_recorded {
             bytes += MAX_OLD_VALUE_BYTES.get();
             bytes += written().map(|(key, new)| history::recorded_bytes(key, new)).sum::<usize>();
         }

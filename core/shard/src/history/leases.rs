@@ -52,6 +52,9 @@ impl Leader {
     /// Grants, renews or ends a backup's lease.
     pub(crate) fn lease_history(&mut self, caller: Caller, lease: Lease, clock: &mut Clock) {
         let Lease { backup, keep_after, granted, seconds } = lease;
+        if seconds > 0 && !self.can_record() {
+            return;
+        }
         let was_recording = self.history.is_recording();
         let Leases { held: leases, highest_granted } = &mut self.history.settings.leases;
         if leases.get(&backup).map_or(*highest_granted, |held| held.keep_after) < granted {

@@ -82,6 +82,9 @@ impl Leader {
             clock.observe(last);
         }
         if let ShardQuery::Configure(seconds) = query {
+            if seconds > 0 && !self.can_record() {
+                return;
+            }
             self.configure_history(caller.request_id, seconds, clock);
         }
         if matches!(query, ShardQuery::Configure(_) | ShardQuery::Status)

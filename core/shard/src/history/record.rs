@@ -26,7 +26,8 @@ use crate::{
 /// One record keeps no more old values than this. A few bytes of request can delete any amount.
 pub const MAX_OLD_VALUE_BYTES: Threshold = Threshold::new(4 << 20, 120);
 
-/// At least what recording this overlay adds to the log, apart from old values.
+/// At least what recording this overlay adds to the log, apart from old values. An intent is measured
+/// only when it prepares, so this must not depend on what is in memory.
 pub fn recorded_bytes(key: &Key, overlay: &Overlay) -> usize {
     // The key's name is in its record, and twice more for each of two index rows.
     let names = 5 * (row_keys::row_overhead(&key.name) + row_keys::HISTORY_PAGE_OVERHEAD);
@@ -34,7 +35,7 @@ pub fn recorded_bytes(key: &Key, overlay: &Overlay) -> usize {
     // When a hash becomes a set, a field may be both deleted and created.
     let copies = 1 + usize::from(key.meta.is_set != overlay.meta.is_set);
     let fields = overlay.fields.iter().map(|(field, new)| field.name.len() + size(new.as_ref()));
-    names + size(overlay.value.text()) + copies * fields.sum::<usize>()
+    names + size(overlay.text_to_log(key)) + copies * fields.sum::<usize>()
 }
 
 /// The transaction to which a write belongs.
@@ -87,6 +88,29 @@ impl Leader {
         plan.store_receipt(receipt, stamp, &mut self.cache, &mut self.outbox);
     }
 
+    /// Takes note of a new intent whose writes would leave no room in their log entry for a record.
+    /// Such a one is refused while changes are recorded.
+    #[inline]
+    pub(crate) fn note_if_unrecordable(
+        &mut self,
+        attempt: Attempt,
+        plan: &Plan,
+        evaluation: &Evaluation,
+    ) {
+        if !self.history.is_recording() && plan.is_too_large_to_log(evaluation, true, &self.cache) {
+            let settings = &mut self.history.settings;
+            settings.unrecordable.retain(|other| self.intents.contains_key(other));
+            settings.unrecordable.push(attempt);
+            self.outbox.put(row_keys::HISTORY, settings);
+        }
+    }
+
+    /// Recording does not begin until every open intent has room for its record. An order to begin
+    /// gets no answer meanwhile, and is sent again.
+    pub(super) fn can_record(&self) -> bool {
+        !self.history.settings.unrecordable.iter().any(|attempt| self.intents.contains_key(attempt))
+    }
+
     #[inline]
     fn is_recorded(&self, at: Timestamp) -> bool {
         self.history.is_recording() && at > self.history.settings.kept_after
@@ -101,10 +125,6 @@ impl Leader {
         at: Timestamp,
         clock: &Clock,
     ) {
-        if plan.is_too_large_to_log(evaluation, &self.cache) {
-            // Only an intent from before history was enabled can be, and it must be applied.
-            return self.history.restart(clock, &mut self.outbox);
-        }
         // Deleting is how a full disk is cured, so it must not copy what it deletes.
         let mut allowance = if self.disk_is_full { 0 } else { MAX_OLD_VALUE_BYTES.get() };
         let mut keys = Vec::new();
@@ -160,7 +180,7 @@ fn key_changes(
 
     // A string that is only given a new expiry time has not been written.
     let (old_text, new_text) = (key.get(None), new.value.text());
-    let is_same = key.value == new.value && key.meta != new.meta;
+    let is_same = new.keeps_long_string(key) || key.value == new.value && key.meta != new.meta;
     if (old_text.is_some() || new_text.is_some()) && !is_same {
         push(Target::Key, old_text, new_text, is_counter(None));
     }

@@ -45,6 +45,9 @@ pub struct Overlay {
     pub meta: KeyMeta,
     pub fields: BTreeMap<FieldKey, Option<Blob>>,
     pub written: bool,
+    /// Whether a step has set, edited or deleted the value as a whole. Unlike a comparison of the
+    /// values, this does not depend on whether a long string is in memory.
+    pub replaces_value: bool,
     /// Whether the key is a hash too large to delete field by field, and whether it has been
     /// deleted: then none of its fields shows through.
     pub huge: bool,
@@ -62,6 +65,7 @@ impl Overlay {
             meta: key.meta,
             fields: BTreeMap::new(),
             written: false,
+            replaces_value: false,
             huge: false,
             deletes_all_fields: false,
             edited: None,
@@ -163,11 +167,17 @@ impl Overlay {
         let expiries = [key.meta, self.meta].map(|meta| meta.expires.is_some());
         let others =
             [is_long, self.deletes_all_fields].into_iter().chain(expiries).filter(|&it| it).count();
-        // A long string that the steps left alone is not logged again.
-        let is_kept =
-            |text: &Blob| key.value.text().is_some_and(|old| std::ptr::eq(&**old, &**text));
-        let text = self.value.text().filter(|text| !(is_long && is_kept(text)));
-        row(text) + MAX_HEAD_BYTES + others * row(None) + fields.sum::<usize>()
+        row(self.text_to_log(key)) + MAX_HEAD_BYTES + others * row(None) + fields.sum::<usize>()
+    }
+
+    /// Whether the key has a long string that the steps left alone. It may not be in memory.
+    pub fn keeps_long_string(&self, key: &Key) -> bool {
+        !self.replaces_value && key.value.is_long_text(key.space)
+    }
+
+    /// The string, unless it is a long one that is neither logged again nor recorded in history.
+    pub fn text_to_log(&self, key: &Key) -> Option<&Blob> {
+        self.value.text().filter(|_| !self.keeps_long_string(key))
     }
 
     pub fn undo(&mut self, key: &Key, undo: &Undo) {
@@ -300,7 +310,7 @@ impl Overlay {
                 let deletion = |(place, name, _)| (FieldKey { place, name: Blob::new(name) }, None);
                 self.fields = key.fields.entries_from(0).map(deletion).collect();
             }
-            self.edited = None;
+            (self.edited, self.replaces_value) = (None, true);
             self.value = value.map_or(Value::Missing, Value::String);
         }
         if let Value::Missing = self.value {

@@ -377,6 +377,9 @@ impl Leader {
         self.report_hot_keys(&job, false);
         self.leave_queues(&mut job);
         self.note_edits_logged(job.attempt);
+        if matches!(job.task, Task::Prepare(_)) {
+            self.note_if_unrecordable(job.attempt, &job.plan, &evaluation);
+        }
         let Job { from, attempt, task, plan, requests, arrived, .. } = job;
         let message = match task {
             Task::Prepare(Prepare { txn_meta, participant }) => {

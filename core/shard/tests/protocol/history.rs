@@ -321,3 +321,51 @@ fn a_pin_does_not_hurry_expiries_while_records_fill_the_batch() {
     harness.run("UNPIN");
     end_history(harness);
 }
+
+/// One clause for each of so many keys of a shard.
+fn on_keys(verb: &str, shard: char, count: usize, rest: &str) -> String {
+    let clauses = (0..count).map(|number| format!("{verb} {shard}{number}{rest}"));
+    clauses.collect::<Vec<_>>().join(", ")
+}
+
+#[test]
+fn long_strings_that_are_loaded_under_an_intent_cost_no_history() {
+    let (mut harness, value) = (Harness::new(), "v".repeat(1 << 20));
+    for number in 0..30 {
+        assert_eq!(harness.run(&format!("SET b{number} {value}")), "ok");
+    }
+    harness.pass(50);
+    harness.fail_over('b');
+    ask(&mut harness, HistoryRequest::Configure(3600));
+    assert_eq!(harness.run(TRANSFER), "ok");
+    let anchor = format!("SET a {}", "v".repeat(5000));
+    let expiries = harness.prepare(&format!("{anchor}, {}", on_keys("EXPIRE", 'b', 30, "")));
+    for number in 0..30 {
+        assert_eq!(harness.run(&format!("GET b{number}")), value);
+    }
+    assert_eq!(harness.decide(&expiries), "ok");
+    assert_eq!(read_on(&mut harness, &mut None), ["ab", "a"]);
+    assert_eq!(harness.run(&on_keys("DEL", 'b', 30, "")), "ok");
+    end_history(harness);
+}
+
+#[test]
+fn history_begins_only_when_every_open_intent_has_room_for_its_record() {
+    for has_election in [false, true] {
+        let (mut harness, value) = (Harness::new(), format!(" {}", "v".repeat(1 << 20)));
+        let line = [on_keys("SET", 'a', 16, &value), on_keys("SET", 'b', 15, &value)].join(", ");
+        harness.delay(Kind::Resolve);
+        assert_eq!(harness.run(&line), "ok");
+        if has_election {
+            harness.fail_over('b');
+        }
+        let enable = send(&mut harness, HistoryRequest::Configure(3600));
+        harness.pass(50);
+        assert_eq!(harness.answer(enable), WAITING);
+        harness.allow(Kind::Resolve);
+        wait(&mut harness, enable);
+        assert_eq!(harness.run(TRANSFER), "ok");
+        assert_eq!(read_on(&mut harness, &mut None), ["ab"]);
+        end_history(harness);
+    }
+}
