@@ -103,7 +103,7 @@ impl Replica {
 
     /// Whether it leads a shard or is about to, and so needs a share of the memory.
     pub fn has_cache(&self) -> bool {
-        self.leads_shard() || self.warm_up.is_some()
+        self.leads_shard() || self.warm_up.is_some() || self.leader_state.is_waiting()
     }
 
     fn leads_shard(&self) -> bool {
@@ -230,7 +230,8 @@ impl Replica {
         self.raft.turn(now);
         self.route_raft_effects(ctx);
 
-        // Take any leader transfer or recovery one step on.
+        // Take any succession, leader transfer or recovery one step on.
+        self.leader_state.succeed_if_due(ctx);
         self.prepare_transferee(ctx);
         self.warm_up(ctx);
         self.replay_recovered_commits(ctx);

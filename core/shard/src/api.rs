@@ -93,6 +93,9 @@ pub struct Tuning {
     pub max_attempt_age: Duration,
     /// How far ahead of its reads the logged read-timestamp bound runs.
     pub max_read_ts_lead: Duration,
+    /// The longest that a new leader waits for its clock to reach that bound. If it is less than
+    /// `max_read_ts_lead`, the clock leaps the rest of the way, and strict serializability is lost.
+    pub max_succession_wait: Duration,
     /// How long changes that no client waits for may wait for others to share their log entry.
     pub linger: Duration,
     /// Writes are refused while the open log entry is larger than this.
@@ -135,6 +138,7 @@ impl Default for Tuning {
             gc_delay: ms(3000),
             max_attempt_age: ms(4000),
             max_read_ts_lead: ms(500),
+            max_succession_wait: ms(500),
             linger: ms(20),
             max_batch_bytes: 4 << 20,
             large: 64 << 10,

@@ -108,6 +108,7 @@ impl Leader {
     }
 
     /// Takes over a shard, with a standby that has followed all that earlier leaders committed.
+    /// The clock leaps unless the [wait](Standby::wait_to_succeed) is over.
     pub fn succeed(
         mut transferee: Standby,
         seed: u64,
@@ -328,7 +329,7 @@ impl Leader {
     }
 
     /// Call this just before taking the last batch ahead of a leader transfer, so that the
-    /// successor's clock need not leap. A later read waits for the read-timestamp bound to be raised again.
+    /// successor need not wait for its clock. A later read waits for the read-timestamp bound to be raised again.
     pub fn lower_max_read_ts(&mut self, clock: &Clock) {
         self.txn_records.lower_max_read_ts(clock.reading(), &mut self.outbox);
     }

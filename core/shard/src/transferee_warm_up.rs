@@ -4,10 +4,10 @@
 //! engine has it, and no load replaces it. So it can load the keys that the present leader finds
 //! useful, and when it is elected it need read nothing and wait for nothing.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
-    Blob, Instant,
+    Blob, Clock, Instant, Timestamp,
     codec::Malformed,
     leader_transfer::Cached,
     rows::{Change, Changes, Row},
@@ -103,6 +103,19 @@ impl Standby {
             }
         }
         Ok(())
+    }
+
+    /// How much longer a replica that has been elected must wait before it succeeds.
+    ///
+    /// The read-timestamp bound runs ahead of every clock. A leader that leapt to it would give its
+    /// commits higher timestamps than other shards give to later ones, and a snapshot could then show
+    /// an effect without its cause. So a clock that is far behind is raised only to what an earlier
+    /// leader's has shown, and time does the rest.
+    pub fn wait_to_succeed(&self, clock: &mut Clock) -> Duration {
+        let bound = self.txn_records.marks().max_read_ts.0;
+        let longest = self.tuning.max_read_ts_lead.min(self.tuning.max_succession_wait);
+        clock.observe(Timestamp(bound.saturating_sub(longest.as_nanos() as u64)));
+        Duration::from_nanos(bound.saturating_sub(clock.reading().0))
     }
 
     /// Every entry up to this one can be read from the engine.

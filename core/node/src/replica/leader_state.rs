@@ -48,6 +48,8 @@ enum Machine {
     /// The replica does not lead, or is still loading the rows that a leader starts from.
     None,
     Standby(Box<Standby>),
+    /// The replica has been elected, and [waits](Standby::wait_to_succeed) until this instant.
+    Elected(Box<Standby>, Instant),
     Shard(Box<Leader>),
     /// The planner itself lives in the agent.
     Planner,
@@ -81,6 +83,11 @@ impl LeaderState {
         matches!(self.machine, Machine::Shard(_) | Machine::Planner)
     }
 
+    /// Whether the replica has been elected, and only waits for its clock.
+    pub fn is_waiting(&self) -> bool {
+        matches!(self.machine, Machine::Elected(..))
+    }
+
     pub fn leader(&self) -> Option<&Leader> {
         match &self.machine {
             Machine::Shard(leader) => Some(leader),
@@ -105,7 +112,7 @@ impl LeaderState {
     pub fn set_memory(&mut self, bytes: usize) {
         match &mut self.machine {
             Machine::Shard(leader) => leader.set_memory(bytes),
-            Machine::Standby(standby) => standby.set_memory(bytes),
+            Machine::Standby(standby) | Machine::Elected(standby, _) => standby.set_memory(bytes),
             Machine::None | Machine::Planner => {}
         }
     }
@@ -156,13 +163,38 @@ impl LeaderState {
         else {
             unreachable!("only a standby follows the log")
         };
-        let (seed, clock) = (ctx.seeds.u64(..), &mut ctx.router.clock);
+        let now = ctx.router.now();
         let opened = entries
             .iter()
-            .try_for_each(|(index, entry)| transferee.follow(*index, entry, clock.now()))
-            .and_then(|()| Leader::succeed(*transferee, seed, clock))
-            .map(|leader| self.machine = Machine::Shard(Box::new(leader)));
+            .try_for_each(|(index, entry)| transferee.follow(*index, entry, now))
+            .and_then(|()| self.succeed(transferee, ctx));
         self.stop_if_malformed(opened, ctx);
+    }
+
+    /// Starts to serve, or else waits for the clock to reach the predecessor's read-timestamp bound.
+    fn succeed(&mut self, standby: Box<Standby>, ctx: &mut WorkerContext) -> Result<(), Malformed> {
+        let wait = standby.wait_to_succeed(&mut ctx.router.clock);
+        self.machine = if wait.is_zero() {
+            let leader = Leader::succeed(*standby, ctx.seeds.u64(..), &mut ctx.router.clock)?;
+            ctx.leader_states_changed = true;
+            Machine::Shard(Box::new(leader))
+        } else {
+            coverage::reached("a new leader waits out the read-timestamp bound");
+            Machine::Elected(standby, ctx.router.now() + wait)
+        };
+        Ok(())
+    }
+
+    /// Ends a new leader's wait, if its clock has got far enough.
+    #[inline]
+    pub fn succeed_if_due(&mut self, ctx: &mut WorkerContext) {
+        if self.is_waiting()
+            && let Machine::Elected(standby, _) =
+                std::mem::replace(&mut self.machine, Machine::None)
+        {
+            let opened = self.succeed(standby, ctx);
+            self.stop_if_malformed(opened, ctx);
+        }
     }
 
     /// Begins a leadership that had no standby, by loading the rows that it starts from.
@@ -184,7 +216,9 @@ impl LeaderState {
         match std::mem::replace(&mut self.machine, Machine::None) {
             Machine::Planner => ctx.agent().deposed(),
             Machine::Shard(leader) => ctx.router.emit(Effect::Dispose(leader)),
-            Machine::Standby(standby) => ctx.router.emit(Effect::Dispose(standby)),
+            Machine::Standby(standby) | Machine::Elected(standby, _) => {
+                ctx.router.emit(Effect::Dispose(standby))
+            }
             Machine::None => {}
         }
         self.loads.clear();
@@ -200,7 +234,7 @@ impl LeaderState {
         match &mut self.machine {
             Machine::Shard(leader) => leader.committed(count),
             Machine::Planner => ctx.agent().committed(count, now),
-            Machine::None | Machine::Standby(_) => {}
+            Machine::None | Machine::Standby(_) | Machine::Elected(..) => {}
         }
     }
 
@@ -208,12 +242,15 @@ impl LeaderState {
         match &mut self.machine {
             Machine::Shard(leader) => leader.take_batch(ctx.router.now()),
             Machine::Planner => ctx.supervisor().0.take_batch(),
-            Machine::None | Machine::Standby(_) => None,
+            Machine::None | Machine::Standby(_) | Machine::Elected(..) => None,
         }
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.leader()?.deadline()
+        match self.machine {
+            Machine::Elected(_, due) => Some(due),
+            _ => self.leader()?.deadline(),
+        }
     }
 
     /// Passes on the leader's effects, and serves its loads, until it has no more.
@@ -315,7 +352,9 @@ impl LeaderState {
             }
             LoadPurpose::Leader(load) => match &mut self.machine {
                 Machine::Shard(leader) => leader.loaded(load, rows, &mut ctx.router.clock),
-                Machine::Standby(standby) => standby.loaded(load, rows),
+                Machine::Standby(standby) | Machine::Elected(standby, _) => {
+                    standby.loaded(load, rows)
+                }
                 Machine::None | Machine::Planner => unreachable!("loads end with their leader"),
             },
         };
@@ -339,15 +378,13 @@ impl LeaderState {
     }
 
     fn start_serving(&mut self, rows: Vec<Row>, ctx: &mut WorkerContext) -> Result<(), Malformed> {
-        self.machine = if self.group == GroupId::MAP {
-            let now = ctx.router.now();
-            ctx.agent().elected(rows, now)?;
-            Machine::Planner
-        } else {
-            let (tuning, seed) = (ctx.tuning.shard.clone(), ctx.seeds.u64(..));
-            Machine::Shard(Box::new(Leader::new(rows, tuning, seed, &mut ctx.router.clock)?))
-        };
         ctx.leader_states_changed = true;
+        if self.group != GroupId::MAP {
+            return self.succeed(Box::new(Standby::new(rows, ctx.tuning.shard.clone())?), ctx);
+        }
+        let now = ctx.router.now();
+        ctx.agent().elected(rows, now)?;
+        self.machine = Machine::Planner;
         Ok(())
     }
 }

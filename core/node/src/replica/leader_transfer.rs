@@ -9,7 +9,7 @@
 //!   │◄─Ask───────────────────│
 //!   │──WarmupKeys───────────►│ loads those keys, a few at a time, and asks for more
 //!   │◄─Ready─────────────────│
-//!   │    the leader's last entry lowers `max_read_ts`, so that the transferee's clock need not leap
+//!   │    the leader's last entry lowers `max_read_ts`, so that the transferee need not wait it out
 //!   │    Raft passes the lead; the transferee serves as soon as its first entry commits
 //!   └──NotLeading──► everyone who has lately called, and who then finds the transferee
 //! ```

@@ -7,7 +7,7 @@
 //! - A commit record stays until every participant has durably resolved, so a participant that
 //!   holds an intent and finds no record knows that the attempt did not commit.
 //! - A successor starts its clock above the **read-timestamp bound**, which is logged ahead of every read, and
-//!   above the **highest commit**.
+//!   above the **highest commit**. It [waits](crate::Standby::wait_to_succeed) for its clock to reach the bound.
 //!
 //! All that one batch adds is one row, a *page*, and is collected as one.
 
@@ -103,7 +103,7 @@ impl Record {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Marks {
     pub gc_threshold: Timestamp,
-    max_read_ts: Timestamp,
+    pub max_read_ts: Timestamp,
     pub highest_commit: Timestamp,
     /// How many keys the shard has.
     pub key_count: u64,

@@ -1,9 +1,15 @@
-//! Clocks stay with true time while nothing fails, which strict serializability needs.
+//! Clocks stay with true time, whoever leads, which strict serializability needs.
 
 use std::time::Duration;
 
+use tallyport_model::{
+    GroupId,
+    request::{Answer, Request},
+    step::Op,
+};
+
 use super::cluster_with;
-use crate::rng::seconds;
+use crate::{rng::seconds, run::Run, steps::answered};
 
 #[test]
 fn no_clock_leaps_when_a_leaving_node_transfers_its_leaderships() {
@@ -18,4 +24,20 @@ fn no_clock_leaps_when_a_leaving_node_transfers_its_leaderships() {
     // `StrictOrder` fails the run at the first leap.
     run.recover().unwrap();
     assert!(run.cluster.history.elections.len() > before);
+}
+
+#[test]
+fn no_clock_leaps_when_a_leader_dies_just_after_a_read() {
+    let mut run = cluster_with(3, |setup| setup.skew = Duration::ZERO);
+    let (shard, steps) = (GroupId(1), |key| vec![answered(key, Op::Get { field: None })]);
+    let (key, victim) = (run.unused_key(shard), run.cluster.leaders()[&shard].0);
+    let survivor = (victim + 1) % 3;
+    let read = |run: &mut Run| run.call(survivor, Request::Read(steps(&key))).unwrap();
+    // The last bound has lapsed by now, so this read logs one that is as far ahead as any can be.
+    run.pass(seconds(1)).unwrap();
+    assert!(matches!(read(&mut run), Some(Answer::Snapshot { .. })));
+    run.cluster.crash(victim);
+    run.cluster.report_exit(victim);
+    // `StrictOrder` fails the run at the first leap.
+    assert!(matches!(read(&mut run), Some(Answer::Snapshot { .. })));
 }
