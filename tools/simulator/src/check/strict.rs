@@ -52,8 +52,9 @@ pub fn check(calls: &[Call], mut events: Vec<Event>) -> Verdict {
     Err(Promise::StrictOrder.broken(format!("each must come before the next: {named}, the first")))
 }
 
-/// Counts the times that the fastest clock has gained on true time. Only an election after a fault
-/// may cause that, and a restore, which starts above its backup.
+/// Counts the times that the fastest clock has gained on true time. Nothing may cause that, except in
+/// the seeds whose read-timestamp bounds run further ahead than a new leader waits. There an election
+/// after a fault may, and so may a restore.
 #[derive(Default)]
 pub struct ClockLeaps {
     /// The most that any clock has been ahead, in nanoseconds.
@@ -74,6 +75,8 @@ impl ClockLeaps {
             if setup.features.faults { Some(0) } else { past.elections_before_disaster };
         let elections = before_faults.map_or(0, |before| past.elections.len() - before);
         let allowed = elections + if past.judged > 0 { usize::from(setup.shards) } else { 0 };
+        let shard = &setup.tuning.shard;
+        let allowed = if shard.max_read_ts_lead > shard.max_succession_wait { allowed } else { 0 };
         ensure!(self.count <= allowed, StrictOrder, "a clock has leapt by {gain} ns for no reason");
         Ok(())
     }
