@@ -158,7 +158,8 @@ impl Leader {
         }
         if !was_on && seconds > 0 {
             settings.complete_after = clock.reading();
-            if self.txn_records.marks().highest_commit > Timestamp(0) {
+            // A shard that was rebuilt may have had commits that it no longer knows of.
+            if self.txn_records.marks().highest_commit > Timestamp(0) || settings.rebuilt_in > 0 {
                 settings.complete_since = clock.wall();
             }
         }

@@ -121,8 +121,14 @@ impl HistoryTask {
             {
                 Next::Answer(HistoryAnswer::Foreign)
             }
-            Round::Scan(cursor, ..) if cursor.after >= Position::end_of(status.complete_after) => {
-                Next::Answer(HistoryAnswer::Changes(feed_page(cursor, status.clock, results)))
+            Round::Scan(cursor, ..) if may_be_whole(cursor, status) => {
+                let page = feed_page(cursor, status.clock, results);
+                Next::Answer(match page.transactions.first() {
+                    Some(first) if first.position.at <= status.complete_after => {
+                        HistoryAnswer::TooOld
+                    }
+                    _ => HistoryAnswer::Changes(page),
+                })
             }
             Round::Scan(_, _, Start::After(_)) => Next::Answer(HistoryAnswer::TooOld),
             // The oldest records were deleted between the rounds.
@@ -200,7 +206,15 @@ fn first_cursor(
             (results.map(start).min()?, Some(time))
         }
     };
-    Some(Cursor { after: Position::end_of(at.max(status.complete_after)), cluster, not_before })
+    Some(Cursor { after: Position::end_of(at), cluster, not_before })
+}
+
+/// Whether history has all that is to follow a cursor. A start by time may lie before the position
+/// from which history is whole, since the shards do not begin or delete theirs at one moment. It is
+/// never moved up to there. It passes over what is too early, and fails if it meets anything else.
+fn may_be_whole(cursor: Cursor, status: HistoryStatus) -> bool {
+    cursor.after >= Position::end_of(status.complete_after)
+        || cursor.not_before.is_some_and(|time| time >= status.complete_since)
 }
 
 /// Merges the shards' records, as far as all of the shards have given theirs.

@@ -225,6 +225,14 @@ impl Harness {
         self.route_to(name, successor)
     }
 
+    /// Replaces a shard with an empty one, as a recovery does if no replica survives.
+    pub fn rebuild_empty(&mut self, name: char) {
+        let clock = Clock::new(self.now, Timestamp(self.now.0));
+        let mut empty = Shard::elect(BTreeMap::new(), &self.tuning.shard, clock);
+        empty.leader.note_rebuilt(7);
+        self.route_to(name, empty);
+    }
+
     pub fn hand_over(&mut self, name: char, mut transferee: Transferee) {
         transferee.follow(self.shard(name));
         self.route_to(name, transferee.succeed(self.now));

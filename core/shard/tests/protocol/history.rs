@@ -3,8 +3,11 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    ClusterId, Timestamp,
-    history::{Cursor, HistoryAnswer, HistoryRequest, KeyQuery, Partition, Start, Transaction},
+    ClusterId, GroupId, Timestamp,
+    control::ControlRequest,
+    history::{
+        Cursor, HistoryAnswer, HistoryRequest, KeyQuery, Partition, ShardQuery, Start, Transaction,
+    },
     request::{Answer, Request, Ticket},
 };
 
@@ -368,4 +371,49 @@ fn history_begins_only_when_every_open_intent_has_room_for_its_record() {
         assert_eq!(read_on(&mut harness, &mut None), ["ab"]);
         end_history(harness);
     }
+}
+
+/// The first answer to a start at this wall time that is not an empty page.
+fn first_since(harness: &mut Harness, time: i64) -> Option<HistoryAnswer> {
+    let mut start = Start::Since(time);
+    for _ in 0..4 {
+        match ask(harness, HistoryRequest::Changes(start, Partition::WHOLE)) {
+            HistoryAnswer::Changes(page) if page.transactions.is_empty() => {
+                start = Start::After(page.next);
+            }
+            answer => return Some(answer),
+        }
+    }
+    None
+}
+
+#[test]
+fn a_start_by_time_before_a_shard_was_rebuilt_from_nothing_is_refused() {
+    let mut harness = with_history();
+    harness.pass(100);
+    let since = harness.shard('d').clock.wall();
+    assert_eq!(harness.run("SET d 1"), "ok");
+    harness.pass(100);
+    harness.rebuild_empty('d');
+    ask(&mut harness, HistoryRequest::Configure(3600));
+    assert_eq!(first_since(&mut harness, since), Some(HistoryAnswer::TooOld));
+    end_history(harness);
+}
+
+#[test]
+fn a_start_by_time_is_not_moved_past_a_commit_to_where_another_shards_history_begins() {
+    let mut harness = Harness::new();
+    let control = ControlRequest::History(ShardQuery::Configure(3600));
+    for name in ['a', 'b', 'c'] {
+        let shard = Some(GroupId(script::shard_number(name) as u16));
+        harness.submit(Request::Control { shard, control: control.clone() });
+    }
+    harness.pass(100);
+    let since = harness.shard('a').clock.wall();
+    assert_eq!(harness.run(TRANSFER), "ok");
+    harness.pass(100);
+    ask(&mut harness, HistoryRequest::Configure(3600));
+    assert_eq!(first_since(&mut harness, since), Some(HistoryAnswer::TooOld));
+    assert_eq!(first_since(&mut harness, since + 50), None);
+    end_history(harness);
 }
