@@ -55,7 +55,7 @@ Every seed also has a short race of 150 requests on eight keys, in which some lo
 reads of one key only (`scripts/mutants read_below_unlogged`), 41 of 500 seeds fail, all as `StrictOrder`. Aborts and pinned reads are not in the graph.
 
 The leap of a new leader's clock could in principle break the order though all wall clocks are right. It was looked for, with no skew, a node drained during
-the race, and no allowance for the leap: 1,500 seeds, and 800 with 8,000 requests in the race, showed no cycle. It is still not promised.
+the race, and no allowance for the leap: 1,500 seeds, and 800 with 8,000 requests in the race, showed no cycle. Real nodes did show one, and [a new leader now waits](bug-effect-before-cause.md).
 
 ## Can the checks fail?
 

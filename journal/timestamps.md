@@ -29,7 +29,7 @@ a clock only ever moves forward.
   `WATCH` never misses a key that came and went, but can fail needlessly on a missing key after an
   eviction or an election. [docs/guarantees.md](../docs/guarantees.md) says so.
 - **The ceiling runs 500 ms ahead** and is raised when half of that is left, so steady reads never
-  wait for it. Clocks jump by up to that much at a failover, but not at a planned transfer.
+  wait for it. A new leader [waits out](bug-effect-before-cause.md) what is left of it at a failover, but not at a planned transfer.
 
 **What went wrong.** A leader that inherited a floor above every clock refused all writes; the
 simulator found it ([bugs.md](bugs.md)). And for a quarter of an hour reads were allowed to pick a
@@ -52,7 +52,7 @@ Two other designs were argued and not built. Sending the old leader's clock with
 A further pass cannot notice the fault, because two commits can always fall between a reader's visits to two shards. Only making commits wait would remove the need for agreeing clocks.
 
 The simulator missed this for two reasons. It gave every message the exact time, and `StrictOrder` excused any clocks that differed, whatever had made them differ.
-It now gives messages the time at which the worker woke. `StrictOrder` also counts the leaps of the fastest clock, and allows one for each election in a run with faults and none in a run without.
+It now gives messages the time at which the worker woke. `StrictOrder` also counts the leaps of the fastest clock, and at first allowed one for each election in a run with faults. It [now allows none](bug-effect-before-cause.md).
 The mutants `clock_overtakes` and `transfer_leaps` put two of the causes back.
 
 On three real nodes with no fault, ten seconds of `redis-benchmark incr` put a snapshot's timestamp 663 ms further ahead of the wall clock at `68ee86e`. After the change it gained nothing (-19 ms, on a busy machine).

@@ -94,12 +94,17 @@ impl HistoryTask {
     ) -> Next {
         let report = |response| match response {
             ControlResponse::History(report) => *report,
-            _ => ShardReport { status: HistoryStatus::default(), result: QueryResult::None },
+            _ => ShardReport {
+                status: HistoryStatus::default(),
+                result: QueryResult::None,
+                head: Timestamp(0),
+            },
         };
         let reports: Vec<_> = responses.map(report).collect();
         let status = reports.iter().map(|it| it.status).reduce(combine).unwrap_or_default();
         // The ID of the next round then raises every shard's clock to the highest.
         clock.observe(status.clock);
+        let head = reports.iter().map(|report| report.head).max().unwrap_or_default();
         let results = reports.into_iter().map(|report| report.result);
         match std::mem::replace(&mut self.round, Round::Status) {
             Round::Clocks(seconds) => {
@@ -122,7 +127,7 @@ impl HistoryTask {
                 Next::Answer(HistoryAnswer::Foreign)
             }
             Round::Scan(cursor, ..) if may_be_whole(cursor, status) => {
-                let page = feed_page(cursor, status.clock, results);
+                let page = feed_page(cursor, status.clock, head, results);
                 Next::Answer(match page.transactions.first() {
                     Some(first) if first.position.at <= status.complete_after => {
                         HistoryAnswer::TooOld
@@ -221,6 +226,7 @@ fn may_be_whole(cursor: Cursor, status: HistoryStatus) -> bool {
 fn feed_page(
     cursor: Cursor,
     clock: Timestamp,
+    head: Timestamp,
     results: impl Iterator<Item = QueryResult>,
 ) -> FeedPage {
     let (mut parts, mut end) = (Vec::new(), Position::end_of(clock));
@@ -236,7 +242,7 @@ fn feed_page(
     }
     let not_before = cursor.not_before.filter(|_| transactions.is_empty());
     let next = Cursor { after: end.max(cursor.after), not_before, ..cursor };
-    FeedPage { transactions, next, head: Position::end_of(clock) }
+    FeedPage { transactions, next, head: Position::end_of(head).max(next.after) }
 }
 
 fn records_of(result: QueryResult) -> (Vec<ChangeRecord>, Position) {

@@ -69,7 +69,8 @@ pub struct FeedPage {
     pub transactions: Vec<Transaction>,
     /// Where to go on.
     pub next: Cursor,
-    /// Every transaction that was acknowledged before the request is at or before this.
+    /// Every transaction that was acknowledged before the request is at or before this. It is never
+    /// before `next`.
     pub head: Position,
 }
 
@@ -132,6 +133,8 @@ pub struct ShardReport {
     pub status: HistoryStatus,
     /// What was found.
     pub result: QueryResult,
+    /// No transaction that this shard had decided by then has a later timestamp.
+    pub head: Timestamp,
 }
 
 /// What a shard found.

@@ -132,7 +132,7 @@ pub fn reply(client: &mut Client, period: Option<u32>, answer: Answer) -> Result
             client.replies.array(3);
             client.replies.bulk(next.to_text());
             reply_with_transactions(client, &transactions, next.cluster);
-            client.replies.bulk(Cursor::new(next.cluster, head).to_text());
+            client.replies.bulk(Cursor { after: head, ..next }.to_text());
         }
         (HistoryAnswer::Key(transactions, next, cluster), _) => {
             client.replies.array(2);

@@ -233,7 +233,12 @@ impl Leader {
     }
 
     fn report_history(&mut self, caller: Caller, result: QueryResult, clock: &Clock) {
-        let report = Box::new(ShardReport { status: self.history.status(clock), result });
+        // An open intent may belong to a transaction that has committed.
+        let head = match self.intents.is_empty() {
+            true => self.txn_records.marks().highest_commit,
+            false => clock.reading(),
+        };
+        let report = Box::new(ShardReport { status: self.history.status(clock), result, head });
         self.reply_once_confirmed(caller, ControlResponse::History(report), clock);
     }
 

@@ -417,3 +417,17 @@ fn a_start_by_time_is_not_moved_past_a_commit_to_where_another_shards_history_be
     assert_eq!(first_since(&mut harness, since + 50), None);
     end_history(harness);
 }
+
+#[test]
+fn a_consumer_that_has_caught_up_is_at_the_head_of_the_same_reply() {
+    let (mut harness, mut cursor) = (with_history(), None);
+    assert_eq!(harness.run(TRANSFER), "ok");
+    assert_eq!(read_on(&mut harness, &mut cursor), ["ab"]);
+    // No two shards answer at the same moment.
+    let clock = &mut harness.shard('d').clock;
+    clock.observe(clock.reading() + Duration::from_millis(1));
+    let request = HistoryRequest::Changes(Start::After(cursor.unwrap()), Partition::WHOLE);
+    let HistoryAnswer::Changes(page) = ask(&mut harness, request) else { panic!("no page") };
+    assert_eq!(page.next.after, page.head);
+    end_history(harness);
+}
