@@ -100,12 +100,19 @@ pub enum OldValue {
     Omitted,
 }
 
+impl KeyChanges {
+    /// Whether the key is any different. A write may leave it as it was.
+    pub fn is_change(&self) -> bool {
+        !self.changes.is_empty() || self.expiry.is_some()
+    }
+}
+
 impl Transaction {
     /// Whether it is a commit that had an ID or changed something. The rest only store outcomes.
     pub fn is_visible(&self) -> bool {
         match &self.receipt {
             Some((_, receipt)) => matches!(receipt.outcome, Outcome::Committed { .. }),
-            None => self.keys.iter().any(|key| !key.changes.is_empty() || key.expiry.is_some()),
+            None => self.keys.iter().any(KeyChanges::is_change),
         }
     }
 }

@@ -35,7 +35,7 @@ use tallyport_model::{
 };
 
 pub use self::record::{MAX_OLD_VALUE_BYTES, Origin, recorded_bytes};
-use self::{gc::Gc, leases::Leases, pages::Pages, queries::Queries};
+use self::{gc::Gc, leases::Leases, pages::Pages, queries::Queries, record::Shortcuts};
 use crate::{Leader, outbox::Outbox, row_keys};
 
 /// The part of the state that is logged. See [`HistoryStatus`] for most of the fields.
@@ -76,13 +76,14 @@ pub struct History {
     settings: Settings,
     pub pages: Pages,
     queries: Queries,
+    shortcuts: Shortcuts,
     gc: Gc,
 }
 
 impl History {
     pub fn new(seed: u64, now: Instant) -> History {
-        let (settings, queries) = Default::default();
-        History { settings, pages: Pages::new(seed), queries, gc: Gc::new(now) }
+        let (settings, queries, shortcuts) = Default::default();
+        History { settings, pages: Pages::new(seed), queries, shortcuts, gc: Gc::new(now) }
     }
 
     /// The new leader's commits must be above the timestamps that are no longer recorded.

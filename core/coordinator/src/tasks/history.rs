@@ -57,7 +57,8 @@ enum Round {
 struct Gather {
     /// Newest first. Each has the position of its transaction.
     cursors: Vec<KeyCursor>,
-    has_more: bool,
+    /// Where the next page begins, unless this is the last.
+    next: Option<KeyCursor>,
     /// The shards that are known to have records of each transaction, and whether they were asked.
     sources: BTreeMap<(GroupId, Position), bool>,
     parts: Vec<Transaction>,
@@ -258,15 +259,20 @@ impl Gather {
         mut results: impl Iterator<Item = QueryResult>,
         shards: u16,
     ) -> Gather {
-        let found = if let Some(QueryResult::Key(found)) = results.next() { found } else { vec![] };
+        let (found, resume) = match results.next() {
+            Some(QueryResult::Key(found)) => (found, None),
+            Some(QueryResult::KeyCutShort(found, resume)) => (found, Some(resume)),
+            _ => Default::default(),
+        };
         let mut sources = BTreeMap::new();
         for (cursor, peers) in &found {
             let slots = peers.iter().copied().chain([Slot::of(&query.key)]);
             sources.extend(slots.map(|slot| ((slot.shard(shards), cursor.before), false)));
         }
-        let has_more = found.len() >= query.count.into();
-        let cursors = found.into_iter().map(|(cursor, _)| cursor).collect();
-        Gather { cursors, has_more, sources, parts: Vec::new() }
+        let cursors: Vec<_> = found.into_iter().map(|(cursor, _)| cursor).collect();
+        let next =
+            cursors.last().filter(|_| cursors.len() >= query.count.into()).cloned().or(resume);
+        Gather { cursors, next, sources, parts: Vec::new() }
     }
 
     /// Asks each shard for the records that it has not been asked for yet.
@@ -317,14 +323,14 @@ impl Gather {
     fn keep_newest(&mut self, count: usize, has_more: bool) {
         let dropped = self.cursors[count].before;
         self.cursors.truncate(count);
-        self.has_more = has_more;
+        self.next = self.cursors.last().filter(|_| has_more).cloned();
         self.sources.retain(|(_, position), _| *position > dropped);
         self.parts.retain(|part| part.position > dropped);
     }
 
-    fn finish(mut self, cluster: ClusterId) -> HistoryAnswer {
+    fn finish(self, cluster: ClusterId) -> HistoryAnswer {
         let mut transactions = history::merge(self.parts);
         transactions.reverse();
-        HistoryAnswer::Key(transactions, self.cursors.pop().filter(|_| self.has_more), cluster)
+        HistoryAnswer::Key(transactions, self.next, cluster)
     }
 }

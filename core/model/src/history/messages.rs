@@ -154,4 +154,6 @@ pub enum QueryResult {
     /// The answer to a `Key`, newest first. Each has the cursor that follows it, whose position is
     /// the transaction's own, and the [peers](ChangeRecord::peers) of its record.
     Key(Vec<(KeyCursor, Vec<Slot>)>),
+    /// The same, from a walk that took too long to find them all. It goes on from this cursor.
+    KeyCutShort(Vec<(KeyCursor, Vec<Slot>)>, KeyCursor),
 }

@@ -4,11 +4,12 @@
 //! [chain](super::record) of its records. It reads only buckets in which the key was written, so its
 //! cost does not depend on how long the history is.
 
-use std::{cmp::Reverse, collections::BTreeSet};
+use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 
 use tallyport_model::{
     Blob, Slot, Threshold, Timestamp,
     codec::{self, Malformed},
+    coverage,
     history::{ChangeRecord, KeyCursor, KeyQuery, Position, QueryResult, TimeBucket},
     rows::Range,
 };
@@ -21,6 +22,8 @@ use crate::{
 
 /// How many index rows, or pages of one bucket, one load asks for.
 const ROWS: Threshold = Threshold::new(64, 2);
+/// A walk ends after it has read this many buckets that gave it nothing, and the next page goes on.
+const MAX_FRUITLESS: Threshold = Threshold::new(256, 3);
 
 pub struct KeyWalk {
     key: Blob,
@@ -38,6 +41,9 @@ pub struct KeyWalk {
     /// The key's records in the bucket that is being read.
     in_bucket: Vec<(Position, Vec<Slot>)>,
     found: Vec<(KeyCursor, Vec<Slot>)>,
+    fruitless: usize,
+    /// Where the walk is to go on, if it has ended before it found enough.
+    resume: Option<KeyCursor>,
 }
 
 #[derive(Clone, Copy)]
@@ -74,6 +80,8 @@ impl KeyWalk {
             loading: Loading::Head,
             in_bucket: Vec::new(),
             found: Vec::new(),
+            fruitless: 0,
+            resume: None,
         };
         let head = Blob::new(&walk.head);
         let range = match needs_head {
@@ -115,7 +123,10 @@ impl KeyWalk {
 
     pub fn finish(mut self) -> QueryResult {
         self.found.truncate(self.count);
-        QueryResult::Key(self.found)
+        match self.resume {
+            Some(resume) => QueryResult::KeyCutShort(self.found, resume),
+            None => QueryResult::Key(self.found),
+        }
     }
 
     fn examine(&mut self, bucket: TimeBucket, record: &[u8]) -> Result<(), Malformed> {
@@ -128,14 +139,23 @@ impl KeyWalk {
         if own.previous > 0 {
             self.chained.insert(TimeBucket(bucket.0.saturating_sub(own.previous)));
         }
-        let is_change = !own.changes.is_empty() || own.expiry.is_some();
-        if is_change && part.position.at > self.kept_after && part.position < self.before {
+        if own.is_change() && part.position.at > self.kept_after && part.position < self.before {
             self.in_bucket.push((part.position, peers));
         }
         Ok(())
     }
 
     fn finish_bucket(&mut self, bucket: TimeBucket) {
+        let start = Position::end_of(bucket.before());
+        if self.in_bucket.is_empty() && start < self.before {
+            self.fruitless += 1;
+            if self.fruitless >= MAX_FRUITLESS.get() {
+                coverage::reached("history: a walk along a key's chain is cut short");
+                let before = Position { at: start.at + Duration::from_nanos(1), tag: 0 };
+                self.resume =
+                    Some(KeyCursor { before, buckets: self.chained.iter().copied().collect() });
+            }
+        }
         self.in_bucket.sort_by_key(|(position, _)| Reverse(*position));
         let buckets: Vec<_> = self.chained.iter().copied().chain([bucket]).collect();
         for (before, peers) in self.in_bucket.drain(..) {
@@ -144,7 +164,7 @@ impl KeyWalk {
     }
 
     fn next_range(&mut self) -> Option<Range> {
-        if self.found.len() >= self.count {
+        if self.found.len() >= self.count || self.resume.is_some() {
             return None;
         }
         let newest = self.chained.last().max(self.indexed.last()).copied();

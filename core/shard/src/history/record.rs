@@ -4,9 +4,10 @@
 //! A key's records form a chain. Its head has its version, and each record points to the bucket of
 //! the version that it replaced. The chain misses two kinds of record, which get index rows instead:
 //! the last one before the key's head is deleted, and one that is applied after a newer one.
+//! A write that changes nothing is in the chain too, but may point past others of its kind.
 
 use tallyport_model::{
-    Blob, Clock, Instant, Slot, Threshold, Timestamp, coverage,
+    Blob, Clock, HashMap, Instant, Slot, Threshold, Timestamp, coverage,
     history::{
         Change, ChangeRecord, Edit, KeyChanges, OldValue, Position, Target, TimeBucket, Transaction,
     },
@@ -25,6 +26,30 @@ use crate::{
 
 /// One record keeps no more old values than this. A few bytes of request can delete any amount.
 pub const MAX_OLD_VALUE_BYTES: Threshold = Threshold::new(4 << 20, 120);
+
+/// Beyond this many keys, [`Shortcuts`] starts afresh.
+const MAX_SHORTCUTS: usize = 256;
+
+/// The keys whose last write changed nothing: the version that it left, and where its record points.
+#[derive(Default)]
+pub struct Shortcuts(HashMap<Blob, (Timestamp, TimeBucket)>);
+
+impl Shortcuts {
+    /// Points a record that changes nothing past the run of such records that it follows.
+    fn shorten(&mut self, changes: &mut KeyChanges, key: &Key, at: Timestamp) {
+        let last = if self.0.is_empty() { None } else { self.0.remove(&key.name) };
+        if changes.is_change() || key.value == Value::Missing || at <= key.version {
+            return;
+        }
+        let last = last.filter(|(version, _)| *version == key.version);
+        let target = last.map_or(TimeBucket::of(key.version), |(_, target)| target);
+        changes.previous = TimeBucket::of(at).0 - target.0;
+        if self.0.len() >= MAX_SHORTCUTS {
+            self.0.clear();
+        }
+        self.0.insert(key.name.clone(), (at, target));
+    }
+}
 
 /// At least what recording this overlay adds to the log, apart from old values. An intent is measured
 /// only when it prepares, so this must not depend on what is in memory.
@@ -131,7 +156,9 @@ impl Leader {
         for (id, overlay) in plan.written(evaluation) {
             let key = &self.cache[id];
             let is_counter = |field: Option<&Blob>| plan.only_adds(requests, id, field);
-            keys.push(key_changes(key, overlay, at, is_counter, &mut allowance));
+            let mut changes = key_changes(key, overlay, at, is_counter, &mut allowance);
+            self.history.shortcuts.shorten(&mut changes, key, at);
+            keys.push(changes);
             for at in unchained_versions(key, overlay, at) {
                 if at > self.history.settings.kept_after {
                     let (head, bucket) = (key.row(), TimeBucket::of(at));

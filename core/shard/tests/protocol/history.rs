@@ -431,3 +431,31 @@ fn a_consumer_that_has_caught_up_is_at_the_head_of_the_same_reply() {
     assert_eq!(page.next.after, page.head);
     end_history(harness);
 }
+
+#[test]
+fn writes_that_change_nothing_do_not_make_a_page_of_a_keys_history_slow() {
+    for is_forgotten in [false, true] {
+        let mut harness = with_history();
+        assert_eq!([harness.run("SET d.x 1"), harness.run("EXPIRE d")], ["ok", "ok"]);
+        for _ in 0..600 {
+            harness.pass(5);
+            if is_forgotten {
+                harness.fail_over('d');
+            }
+            assert_eq!(harness.run("EXPIRE d"), "ok");
+        }
+        let (mut cursor, mut pages) = (None, Vec::new());
+        while cursor.is_some() || pages.is_empty() {
+            let request = KeyQuery { key: script::key("d"), cursor, count: 10 };
+            let answer = ask(&mut harness, HistoryRequest::Key(request));
+            let HistoryAnswer::Key(transactions, next, _) = answer else { panic!("{answer:?}") };
+            pages.push(transactions.len());
+            cursor = next;
+        }
+        assert_eq!(pages, if is_forgotten { &[0, 0, 2][..] } else { &[2] });
+        // A leader that has seen a key with an expiry time goes on waking for it.
+        assert_eq!(harness.run("DEL d"), "ok");
+        harness.fail_over('d');
+        end_history(harness);
+    }
+}
