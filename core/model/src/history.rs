@@ -100,6 +100,21 @@ pub enum OldValue {
     Omitted,
 }
 
+/// About what one change takes as text, besides its names and values.
+const ENTRY_BYTES: usize = 48;
+
+impl Change {
+    fn bytes(&self) -> usize {
+        let name = match &self.target {
+            Target::Key => 0,
+            Target::Field(name) | Target::Member(name) => name.len(),
+        };
+        let Edit::Replace { before, after } = &self.edit else { return name };
+        let before = if let OldValue::Value(value) = before { value.len() } else { 0 };
+        name + before + after.as_ref().map_or(0, |value| value.len())
+    }
+}
+
 impl KeyChanges {
     /// Whether the key is any different. A write may leave it as it was.
     pub fn is_change(&self) -> bool {
@@ -108,6 +123,26 @@ impl KeyChanges {
 }
 
 impl Transaction {
+    /// About how long it is as a line of text, with its bytes in base64.
+    pub fn text_bytes(&self) -> usize {
+        let of_key = |KeyChanges { key, changes, expiry, .. }: &KeyChanges| {
+            let entries = changes.len() + usize::from(expiry.is_some());
+            entries * (ENTRY_BYTES + key.len()) + changes.iter().map(Change::bytes).sum::<usize>()
+        };
+        self.keys.iter().map(of_key).sum::<usize>() / 3 * 4
+    }
+
+    /// Leaves out the old values, and returns whether there were any.
+    pub fn omit_old_values(&mut self) -> bool {
+        let mut has_omitted = false;
+        for change in self.keys.iter_mut().flat_map(|key| &mut key.changes) {
+            if let Edit::Replace { before: before @ OldValue::Value(_), .. } = &mut change.edit {
+                (*before, has_omitted) = (OldValue::Omitted, true);
+            }
+        }
+        has_omitted
+    }
+
     /// Whether it is a commit that had an ID or changed something. The rest only store outcomes.
     pub fn is_visible(&self) -> bool {
         match &self.receipt {

@@ -211,7 +211,8 @@ impl Broadcast {
             }
             Purpose::History(task, queries) => {
                 let responses = responses.map(|(_, response)| response);
-                match task.advance(responses, context.routes.cluster(), clock) {
+                let (cluster, room) = (context.routes.cluster(), context.tuning.max_reply_bytes);
+                match task.advance(queries, responses, cluster, room, clock) {
                     Next::Answer(answer) => return Progress::Done(Answer::History(answer.into())),
                     Next::Ask(next) => *queries = next,
                 }

@@ -25,6 +25,8 @@ const FEED_BYTES: Threshold = Threshold::new(256 << 10, 600);
 const LEAST_SHARD_BYTES: Threshold = Threshold::new(2 << 10, 150);
 /// A page of a key's history is halved until its records on any one shard are no larger than this.
 const KEY_BYTES: Threshold = Threshold::new(1 << 20, 500);
+/// More shards than this share what so many may return.
+const KEY_SHARDS: usize = 4;
 
 pub type Queries = BTreeMap<GroupId, ShardQuery>;
 
@@ -86,11 +88,13 @@ impl HistoryTask {
         matches!(self.round, Round::Seek(..) | Round::Scan(..) | Round::Gather(_))
     }
 
-    /// Takes the reports of all the shards that were asked.
+    /// Takes the reports of all the shards that were `asked`. A reply may take `room` bytes.
     pub fn advance(
         &mut self,
+        asked: &Queries,
         responses: impl Iterator<Item = ControlResponse>,
         cluster: ClusterId,
+        room: usize,
         clock: &mut Clock,
     ) -> Next {
         let report = |response| match response {
@@ -102,6 +106,9 @@ impl HistoryTask {
             },
         };
         let reports: Vec<_> = responses.map(report).collect();
+        if let Some(again) = self.ask_for_old_values(asked, &reports, room) {
+            return Next::Ask(again);
+        }
         let status = reports.iter().map(|it| it.status).reduce(combine).unwrap_or_default();
         // The ID of the next round then raises every shard's clock to the highest.
         clock.observe(status.clock);
@@ -148,6 +155,43 @@ impl HistoryTask {
                 self.gather(gather, cluster)
             }
         }
+    }
+
+    /// Repeats a round in which shards left out old values, if there is room for all of those.
+    /// Otherwise a transaction goes without them, since no consumer could get past it.
+    fn ask_for_old_values(
+        &self,
+        asked: &Queries,
+        reports: &[ShardReport],
+        room: usize,
+    ) -> Option<Queries> {
+        let is_abridged = |it: &ShardReport| matches!(it.result, QueryResult::Abridged { .. });
+        let (held, room) = match &self.round {
+            _ if !reports.iter().any(is_abridged) => return None,
+            // The page is halved instead.
+            Round::Gather(gather) if gather.cursors.len() > 1 => (&gather.parts[..], room / 8),
+            Round::Gather(gather) => (&gather.parts[..], room),
+            _ => (&[][..], room),
+        };
+        let (mut again, mut needed) =
+            (asked.clone(), held.iter().map(Transaction::text_bytes).sum::<usize>());
+        for (query, report) in again.values_mut().zip(reports) {
+            needed += match (&report.result, query) {
+                (
+                    QueryResult::Abridged { max_bytes: whole, text_bytes, .. },
+                    ShardQuery::Scan { max_bytes, .. },
+                ) => {
+                    *max_bytes = *whole;
+                    *text_bytes as usize
+                }
+                (QueryResult::Records { records, .. }, _) => {
+                    records.iter().map(|it| it.part.text_bytes()).sum()
+                }
+                _ => 0,
+            };
+        }
+        coverage::reached("history: a shard leaves out old values");
+        (needed <= room).then_some(again)
     }
 
     fn ask_all(&mut self, round: Round, query: ShardQuery) -> Queries {
@@ -248,7 +292,8 @@ fn feed_page(
 
 fn records_of(result: QueryResult) -> (Vec<ChangeRecord>, Position) {
     match result {
-        QueryResult::Records { records, through } => (records, through),
+        QueryResult::Records { records, through }
+        | QueryResult::Abridged { records, through, .. } => (records, through),
         _ => Default::default(),
     }
 }
@@ -281,10 +326,12 @@ impl Gather {
         for (&(shard, position), _) in self.sources.iter().filter(|(_, was_asked)| !**was_asked) {
             wanted.entry(shard).or_default().push(position);
         }
+        let share = (KEY_BYTES.get() * KEY_SHARDS / wanted.len().max(KEY_SHARDS))
+            .max(LEAST_SHARD_BYTES.get());
         let scan = |positions: Vec<Position>| ShardQuery::Scan {
             after: positions[0].previous(),
             selection: Selection::Only(positions),
-            max_bytes: KEY_BYTES.get() as u32,
+            max_bytes: share as u32,
         };
         wanted.into_iter().map(|(shard, positions)| (shard, scan(positions))).collect()
     }
@@ -297,7 +344,11 @@ impl Gather {
     ) {
         let (mut peers, mut is_cut_short) = (BTreeSet::new(), false);
         for (shard, result) in self.queries().into_keys().zip(results) {
-            let (records, through) = records_of(result);
+            // A transaction loses its old values only if they do not fit on a page of its own.
+            let (records, through) = match result {
+                QueryResult::Abridged { .. } if self.cursors.len() > 1 => Default::default(),
+                result => records_of(result),
+            };
             let own = self.sources.iter_mut().filter(|((source, _), _)| *source == shard);
             for ((_, position), was_asked) in own.filter(|(_, was_asked)| !**was_asked) {
                 *was_asked = *position <= through;

@@ -156,4 +156,16 @@ pub enum QueryResult {
     Key(Vec<(KeyCursor, Vec<Slot>)>),
     /// The same, from a walk that took too long to find them all. It goes on from this cursor.
     KeyCutShort(Vec<(KeyCursor, Vec<Slot>)>, KeyCursor),
+    /// As `Records`, but they were far over `max_bytes`, so their old values are left out. A
+    /// coordinator that has room for them asks again. A backup never gets this.
+    Abridged {
+        /// See [`QueryResult::Records`].
+        records: Vec<ChangeRecord>,
+        /// See [`QueryResult::Records`].
+        through: Position,
+        /// The `max_bytes` with which they would be whole.
+        max_bytes: u32,
+        /// Their [length as text](Transaction::text_bytes) then.
+        text_bytes: u64,
+    },
 }

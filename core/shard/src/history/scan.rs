@@ -3,7 +3,7 @@
 use tallyport_model::{
     Blob, Threshold,
     codec::{self, Malformed},
-    history::{Partition, Position, QueryResult, Selection, TimeBucket},
+    history::{ChangeRecord, Partition, Position, QueryResult, Selection, TimeBucket},
     rows::Range,
 };
 
@@ -15,6 +15,8 @@ const DENSE_ROWS: Threshold = Threshold::new(64, 3);
 const SPARSE_ROWS: Threshold = Threshold::new(8, 2);
 /// A scan of the feed ends after so many loads, so that its answer is never late.
 const MAX_LOADS: Threshold = Threshold::new(64, 2);
+/// Records up to this size are never abridged, since that costs their reader another round.
+const SMALL_BYTES: Threshold = Threshold::new(32 << 10, 200);
 
 pub struct Scan {
     after: Position,
@@ -68,8 +70,20 @@ impl Scan {
 
     pub fn finish(self) -> Result<QueryResult, Malformed> {
         let within = self.found.iter().filter(|(position, _)| *position <= self.through);
-        let records = within.map(|(_, record)| codec::decode(record)).collect::<Result<_, _>>()?;
-        Ok(QueryResult::Records { records, through: self.through })
+        let bytes: usize = within.clone().map(|(_, record)| record.len()).sum();
+        let mut records: Vec<ChangeRecord> =
+            within.map(|(_, record)| codec::decode(record)).collect::<Result<_, _>>()?;
+        let through = self.through;
+        // Old values are not bounded by the size of a request, and every shard may have megabytes.
+        let is_for_backup = matches!(self.selection, Selection::Through(..));
+        if bytes > self.max_bytes.max(SMALL_BYTES.get()) && !is_for_backup {
+            let text_bytes = records.iter().map(|it| it.part.text_bytes() as u64).sum();
+            if records.iter_mut().fold(false, |any, it| it.part.omit_old_values() | any) {
+                let max_bytes = bytes.try_into().unwrap_or(u32::MAX);
+                return Ok(QueryResult::Abridged { records, through, max_bytes, text_bytes });
+            }
+        }
+        Ok(QueryResult::Records { records, through })
     }
 
     /// Drops the last transactions if the records are too large. An answer goes over its budget only

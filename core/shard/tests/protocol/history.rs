@@ -459,3 +459,35 @@ fn writes_that_change_nothing_do_not_make_a_page_of_a_keys_history_slow() {
         end_history(harness);
     }
 }
+
+#[test]
+fn a_transaction_is_given_without_its_old_values_only_if_no_reply_could_hold_them() {
+    for (room, kept) in [(8 << 20, 6), (4 << 20, 0)] {
+        let mut harness = Harness::tuned(|tuning| tuning.coordinator.max_reply_bytes = room);
+        let keys = ["a1", "b1", "c1", "d1", "e1", "f1"];
+        for key in keys {
+            assert_eq!(harness.run(&format!("SET {key} {}", "v".repeat(900_000))), "ok");
+        }
+        ask(&mut harness, HistoryRequest::Configure(3600));
+        assert_eq!(harness.run(&keys.map(|key| format!("DEL {key}")).join(", ")), "ok");
+        let mut start = Start::Oldest;
+        let in_feed = loop {
+            let request = HistoryRequest::Changes(start, Partition::WHOLE);
+            let HistoryAnswer::Changes(page) = ask(&mut harness, request) else {
+                panic!("no page")
+            };
+            start = Start::After(page.next);
+            if let Some(transaction) = page.transactions.into_iter().next() {
+                break transaction;
+            }
+        };
+        let HistoryAnswer::Key(of_key, ..) = ask(&mut harness, key_request("a1")) else {
+            panic!("no page")
+        };
+        assert!(in_feed.text_bytes() <= room && of_key[0].text_bytes() <= room);
+        assert_eq!((in_feed.keys.len(), of_key[0].keys.len()), (6, 6));
+        assert_eq!(in_feed.text_bytes() / 1_200_000, kept);
+        assert!(of_key[0].text_bytes() / 1_200_000 >= kept);
+        end_history(harness);
+    }
+}

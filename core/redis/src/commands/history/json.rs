@@ -11,6 +11,8 @@ use tallyport_model::{
 
 /// A value of this size is written in base64 if it has many control characters.
 const LONG_BYTES: usize = 1024;
+/// In a longer line, so is any value that escaping would make longer than base64 does.
+const LONG_LINE_BYTES: usize = 2 << 20;
 /// JavaScript and jq round a number that is larger, so such an amount is written as a string.
 const MAX_EXACT: u128 = 1 << 53;
 
@@ -27,7 +29,8 @@ pub fn line(
     if !transaction.is_visible() || keys.is_empty() && !transaction.keys.is_empty() {
         return None;
     }
-    let mut json = Json(Vec::with_capacity(512));
+    let expected = transaction.text_bytes();
+    let mut json = Json(Vec::with_capacity(expected + 512), expected > LONG_LINE_BYTES);
     json.raw(r#"{"id":"#).text(id);
     json.raw(r#","time":""#).raw(&time(transaction.time));
     json.raw(r#"","cursor":""#).raw(&Cursor::new(cluster, transaction.position).to_text());
@@ -57,7 +60,17 @@ fn is_text(bytes: &[u8]) -> bool {
     str::from_utf8(bytes).is_ok() && (bytes.len() < LONG_BYTES || escaped() <= bytes.len() / 8)
 }
 
-struct Json(Vec<u8>);
+fn is_shorter_in_base64(bytes: &[u8]) -> bool {
+    let added = |&byte: &u8| match byte {
+        b'\n' | b'"' | b'\\' => 1,
+        ..b' ' => 5,
+        _ => 0,
+    };
+    bytes.iter().map(added).sum::<usize>() > bytes.len() / 3 + 16
+}
+
+/// The text so far, and whether it is a long line.
+struct Json(Vec<u8>, bool);
 
 impl Json {
     fn change(&mut self, key: &[u8], Change { target, edit }: &Change) {
@@ -95,7 +108,7 @@ impl Json {
     /// A string if the bytes are text, and otherwise `{"base64":"..."}`.
     fn text(&mut self, bytes: Option<&[u8]>) -> &mut Json {
         let Some(mut rest) = bytes else { return self.raw("null") };
-        if !is_text(rest) {
+        if !is_text(rest) || self.1 && is_shorter_in_base64(rest) {
             return self.raw(r#"{"base64":""#).raw(&BASE64_STANDARD.encode(rest)).raw(r#""}"#);
         }
         self.raw("\"");
@@ -123,5 +136,27 @@ impl Json {
     fn raw(&mut self, text: &str) -> &mut Json {
         self.0.extend_from_slice(text.as_bytes());
         self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyport_model::{Blob, history::KeyChanges};
+
+    use super::*;
+
+    #[test]
+    fn a_long_line_is_about_as_long_as_expected_whatever_its_values_hold() {
+        let deletion = |number: i64| {
+            let edit =
+                Edit::Replace { before: OldValue::Value(Blob::new(&[0; 1000])), after: None };
+            let changes = vec![Change { target: Target::Key, edit }];
+            KeyChanges { key: number.into(), changes, expiry: None, previous: 0 }
+        };
+        let keys = (0..3000).map(deletion).collect();
+        let transaction =
+            Transaction { position: Default::default(), time: 0, receipt: None, keys };
+        let line = line(&transaction, ClusterId(1), |_| true).unwrap();
+        assert!(line.len() <= transaction.text_bytes(), "it has {} bytes", line.len());
     }
 }
