@@ -6,7 +6,7 @@ A reply's `head` is now the newest commit and not the fastest clock, so `next` e
 
 **The cause.** `head` was the highest of the shards' clocks, and `next` at most the lowest. Clocks run on between the shards' answers.
 
-**The fix.** A shard with no open intent reports its highest commit. `head` is the highest of these, or `next` if that is later.
+**The fix.** Each shard reports its highest commit, and an anchor has noted a commit before it is acknowledged. `head` is the highest of these, or `next` if that is later.
 
 **The test.** `a_consumer_that_has_caught_up_is_at_the_head_of_the_same_reply`.
 

@@ -372,11 +372,13 @@ impl ToShard {
             | ToShard::CancelWait { attempt } => attempt.start_ts,
             ToShard::CheckStatus(lookup) => lookup.attempt.start_ts.max(lookup.at),
             ToShard::Read { request_id, at, .. } => request_id.issued_at.max(*at),
-            ToShard::FinalizeOutcome { request_id, .. } => request_id.issued_at,
+            ToShard::FinalizeOutcome { request_id, .. }
+            | ToShard::KeyScan { request_id, .. }
+            | ToShard::LeaderAckRequest { request_id } => request_id.issued_at,
             ToShard::Control { request_id, control } => {
                 request_id.issued_at.max(control.raises_clock_to())
             }
-            _ => Timestamp(0),
+            ToShard::LeaderPing => Timestamp(0),
         }
     }
 }

@@ -233,11 +233,7 @@ impl Leader {
     }
 
     fn report_history(&mut self, caller: Caller, result: QueryResult, clock: &Clock) {
-        // An open intent may belong to a transaction that has committed.
-        let head = match self.intents.is_empty() {
-            true => self.txn_records.marks().highest_commit,
-            false => clock.reading(),
-        };
+        let head = self.txn_records.marks().highest_commit;
         let report = Box::new(ShardReport { status: self.history.status(clock), result, head });
         self.reply_once_confirmed(caller, ControlResponse::History(report), clock);
     }
