@@ -351,6 +351,7 @@ impl Cluster {
 
     fn submit(&mut self, index: usize, worker: usize, call: usize, request: Request) -> usize {
         say!(self, "m{index} call {call} {request:?} for {:?}", self.history.calls[call].exchanges);
+        self.history.calls[call].machine = Some(index);
         let turn = self.soon();
         let process = self.machines[index].process.as_mut().expect("clients call running nodes");
         process.calls.insert(call, self.now.max(process.paused_until));

@@ -31,6 +31,8 @@ pub struct Call {
     /// It must come after all that was answered before this, on any keys. That is when it was sent,
     /// unless some clock had then yet to reach what another showed at one of those answers.
     pub follows: Time,
+    /// The machine that coordinates it, if a client sent it.
+    pub machine: Option<usize>,
     pub heard: Option<(Time, Answer)>,
     /// If no client sent it, but a shard deleted a key: the latest that any wall clock had shown.
     pub expiry: Option<UnixMillis>,
@@ -230,6 +232,7 @@ impl History {
             request,
             sent,
             follows,
+            machine: None,
             heard,
             expiry,
             exchanges,

@@ -165,7 +165,8 @@ impl Run {
     }
 
     /// A coordinator that has given any answer but `Unknown` knows how its attempts have ended. It is
-    /// still running, so they may block no key of a shard that has a majority.
+    /// still running, so they may block no key of a shard that has a majority. A client may have sent
+    /// the transaction again, and then the same must be true of each copy's coordinator.
     fn check_keys_of(
         &mut self,
         transactions: Vec<(usize, Vec<Blob>)>,
@@ -174,7 +175,16 @@ impl Run {
     ) -> Verdict {
         let shards = self.cluster.setup.shards;
         for (call, keys) in transactions {
-            if self.await_answer(call)?.is_some_and(|answer| answer != Answer::Unknown) {
+            self.await_answer(call)?;
+            let calls = &self.cluster.history.calls;
+            let mut copies = calls[call..].iter().filter(|other| {
+                let is_write = matches!(other.request, Request::Write { .. });
+                is_write && other.steps().first().is_some_and(|step| step.key == keys[0])
+            });
+            if copies.all(|copy| {
+                copy.machine.is_some_and(|machine| machines.contains(&machine))
+                    && copy.answer().is_some_and(|answer| *answer != Answer::Unknown)
+            }) {
                 keys.into_iter()
                     .filter(|key| serving.contains(&Slot::of(key).shard(shards)))
                     .try_for_each(|key| self.check_served(key, machines))?;
