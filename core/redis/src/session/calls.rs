@@ -249,6 +249,7 @@ fn changes_state(call: &Call) -> bool {
                 | Request::Control { .. }
                 | Request::ForCluster(..)
         ),
-        _ => matches!(call, Call::EditUsers(_) | Call::Admin { .. }),
+        Call::Admin { verb, .. } => !matches!(&verb[..], "status" | "overview"),
+        _ => matches!(call, Call::EditUsers(_)),
     }
 }
