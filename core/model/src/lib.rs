@@ -31,6 +31,7 @@ pub use simulation::{consistency, coverage, cpu_cost, threshold::Threshold};
 pub use txn::{key_scan, request, step};
 pub use types::{
     blob::{Blob, integer},
+    hashing::{ProcessSeed, seed_hash_tables},
     ids::{ClusterId, GroupId, NodeId, ReplicaId},
     overload::{OverloadDetector, TOLERABLE_WAIT},
     pressure::Pressure,
@@ -39,7 +40,8 @@ pub use types::{
     wall_time,
 };
 
-/// A map whose order depends only on what was put in it, so that a seed replays exactly.
-pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+/// A map whose order depends only on what was put in it and on the [`ProcessSeed`], so that a
+/// simulation replays exactly.
+pub type HashMap<K, V> = std::collections::HashMap<K, V, ProcessSeed>;
 /// See [`HashMap`].
-pub type HashSet<K> = std::collections::HashSet<K, foldhash::fast::FixedState>;
+pub type HashSet<K> = std::collections::HashSet<K, ProcessSeed>;

@@ -1,6 +1,7 @@
 //! The basic values: byte strings, IDs, slots, clocks, and the measures of overload.
 
 pub mod blob;
+pub mod hashing;
 pub mod ids;
 pub mod overload;
 pub mod pressure;

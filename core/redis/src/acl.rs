@@ -137,6 +137,15 @@ impl Access {
         self.login.as_ref().is_some_and(|login| login.may(Right::Read, key).is_ok())
     }
 
+    /// Refuses a command that names a key on which the user has no right at all, before any work is
+    /// done for it. What passes must still be [permitted](Access::permit) step by step.
+    pub fn screen<'a>(&self, mut keys: impl Iterator<Item = &'a [u8]>) -> Result {
+        let Some(login) = self.login.as_ref().filter(|_| !self.unchecked) else { return Ok(()) };
+        let reaches = |key| login.patterns.iter().flatten().any(|pattern| pattern.matches(key));
+        let forbidden = keys.find(|key| !reaches(key));
+        forbidden.map_or(Ok(()), |key| Err(login.lacks(&format!("access the {} key", quote(key)))))
+    }
+
     #[inline]
     pub fn permit(&self, call: &Call) -> Result {
         if self.unchecked { Ok(()) } else { self.examine(call) }

@@ -255,7 +255,8 @@ impl ReplyFormat {
                      8 MiB for any other, and for a read 32 MiB from each shard and a sixteenth \
                      of --memory in all; or in one shard the request changes over 32 MiB, needs \
                      over a quarter of --memory, has over 125,000 steps, draws over \
-                     100,000 fields or searches over a million; or a write names over 65,536 keys"
+                     100,000 fields or searches over a million; or a write names over 65,536 keys; \
+                     or over 1,024 fields or 4 MiB share the cursor of a scan"
                 )
                 .into()
             }

@@ -267,3 +267,11 @@ fn a_block_that_is_malformed_or_forbidden_in_part_leaves_its_id_unused() {
         assert!(replies.contains("-EXECABORT"), "{commands}: {replies}");
     }
 }
+
+#[test]
+fn a_command_that_reads_first_is_refused_before_its_steps_are_worked_out() {
+    let mut harness = Harness::with("~mine +@read +@write");
+    harness.session.receive(b"SUNIONSTORE mine mine theirs\r\n", NOW);
+    assert!(harness.session.poll(NOW).is_none(), "it went on to ask for the time");
+    assert!(harness.session.output().starts_with(b"-NOPERM"));
+}

@@ -18,7 +18,11 @@ mod shards;
 mod status;
 mod trust_disk;
 
-use std::{io::Write, process::ExitCode};
+use std::{
+    hash::{BuildHasher, RandomState},
+    io::Write,
+    process::ExitCode,
+};
 
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser, error::ErrorKind};
@@ -62,6 +66,8 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    // The standard library keys its hashers from the operating system's entropy.
+    tallyport_model::seed_hash_tables([0, 1].map(|word| RandomState::new().hash_one(word)));
     let program = settings::with_file(settings::with_environment(Command::command()));
     let parse = |program: clap::Command| Command::from_arg_matches(&program.try_get_matches()?);
     let result = match program.map(parse) {

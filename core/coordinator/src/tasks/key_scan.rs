@@ -81,7 +81,7 @@ impl KeyScanTask {
             let shards = context.routes.shards();
             self.found.next = key_scan.next.or_else(|| from.next_shard(shards));
             *count = count.saturating_sub(key_scan.names.len() as u32);
-            if let Some(next) = self.found.next.filter(|_| *count > 0) {
+            if let Some(next) = self.found.next.filter(|next| *count > 0 && next != from) {
                 (*from, self.request_id) = (next, None);
                 self.awaited.push((next.shard(shards), None));
             }

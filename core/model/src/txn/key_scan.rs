@@ -56,7 +56,8 @@ pub struct KeyScan {
     pub names: Vec<Blob>,
     /// For a count, how many keys exist besides those named.
     pub others: u64,
-    /// Where to go on, unless this was the end.
+    /// Where to go on, unless this was the end. If it is where the scan began, too many keys share
+    /// that cursor for them to be named.
     pub next: Option<Cursor>,
 }
 

@@ -84,6 +84,10 @@ pub fn slice(kind: Kind, arguments: Arguments, plan: &mut Plan) -> Result<ReplyF
 /// The keys that may exist from `from` on, after the steps so far, and where to go on.
 fn candidates(from: Cursor, count: u32, plan: &mut Plan) -> Result<(Vec<Blob>, Option<Cursor>)> {
     let mut key_scan = plan.key_scan(Scope::Names { from, count })?;
+    if key_scan.next == Some(from) {
+        let next = from.0 + 1;
+        return Err(format!("ERR too many keys share this cursor: skip them from {next}").into());
+    }
     let range = from..key_scan.next.unwrap_or(Cursor(Cursor::LIMIT));
     let is_within = |key: &Blob| range.contains(&Cursor::of(Slot::of(key), key));
     key_scan.names.extend(plan.written_keys().into_iter().filter(is_within));

@@ -134,7 +134,10 @@ fn run(client: &mut Client, command: &Command, words: Arguments) -> Result {
         (
             Err(Error::Deferred),
             Run::Read(compile) | Run::Write(compile) | Run::Constant(compile),
-        ) => client.start_read_modify_write(Block::of_one(compile, arguments)),
+        ) => {
+            client.access.screen(command.keys.among(arguments))?;
+            client.start_read_modify_write(Block::of_one(compile, arguments))
+        }
         (result, _) => result,
     }
 }

@@ -22,6 +22,10 @@ use crate::{
 pub const MAX_SLICE_BYTES: usize = 1 << 20;
 /// As in Redis, a scan returns a small hash or set at once, whatever its `COUNT`.
 const WHOLE_SLICE_FIELDS: usize = 512;
+/// Fields that share a place come in one slice. Chance puts two or three there, but names can be
+/// made to collide, so a place that holds more than either of these is refused.
+const MAX_PLACE_FIELDS: usize = 1024;
+const MAX_PLACE_BYTES: usize = 4 * MAX_SLICE_BYTES;
 
 type Result<T = Output> = std::result::Result<T, Reason>;
 
@@ -74,13 +78,13 @@ impl Overlay {
             }
             ReadOp::Slice { kind, from, count } => {
                 self.expect(kind)?;
-                let end = self.slice_end(key, from, count);
+                let end = self.slice_end(key, from, count)?;
                 let entries = self.entries_from(key, from.into());
                 Output::Fields(fields::pack(entries.take_while(|(place, ..)| *place < end)))
             }
             ReadOp::SliceEnd { kind, from, count } => {
                 self.expect(kind)?;
-                Output::Integer((self.slice_end(key, from, count) % FieldKey::END) as i64)
+                Output::Integer((self.slice_end(key, from, count)? % FieldKey::END) as i64)
             }
         })
     }
@@ -190,7 +194,7 @@ impl Overlay {
 
     /// The place before which a slice ends. Fields that share a place come together, and a slice
     /// may end early where the fields in memory do.
-    fn slice_end(&self, key: &Key, from: u32, count: u32) -> u64 {
+    fn slice_end(&self, key: &Key, from: u32, count: u32) -> Result<u64> {
         let from = u64::from(from);
         let known = if self.deletes_all_fields {
             FieldKey::END
@@ -198,7 +202,10 @@ impl Overlay {
             key.fields.known_until(from).place
         };
         let wanted = slice_length(count, self.value.fields() as u64);
-        end_of_slice(self.entries_from(key, from), wanted).map_or(known, |end| end.min(known))
+        match end_of_slice(self.entries_from(key, from), wanted) {
+            Some(crowded) if crowded == from => Err(Reason::TooLarge),
+            end => Ok(end.map_or(known, |end| end.min(known))),
+        }
     }
 
     fn has_member(&self, key: &Key, member: &Blob) -> Result<bool> {
@@ -266,13 +273,20 @@ pub fn slice_length(count: u32, size: u64) -> usize {
 }
 
 /// The place of the first of these fields that a slice of `wanted` leaves out, if it leaves any.
+/// It always leaves out a place that is too crowded, even the one at which it starts.
 pub fn end_of_slice<'a>(entries: impl Iterator<Item = Entry<'a>>, wanted: usize) -> Option<u64> {
-    let (mut bytes, mut last) = (0, None);
+    let (mut bytes, mut last, mut before_place) = (0, None, (0, 0));
     for (taken, (place, name, value)) in entries.enumerate() {
-        if (taken >= wanted || bytes >= MAX_SLICE_BYTES) && last != Some(place) {
-            return Some(place);
+        if last != Some(place) {
+            if taken >= wanted || bytes >= MAX_SLICE_BYTES {
+                return Some(place);
+            }
+            before_place = (taken, bytes);
         }
         (bytes, last) = (bytes + name.len() + value.len(), Some(place));
+        if taken - before_place.0 >= MAX_PLACE_FIELDS || bytes - before_place.1 > MAX_PLACE_BYTES {
+            return Some(place);
+        }
     }
     None
 }

@@ -29,6 +29,10 @@ use crate::{
 const MAX_SCANS: usize = 256;
 /// A scan that asks for more keys than this gets this many.
 const MAX_NAMES: Threshold = Threshold::new(2048, 5);
+/// Keys that share a cursor come together. Names can be made to collide, so a scan gives up on a
+/// cursor whose keys take more than this, counting each as so much longer than its name.
+const MAX_CURSOR_BYTES: usize = 8 << 20;
+const NAME_OVERHEAD: usize = 64;
 
 /// The scans that are waiting for the engine.
 #[derive(Default)]
@@ -41,6 +45,8 @@ struct Scan {
     pin: Option<Pin>,
     start: Cursor,
     count: usize,
+    /// How many more rows each load asks for, among keys that share a cursor.
+    extra_rows: usize,
     found: Vec<(Cursor, Blob)>,
 }
 
@@ -133,6 +139,15 @@ impl Scans {
             next = Some(row_keys::parse_head(&last.name)?.0);
             if next == Some(scan.start) {
                 coverage::reached("a scan's keys all share a cursor");
+                let shared = scan.found.iter().filter(|(cursor, _)| *cursor == scan.start);
+                let bytes: usize = shared.map(|(_, name)| name.len() + NAME_OVERHEAD).sum();
+                if bytes > MAX_CURSOR_BYTES {
+                    let key_scan = KeyScan { next, ..KeyScan::default() };
+                    outbox.send_confirmed(BatchId::NONE, reply(scan.caller, key_scan));
+                    return Ok(());
+                }
+                // Each load is as long as all before it, so that there are few of them.
+                scan.extra_rows = scan.found.len().min(MAX_NAMES.get());
                 let view = scan.pin.and_then(|pin| pins.frozen(pin)).map(|frozen| frozen.view);
                 // A scan whose pin has gone is dropped, and its coordinator asks again.
                 if view.is_some() || scan.pin.is_none() {
@@ -173,12 +188,13 @@ impl Scan {
         count: u32,
         found: Vec<(Cursor, Blob)>,
     ) -> Scan {
-        Scan { caller, pin, start, count: (count as usize).clamp(1, MAX_NAMES.get()), found }
+        let count = (count as usize).clamp(1, MAX_NAMES.get());
+        Scan { caller, pin, start, count, extra_rows: 0, found }
     }
 
     /// One more than is wanted, to learn where to go on.
     fn limit(&self) -> usize {
-        self.count + 1
+        self.count + self.extra_rows + 1
     }
 
     fn finish(mut self, whole_below: Option<Cursor>) -> KeyScan {

@@ -1,9 +1,10 @@
 //! Which keys exist: expiry, counting and listing, while the engine is slow or behind.
 
 use tallyport_model::{
-    Blob,
+    Blob, Slot,
     key_scan::{Cursor, KeyScan, Scope},
     request::{Answer, Request},
+    step::{Op, Step},
 };
 
 use crate::{
@@ -74,4 +75,30 @@ fn a_scan_finds_keys_that_the_engine_lacks_and_keys_whose_commit_is_unresolved()
     let KeyScan { names, others, .. } = key_scan(&mut harness, Scope::Count);
     assert_eq!((names, others), (vec![key("d5")], 7));
     harness.allow(Resolve);
+}
+
+#[test]
+fn a_scan_gives_up_on_keys_that_were_made_to_share_a_cursor() {
+    // The start of xxh3's own secret cancels it, so that the next eight bytes count for nothing.
+    let tag = key("d").escape_ascii().to_string();
+    let name = |number: u32| {
+        let rest = format!("{number:08}{tag:.<112}");
+        Blob::new(&[b"\xb8\xfe\x6c\x39\x23\xa4\x4b\xbe", rest.as_bytes()].concat())
+    };
+    let from = Cursor::of(Slot::of(&key("d")), &name(0));
+    let mut harness = Harness::new();
+    for batch in 0..5 {
+        let set = |number| {
+            assert_eq!(Cursor::of(Slot::of(&name(number)), &name(number)), from);
+            let op = Op::Set { field: None, value: "1".into() };
+            Step { key: name(number), op, position: 1, answered: false }
+        };
+        let steps = (batch * 10_000..(batch + 1) * 10_000).map(set).collect();
+        let ticket = harness.submit(Request::Write { steps, idempotency_key: None });
+        assert!(matches!(harness.wait_for_answer(ticket), Answer::Final(_)));
+    }
+    harness.pass(50);
+    harness.fail_over('d');
+    let page = key_scan(&mut harness, Scope::Names { from, count: 10 });
+    assert_eq!((page.names.len(), page.next), (0, Some(from)));
 }

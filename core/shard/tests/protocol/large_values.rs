@@ -377,3 +377,29 @@ fn huge_reads_that_wait_for_each_other_leave_pauses_between_them() {
     assert_eq!(harness.answer(second), harness::WAITING);
     assert_eq!(outputs_of(harness.wait_for_answer(second)).len(), 50);
 }
+
+#[test]
+fn a_slice_stops_short_of_fields_that_were_made_to_share_a_place() {
+    // The start of xxh3's own secret cancels it, so that the next eight bytes count for nothing.
+    let name = |number: usize| {
+        let number = format!("{number:08}................");
+        Blob::new(&[b"\xb8\xfe\x6c\x39\x23\xa4\x4b\xbe", number.as_bytes()].concat())
+    };
+    let place = tallyport_model::step::place(&name(0));
+    for (fields, length) in [(60, LONG), (MEMBERS as usize, 100)] {
+        let mut harness = Harness::new();
+        let set = |number| {
+            assert_eq!(tallyport_model::step::place(&name(number)), place);
+            ("d", Op::Set { field: Some(name(number)), value: Blob::new(&vec![7; length]) })
+        };
+        for quarter in 0..4 {
+            run(&mut harness, (quarter * fields / 4..(quarter + 1) * fields / 4).map(set));
+        }
+        start_cold(&mut harness);
+        let before = run(&mut harness, slice(Kind::Hash, 0, 10));
+        assert!(before[0] == Output::Integer(place.into()) && names(&before[1]).is_empty());
+        assert_eq!(run(&mut harness, slice(Kind::Hash, place, 10)), [TOO_LARGE; 2]);
+        assert!(harness.shard('d').loaded_bytes < fields * length / 2);
+        assert_eq!(run(&mut harness, slice(Kind::Hash, place + 1, 10))[0], Output::Integer(0));
+    }
+}

@@ -83,3 +83,20 @@ fn clients_that_stall_or_vanish_hold_nobody_up() {
     bystander.expect("TXN second IF a EQ kept SET c 4", "[committed []]");
     cluster.await_calm();
 }
+
+#[test]
+fn names_that_collide_under_a_known_seed_end_no_node() {
+    // Twice the first of foldhash's fixed seeds cancels it, so that all these names have one hash.
+    // In tables with that seed they take minutes, and the watchdog ends the node.
+    let ending = 0xC0AC_29B7_C97C_50DD_u64.to_le_bytes().repeat(2);
+    let name = |number| [format!("{{a}}{number:06}").as_bytes(), &ending].concat();
+    let names: Vec<_> = (0..200_000).map(name).collect();
+    let cluster = Cluster::start(1);
+    let mut session = Session::open(cluster.host(0));
+    for command in ["SUNIONSTORE", "MGET"] {
+        let request = redis::cmd(command).arg(&names).get_packed_command();
+        session.0.send_packed_command(&request).unwrap();
+        session.0.recv_response().expect("any reply will do");
+    }
+    session.expect("GET a", "nil");
+}

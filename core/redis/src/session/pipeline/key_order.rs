@@ -3,9 +3,10 @@
 //! Commands with IDs that only add to a key commute, so they follow the last command that did
 //! anything else with it, and not each other. Any other command follows them all.
 
+use std::hash::BuildHasher;
+
 use smallvec::SmallVec;
-use tallyport_model::HashMap;
-use xxhash_rust::xxh3::xxh3_64;
+use tallyport_model::{HashMap, ProcessSeed};
 
 use crate::api::Sequence;
 
@@ -38,7 +39,7 @@ impl KeyOrder {
         sequence: Sequence,
         only_adds: bool,
     ) -> SmallVec<[Sequence; 2]> {
-        let uses = self.uses.entry(xxh3_64(name)).or_default();
+        let uses = self.uses.entry(ProcessSeed.hash_one(name)).or_default();
         self.recorded += 1;
         if only_adds {
             uses.adders.push(sequence);
