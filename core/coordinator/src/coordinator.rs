@@ -75,6 +75,8 @@ struct Call {
     copies: Vec<(Ticket, Instant)>,
     /// Whether it serves only the copies of a request that has been answered, and so counted.
     is_reread: bool,
+    /// See [`Coordinator::revoke`].
+    is_revoked: bool,
     id: Option<(Blob, u64)>,
     submitted: Instant,
     task: Task,
@@ -190,6 +192,7 @@ impl Coordinator {
             ticket,
             copies: Vec::new(),
             is_reread: false,
+            is_revoked: false,
             id: None,
             submitted,
             task,
@@ -208,6 +211,14 @@ impl Coordinator {
         let tuning = &self.context.tuning;
         let too_large = bulk > 0 && self.bulk > 0 && self.bulk + bulk > tuning.max_request_bytes;
         !too_large && self.calls.len() - self.admission.queued() < tuning.max_requests
+    }
+
+    /// The requests with these tickets were let in under rights that may be gone. They ask no shard
+    /// for anything more, and end as they would at their deadline. What they have sent may finish.
+    pub fn revoke(&mut self, is_revoked: impl Fn(Ticket) -> bool) {
+        for (_, call) in &mut self.calls {
+            call.is_revoked |= is_revoked(call.ticket);
+        }
     }
 
     /// The process on `node` seems to have ended, so its shards' next leaders are sought at once.
@@ -489,7 +500,14 @@ impl Coordinator {
         let _activity = call.task.enter();
         let deadline = Deadline::after(call.submitted, &context.tuning);
         let has_permit = call.admission.has_large_permit();
+        let deadline = if call.is_revoked { deadline.cut_short(clock.now()) } else { deadline };
+        let earlier_effects = context.effects.len();
         let progress = call.task.poll(deadline, has_permit, context, clock);
+        if call.is_revoked {
+            // A task repeats a message for as long as it awaits the reply. Any message may be lost.
+            let asks = |effect: &mut Effect| matches!(effect, Effect::Send { message, .. } if message.needs_rights());
+            context.effects.extract_if(earlier_effects.., asks).for_each(drop);
+        }
         // It would be granted the permit and polled again, without end.
         let asks_again = has_permit && matches!(progress, Progress::NeedsPermit(..));
         assert!(!asks_again, "a task asks for the permit that it has");

@@ -21,6 +21,11 @@ impl Deadline {
         Deadline { waits_end, replies_due: waits_end + tuning.reply_timeout }
     }
 
+    /// Ends every wait by `now`. A reply is still awaited for as long as before.
+    pub fn cut_short(self, now: Instant) -> Deadline {
+        Deadline { waits_end: self.waits_end.min(now), ..self }
+    }
+
     /// Whether it is too late to start anything, or to go on waiting for a turn.
     pub fn has_passed(self, now: Instant) -> bool {
         now >= self.waits_end

@@ -1,6 +1,6 @@
 //! Who may log in, and what each may do. The table travels whole, inside the shard map.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -8,6 +8,10 @@ use crate::Blob;
 
 /// Whom a connection is before it says otherwise, if that user needs no password.
 pub const DEFAULT_USER: &str = "default";
+
+/// How long after a node begins to enforce an edition of the users it still serves nodes that go by
+/// an older one. By then every node that is in touch has heard, so a change delays none of them.
+pub const EDITION_GRACE: Duration = Duration::from_millis(300);
 
 /// The table of users.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -109,6 +109,13 @@ pub enum Input {
     /// For worker 0 only: transfer every leadership, and then emit [`Stop::Drained`]. Requests
     /// are served throughout, so that no client is refused on a connection that is still open.
     Drain,
+    /// For every worker, after an [`Effect::Users`]: its clients are now held to those users.
+    UsersEnforced {
+        /// The edition of the users.
+        edition: u64,
+        /// The requests in flight whose users have kept every right. The others are revoked.
+        allowed: tallyport_model::HashSet<Ticket>,
+    },
 }
 
 /// Answers a query if that takes no I/O. With `None` the query goes to the disk instead.
@@ -136,6 +143,8 @@ pub enum Effect {
     WorkerMessage(u16, WorkerMessage),
     /// From worker 0, before any message that needs it: the cluster's ID and its members' addresses.
     Map(Arc<ShardMap>),
+    /// From worker 0, whenever they change: the users to which every client must be held.
+    Users(Arc<tallyport_model::users::Users>),
     /// For the log and the console. Each worker limits the rate of its events.
     Event(Event),
     /// From worker 0: this cluster no longer needs the files that are in quarantine.

@@ -40,6 +40,7 @@ mod replica_set;
 mod router;
 mod status_reporter;
 mod supervisor;
+mod users_fence;
 mod wall_clocks;
 mod worker;
 mod worker_message;

@@ -24,6 +24,8 @@ pub(crate) struct Router {
     pub relay_table: RelayTable,
     /// This worker's pressure in this turn, which is reported to coordinators.
     pub pressure: Pressure,
+    /// The edition of the users to which this worker's clients are held.
+    pub users_edition: u64,
     index: u16,
     workers: u16,
     echo_local: bool,
@@ -43,6 +45,7 @@ impl Router {
             counters: Counters::default(),
             relay_table: RelayTable::new(config.tuning.links.silence_timeout),
             pressure: Pressure(0),
+            users_edition: 0,
             index: config.index,
             workers: config.workers,
             echo_local: config.echo_local,
@@ -63,7 +66,8 @@ impl Router {
 
     pub fn envelope(&self, from: Endpoint, to: Address, message: Message) -> Envelope {
         let from = Address { node: self.node, endpoint: from };
-        Envelope::new(from, to, self.clock.reading(), message)
+        let envelope = Envelope::new(from, to, self.clock.reading(), message);
+        Envelope { users_edition: self.users_edition, ..envelope }
     }
 
     pub fn send(&mut self, from: Endpoint, to: Address, message: Message) {

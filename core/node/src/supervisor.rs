@@ -95,6 +95,7 @@ impl Supervisor {
     pub fn receive_report(&mut self, worker: u16, report: WorkerReport, router: &mut Router) {
         match report {
             WorkerReport::Silent(peer) => self.links.note_silence(peer, router.now()),
+            WorkerReport::OldUsers(peer) => self.agent().update_users_of(peer, router.now()),
             WorkerReport::Lost(group, replica) => self.agent().lose(group, replica),
             WorkerReport::NodeMetrics(samples) => {
                 self.samples.update(worker, samples, router.now())
@@ -228,6 +229,7 @@ impl Supervisor {
                     router.emit(Effect::Map(view.map.clone()));
                     router.tell_workers(SupervisorCommand::Adopt(Arc::new(view)));
                 }
+                placement::Effect::Enforce(users) => router.emit(Effect::Users(users)),
                 placement::Effect::Event(event) => router.record(event),
                 placement::Effect::Answer { ticket, answer } => {
                     router.emit(Effect::Admin(ticket, answer));

@@ -29,6 +29,7 @@ use crate::{
     router::Router,
     status_reporter::StatusReporter,
     supervisor::Supervisor,
+    users_fence::UsersFence,
     worker_message::{SupervisorCommand, WorkerMessageKind, WorkerReport},
 };
 
@@ -55,6 +56,7 @@ pub struct Worker {
     ctx: WorkerContext,
     status_reporter: StatusReporter,
     fence: Fence,
+    users_fence: UsersFence,
     client_routes: ClientRoutes,
     pressure_meter: PressureMeter,
     /// See [`Config::memory`].
@@ -89,6 +91,7 @@ impl Worker {
             replica_set: ReplicaSet::new(recovered, &router),
             status_reporter: StatusReporter::new(&tuning, recovered.sync_seq, now),
             fence: Fence::default(),
+            users_fence: UsersFence::default(),
             client_routes,
             pressure_meter: PressureMeter::new(tuning.delay_target),
             ctx: WorkerContext {
@@ -390,6 +393,12 @@ impl Worker {
             Input::ConsoleMetrics(console_metrics) => {
                 ctx.agent().set_console_metrics(console_metrics)
             }
+            Input::UsersEnforced { edition, allowed } => {
+                ctx.coordinator_host.coordinator.revoke(|ticket| !allowed.contains(&ticket));
+                // What the coordinator has already sent was let in under the earlier edition.
+                ctx.coordinator_host.route_effects(&mut ctx.router);
+                self.users_fence.enforce(edition, &mut ctx.router);
+            }
             Input::Drain => {
                 let limit = ctx.tuning.drain_timeout;
                 let (supervisor, router) = ctx.supervisor();
@@ -415,7 +424,11 @@ impl Worker {
         } else if envelope.to.node != ctx.router.node {
             return ctx.router.forward(envelope);
         }
-        let Envelope { from, to, clock, pressure, message, relay } = envelope;
+        if self.users_fence.rejects(&envelope, &mut ctx.router) {
+            ctx.router.counters.dropped += 1;
+            return;
+        }
+        let Envelope { from, to, clock, pressure, message, relay, .. } = envelope;
         ctx.router.clock.observe(clock);
         self.client_routes.heard_from(from.node, ctx.router.now());
         // A node that wants to join contacts the agent without knowing whose it is.

@@ -51,6 +51,8 @@ pub(crate) enum WorkerReport {
     Silent(NodeId),
     /// What the worker has measured of itself, for the slow-node detector.
     NodeMetrics(NodeMetrics),
+    /// This peer goes by an older edition of the users.
+    OldUsers(NodeId),
 }
 
 /// All that the supervisor needs to know of one worker.

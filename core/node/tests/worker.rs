@@ -5,9 +5,11 @@ use std::time::Duration;
 use tallyport_model::{
     Address, Endpoint, Envelope, GroupId, Instant, Message, NodeId, Timestamp,
     disk::Recovered,
+    key_scan::Scope,
     placement,
     protocol::{Attempt, ToCoordinator, ToShard},
     request::{Answer, Request, Ticket},
+    users::EDITION_GRACE,
 };
 use tallyport_node::{Config, Effect, Input, Stop, Tuning, Worker};
 use tallyport_placement::Identity;
@@ -142,4 +144,28 @@ fn draining_ends_at_its_limit_whatever_is_left() {
     turn(&mut first, START, [Input::Drain]);
     assert!(!has_drained(&turn(&mut first, START + (limit - Duration::from_millis(1)), [])));
     assert!(has_drained(&turn(&mut first, START + limit, [])));
+}
+
+#[test]
+fn a_node_that_goes_by_older_users_is_refused_and_reported_once_the_grace_has_ended() {
+    let read_under = |users_edition| {
+        let message = ToShard::KeyScan { request_id: Default::default(), scope: Scope::Count };
+        let (from, to) = (Endpoint::Coordinator(0), Endpoint::Group(GroupId(1)));
+        let Input::Envelope(envelope) = from_peer(from, to, Timestamp(0), Message::Shard(message))
+        else {
+            unreachable!()
+        };
+        [Input::Envelope(Envelope { users_edition, ..envelope })]
+    };
+    let is_answered = |effects: &[Effect]| {
+        effects.iter().any(|it| matches!(it, Effect::Send(reply) if reply.users_edition == 5))
+    };
+    let mut worker = worker(1);
+    let enforced = |edition| Input::UsersEnforced { edition, allowed: Default::default() };
+    turn(&mut worker, START, [4, 5].map(enforced));
+    assert!(is_answered(&turn(&mut worker, START, read_under(4))));
+
+    let effects = turn(&mut worker, START + EDITION_GRACE, read_under(4));
+    assert!(!is_answered(&effects) && format!("{effects:?}").contains("OldUsers"));
+    assert!(is_answered(&turn(&mut worker, START + EDITION_GRACE, read_under(5))));
 }

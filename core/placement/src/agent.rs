@@ -38,6 +38,7 @@ use crate::{
         relocation::{self, Relocation},
     },
     status::{self, requests::StatusRequests},
+    user_confirmations::UserConfirmations,
 };
 
 /// How long a decommissioned node stays, so that an operator who is asking it hears the end.
@@ -65,6 +66,7 @@ pub struct Agent {
     relocation: Option<Relocation>,
     recoveries: Recoveries,
     decommissions: Decommissions,
+    user_confirmations: UserConfirmations,
     console_metrics: Bytes,
     /// The `init` that this node is running.
     bootstrap: Option<Bootstrap>,
@@ -109,6 +111,7 @@ impl Agent {
             status_requests: StatusRequests::new(tuning.status_timeout, rng.u64(..), now),
             recoveries: Recoveries::default(),
             decommissions: Decommissions::new(tuning.report_interval * 2),
+            user_confirmations: UserConfirmations::default(),
             console_metrics: Bytes::new(),
             bootstrap: None,
             init_ticket: None,
@@ -218,6 +221,12 @@ impl Agent {
                 self.out.effects.push(Effect::TrustDisk);
                 self.out.answer(ticket, AdminAnswer::DiskTrusted { replicas });
             }
+            AdminRequest::ConfirmUsers(limit) => match &self.local_map_store.record().map {
+                Some(map) => {
+                    self.user_confirmations.request(ticket, map.users.edition, now + limit, now)
+                }
+                None => self.out.answer(ticket, AdminAnswer::Waiting(AWAITING_PLANNER.into())),
+            },
             AdminRequest::ProposeUsers(users) => {
                 if let Some(map) = self.local_map_store.published() {
                     let proposal = Message::ProposeUsers { cluster: map.cluster, users };
@@ -227,6 +236,14 @@ impl Agent {
             }
         }
         self.tick(now);
+    }
+
+    /// This node has been heard to go by older users, so it is sent the map if it is a member.
+    pub fn update_users_of(&mut self, node: NodeId, now: Instant) {
+        let map = self.local_map_store.published();
+        if let Some(map) = map.filter(|map| map.members.contains_key(&node)) {
+            self.out.offer_map(node, map, now);
+        }
     }
 
     /// An [`Effect::Save`] is durable.
@@ -344,6 +361,7 @@ impl Agent {
             self.needs_greeting().then(|| self.discovery.deadline()),
             reports.then(|| self.heartbeater.deadline()),
             self.status_requests.deadline(),
+            self.user_confirmations.deadline(),
             self.redundancy.deadline(self.local_map_store.published().map(Arc::as_ref)),
             self.bootstrap.as_ref().map(Bootstrap::deadline),
             self.planner.as_ref().map(Planner::deadline),
@@ -389,6 +407,9 @@ impl Agent {
         }
         if let Some(planner) = &mut self.planner {
             planner.tick(now, &mut self.out);
+        }
+        if let Some(map) = &self.local_map_store.record().map {
+            self.user_confirmations.tick(map, now, &mut self.out);
         }
         if let Some(map) = self.local_map_store.published() {
             self.status_requests.tick(map, now, &mut self.out);
@@ -496,6 +517,26 @@ impl Agent {
                 self.stop(Stop::OldDisk(None));
             }
             Message::OldDisk { .. } => {}
+
+            // Whether a change to the users has reached every node.
+            Message::UsersQuery => {
+                let store = &self.local_map_store;
+                if let Some((newest, saved)) = store.record().map.as_ref().zip(store.published()) {
+                    let response = Message::UsersResponse {
+                        cluster: newest.cluster,
+                        enforced: newest.users.edition,
+                        saved: saved.users.edition,
+                        leads: self.heartbeater.led_groups(),
+                    };
+                    self.out.send(from, response);
+                }
+            }
+            Message::UsersResponse { cluster, enforced, saved, leads } => {
+                if self.local_map_store.published().is_some_and(|map| map.cluster == cluster) {
+                    self.user_confirmations.note_saved(from, saved, now);
+                    self.user_confirmations.note_enforced(enforced, &leads);
+                }
+            }
 
             // Status, and loss-of-quorum recovery.
             Message::StatusRequest { call } => {

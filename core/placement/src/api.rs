@@ -88,6 +88,8 @@ pub enum Effect {
     TrustDisk,
     /// Stops the node, for this reason.
     Stop(Stop),
+    /// Enforce these users from now on. This comes before they are saved, since a disk may stall.
+    Enforce(Arc<tallyport_model::users::Users>),
 }
 
 /// The map, and this node's part in it.

@@ -111,6 +111,11 @@ impl Heartbeater {
         }
     }
 
+    pub fn led_groups(&self) -> Vec<GroupId> {
+        let led = self.replicas.iter().flatten().filter(|replica| replica.leading.is_some());
+        led.map(|replica| replica.group).collect()
+    }
+
     pub fn waiting_replicas(&self) -> usize {
         let replicas = self.replicas.iter().flatten();
         replicas.filter(|replica| replica.participation == Participation::Waiting).count()

@@ -35,6 +35,7 @@ mod quorum_recovery;
 pub mod slow_nodes;
 mod startup;
 mod status;
+mod user_confirmations;
 mod worker_loads;
 
 pub use agent::Agent;

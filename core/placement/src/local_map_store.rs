@@ -4,7 +4,7 @@
 //!
 //! - This node's replica assignments. After a crash the record must never ask for a replica that
 //!   was dropped, which would vote with no memory, nor omit one that has run.
-//! - The users, so that no restart brings back one who was revoked.
+//! - The users, so that no restart brings back one who was revoked. They are enforced at once.
 //! - The loss or departure of a node, so that no restart trusts it or waits for it again.
 //!
 //! Other changes are published at once, and saved within `save_delay`. They are saved at once if
@@ -89,6 +89,7 @@ impl LocalMapStore {
         let node = out.me.id;
         record.owner = Some((node, out.me.peer.clone()));
         let published = record.view(node);
+        out.effects.extend(published.as_ref().map(|view| Effect::Enforce(view.map.users.clone())));
         out.effects.extend(published.clone().map(Effect::Publish));
         let durable_claim = record.claimed_by();
         LocalMapStore {
@@ -123,6 +124,9 @@ impl LocalMapStore {
     }
 
     pub fn adopt(&mut self, map: Arc<ShardMap>, now: Instant, out: &mut Outbox) {
+        if self.record.map.as_ref().is_none_or(|old| old.users != map.users) {
+            out.effects.push(Effect::Enforce(map.users.clone()));
+        }
         self.record.map = Some(map);
         self.changed(now, out);
     }

@@ -34,7 +34,8 @@ const NO_ID: &str = "ERR this server refuses writes that have no ID; use TXN, or
 pub struct Policy {
     /// The cluster's users, with their passwords and rights.
     pub users: Users,
-    /// The node has yet to learn the cluster's users. Those above may only administer it.
+    /// The node has yet to learn the cluster's users. Those above may only ask for `status` and
+    /// `init`.
     pub provisional: bool,
     /// Whether to refuse writes that a resend would repeat.
     pub require_ids: bool,
@@ -59,6 +60,21 @@ impl Policy {
     pub fn admit(&self, name: &str, proven: Option<&str>) -> Option<&Arc<User>> {
         let knows = |user: &User| user.passwords.iter().any(|hash| Some(&**hash) == proven);
         self.enabled(name).filter(|user| user.needs_no_password || knows(user))
+    }
+}
+
+/// Whom a connection logged in as, and with which password.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Sender {
+    name: String,
+    proven: Option<String>,
+}
+
+impl Sender {
+    /// Whether the same login would make an admin under this policy. An edit may be applied to a
+    /// later table than the one that let it through, so it must ask each time.
+    pub fn may_edit(&self, policy: &Policy) -> bool {
+        policy.admit(&self.name, self.proven.as_deref()).is_some_and(|user| user.is_admin)
     }
 }
 
@@ -122,10 +138,24 @@ impl Access {
         Ok(())
     }
 
-    /// Logs in again under a new policy, and fails if that is no longer possible.
-    pub fn renew(&mut self, policy: Arc<Policy>) -> Result {
+    /// Logs in again under a new policy, and fails if that is no longer possible. Otherwise it says
+    /// whether the user has kept every right.
+    pub fn renew(&mut self, policy: Arc<Policy>) -> Result<bool> {
         (self.policy, self.unchecked) = (policy, false);
-        self.login.take().map_or(Ok(()), |login| self.log_in(login.name, login.proven))
+        let Some(Login { name, proven, user: old, .. }) = self.login.take() else {
+            return Ok(false);
+        };
+        self.log_in(name, proven)?;
+        let new = &self.login.as_ref().expect("it has just logged in").user;
+        let keeps = |right| {
+            patterns(&old, right).all(|was| patterns(new, right).any(|it| it.glob == was.glob))
+        };
+        Ok(keeps(Right::Read) && keeps(Right::Write) && (new.is_admin || !old.is_admin))
+    }
+
+    pub fn sender(&self) -> Result<Sender> {
+        let login = self.login.as_ref().ok_or(NOT_LOGGED_IN)?;
+        Ok(Sender { name: login.name.clone(), proven: login.proven.clone() })
     }
 
     pub fn require_admin(&self) -> Result {
@@ -158,7 +188,15 @@ impl Access {
             Call::InfoFields | Call::Moment | Call::Locate(_) => Ok(login().map(drop)?),
             Call::Topology | Call::Redirect(_) => Ok(login().map(drop)?),
             Call::SlowLog(SlowLogCall::Settings) => Ok(login().map(drop)?),
-            Call::Admin { .. } | Call::EditUsers(_) | Call::SlowLog(_) => self.require_admin(),
+            // The node may have joined by the time that the call is served, and the first password
+            // may mean nothing in its cluster.
+            Call::Admin { verb, .. } if matches!(&**verb, "status" | "init") => {
+                self.require_admin()
+            }
+            Call::Admin { .. } | Call::EditUsers(..) if self.policy.provisional => {
+                self.require_admin().and(Err(NOT_JOINED.into()))
+            }
+            Call::Admin { .. } | Call::EditUsers(..) | Call::SlowLog(_) => self.require_admin(),
             Call::Request(_) if self.policy.provisional => Err(NOT_JOINED.into()),
             Call::Request(request) => self.examine_request(login()?, request),
         }

@@ -65,7 +65,7 @@ pub enum Call {
         hashes: Vec<String>,
     },
     /// `ACL SETUSER` or `DELUSER`. Wants [`Response::UsersEdited`].
-    EditUsers(UserEdit),
+    EditUsers(UserEdit, crate::Sender),
     /// Wants [`Response::Moment`]. Only the commands that need the time ask for it.
     Moment,
 }

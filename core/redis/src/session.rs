@@ -122,8 +122,11 @@ impl Session {
     }
 
     /// Applies from the next call. The session ends if its user could no longer log in as it did.
-    pub fn change_policy(&mut self, policy: Arc<Policy>) {
-        self.client.closing |= self.client.access.renew(policy).is_err();
+    /// Returns whether the user has kept every right, so that its calls in flight may go on.
+    pub fn change_policy(&mut self, policy: Arc<Policy>) -> bool {
+        let has_kept_rights = self.client.access.renew(policy);
+        self.client.closing |= has_kept_rights.is_err();
+        has_kept_rights.unwrap_or(false)
     }
 
     /// Takes the bytes that were read from the client just now. Nothing runs until [`Session::poll`].

@@ -61,7 +61,7 @@ impl Harness {
             Call::Verify { password, hashes } => {
                 Response::Verified(hashes.into_iter().find(|it| Transparent.verify(&password, it)))
             }
-            Call::EditUsers(edit) => match edit.apply(&self.policy.users, &Transparent) {
+            Call::EditUsers(edit, _) => match edit.apply(&self.policy.users, &Transparent) {
                 Ok(users) => {
                     self.policy.users = users;
                     self.session.change_policy(Arc::new(self.policy.clone()));
@@ -274,4 +274,32 @@ fn a_command_that_reads_first_is_refused_before_its_steps_are_worked_out() {
     harness.session.receive(b"SUNIONSTORE mine mine theirs\r\n", NOW);
     assert!(harness.session.poll(NOW).is_none(), "it went on to ask for the time");
     assert!(harness.session.output().starts_with(b"-NOPERM"));
+}
+
+#[test]
+fn a_node_that_has_not_joined_lets_out_no_change_to_a_cluster() {
+    let mut harness = Harness::with("+@all");
+    harness.policy.provisional = true;
+    harness.session.change_policy(Arc::new(harness.policy.clone()));
+    for command in ["ACL SETUSER intruder on", "ACL DELUSER default", "TALLYPORT DECOMMISSION a:1"]
+    {
+        assert!(harness.say(command).starts_with("-UNAVAILABLE"), "{command}");
+    }
+}
+
+#[test]
+fn calls_in_flight_go_on_only_if_their_user_has_lost_no_right() {
+    for (rules, goes_on) in [
+        ("~b >other", true),
+        ("resetkeys ~b ~a", true),
+        ("resetkeys %R~a", false),
+        ("-@write", false),
+        ("-@admin", false),
+        ("<pw >other", false),
+        ("off", false),
+    ] {
+        let (mut running, mut editing) = (Harness::with("~a +@all"), Harness::with("~a +@all"));
+        editing.say(&format!("ACL SETUSER ann {rules}"));
+        assert_eq!(running.session.change_policy(Arc::new(editing.policy)), goes_on, "{rules}");
+    }
 }

@@ -59,7 +59,7 @@ impl Harness {
                 Call::Redirect(_) => Response::Redirect(None),
                 Call::Admin { verb, .. } => Response::Admin(Err(verb)),
                 Call::Verify { .. } => Response::Verified(None),
-                Call::EditUsers(_) => Response::UsersEdited { removed: 0 },
+                Call::EditUsers(..) => Response::UsersEdited { removed: 0 },
                 Call::Moment => Response::Moment(Moment {
                     now: Instant(0),
                     wall: Timestamp(0),

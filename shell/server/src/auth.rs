@@ -11,7 +11,7 @@ mod policy;
 use std::{
     io,
     sync::{
-        Arc,
+        Arc, Mutex,
         mpsc::{self, SyncSender, TrySendError},
     },
     time::{Duration, Instant},
@@ -22,8 +22,13 @@ use edit::OVERLOADED;
 use passwords::PasswordCache;
 pub use passwords::{Argon, new_password};
 use policy::PolicyStore;
-use tallyport_model::users::{DEFAULT_USER, Users};
-use tallyport_redis::{Password, Policy, Response, UserEdit, limits::MAX_CREDENTIAL_BYTES};
+use tallyport_model::{
+    HashMap,
+    placement::{AdminAnswer, AdminRequest},
+    request::Ticket,
+    users::{DEFAULT_USER, Users},
+};
+use tallyport_redis::{Password, Policy, Response, Sender, UserEdit, limits::MAX_CREDENTIAL_BYTES};
 
 use crate::{config::Config, mail::Mail, mailbox::Mailbox, net::http::Reply, system};
 
@@ -32,6 +37,10 @@ const MAX_LOGINS_WAITING: usize = 4096;
 const MAX_EDITS_WAITING: usize = 64;
 /// A job that has waited this long is refused too, which leaves time to answer within 3 seconds.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long after an edit arrives the other nodes may take to confirm it.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(2700);
+const UNCONFIRMED: &str = "UNKNOWN the change is committed, but it may not yet hold on every \
+    shard; send the same change again";
 /// On a core that a worker wants too, checking passwords gets about a tenth. Edits do not give way:
 /// only an admin can ask for one, and it may be a revocation.
 const LOGIN_NICENESS: i32 = 10;
@@ -51,13 +60,17 @@ pub struct Authenticator {
     store: Arc<PolicyStore>,
     cache: Arc<PasswordCache>,
     logins: JobQueue<(Password, Vec<String>)>,
-    edits: JobQueue<UserEdit>,
+    edits: JobQueue<(UserEdit, Sender)>,
+    /// The committed edits whose answers wait for the other nodes, at most one for each connection.
+    unconfirmed: Arc<Mutex<HashMap<Ticket, (Response, OnResponse)>>>,
 }
 
 impl Authenticator {
     /// Starts both threads. They end when the authenticator is dropped.
     pub fn start(config: &Config, workers: Vec<Arc<Mailbox<Mail>>>) -> io::Result<Authenticator> {
-        let store = Arc::new(PolicyStore::new(config, workers));
+        let admin_hash = config.security.as_ref().map(|security| security.admin_hash.clone());
+        let store = Arc::new(PolicyStore::new(admin_hash, config.require_ids, workers));
+
         let cache = Arc::<PasswordCache>::default();
         let (for_logins, for_edits) = (cache.clone(), store.clone());
         let check = move |(password, hashes): (Password, Vec<String>), since: Instant| {
@@ -68,14 +81,16 @@ impl Authenticator {
                 known => Response::Verified(known),
             }
         };
-        let change = move |edit, since: Instant| {
-            edit::commit(&edit, &for_edits, since + QUEUE_TIMEOUT).unwrap_or_else(Response::Refused)
+        let change = move |(edit, sender): (UserEdit, Sender), since: Instant| {
+            let committed = edit::commit(&edit, &sender, &for_edits, since + QUEUE_TIMEOUT);
+            committed.unwrap_or_else(Response::Refused)
         };
         Ok(Authenticator {
             logins: JobQueue::start("passwords", LOGIN_NICENESS, MAX_LOGINS_WAITING, check)?,
             edits: JobQueue::start("users", 0, MAX_EDITS_WAITING, change)?,
             store,
             cache,
+            unconfirmed: Arc::default(),
         })
     }
 
@@ -83,7 +98,7 @@ impl Authenticator {
         self.store.policy()
     }
 
-    /// Takes the cluster's users from a shard map. If they have changed, every worker is told.
+    /// Takes the cluster's users, which have changed, and tells every worker.
     pub fn update(&self, users: &Users) {
         self.store.update(users);
     }
@@ -96,9 +111,31 @@ impl Authenticator {
         }
     }
 
-    /// Answers once the cluster has committed the edit, and this node enforces it.
-    pub fn edit(&self, edit: UserEdit, answer: OnResponse) {
-        self.edits.push(edit, answer);
+    /// Answers once the cluster has committed the edit, and it has been [confirmed](Self::confirm).
+    pub fn edit(&self, ticket: Ticket, edit: UserEdit, sender: Sender, answer: OnResponse) {
+        let (store, unconfirmed) = (self.store.clone(), self.unconfirmed.clone());
+        let deadline = Instant::now() + CONFIRMATION_TIMEOUT;
+        let on_commit = move |response| match response {
+            Response::UsersEdited { .. } => {
+                let mut unconfirmed = unconfirmed.lock().expect("a panic stops the node");
+                unconfirmed.insert(ticket, (response, answer));
+                store.ask_agent(ticket, AdminRequest::ConfirmUsers(deadline - Instant::now()));
+            }
+            refusal => answer(refusal),
+        };
+        self.edits.push((edit, sender), Box::new(on_commit));
+    }
+
+    /// Takes the agent's word on whether the edit with this ticket holds throughout the cluster.
+    /// Returns `false` if the ticket is not an edit's.
+    pub fn confirm(&self, ticket: Ticket, outcome: &AdminAnswer) -> bool {
+        let waiting = self.unconfirmed.lock().expect("a panic stops the node").remove(&ticket);
+        let Some((response, answer)) = waiting else { return false };
+        answer(match outcome {
+            AdminAnswer::UsersConfirmed => response,
+            _ => Response::Refused(UNCONFIRMED.into()),
+        });
+        true
     }
 
     /// Admits a web request by its `Authorization` header. It may block for a few seconds.

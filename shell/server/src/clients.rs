@@ -30,7 +30,7 @@ use std::{
 use mio::{Registry, Token, event::Event};
 use slab::Slab;
 use tallyport_model::{
-    HashMap, Instant, Slot,
+    HashMap, HashSet, Instant, Slot,
     request::{Answer, Request, Ticket},
 };
 use tallyport_redis::{Call, CallId, LoadShedder, Policy, Response, Session, limits::BUFFER_BYTES};
@@ -255,16 +255,21 @@ impl Clients {
     }
 
     /// Applies a policy to every connection, and closes those whose users have been revoked.
-    pub fn enforce(&mut self, policy: Arc<Policy>) {
+    /// Returns the calls in flight that may go on, unless the policy is not new.
+    pub fn enforce(&mut self, policy: Arc<Policy>) -> Option<HashSet<Ticket>> {
         if Arc::ptr_eq(&self.policy, &policy) {
-            return;
+            return None;
         }
+        let mut allowed = HashSet::default();
         for key in 0..self.connections.capacity() {
             let Some(connection) = self.connections.get_mut(key) else { continue };
-            connection.session.change_policy(policy.clone());
+            if connection.session.change_policy(policy.clone()) {
+                allowed.extend(connection.calls.keys());
+            }
             self.schedule_flush(key);
         }
         self.policy = policy;
+        Some(allowed)
     }
 
     pub fn handle_event(&mut self, event: &Event) {

@@ -609,7 +609,7 @@ impl Cluster {
                 ensure!(!has_diverged, Durable, "m{index}: {event:?}");
                 self.events.push((self.now, index, event));
             }
-            Effect::Dispose(_) | Effect::Slow(..) => {}
+            Effect::Dispose(_) | Effect::Slow(..) | Effect::Users(_) => {}
             Effect::DeleteQuarantined(cluster) => {
                 machine.disk.contents.quarantined.retain(|&other| other != cluster);
             }

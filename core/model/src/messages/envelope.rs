@@ -55,12 +55,14 @@ pub struct Envelope {
     pub message: Message,
     /// The path to take, which is set only while the direct link between the two nodes is broken.
     pub relay: Option<Box<RelayPath>>,
+    /// The edition of the users that the sending worker enforces.
+    pub users_edition: u64,
 }
 
 impl Envelope {
     /// An envelope that takes the direct link.
     pub fn new(from: Address, to: Address, clock: Timestamp, message: Message) -> Envelope {
-        Envelope { from, to, clock, pressure: Pressure(0), message, relay: None }
+        Envelope { from, to, clock, pressure: Pressure(0), message, relay: None, users_edition: 0 }
     }
 
     /// The node that the envelope must be carried to next: a relay, or its receiver.

@@ -212,6 +212,19 @@ pub enum Message {
     /// From the planner: a group is short of a replica, no node has room for it, and this node would
     /// be given it if it had.
     RoomNeeded,
+    /// Asks which edition of the users a node goes by.
+    UsersQuery,
+    /// The answer to a `UsersQuery`.
+    UsersResponse {
+        /// The sender's cluster.
+        cluster: ClusterId,
+        /// The edition that it enforces.
+        enforced: u64,
+        /// The edition that is on its disk.
+        saved: u64,
+        /// The groups that it leads.
+        leads: Vec<GroupId>,
+    },
 }
 
 /// How well the worst-off group is held by running nodes whose disks are sound.

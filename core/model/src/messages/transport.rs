@@ -160,6 +160,21 @@ impl Message {
     }
 }
 
+impl ToShard {
+    /// Whether it asks for work on a client's behalf, as opposed to finishing or undoing some.
+    pub fn needs_rights(&self) -> bool {
+        matches!(
+            self,
+            ToShard::Prepare { .. }
+                | ToShard::Decide(_)
+                | ToShard::FinalizeOutcome { .. }
+                | ToShard::Read { .. }
+                | ToShard::KeyScan { .. }
+                | ToShard::Control { .. }
+        )
+    }
+}
+
 impl Envelope {
     /// The group whose log this envelope appends to, if any. One group's appends must not overtake
     /// each other: the follower would reject the later one, and the leader would send both again.

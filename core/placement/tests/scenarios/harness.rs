@@ -229,7 +229,7 @@ impl Harness {
         let effects: Vec<_> = self.nodes[index].agent.as_mut().unwrap().effects().collect();
         for effect in effects {
             match effect {
-                Effect::TrustDisk => {}
+                Effect::TrustDisk | Effect::Enforce(_) => {}
                 Effect::Send { to, message } => {
                     let receiver = self.by_id.get(&to).filter(|&&at| self.nodes[at].disk.id == to);
                     self.transmit(index, receiver.copied(), message);

@@ -2,7 +2,13 @@
 
 use std::sync::Arc;
 
-use tallyport_model::{GroupId, coverage, placement::AdminRequest, users::Users};
+use tallyport_model::{
+    GroupId, coverage,
+    placement::{AdminAnswer, AdminRequest, Message, ShardMap},
+    request::Ticket,
+    users::{EDITION_GRACE, Users},
+};
+use tallyport_placement::Effect;
 
 use crate::harness::{Harness, seconds};
 
@@ -50,4 +56,61 @@ fn a_node_that_has_missed_more_changes_than_are_kept_is_sent_the_whole_map() {
     harness.run(seconds(2));
     assert!(coverage::take().contains_key("placement: a node is too far behind for deltas"));
     assert_eq!(harness.nodes[absent].view.as_ref().unwrap().map.users, table(150, "ann"));
+}
+
+fn is_confirmed(harness: &mut Harness, node: usize) -> bool {
+    let ticket = harness.submit(node, AdminRequest::ConfirmUsers(seconds(1)));
+    harness.answer(ticket) == AdminAnswer::UsersConfirmed
+}
+
+#[test]
+fn a_change_is_confirmed_once_every_node_has_it_or_every_group_refuses_the_rest() {
+    let mut harness = Harness::formed(3);
+    propose(&mut harness, 0, table(1, "ann"));
+    let began = harness.now;
+    assert!(is_confirmed(&mut harness, 0) && harness.now - began < EDITION_GRACE);
+
+    harness.kill(2);
+    harness.run(seconds(5));
+    let began = harness.now;
+    assert!(is_confirmed(&mut harness, 0) && harness.now - began >= EDITION_GRACE);
+
+    harness.kill(1);
+    harness.run(seconds(1));
+    assert!(!is_confirmed(&mut harness, 0));
+}
+
+#[test]
+fn new_users_are_enforced_before_they_are_saved_and_confirmed_only_afterwards() {
+    let mut harness = Harness::formed(3);
+    let (mut map, now) = (ShardMap::clone(&harness.map()), harness.now);
+    (map.version, map.users) = (map.version + 1, table(1, "ann"));
+    let peer = harness.nodes[1].disk.id;
+    let agent = harness.nodes[0].agent.as_mut().unwrap();
+    agent.receive(peer, Message::Map(Arc::new(map)), now);
+    agent.receive(peer, Message::UsersQuery, now);
+    let effects: Vec<_> = agent.effects().collect();
+    assert!(effects.iter().any(|it| matches!(it, Effect::Enforce(users) if users.edition == 1)));
+    assert!(effects.iter().any(|it| {
+        matches!(it, Effect::Send { message: Message::UsersResponse { saved: 0, .. }, .. })
+    }));
+}
+
+#[test]
+fn a_change_is_not_confirmed_while_a_node_that_has_not_heard_may_lead() {
+    let mut harness = Harness::formed(3);
+    propose(&mut harness, 0, table(1, "ann"));
+    let nodes: Vec<_> = harness.nodes.iter().map(|node| node.disk.id).collect();
+    let (map, began) = (harness.map().clone(), harness.now);
+    let agent = harness.nodes[0].agent.as_mut().unwrap();
+    agent.admin(Ticket(1), AdminRequest::ConfirmUsers(seconds(2)), began);
+    let mut is_confirmed_with = |leads, now| {
+        let response =
+            Message::UsersResponse { cluster: map.cluster, enforced: 1, saved: 1, leads };
+        agent.receive(nodes[1], response, now);
+        agent.effects().any(|it| matches!(it, Effect::Answer { ticket: Ticket(1), .. }))
+    };
+    assert!(!is_confirmed_with(Vec::new(), began));
+    assert!(!is_confirmed_with(Vec::new(), began + seconds(1)));
+    assert!(is_confirmed_with(map.groups.keys().copied().collect(), began + seconds(1)));
 }

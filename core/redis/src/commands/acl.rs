@@ -33,11 +33,11 @@ fn acl(client: &mut Client, arguments: Arguments) -> Result {
         },
         (b"setuser", 1..) => {
             let edit = UserEdit::set(&rest[0], rest.skip(1))?;
-            client.call(Call::EditUsers(edit), Awaited::SetUser)?;
+            client.call(Call::EditUsers(edit, client.access.sender()?), Awaited::SetUser)?;
         }
         (b"deluser", 1..) => {
             let edit = UserEdit::Delete(rest.iter().map(text).collect());
-            client.call(Call::EditUsers(edit), Awaited::DeleteUsers)?;
+            client.call(Call::EditUsers(edit, client.access.sender()?), Awaited::DeleteUsers)?;
         }
         (b"whoami" | b"users" | b"list" | b"getuser" | b"setuser" | b"deluser", _) => {
             return Err(Error::arity(&format!("acl|{}", verb.escape_ascii())));

@@ -250,6 +250,6 @@ fn changes_state(call: &Call) -> bool {
                 | Request::ForCluster(..)
         ),
         Call::Admin { verb, .. } => !matches!(&verb[..], "status" | "overview"),
-        _ => matches!(call, Call::EditUsers(_)),
+        _ => matches!(call, Call::EditUsers(..)),
     }
 }

@@ -195,3 +195,18 @@ fn a_read_that_runs_out_of_time_behind_a_healthy_writer_blames_no_shard() {
     let read = harness.submit(Request::Continuation { begun, is_pipelined: false, request });
     assert_eq!([harness.wait(read), harness.decide(&transfer)], ["Overloaded", "ok"]);
 }
+
+#[test]
+fn a_revoked_transaction_repeats_no_message_that_was_refused() {
+    for refused in [Prepare, Decide] {
+        let mut harness = Harness::new();
+        let before = [harness.run("GET a"), harness.run("GET b")];
+        harness.delay(refused);
+        let transfer = harness.send(TRANSFER);
+        assert!(!harness.intercept(refused).is_empty());
+        harness.revoke_all();
+        harness.pass(3000);
+        assert!(![WAITING, "ok"].contains(&&*harness.answer(transfer)));
+        assert_eq!([harness.run("GET a"), harness.run("GET b")], before);
+    }
+}

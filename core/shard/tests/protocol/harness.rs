@@ -209,6 +209,11 @@ impl Harness {
         self.use_coordinator_ahead_by(0);
     }
 
+    /// The users have changed, and the rights of every request in flight are gone.
+    pub fn revoke_all(&mut self) {
+        self.coordinators.iter_mut().flatten().for_each(|(it, _)| it.revoke(|_| true));
+    }
+
     pub fn shard(&mut self, name: char) -> &mut Shard {
         &mut self.shards[shard_number(name)]
     }

@@ -5,6 +5,8 @@ use std::{
     thread,
 };
 
+use rustix::process::Signal;
+
 use crate::{
     harness::{Cluster, eventually, fails, succeeds},
     session::{Session, admin_password},
@@ -177,4 +179,25 @@ fn an_open_cluster_can_be_given_users_as_a_redis_can() {
     ops.expect("ACL SETUSER default off", "OK");
     anyone.expect_end();
     ops.expect("RESET; GET a", "-NOAUTH");
+}
+
+#[test]
+fn a_revocation_holds_on_a_node_that_was_paused_while_it_was_acknowledged() {
+    let cluster = Cluster::start_secure(3);
+    let mut admin = Session::admin(&cluster, 0);
+    admin.expect("ACL SETUSER leaver on >sesame ~* +@all", "OK");
+    let mut leavers = ["ACL SETUSER leaver on >sesame ~* +@all", "SET wallet 1000"]
+        .map(|command| (Session::log_in(&cluster, 2, "leaver sesame"), command));
+    cluster.signal(2, Signal::STOP);
+    assert!(admin.ask("ACL DELUSER leaver").starts_with(':'));
+    for (leaver, command) in &mut leavers {
+        leaver.0.send_packed_command(format!("{command}\r\n").as_bytes()).unwrap();
+    }
+    cluster.signal(2, Signal::CONT);
+    for (leaver, command) in &mut leavers {
+        assert_ne!(leaver.0.recv_response().ok(), Some(redis::Value::Okay), "{command}");
+    }
+    admin.expect("ACL SETUSER admin on", "OK");
+    admin.expect("ACL USERS", "[admin]");
+    admin.expect("GET wallet", "nil");
 }

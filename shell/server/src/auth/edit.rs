@@ -1,27 +1,38 @@
 //! Commits one change to the users, by compare-and-swap on the whole table.
 //!
 //! The map's group takes a table only if it is the next edition, so of two edits made at once on
-//! different nodes one is made again on top of the other, and neither is lost.
+//! different nodes one is made again on top of the other, and neither is lost. Its sender must be an
+//! admin in the very table that it replaces, so nobody can undo their own revocation.
 
 use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use tallyport_redis::{Response, UserEdit};
+use tallyport_redis::{Response, Sender, UserEdit};
 
 use super::{passwords::Argon, policy::PolicyStore};
 
 pub const OVERLOADED: &str = "OVERLOADED too many logins or changes to users are waiting";
+const REVOKED: &str = "NOPERM this login no longer has permissions to administer the cluster";
 const PROPOSE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Applies `edit` to the latest table until the cluster takes it, or until `deadline`. An error is
 /// the line to answer with.
-pub fn commit(edit: &UserEdit, store: &PolicyStore, deadline: Instant) -> Result<Response, String> {
+pub fn commit(
+    edit: &UserEdit,
+    sender: &Sender,
+    store: &PolicyStore,
+    deadline: Instant,
+) -> Result<Response, String> {
     let mut policy =
         store.cluster_policy().ok_or("UNAVAILABLE this node is not yet part of a cluster")?;
     let mut failure = OVERLOADED;
+    let mut may_have_committed = false;
     while Instant::now() < deadline {
+        if !sender.may_edit(&policy) {
+            return Err(if may_have_committed { failure } else { REVOKED }.into());
+        }
         let proposed = Arc::new(edit.apply(&policy.users, &Argon)?);
         if store.is_secure() && proposed.by_name.values().any(|user| user.needs_no_password) {
             return Err("ERR nopass is not allowed in a secure cluster".into());
@@ -40,6 +51,30 @@ pub fn commit(edit: &UserEdit, store: &PolicyStore, deadline: Instant) -> Result
             }
             return Ok(Response::UsersEdited { removed });
         }
+        may_have_committed |= policy.users.edition != proposed.edition;
     }
     Err(failure.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyport_model::users::{User, Users};
+    use tallyport_redis::{Call, Session};
+
+    use super::*;
+    use crate::mailbox::MailboxReceiver;
+
+    #[test]
+    fn an_edit_is_refused_if_its_sender_has_been_deleted_since_it_was_let_through() {
+        let (mut session, now) = (Session::new(1), tallyport_model::Instant(0));
+        session.receive(b"ACL SETUSER default on nopass +@all\r\n", now);
+        let Some((_, Call::EditUsers(edit, sender))) = session.poll(now) else { panic!() };
+
+        let worker = MailboxReceiver::new().unwrap();
+        let store = PolicyStore::new(None, false, vec![worker.mailbox()]);
+        let ops = Arc::new(User { passwords: vec!["hash".into()], ..User::superuser() });
+        store.update(&Users { edition: 2, by_name: [("ops".to_owned(), ops)].into() });
+        let deadline = Instant::now() + Duration::from_secs(20);
+        assert_eq!(commit(&edit, &sender, &store, deadline), Err(REVOKED.into()));
+    }
 }

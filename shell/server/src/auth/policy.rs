@@ -12,17 +12,13 @@ use std::{
 
 use tallyport_model::{
     placement::AdminRequest,
+    request::Ticket,
     users::{User, Users},
 };
 use tallyport_node::Input;
 use tallyport_redis::Policy;
 
-use crate::{
-    clients::NOBODY,
-    config::{Config, FIRST_ADMIN},
-    mail::Mail,
-    mailbox::Mailbox,
-};
+use crate::{clients::NOBODY, config::FIRST_ADMIN, mail::Mail, mailbox::Mailbox};
 
 /// The node's current policy, which an editing thread can wait on.
 pub struct PolicyStore {
@@ -36,13 +32,14 @@ pub struct PolicyStore {
 }
 
 impl PolicyStore {
-    pub fn new(config: &Config, workers: Vec<Arc<Mailbox<Mail>>>) -> PolicyStore {
+    pub fn new(
+        initial_admin_hash: Option<String>,
+        require_ids: bool,
+        workers: Vec<Arc<Mailbox<Mail>>>,
+    ) -> PolicyStore {
         let mut store = PolicyStore {
-            initial_admin_hash: config
-                .security
-                .as_ref()
-                .map(|security| security.admin_hash.clone()),
-            require_ids: config.require_ids,
+            initial_admin_hash,
+            require_ids,
             workers,
             current: Mutex::default(),
             changed: Condvar::new(),
@@ -67,9 +64,6 @@ impl PolicyStore {
 
     pub fn update(&self, users: &Users) {
         let mut current = self.current.lock().expect("a panic stops the node");
-        if current.1 && current.0.users.edition == users.edition {
-            return;
-        }
         *current = (self.derive(Some(users)), true);
         // Sent under the lock, so that an edit's answer cannot overtake its effect.
         self.workers.iter().for_each(|worker| worker.send(Mail::PolicyChanged));
@@ -78,12 +72,15 @@ impl PolicyStore {
 
     /// Offers the next edition, and returns the policy once it has got that far, or after `limit`.
     pub fn propose(&self, users: &Arc<Users>, limit: Duration) -> Arc<Policy> {
-        let request = AdminRequest::ProposeUsers(users.clone());
-        self.workers[0].send(Mail::Input(Input::Admin(NOBODY, request)));
+        self.ask_agent(NOBODY, AdminRequest::ProposeUsers(users.clone()));
         let current = self.current.lock().expect("a panic stops the node");
         let is_behind = |current: &mut (Arc<Policy>, bool)| current.0.users.edition < users.edition;
         let waited = self.changed.wait_timeout_while(current, limit, is_behind);
         waited.expect("a panic stops the node").0.0.clone()
+    }
+
+    pub fn ask_agent(&self, ticket: Ticket, request: AdminRequest) {
+        self.workers[0].send(Mail::Input(Input::Admin(ticket, request)));
     }
 
     fn derive(&self, stored: Option<&Users>) -> Arc<Policy> {

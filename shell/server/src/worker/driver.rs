@@ -271,7 +271,11 @@ impl Driver {
                 Mail::Response(ticket, response) => self.clients.respond(ticket, *response),
                 Mail::Client(client) => self.clients.accept(client),
                 Mail::PolicyChanged => {
-                    self.clients.enforce(self.dispatcher.node.authenticator.policy())
+                    let policy = self.dispatcher.node.authenticator.policy();
+                    let edition = policy.users.edition;
+                    if let Some(allowed) = self.clients.enforce(policy) {
+                        self.worker.handle(now, Input::UsersEnforced { edition, allowed });
+                    }
                 }
                 Mail::CacheAllowance(bytes) => self.worker.set_cache_allowance(bytes),
                 Mail::Peer(peer) => self.dispatcher.peers.accept(*peer, now),
@@ -342,11 +346,9 @@ impl Driver {
                     );
                     continue;
                 }
-                Call::EditUsers(edit) => {
-                    self.dispatcher
-                        .node
-                        .authenticator
-                        .edit(edit, self.dispatcher.answer_later(ticket));
+                Call::EditUsers(edit, sender) => {
+                    let answer = self.dispatcher.answer_later(ticket);
+                    self.dispatcher.node.authenticator.edit(ticket, edit, sender, answer);
                     continue;
                 }
                 Call::Moment => {
@@ -387,6 +389,7 @@ impl Dispatcher {
                 });
                 clients.respond(ticket, Response::Location(location));
             }
+            Effect::Admin(ticket, answer) if self.node.authenticator.confirm(ticket, &answer) => {}
             Effect::Admin(ticket, answer) => {
                 let response = Box::new(Response::Admin(Ok(admin_commands::render(&answer))));
                 self.send_to_worker(clients::worker_of(ticket), Mail::Response(ticket, response));
@@ -406,10 +409,9 @@ impl Dispatcher {
             }
             Effect::Map(map) => {
                 self.node.events.set_map(map.clone());
-                self.node.authenticator.update(&map.users);
-                clients.enforce(self.node.authenticator.policy());
                 self.update_addresses(map);
             }
+            Effect::Users(users) => self.node.authenticator.update(&users),
             Effect::Dispose(garbage) => self.node.disposer.dispose(garbage),
             Effect::Event(event) => self.node.acceptor.send(Notice::Event(event)),
             Effect::DeleteQuarantined(id) => self.node.acceptor.send(Notice::DeleteQuarantined(id)),

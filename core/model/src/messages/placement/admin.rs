@@ -1,6 +1,6 @@
 //! What an operator may ask of any node. Every request is answered within 3 seconds.
 
-use std::{fmt, sync::Arc};
+use std::{fmt, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,8 @@ pub enum AdminRequest {
     Recover(RecoverRequest),
     /// Lets the replicas of the node that is asked take part without evidence that its disk is current.
     TrustDisk,
+    /// Waits, for so long at most, until the users that this node knows hold throughout the cluster.
+    ConfirmUsers(Duration),
 }
 
 /// The arguments of `tallyport recover`.
@@ -70,6 +72,8 @@ pub enum AdminAnswer {
         /// How many replicas were waiting.
         replicas: usize,
     },
+    /// No shard will serve a node that goes by older users.
+    UsersConfirmed,
 }
 
 /// The cluster that `init` has made.
