@@ -256,19 +256,18 @@ impl Login {
             return self.may(Right::Read, &step.key);
         }
         self.may(Right::Write, &step.key)?;
-        match &step.op {
-            Op::WriteOp { edit, .. }
-                if matches!(
-                    **edit,
-                    WriteOp::Store { .. } | WriteOp::Insert(_) | WriteOp::Remove(_)
-                ) =>
-            {
-                Ok(())
-            }
-            Op::Set { .. } | Op::Delete { .. } => Ok(()),
-            Op::Add { .. } if !step.answered => Ok(()),
-            _ => self.may(Right::Read, &step.key),
-        }
+        // An answer says whether the key, the field or the member was there, and the last two are a
+        // key's contents. An add is never blind, since whether it overflows depends on the value.
+        let is_blind = match &step.op {
+            Op::Set { field, .. } | Op::Delete { field } => field.is_none() || !step.answered,
+            Op::WriteOp { field, edit } => match **edit {
+                WriteOp::Store { .. } => field.is_none() || !step.answered,
+                WriteOp::Insert(_) | WriteOp::Remove(_) => !step.answered,
+                _ => false,
+            },
+            _ => false,
+        };
+        if is_blind { Ok(()) } else { self.may(Right::Read, &step.key) }
     }
 
     fn may_settle(&self, id: &[u8]) -> Result {
