@@ -71,6 +71,7 @@ fingerprint is no secret, so it takes both rights.
 Redis stores a bare SHA-256. Argon2id at 20 ms would make a pool of 512 connections wait 10 s, so a password that has matched once is
 remembered as a keyed digest, and only the first of a crowd is hashed. That memory lets a guesser skip the slow hash as well, which
 is why three failures close a connection. Refusing known passwords during a flood would close that gap, but hand anyone a way to stop all logins.
+So each address now has [a budget of misses](bug-cached-password-guesses.md).
 
 **A wrong guess: that hashing on another thread was enough.** With 500 connections guessing, one client's median trade went from
 0.2 ms to between 0.3 and 77 ms. The scheduler's own figures showed why: the worker was never blocked, but the log's thread spent 2.6 to 3.0 s of

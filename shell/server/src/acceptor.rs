@@ -95,9 +95,7 @@ impl Acceptor {
             client_ports,
             takes_clients: false,
             peer_port: BatchListener::new(peer_port, PEER_PORT),
-            node_handle: http
-                .map(|listener| web::serve(listener, config.tls().cloned()))
-                .transpose()?,
+            node_handle: http.map(|listener| web::serve(listener, config)).transpose()?,
             receiver,
             notices: VecDeque::new(),
             pending_peers: Slab::new(),

@@ -10,6 +10,7 @@ mod policy;
 
 use std::{
     io,
+    net::IpAddr,
     sync::{
         Arc, Mutex,
         mpsc::{self, SyncSender, TrySendError},
@@ -19,8 +20,8 @@ use std::{
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use edit::OVERLOADED;
-use passwords::PasswordCache;
 pub use passwords::{Argon, new_password};
+use passwords::{Lookup, PasswordCache};
 use policy::PolicyStore;
 use tallyport_model::{
     HashMap,
@@ -59,7 +60,8 @@ pub enum Privilege {
 pub struct Authenticator {
     store: Arc<PolicyStore>,
     cache: Arc<PasswordCache>,
-    logins: JobQueue<(Password, Vec<String>)>,
+    /// Each with whether it may use the cache.
+    logins: JobQueue<(Password, Vec<String>, bool)>,
     edits: JobQueue<(UserEdit, Sender)>,
     /// The committed edits whose answers wait for the other nodes, at most one for each connection.
     unconfirmed: Arc<Mutex<HashMap<Ticket, (Response, OnResponse)>>>,
@@ -73,9 +75,10 @@ impl Authenticator {
 
         let cache = Arc::<PasswordCache>::default();
         let (for_logins, for_edits) = (cache.clone(), store.clone());
-        let check = move |(password, hashes): (Password, Vec<String>), since: Instant| {
+        let check = move |(password, hashes, may_look): (Password, Vec<String>, bool),
+                          since: Instant| {
             // When many logins with one password are queued, only the first is hashed.
-            match for_logins.lookup(&password, &hashes) {
+            match may_look.then(|| for_logins.lookup(&password, &hashes)).flatten() {
                 None if since.elapsed() > QUEUE_TIMEOUT => Response::Refused(OVERLOADED.into()),
                 None => Response::Verified(for_logins.verify_and_cache(&password, hashes)),
                 known => Response::Verified(known),
@@ -104,10 +107,16 @@ impl Authenticator {
     }
 
     /// Answers at once if the password is known, and otherwise from another thread.
-    pub fn verify(&self, password: Password, hashes: Vec<String>, answer: OnResponse) {
-        match self.cache.lookup(&password, &hashes) {
-            None => self.logins.push((password, hashes), answer),
-            known => answer(Response::Verified(known)),
+    pub fn verify(
+        &self,
+        from: IpAddr,
+        password: Password,
+        hashes: Vec<String>,
+        answer: OnResponse,
+    ) {
+        match self.cache.lookup_for(from, &password, &hashes, Instant::now()) {
+            Lookup::Hit(hash) => answer(Response::Verified(Some(hash))),
+            other => self.logins.push((password, hashes, other == Lookup::Miss), answer),
         }
     }
 
@@ -139,13 +148,18 @@ impl Authenticator {
     }
 
     /// Admits a web request by its `Authorization` header. It may block for a few seconds.
-    pub fn authorize(&self, header: Option<&str>, required: Privilege) -> Result<(), Reply> {
+    pub fn authorize(
+        &self,
+        header: Option<&str>,
+        from: IpAddr,
+        required: Privilege,
+    ) -> Result<(), Reply> {
         let (name, verified) = match header.and_then(basic_credentials) {
             Some((name, password)) => {
                 let hashes = self.policy().enabled(&name).map(|user| user.passwords.clone());
                 let (sender, response) = mpsc::channel();
                 let answer = Box::new(move |response| _ = sender.send(response));
-                self.verify(password, hashes.unwrap_or_default(), answer);
+                self.verify(from, password, hashes.unwrap_or_default(), answer);
                 let Ok(Response::Verified(verified)) = response.recv() else {
                     return Err(Reply::text(503, "too many logins are waiting\n"));
                 };

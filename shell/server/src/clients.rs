@@ -19,7 +19,7 @@ mod timing;
 use std::{
     collections::VecDeque,
     io::ErrorKind,
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -399,6 +399,12 @@ impl Clients {
         self.to_flush = to_flush;
         self.keep_within_budget();
         self.admit_large_requests(now);
+    }
+
+    /// Where the client that has made this call is. All whose addresses are unknown count as one.
+    pub fn address_of(&self, ticket: Ticket) -> IpAddr {
+        let address = self.connections.get(key_of(ticket)).and_then(|it| it.address);
+        address.map_or(IpAddr::from([0; 4]), |address| address.ip())
     }
 
     pub fn connection_count(&self) -> usize {

@@ -14,16 +14,22 @@ mod console_metrics;
 mod node_handle;
 mod node_metrics;
 
-use std::{io, net::TcpListener, sync::Arc, time::Duration};
+use std::{
+    io,
+    net::{IpAddr, TcpListener},
+    sync::Arc,
+    time::Duration,
+};
 
 use console::OverviewCache;
 pub use console_metrics::{CONSOLE_METRICS_INTERVAL, take_console_metrics};
 pub use node_handle::NodeHandle;
 pub use node_metrics::info_fields;
-use tallyport_tls::NodeTls;
+use tallyport_tls::host_of;
 
 use crate::{
     auth::Privilege,
+    config::{Config, Security},
     net::http::{self, Reply, Request},
     shared::Shared,
 };
@@ -40,26 +46,60 @@ const HISTORY: &str = include_str!("../console/history.js");
 const DRAWING: &str = include_str!("../console/draw.js");
 
 /// Starts serving pages, about whichever node is attached to the returned handle.
-pub fn serve(listener: TcpListener, tls: Option<NodeTls>) -> io::Result<Arc<NodeHandle>> {
+pub fn serve(listener: TcpListener, config: &Config) -> io::Result<Arc<NodeHandle>> {
     let (node_handle, cache) = (Arc::<NodeHandle>::default(), OverviewCache::default());
     let node = node_handle.clone();
-    http::serve(listener, tls, move |request| {
-        let page = authorize(request, &node).and_then(|()| page(request.url, &node, &cache));
+    let (security, config) = (config.security.clone(), config.clone());
+    // The probes need no certificate, so the handshake can only ask for one.
+    let accept = |security: &Security| match security.require_client_certificates {
+        true => security.tls.accept_any_client(),
+        false => security.tls.accept_client(false),
+    };
+    let begin_tls = move || security.as_ref().map(accept).transpose();
+    http::serve(listener, begin_tls, move |request| {
+        let page =
+            authorize(request, &config, &node).and_then(|()| page(request.url, &node, &cache));
         page.unwrap_or_else(|refusal| refusal)
     })?;
     Ok(node_handle)
 }
 
 /// Checks the request's credentials. A page that is not named here is for admins.
-fn authorize(request: &Request, node_handle: &NodeHandle) -> Result<(), Reply> {
+fn authorize(request: &Request, config: &Config, node_handle: &NodeHandle) -> Result<(), Reply> {
     let required = match request.url {
         "/health" | "/ready" => return Ok(()),
         "/metrics" => Privilege::User,
         _ => Privilege::Admin,
     };
-    node_handle
-        .with_node(|node| node.authenticator.clone())?
-        .authorize(request.authorization, required)
+    match &config.security {
+        Some(security)
+            if security.require_client_certificates && !request.caller.has_certificate =>
+        {
+            return Err(Reply::text(403, "show a client certificate\n"));
+        }
+        None if required == Privilege::Admin
+            && request.host.is_some_and(|host| !is_own_host(host, config)) =>
+        {
+            return Err(Reply::text(403, "use an IP address, localhost or the node's own name\n"));
+        }
+        _ => {}
+    }
+    node_handle.with_node(|node| node.authenticator.clone())?.authorize(
+        request.authorization,
+        request.caller.address,
+        required,
+    )
+}
+
+/// Any web site can point a name of its own at this node, and then have a visitor's browser read the
+/// console. A certificate would prevent that, so a node without one answers only to names it knows.
+fn is_own_host(header: &[u8], config: &Config) -> bool {
+    let header = String::from_utf8_lossy(header);
+    let host =
+        if header.ends_with(']') { header.trim_matches(['[', ']']) } else { host_of(&header) };
+    let addresses = [&config.advertise, &config.peer_advertise].into_iter().chain(&config.http);
+    let mut names = addresses.map(|address| host_of(address)).chain(["localhost"]);
+    host.parse::<IpAddr>().is_ok() || names.any(|name| name.eq_ignore_ascii_case(host))
 }
 
 /// The pages under `/api` may take a few seconds.

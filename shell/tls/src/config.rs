@@ -19,6 +19,7 @@ use crate::{NODE_NAME, Pem, Tunnel};
 pub struct NodeTls {
     without_client_auth: Arc<ServerConfig>,
     with_client_auth: Arc<ServerConfig>,
+    with_optional_client_auth: Arc<ServerConfig>,
     to_peers: Arc<ClientConfig>,
     certificate: CertificateDer<'static>,
 }
@@ -47,6 +48,11 @@ impl NodeTls {
         to_peers.resumption = Resumption::disabled();
         Ok(NodeTls {
             without_client_auth: serve(WebPkiClientVerifier::no_client_auth())?,
+            with_optional_client_auth: serve(
+                WebPkiClientVerifier::builder_with_provider(roots.clone(), provider())
+                    .allow_unauthenticated()
+                    .build()?,
+            )?,
             with_client_auth: serve(
                 WebPkiClientVerifier::builder_with_provider(roots, provider()).build()?,
             )?,
@@ -69,6 +75,12 @@ impl NodeTls {
         let config =
             if needs_certificate { &self.with_client_auth } else { &self.without_client_auth };
         Tunnel::new(ServerConnection::new(config.clone()), None)
+    }
+
+    /// Begins the handshake with a client that is asked for a certificate, but may show none.
+    /// [`Tunnel::has_certificate`] then says whether it did.
+    pub fn accept_any_client(&self) -> io::Result<Tunnel> {
+        Tunnel::new(ServerConnection::new(self.with_optional_client_auth.clone()), None)
     }
 
     /// Begins the handshake with a node that dialled this one. It must show a node's certificate.

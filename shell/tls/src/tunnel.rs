@@ -41,6 +41,11 @@ impl Tunnel {
         self.connection.is_handshaking()
     }
 
+    /// Whether the other end has proved that it holds a certificate from a trusted authority.
+    pub fn has_certificate(&self) -> bool {
+        !self.is_handshaking() && self.connection.peer_certificates().is_some()
+    }
+
     /// Whether the socket was too full for the last write.
     pub fn is_blocked(&self) -> bool {
         self.connection.wants_write()

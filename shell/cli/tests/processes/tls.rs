@@ -164,3 +164,50 @@ fn web_pages_need_a_user_and_only_health_is_open() {
     _ = plain.read_to_end(&mut reply);
     assert!(!reply.starts_with(b"HTTP"));
 }
+
+#[test]
+fn only_the_probes_are_served_without_a_certificate_if_clients_need_one() {
+    let mut cluster = Cluster::start_secure(1);
+    make_certs(&cluster, "certs", "--client shop");
+    make_certs(&cluster, "foreign", "--client shop");
+    let address = cluster.host(0).replace("127.0.0.1", "127.0.0.3");
+    cluster.kill(&[0]);
+    cluster.add_flags(0, "--require-client-certs");
+    cluster.restart(0);
+    let login = BASE64_STANDARD.encode(format!("admin:{}", admin_password(&cluster)));
+    let get = |path: &str, stem| {
+        let request = format!("GET {path} HTTP/1.1\r\nAuthorization: Basic {login}\r\n\r\n");
+        converse(&showing(&cluster, stem), &address, &address, request.as_bytes())
+    };
+    for path in ["/", "/metrics"] {
+        eventually("a page", || get(path, Some("certs/clients/shop")).find("HTTP/1.1 200"));
+        assert!(get(path, None).starts_with("HTTP/1.1 403"), "{path}");
+        assert_eq!(get(path, Some("foreign/clients/shop")), "");
+    }
+    eventually("a probe", || get("/ready", None).find("HTTP/1.1 200"));
+}
+
+#[test]
+fn an_open_nodes_console_answers_only_to_its_own_names() {
+    let mut cluster = Cluster::start(1);
+    let address = cluster.host(0).replace("127.0.0.1", "127.0.0.3");
+    cluster.kill(&[0]);
+    cluster.restart(0);
+    let status = |path: &str, host: &str| {
+        eventually("a page", || {
+            let (mut stream, mut reply) = (TcpStream::connect(&address).ok()?, String::new());
+            stream
+                .write_all(format!("GET {path} HTTP/1.1\r\nHost: {host}\r\n\r\n").as_bytes())
+                .ok()?;
+            stream.read_to_string(&mut reply).ok()?;
+            reply.split(' ').nth(1)?.parse::<u16>().ok().filter(|&status| status != 503)
+        })
+    };
+    for host in [&address, "localhost:8379", "LOCALHOST", "[::1]:8379", "[::1]"] {
+        assert_eq!(status("/", host), 200, "{host}");
+    }
+    for host in ["rebound.example:8379", "localhost.example", "127.0.0.1.example"] {
+        assert_eq!(status("/api/transaction?id=a", host), 403, "{host}");
+        assert_eq!([status("/health", host), status("/metrics", host)], [200; 2], "{host}");
+    }
+}

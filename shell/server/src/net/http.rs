@@ -4,13 +4,13 @@
 
 use std::{
     io::{self, ErrorKind, Read, Write},
-    net::{TcpListener, TcpStream},
+    net::{IpAddr, TcpListener, TcpStream},
     sync::Arc,
     thread,
     time::{Duration, Instant},
 };
 
-use tallyport_tls::{NodeTls, Tunnel};
+use tallyport_tls::Tunnel;
 
 /// Further connections are closed unanswered.
 const MAX_CONNECTIONS: usize = 64;
@@ -25,6 +25,16 @@ pub struct Request<'a> {
     /// The path and the query.
     pub url: &'a str,
     pub authorization: Option<&'a str>,
+    /// The `Host` header.
+    pub host: Option<&'a [u8]>,
+    pub caller: Caller,
+}
+
+/// What the connection shows of whoever made it.
+#[derive(Clone, Copy)]
+pub struct Caller {
+    pub address: IpAddr,
+    pub has_certificate: bool,
 }
 
 pub struct Reply {
@@ -57,16 +67,16 @@ impl Reply {
 }
 
 /// Calls `respond` for each request, on a thread of its own, for as long as the process lives.
+/// `begin_tls` gives each connection its TLS, if the port speaks it.
 pub fn serve(
     listener: TcpListener,
-    tls: Option<NodeTls>,
+    begin_tls: impl Fn() -> io::Result<Option<Tunnel>> + Send + 'static,
     respond: impl Fn(&Request) -> Reply + Send + Sync + 'static,
 ) -> io::Result<()> {
     let respond = Arc::new(respond);
     let accept = move || {
         for stream in listener.incoming() {
-            let tunnel = tls.as_ref().map(|tls| tls.accept_client(false)).transpose();
-            match (stream, tunnel) {
+            match (stream, begin_tls()) {
                 (Ok(stream), Ok(tunnel)) if Arc::strong_count(&respond) <= MAX_CONNECTIONS => {
                     let respond = respond.clone();
                     let thread = thread::Builder::new().name("http".into());
@@ -88,6 +98,7 @@ fn exchange(
     stream.set_nodelay(true)?;
     stream.set_read_timeout(Some(TIMEOUT))?;
     stream.set_write_timeout(Some(TIMEOUT))?;
+    let address = stream.peer_addr()?.ip();
     let (began, mut received, mut buffer) = (Instant::now(), Vec::new(), [0; 4096]);
     let reply = loop {
         if received.len() > MAX_REQUEST_BYTES || began.elapsed() > TIMEOUT {
@@ -100,7 +111,8 @@ fn exchange(
                 count => &buffer[..count],
             },
         });
-        if let Some(reply) = reply_to(&received, &respond) {
+        let has_certificate = tunnel.as_ref().is_some_and(Tunnel::has_certificate);
+        if let Some(reply) = reply_to(&received, Caller { address, has_certificate }, &respond) {
             break reply.render();
         }
     };
@@ -111,16 +123,23 @@ fn exchange(
 }
 
 /// `None` while the request is incomplete.
-fn reply_to(received: &[u8], respond: impl Fn(&Request) -> Reply) -> Option<Reply> {
+fn reply_to(received: &[u8], caller: Caller, respond: impl Fn(&Request) -> Reply) -> Option<Reply> {
     let mut headers = [httparse::EMPTY_HEADER; MAX_HEADERS];
     let mut request = httparse::Request::new(&mut headers);
     match request.parse(received) {
         Ok(status) if status.is_partial() => None,
         Ok(_) if request.method == Some("GET") => {
-            let mut headers = request.headers.iter();
-            let header = headers.find(|header| header.name.eq_ignore_ascii_case("authorization"));
-            let authorization = header.and_then(|header| str::from_utf8(header.value).ok());
-            Some(respond(&Request { url: request.path?, authorization }))
+            let header = |name| {
+                let mut headers = request.headers.iter();
+                Some(headers.find(|header| header.name.eq_ignore_ascii_case(name))?.value)
+            };
+            let authorization = header("authorization").and_then(|it| str::from_utf8(it).ok());
+            Some(respond(&Request {
+                url: request.path?,
+                authorization,
+                host: header("host"),
+                caller,
+            }))
         }
         _ => Some(Reply::text(400, "send a GET\n")),
     }

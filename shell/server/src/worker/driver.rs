@@ -340,6 +340,7 @@ impl Driver {
                 }
                 Call::Verify { password, hashes } => {
                     self.dispatcher.node.authenticator.verify(
+                        self.clients.address_of(ticket),
                         password,
                         hashes,
                         self.dispatcher.answer_later(ticket),
