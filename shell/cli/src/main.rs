@@ -26,6 +26,7 @@ use std::{
 
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser, error::ErrorKind};
+use rustix::fs::Mode;
 
 /// A sharded, replicated key-value store where one transaction spans many shards.
 #[derive(Parser)]
@@ -88,6 +89,10 @@ fn main() -> ExitCode {
 }
 
 fn run(command: Command) -> Result<()> {
+    if matches!(command, Command::Node(_) | Command::Salvage(_) | Command::Backup(_)) {
+        // Their files hold every value, and most are made by libraries that take no mode.
+        rustix::process::umask(Mode::RWXG | Mode::RWXO);
+    }
     match command {
         Command::Dev(args) => dev::run(args),
         Command::Node(args) => node::run(args),

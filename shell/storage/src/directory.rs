@@ -21,8 +21,8 @@ use tallyport_model::{NodeId, codec};
 use crate::{
     OpenError, fresh_marker,
     fs_util::{
-        at, checksummed, create_durably, if_found, random, read_if_found, sync_directory, verified,
-        write_durably,
+        at, checksummed, create_durably, if_found, make_private, random, read_if_found,
+        sync_directory, verified, write_durably,
     },
     layout::{CONTENTS, DRAFT, ENGINE, IDENTITIES, LOG, WATERMARKS, lock},
     quarantine,
@@ -54,6 +54,7 @@ impl Directory {
     pub fn open(path: &Path) -> Result<Directory, OpenError> {
         create_durably(path)?;
         let lock = lock(path)?;
+        make_private(path);
         quarantine::finish_moves(path)?;
         let (identity, new) = match read_identity(path)? {
             Some(identity) => (identity, false),

@@ -4,6 +4,7 @@ use std::{
     fs,
     io::{Read, Write},
     net::TcpStream,
+    os::unix::fs::PermissionsExt,
     process::Command,
 };
 
@@ -210,4 +211,28 @@ fn an_open_nodes_console_answers_only_to_its_own_names() {
         assert_eq!(status("/api/transaction?id=a", host), 403, "{host}");
         assert_eq!([status("/health", host), status("/metrics", host)], [200; 2], "{host}");
     }
+}
+
+#[test]
+fn a_nodes_files_are_private_to_their_owner() {
+    fn assert_private(path: &std::path::Path) {
+        // The node may delete a file meanwhile.
+        let Ok(found) = fs::metadata(path) else { return };
+        assert_eq!(found.permissions().mode() & 0o077, 0, "{path:?}");
+        fs::read_dir(path)
+            .into_iter()
+            .flatten()
+            .flatten()
+            .for_each(|it| assert_private(&it.path()));
+    }
+    let cluster = Cluster::start(1);
+    let (dir, listen) = (cluster.path("extra"), cluster.spare_address(0));
+    fs::create_dir(&dir).unwrap();
+    fs::set_permissions(&dir, fs::Permissions::from_mode(0o755)).unwrap();
+    let peer = listen.replace("127.0.0.1", "127.0.0.2");
+    let mut node = tallyport(&format!("node --listen {listen} --peer-listen {peer} --join {peer}"));
+    node.args(["--threads", "1", "--dir"]).arg(&dir);
+    let _node = Process::start(node, &cluster.path("extra.log"));
+    Session::open(&listen).expect("PING", "PONG");
+    assert_private(&dir);
 }
