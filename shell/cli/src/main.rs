@@ -8,6 +8,7 @@ mod decommission;
 mod dev;
 mod history;
 mod init;
+mod log_queue;
 mod node;
 mod options;
 mod progress;

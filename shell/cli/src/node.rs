@@ -9,7 +9,7 @@ use tallyport_model::transport::DEFAULT_PACKET_RATE;
 use tallyport_server::Config;
 use tracing_subscriber::EnvFilter;
 
-use crate::{certs, options::address};
+use crate::{certs, log_queue::LogQueue, options::address};
 
 pub const DEFAULT_MEMORY: ByteSize = ByteSize::gib(2);
 pub const MIN_MEMORY: ByteSize = ByteSize::mib(16);
@@ -140,8 +140,9 @@ pub fn run(args: Args) -> Result<()> {
         args.certs.map(|own| certs::load(&own, args.require_client_certs)).transpose()?;
     exit_with_parent();
     crate::allocator::fit_to(args.memory);
-    start_logging(args.log_format);
-    tallyport_server::run(&Config {
+    let log = LogQueue::start()?;
+    start_logging(args.log_format, log.clone());
+    let ending = tallyport_server::run(&Config {
         dir: args.dir,
         advertise: args.advertise.unwrap_or_else(|| args.listen.clone()),
         peer_advertise: args.peer_advertise.unwrap_or_else(|| args.peer_listen.clone()),
@@ -165,14 +166,16 @@ pub fn run(args: Args) -> Result<()> {
         security,
         insecure: args.insecure,
         require_ids: args.require_ids,
-    })
+    });
+    log.drain();
+    ending
 }
 
-fn start_logging(format: LogFormat) {
+fn start_logging(format: LogFormat, log: LogQueue) {
     let filter = EnvFilter::try_from_env("TALLYPORT_LOG");
     let logger = tracing_subscriber::fmt()
         .with_env_filter(filter.unwrap_or_else(|_| DEFAULT_LOG_FILTER.into()))
-        .with_writer(std::io::stderr)
+        .with_writer(log)
         .with_target(false)
         .log_internal_errors(false);
     match format {

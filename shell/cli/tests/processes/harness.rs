@@ -313,6 +313,16 @@ impl Traffic {
 pub struct Process(Child);
 
 impl Process {
+    pub fn adopt(child: Child) -> Process {
+        Process(child)
+    }
+
+    /// Sends SIGTERM, and waits for the process to end.
+    pub fn stop(&mut self) {
+        kill_process(Pid::from_child(&self.0), Signal::TERM).unwrap();
+        eventually("the process to end", || self.0.try_wait().unwrap());
+    }
+
     pub fn start(mut command: Command, log: &Path) -> Process {
         Process(command.stdout(Stdio::null()).stderr(File::create(log).unwrap()).spawn().unwrap())
     }

@@ -99,3 +99,22 @@ fn a_node_goes_on_serving_after_sighup() {
     cluster.signal(0, Signal::HUP);
     Session::open(cluster.host(0)).expect("SET a 1", "OK");
 }
+
+#[test]
+fn a_node_whose_log_nobody_reads_still_answers_and_stops() {
+    use std::{io::Write, os::fd::OwnedFd, os::unix::net::UnixStream};
+    let (mut log, _reader) = UnixStream::pair().unwrap();
+    log.set_nonblocking(true).unwrap();
+    while log.write(b"\n").is_ok() {}
+    log.set_nonblocking(false).unwrap();
+
+    let cluster = Cluster::start(1);
+    let listen = cluster.spare_address(0);
+    let peer = listen.replace("127.0.0.1", "127.0.0.2");
+    let line = format!("node --listen {listen} --peer-listen {peer} --join {peer} --threads 1");
+    let mut node = crate::harness::tallyport(&line);
+    node.arg("--dir").arg(cluster.path("extra")).stderr(OwnedFd::from(log));
+    let mut node = crate::harness::Process::adopt(node.spawn().unwrap());
+    crate::session::Session::open(&listen).expect("PING", "PONG");
+    node.stop();
+}
