@@ -65,7 +65,6 @@ pub struct Acceptor {
     node_handle: Option<Arc<NodeHandle>>,
     pending_peers: Slab<(PendingPeer, Instant)>,
     max_pending_peers: usize,
-    max_clients: usize,
     last_client_id: u64,
 }
 
@@ -100,7 +99,6 @@ impl Acceptor {
             notices: VecDeque::new(),
             pending_peers: Slab::new(),
             max_pending_peers: MAX_PENDING_PEERS.min(files / 16).max(1),
-            max_clients: files - files / 4,
             last_client_id: 0,
         })
     }
@@ -200,7 +198,7 @@ impl Acceptor {
         not_before: Instant,
         node: &Shared,
     ) {
-        if node.clients.total_connections() >= self.max_clients {
+        if node.clients.total_connections() >= node.readings().max_clients {
             _ = stream.write(b"-ERR max number of clients reached\r\n");
             return;
         }

@@ -492,6 +492,19 @@ impl Clients {
         }
     }
 
+    /// Closes up to `count` connections that are owed no reply. Those that have not logged in go
+    /// first, and then those that have gone longest without a reply.
+    pub fn close_idle(&mut self, count: usize) {
+        let idle = self.connections.iter().filter(|(_, connection)| {
+            let session = &connection.session;
+            !session.is_logged_in() || !session.is_waiting() && session.output().is_empty()
+        });
+        let mut idle: Vec<_> =
+            idle.map(|(key, it)| (it.session.is_logged_in(), it.write_at, key)).collect();
+        idle.sort_unstable();
+        idle.into_iter().take(count).for_each(|(.., key)| self.close(key));
+    }
+
     /// The connection to close for want of memory, and how much it holds. Those that have not logged
     /// in go first if they hold much together, or enough of them could have any user closed.
     fn next_to_evict(&self) -> Option<(usize, usize)> {

@@ -12,6 +12,7 @@
 //! | `passwords`, `users` | `auth` | hashes passwords, and commits changes to users |
 //! | `watchdog` | `worker` | ends the process if a worker is stuck |
 //! | `scheduling` | `resources` | pins busy workers to cores |
+//! | `meter` | `resources` | measures the disk, and keeps file descriptors free for it |
 //! | `http` | `web` | serves the probes, the metrics and the console |
 //! | disk threads | [`tallyport_storage`] | write the log and the engine, and answer by mail |
 //!

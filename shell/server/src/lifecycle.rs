@@ -28,6 +28,7 @@ use crate::{
         activity::WorkerActivity,
         disposer::Disposer,
         memory::{self, MemoryMonitor, Shares},
+        meter::{self, Readings},
     },
     shared::Shared,
     system::wall_time,
@@ -71,6 +72,7 @@ pub fn run_once(
                 .with_packet_rate(config.packet_rate),
         ),
         copying: CopyBudget::new(config.copy_rate, chunk_bytes),
+        readings: Mutex::new(Readings::first(&disk)),
         disk,
         clients: Arc::new(ClientLoad::new(config.threads, shares.clients)),
         acceptor: acceptor.mailbox(),
@@ -139,6 +141,11 @@ pub fn run_once(
             let thread = std::thread::Builder::new().name("tls-handshaker".into());
             thread.spawn_scoped(scope, || tls_handshaker::run(&shared, tls_handshaker)).map(drop)
         });
+        let ((_metering, stop), node) = (std::sync::mpsc::channel(), &shared);
+        let started = started.and_then(|()| {
+            let thread = std::thread::Builder::new().name("meter".into());
+            thread.spawn_scoped(scope, move || meter::run(node, &stop)).map(drop)
+        });
         #[cfg(target_os = "linux")]
         let _monitoring = {
             let ((monitoring, stop), node) = (std::sync::mpsc::channel(), &shared);
@@ -174,8 +181,6 @@ fn supervise(shared: &Arc<Shared>, acceptor: &mut Acceptor) -> Option<Stop> {
     let mut memory_monitor = MemoryMonitor::new(shared.config.memory);
     let mut next_console_metrics = Instant::now() + web::CONSOLE_METRICS_INTERVAL;
     let mut next_check = next_console_metrics;
-    let mut disk_usage = None;
-    shared.publish_disk_usage(&mut disk_usage);
     let stop = loop {
         match acceptor.serve(shared, next_check) {
             Some(Notice::Terminate) if !draining => {
@@ -208,7 +213,6 @@ fn supervise(shared: &Arc<Shared>, acceptor: &mut Acceptor) -> Option<Stop> {
                 if now >= next_console_metrics {
                     web::take_console_metrics(shared);
                     shared.fit_caches();
-                    shared.publish_disk_usage(&mut disk_usage);
                     next_console_metrics = now + web::CONSOLE_METRICS_INTERVAL;
                 }
                 next_check = next_console_metrics.min(now + wait);

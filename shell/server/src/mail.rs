@@ -33,6 +33,8 @@ pub enum Mail {
     DialFailed(NodeId),
     /// Read no more from clients, and tell the acceptor once the last of them is answered and closed.
     CloseClients,
+    /// Close so many idle connections, since the node is short of file descriptors.
+    CloseIdleClients(usize),
     /// End the thread after this turn.
     Exit,
 }

@@ -3,5 +3,6 @@
 pub mod activity;
 pub mod disposer;
 pub mod memory;
+pub mod meter;
 #[cfg(target_os = "linux")]
 pub mod scheduling;

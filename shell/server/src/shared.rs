@@ -24,6 +24,7 @@ use crate::{
         activity::WorkerActivity,
         disposer::Disposer,
         memory::{self, Shares},
+        meter::Readings,
     },
 };
 
@@ -34,6 +35,7 @@ pub struct Shared {
     pub address_book: Arc<AddressBook>,
     pub copying: CopyBudget,
     pub disk: Disk,
+    pub readings: Mutex<Readings>,
     pub clients: Arc<ClientLoad>,
     pub acceptor: Arc<Mailbox<Notice>>,
     pub tls_handshaker: Arc<Mailbox<Option<PendingClient>>>,
@@ -65,6 +67,11 @@ impl Shared {
         });
         counts.clone().any(|(replicas, _)| replicas > 0)
             && counts.into_iter().all(|(_, leaderless)| leaderless == 0)
+    }
+
+    /// What the meter last measured. Unlike asking the disk, this never waits for it.
+    pub fn readings(&self) -> Readings {
+        *self.readings.lock().expect("a panic stops the node")
     }
 
     pub fn mailbox(&self, worker: u16) -> &Mailbox<Mail> {

@@ -2,7 +2,10 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::{
+    io::Errno,
+    process::{Resource, Rlimit, getrlimit, setrlimit},
+};
 use tallyport_model::Timestamp;
 
 /// The most that a ticket has room for, and more than any machine has.
@@ -39,7 +42,20 @@ pub fn lower_priority(niceness: i32) {
 pub fn raise_file_limit() -> usize {
     let limit = getrlimit(Resource::Nofile);
     _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+    file_limit()
+}
+
+/// How many files the process may open.
+pub fn file_limit() -> usize {
     getrlimit(Resource::Nofile).current.unwrap_or(MAX_FILES).min(MAX_FILES) as usize
+}
+
+/// How many files the process has open, if the system says.
+pub fn open_files() -> Option<usize> {
+    match std::fs::read_dir(if cfg!(target_os = "linux") { "/proc/self/fd" } else { "/dev/fd" }) {
+        Ok(files) => Some(files.count()),
+        Err(error) => (Errno::from_io_error(&error) == Some(Errno::MFILE)).then(file_limit),
+    }
 }
 
 /// The processor time that the calling thread has used.

@@ -356,3 +356,19 @@ fn writes_that_waited_in_a_socket_or_a_listen_queue_during_a_standstill_are_refu
         assert!(send(&mut node, b"SET owner bob\r\n", woken + COALESCE_DELAY).is_some());
     }
 }
+
+#[test]
+fn a_client_that_awaits_a_reply_is_not_closed_to_free_a_descriptor() {
+    let mut node = Node::new(1 << 20);
+    let (mut busy, mut idle) = (node.connect(), node.connect());
+    busy.write_all(b"GET a\r\n").unwrap();
+    let mut events = Events::with_capacity(8);
+    while node.next_call(Instant(0)).is_none() {
+        node.clients.flush(Instant(0));
+        node.poll.poll(&mut events, Some(Duration::from_millis(10))).unwrap();
+        events.iter().for_each(|event| node.clients.handle_event(event));
+    }
+    node.clients.close_idle(2);
+    assert_eq!(node.clients.connection_count(), 1);
+    assert_eq!(idle.read(&mut [0]).unwrap(), 0);
+}

@@ -26,11 +26,10 @@ pub struct ConsoleMetrics {
     pub events: Vec<RecordedEvent>,
 }
 
-/// Gathers the node's metrics and gives them to worker 0. A worker must not call this, since asking
-/// the disk for its size may take a lock.
+/// Gathers the node's metrics and gives them to worker 0.
 pub fn take_console_metrics(node: &Shared) {
     let (worker_metrics, disk, mut rates) =
-        (node.worker_metrics(), node.disk.usage(), Rates::default());
+        (node.worker_metrics(), node.readings().disk, Rates::default());
     worker_metrics.iter().for_each(|metrics| rates.add(&metrics.rates));
     let console_metrics = ConsoleMetrics {
         rates,

@@ -16,7 +16,7 @@ fn node_metrics(
     let sum = |value: fn(&WorkerMetrics) -> u64| worker_metrics.iter().map(value).sum();
     let max =
         |value: fn(&WorkerMetrics) -> u64| worker_metrics.iter().map(value).max().unwrap_or(0);
-    let disk = node.disk.usage();
+    let disk = node.readings().disk;
     vec![
         ("Server", "uptime_in_seconds", node.started_at.elapsed().as_secs()),
         ("Server", "worker_threads", node.config.threads.into()),

@@ -285,6 +285,7 @@ impl Driver {
                     self.worker.handle(now, Input::Unreachable(peer));
                 }
                 Mail::CloseClients => self.closing_clients = true,
+                Mail::CloseIdleClients(count) => self.clients.close_idle(count),
                 Mail::Exit => self.exiting = true,
             }
         }

@@ -1,0 +1,102 @@
+//! Measures the disk and the open files, on a thread of its own.
+//!
+//! Measuring the disk takes the engine's lock, which is held for as long as a write hangs. So no
+//! worker and no accepting thread may do it. They read the last [`Readings`].
+//!
+//! The engine and the log keep their files open, and have more as the data grows. So clients get only
+//! the descriptors that are left, and idle ones are closed when the rest of the node needs theirs.
+
+use std::{
+    sync::mpsc::{Receiver, RecvTimeoutError},
+    time::Duration,
+};
+
+use tallyport_storage::{Disk, Usage};
+
+use crate::{mail::Mail, shared::Shared, system};
+
+const INTERVAL: Duration = Duration::from_millis(250);
+/// Counting takes time by the number of open files, so it is done only once in so many intervals
+/// for each of these that the process may open. The reserve grows in the same proportion.
+const FILES_PER_INTERVAL: usize = 16 << 10;
+/// However few files are left, an operator can still connect.
+const MIN_CLIENTS: usize = 16;
+
+/// What was last measured.
+#[derive(Clone, Copy)]
+pub struct Readings {
+    pub disk: Usage,
+    /// Further clients are turned away.
+    pub max_clients: usize,
+}
+
+impl Readings {
+    /// The readings of a node that has no clients yet.
+    pub fn first(disk: &Disk) -> Readings {
+        let limit = system::file_limit();
+        let files = FileBudget { limit, others: system::open_files().unwrap_or(0) };
+        Readings { disk: disk.usage(), max_clients: files.max_clients() }
+    }
+}
+
+/// Measures until `stop` is disconnected.
+pub fn run(node: &Shared, stop: &Receiver<()>) {
+    let (limit, mut space_usage) = (system::file_limit(), None);
+    let readings = || node.readings.lock().expect("a panic stops the node");
+    for round in 0_usize.. {
+        let clients = node.clients.total_connections();
+        if round.is_multiple_of(limit.div_ceil(FILES_PER_INTERVAL))
+            && let Some(open) = system::open_files()
+        {
+            // Clients come and go during the count, and none of them must pass for something else.
+            let clients = clients.max(node.clients.total_connections());
+            let files = FileBudget { limit, others: open.saturating_sub(clients) };
+            readings().max_clients = files.max_clients();
+            if let excess @ 1.. = files.excess(clients) {
+                tracing::warn!(excess, "closing idle clients; raise the limit on open files");
+                node.broadcast(|| Mail::CloseIdleClients(excess.div_ceil(node.mailboxes.len())));
+            }
+        }
+        let disk = node.disk.usage();
+        readings().disk = disk;
+        if round.is_multiple_of(2) {
+            node.publish_disk_usage(&mut space_usage);
+        }
+        if stop.recv_timeout(INTERVAL) != Err(RecvTimeoutError::Timeout) {
+            return;
+        }
+    }
+}
+
+/// How many files the process may open, and how many it has open that are not clients.
+struct FileBudget {
+    limit: usize,
+    others: usize,
+}
+
+impl FileBudget {
+    /// A quarter is kept free, for the disk, the peers and the HTTP port.
+    fn max_clients(&self) -> usize {
+        (self.limit - self.limit / 4).saturating_sub(self.others).max(MIN_CLIENTS)
+    }
+
+    /// How many clients must go, once a third of that reserve has been used.
+    fn excess(&self, clients: usize) -> usize {
+        let is_short = self.others + clients > self.limit - self.limit / 6;
+        if is_short { clients.saturating_sub(self.max_clients()) } else { 0 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn clients_give_way_as_the_rest_of_the_node_opens_files() {
+        let mut clients = FileBudget { limit: 1024, others: 100 }.max_clients();
+        for others in (100..900).step_by(10) {
+            clients -= FileBudget { limit: 1024, others }.excess(clients);
+            assert!(clients >= MIN_CLIENTS && others + clients <= 1024 - 100, "with {others}");
+        }
+    }
+}
