@@ -149,7 +149,12 @@ impl ShardCopy {
         let QueryResult::Records { records, through } = report.result else {
             return Err(LogGap::Truncated);
         };
-        Ok((records.into_iter().map(|record| record.part).collect(), through))
+        // A restore knows not to believe the latest of all times.
+        let parts = records.into_iter().map(|record| match record.is_time_in_doubt {
+            true => Transaction { time: UnixMillis::MAX, ..record.part },
+            false => record.part,
+        });
+        Ok((parts.collect(), through))
     }
 }
 

@@ -26,6 +26,8 @@ pub struct ChangeRecord {
     pub part: Transaction,
     /// Where the other records are. The anchor names the participants, and they name the anchor.
     pub peers: Vec<Slot>,
+    /// Clocks were in dispute, so the part's time may be far too late.
+    pub is_time_in_doubt: bool,
 }
 
 /// A transaction that committed, or an ID that was given another final outcome.

@@ -354,7 +354,7 @@ impl Gather {
                 *was_asked = *position <= through;
                 is_cut_short |= !*was_asked;
             }
-            for ChangeRecord { part, peers: slots } in records {
+            for ChangeRecord { part, peers: slots, .. } in records {
                 peers.extend(slots.into_iter().map(|slot| (slot.shard(shards), part.position)));
                 self.parts.push(part);
             }

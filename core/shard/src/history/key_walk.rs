@@ -134,7 +134,7 @@ impl KeyWalk {
         if memchr::memmem::find(record, &self.key).is_none() {
             return Ok(());
         }
-        let ChangeRecord { part, peers } = codec::decode(record)?;
+        let ChangeRecord { part, peers, .. } = codec::decode(record)?;
         let Some(own) = part.keys.iter().find(|it| it.key == self.key) else { return Ok(()) };
         if own.previous > 0 {
             self.chained.insert(TimeBucket(bucket.0.saturating_sub(own.previous)));

@@ -6,9 +6,9 @@
 use std::collections::VecDeque;
 
 use tallyport_model::{
-    Blob, Clock,
+    Blob, Clock, Slot,
     codec::{self, Malformed},
-    history::{ChangeRecord, Position, TimeBucket},
+    history::{ChangeRecord, Position, TimeBucket, Transaction},
     rows::{Change, Query, Range, Row},
     step::UnixMillis,
 };
@@ -66,7 +66,9 @@ impl Pages {
         self.open_bytes
     }
 
-    pub(super) fn add_record(&mut self, record: &ChangeRecord, clock: &Clock) {
+    pub(super) fn add_record(&mut self, part: Transaction, peers: Vec<Slot>, clock: &Clock) {
+        let is_time_in_doubt = clock.agreed_wall(clock.now()).if_agreed().is_none();
+        let record = &ChangeRecord { part, peers, is_time_in_doubt };
         let mut encoded = std::mem::take(&mut self.scratch);
         codec::encode_into(record, &mut encoded);
         self.add_item(TimeBucket::of(record.part.position.at), 0, &encoded, clock);

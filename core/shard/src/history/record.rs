@@ -8,9 +8,7 @@
 
 use tallyport_model::{
     Blob, Clock, HashMap, Instant, Slot, Threshold, Timestamp, coverage,
-    history::{
-        Change, ChangeRecord, Edit, KeyChanges, OldValue, Position, Target, TimeBucket, Transaction,
-    },
+    history::{Change, Edit, KeyChanges, OldValue, Position, Target, TimeBucket, Transaction},
     integer,
     protocol::Attempt,
     request::{Outcome, Receipt},
@@ -66,7 +64,7 @@ pub fn recorded_bytes(key: &Key, overlay: &Overlay) -> usize {
 /// The transaction to which a write belongs.
 pub struct Origin<'a> {
     pub attempt: Attempt,
-    /// See [`ChangeRecord::peers`].
+    /// See [`ChangeRecord::peers`](tallyport_model::history::ChangeRecord::peers).
     pub peers: &'a [Slot],
     /// When its Prepare came to this leader, if it had one.
     pub prepared_at: Option<Instant>,
@@ -108,7 +106,7 @@ impl Leader {
             let receipt = plan.receipt.map(|id| (self.cache[id].name.clone(), receipt.clone()));
             let (position, time) = (Position::of(attempt, stamp.at), clock.wall_at(stamp.at));
             let part = Transaction { position, time, receipt, keys: Vec::new() };
-            self.history.pages.add_record(&ChangeRecord { part, peers: Vec::new() }, clock);
+            self.history.pages.add_record(part, Vec::new(), clock);
         }
         plan.store_receipt(receipt, stamp, &mut self.cache, &mut self.outbox);
     }
@@ -172,7 +170,7 @@ impl Leader {
             let earliest = prepared_at.map_or(0, |arrived| clock.wall_when(arrived));
             let (position, time) = (Position::of(attempt, at), clock.wall_at(at).max(earliest));
             let part = Transaction { position, time, receipt: None, keys };
-            self.history.pages.add_record(&ChangeRecord { part, peers: peers.to_vec() }, clock);
+            self.history.pages.add_record(part, peers.to_vec(), clock);
         }
     }
 }

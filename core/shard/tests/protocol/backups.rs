@@ -80,6 +80,29 @@ impl Backup {
 }
 
 #[test]
+fn a_backup_does_not_believe_a_date_from_clocks_in_dispute() {
+    use tallyport_model::{NodeId, wall_time};
+
+    let mut harness = Harness::new();
+    harness.pass(10);
+    let backup = Backup::begin(&mut harness);
+    assert_eq!(harness.run("SET b 1"), "ok");
+    let clock = &mut harness.shard('b').clock;
+    let (now, own, mut witnesses) =
+        (clock.now(), clock.own_wall(), wall_time::Witnesses::default());
+    let (node, time) = (NodeId(2), own + Duration::from_secs(15));
+    witnesses.add(
+        wall_time::Reading { node, time, asked: now, own_when_asked: own, answered: now },
+        own,
+    );
+    clock.set_witnesses(witnesses);
+    assert_eq!(harness.run("SET b 2"), "ok");
+    let changes = backup.changes(&mut harness).unwrap();
+    assert_eq!(Vec::from_iter(changes.iter().map(|it| it.time == i64::MAX)), [false, true]);
+    harness.pass(6000);
+}
+
+#[test]
 fn a_backup_goes_on_under_a_new_leader_and_counts_each_add_once() {
     let mut harness = Harness::new();
     let mut backup = Backup::begin(&mut harness);

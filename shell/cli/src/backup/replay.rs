@@ -169,9 +169,8 @@ impl Reader {
         let time = found.map_or(0, |(_, time)| time);
         ensure!(
             !self.is_misdated(time),
-            "a wrong clock has dated the commits near that time as of {}, so it is not known which \
-             of them came before it; choose another time",
-            format_time(time)
+            "a wrong clock has dated the commits near that time, so it is not known which of them \
+             came before it; choose another time"
         );
         Ok(())
     }
