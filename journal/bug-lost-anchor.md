@@ -15,7 +15,7 @@ The resending of `Release`s is gone.
 `tallyport recover` tells the operator which intents a rebuilt anchor will abort. So a node [heeds no coordinator's answer](../core/node/src/fence.rs) while its map has a rebuild under way, which lasts until the rebuilt shard has settled its intents.
 
 **Tests.** `a_coordinator_tells_a_participant_of_a_commit_whose_anchor_is_lost` and the stories after it in [`lost_shards.rs`](../core/shard/tests/protocol/lost_shards.rs).
-The simulator's lost majority now strikes while transactions are at every stage. Each one that is answered with anything but `UNKNOWN` must leave its keys usable on every shard that has a majority. Without the fix, 2 of the first 600 seeds failed.
+The simulator's lost majority now strikes while transactions are at every stage. Each one that is answered with anything but `UNKNOWN`, as are any copies of it, by nodes that can still be reached, must leave its keys usable on every shard that has a majority. With the question to the coordinator taken out, 20 of 1,200 seeds failed a looser form of that check.
 
 **A wrong guess.** The first design had the coordinator tell every participant, and repeat that until it was acknowledged. That adds two messages for each participant of each trade, to guard against a rare fault. Asking costs nothing until an intent has stood for a second.
 
