@@ -233,14 +233,19 @@ impl Run {
     }
 
     /// Whether each replica that waits on this machine is its group's only voter, or has a fellow
-    /// that is still in the map, and that a fault has destroyed or stopped.
+    /// that is still in the map, and that a fault has destroyed, stopped or rolled back.
     fn waits_in_vain(&self, machine: usize) -> bool {
         let replicas_on = |machine: usize| {
             let threads = self.cluster.machines[machine].process.iter().flat_map(|it| &it.threads);
             threads.flat_map(|thread| thread.worker.report().replicas)
         };
-        let machines = self.cluster.running();
-        let running: Vec<_> = machines.iter().flat_map(|&machine| replicas_on(machine)).collect();
+        // A replica on an old disk is no witness until it has caught up.
+        let witnesses = self.cluster.running().into_iter().flat_map(|machine| {
+            let is_old = self.old_disks.contains(&machine);
+            replicas_on(machine)
+                .filter(move |it| !is_old || it.participation == Participation::Normal)
+        });
+        let witnesses: Vec<_> = witnesses.collect();
         // A replica that its group has removed is left waiting, until its node hears of that.
         let leaders = self.cluster.leaders();
         let is_member = |it: &ReplicaState| {
@@ -257,7 +262,7 @@ impl Run {
                 let voters =
                     stored.map_or(&assignment.initial_voters, |membership| &membership.voters);
                 let is_missing =
-                    |other| !running.iter().any(|it| (it.group, it.replica) == (group, other));
+                    |other| !witnesses.iter().any(|it| (it.group, it.replica) == (group, other));
                 *voters == [replica] || assignment.replicas().any(is_missing)
             })
     }
