@@ -119,7 +119,7 @@ fn cut_at(dir: &TempDir, text: &[u8]) {
 
 fn flip_at(path: &std::path::Path, text: &[u8]) {
     let mut bytes = fs::read(path).unwrap();
-    let at = memchr::memmem::rfind(&bytes, text).unwrap();
+    let at = memchr::memmem::find(&bytes, text).unwrap();
     bytes[at] ^= 1;
     fs::write(path, bytes).unwrap();
 }
