@@ -17,8 +17,8 @@ use tallyport_model::{
 
 use crate::{admin::Admin, options::Host};
 
-/// How long one shard may fail to answer, unless the command runs until it is stopped.
-const TIMEOUT: Duration = Duration::from_secs(60);
+/// How long one shard or a bucket may fail to answer, unless the command runs until it is stopped.
+pub const TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a client resends by itself, before the command looks at its deadline.
 const RETRY_PERIOD: Duration = Duration::from_secs(2);
 /// How many other nodes are used if the one given by `--host` fails.

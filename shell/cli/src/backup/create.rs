@@ -18,6 +18,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytesize::ByteSize;
+use serde::Serialize;
 use signal_hook::{
     consts::{SIGINT, SIGTERM},
     flag,
@@ -35,14 +36,14 @@ use tallyport_model::{
 
 use super::{
     ClusterArgs,
-    cluster::{Cluster, Stopped},
+    cluster::{Cluster, Stopped, TIMEOUT},
     format::{
         self, CHANGES, Checkpoint, FILE_BYTES, MANIFEST, Manifest, PARTIAL, Pages, Segment, Series,
         ShardFiles,
     },
     format_time,
     jobs::{Semaphore, Stage},
-    store::Store,
+    store::{Outage, Store, Version},
 };
 use crate::{
     admin::{Admin, POLL_INTERVAL},
@@ -58,6 +59,8 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(20);
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 /// A shard takes tenths of a second to make its pin, so each job asks so many shards ahead.
 const PINS_PER_JOB: u8 = 8;
+/// How long to pause before a bucket that has failed is tried again.
+const STORE_PAUSE: Duration = Duration::from_secs(1);
 /// After a signal, a continuous backup has this long to reach a last checkpoint.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -100,6 +103,8 @@ struct Backup {
     excluded: ExcludedShards,
     /// The manifest, and when it was last written. Its checkpoints are always durable.
     manifest: Mutex<(Manifest, Instant)>,
+    /// The manifest's file. It has its own lock, so that leases are renewed while the storage is slow.
+    stored: Mutex<Option<Version>>,
 }
 
 pub fn backup(args: BackupArgs) -> Result<()> {
@@ -127,23 +132,25 @@ impl Backup {
     /// Begins a new backup, or finds the one to resume.
     fn open(args: &BackupArgs) -> Result<Backup> {
         let store = Store::open(args.to.clone())?;
-        let existing = find_backup_to_resume(&store, args.follow)?;
-        let (overview, down) = find_down_shards(&args.cluster, existing.is_none())?;
+        let (existing, stored) = find_backup_to_resume(&store, args.follow)?.unzip();
+        store.check_conditions()?;
+        let is_new = !existing.as_ref().is_some_and(Manifest::has_begun);
+        let (overview, down) = find_down_shards(&args.cluster, is_new)?;
+        ensure!(
+            existing.as_ref().is_none_or(|it| it.cluster == overview.status.cluster),
+            "{store} is not empty, and holds a backup of another cluster; give --to a new one"
+        );
         let mut cluster = Cluster::new(&args.cluster.host, &overview.status)?;
         cluster.waits_for_ever = args.follow;
-        let (writer, is_new) = (random() as u32, existing.is_none());
-        let manifest = existing.unwrap_or_else(|| {
+        let (writer, id) = (random() as u32, existing.as_ref().map_or_else(random, |it| it.id));
+        let manifest = existing.filter(Manifest::has_begun).unwrap_or_else(|| {
             let files = ShardFiles { copy: ShardCopy::default(), pages: Series::default() };
             let shards =
                 (0..overview.shards.len()).map(|it| (!down.contains(&it)).then(|| files.clone()));
             let (cluster, changes) = (overview.status.cluster.clone(), Series::default());
             let (shards, granted) = (shards.collect(), Timestamp(0));
-            Manifest { id: random(), cluster, shards, changes, checkpoints: None, granted }
+            Manifest { id, cluster, shards, changes, checkpoints: None, granted }
         });
-        ensure!(
-            manifest.cluster == overview.status.cluster,
-            "{store} is not empty, and holds a backup of another cluster; give --to a new one"
-        );
         let missing = manifest.missing_shards();
         ensure!(
             missing.is_empty() || !args.follow,
@@ -163,24 +170,28 @@ impl Backup {
                 total: total as u16,
             },
             manifest: Mutex::new((manifest, Instant::now())),
+            stored: Mutex::new(stored),
         };
         if is_new {
             backup.begin()?
         } else {
             backup.resume()?
         }
+        if let Some(warning) = backup.manifest().0.warning() {
+            backup.retry(|| backup.store.write(PARTIAL, format!("{warning}\n").as_bytes()))?;
+        }
         Ok(backup)
     }
 
     fn begin(&self) -> Result<()> {
+        // The ID is stored first, so that however many tries fail, they hold one lease between them.
+        self.save(|_| ())?;
         let grants = self.for_each_shard(&self.stage(), |shard| self.take_lease(shard))?;
-        let manifest = &mut self.manifest().0;
-        for (files, grant) in manifest.shards.iter_mut().flatten().zip(grants) {
-            files.copy = ShardCopy::new(grant);
-        }
-        manifest.write(&self.store, self.writer)?;
-        let warning = manifest.warning();
-        warning.map_or(Ok(()), |it| self.store.write(PARTIAL, format!("{it}\n").into()))
+        self.save(|manifest| {
+            for (files, grant) in manifest.shards.iter_mut().flatten().zip(&grants) {
+                files.copy = ShardCopy::new(*grant);
+            }
+        })
     }
 
     fn resume(&self) -> Result<()> {
@@ -192,7 +203,9 @@ impl Backup {
     /// Copies the pages, and makes a checkpoint. With an `interval`, it goes on making them.
     fn run(&self, interval: Option<Duration>) -> Result<()> {
         if let Err(error) = self.copy_all_pages().and_then(|()| self.make_checkpoint()) {
-            self.manifest().0.write(&self.store, self.writer).ok();
+            if !error.is::<Outage>() {
+                self.save(|_| ()).ok();
+            }
             let advice = "run the same command to resume it";
             return Err(if error.is::<Stopped>() { anyhow!("{error}; {advice}") } else { error });
         }
@@ -268,8 +281,7 @@ impl Backup {
             pages.push((page.at, page.entries));
             if bytes >= FILE_BYTES || page.next.is_none() {
                 let name = files.pages.push(&format::shard_series(shard), self.writer);
-                files.pages.bytes +=
-                    format::write_file(&self.store, self.id, &name, &pages)? as u64;
+                files.pages.bytes += self.write_file(&name, &pages)?;
                 (pages, bytes) = (Pages::new(), 0);
                 self.record_pages(shard, files.clone())?;
             }
@@ -298,13 +310,16 @@ impl Backup {
     }
 
     fn record_pages(&self, shard: usize, files: ShardFiles) -> Result<()> {
-        let (manifest, written) = &mut *self.manifest();
-        manifest.shards[shard] = Some(files);
-        if written.elapsed() >= SAVE_INTERVAL {
-            manifest.write(&self.store, self.writer)?;
-            *written = Instant::now();
-        }
-        Ok(())
+        let is_due = {
+            let (manifest, written) = &mut *self.manifest();
+            manifest.shards[shard] = Some(files);
+            let is_due = written.elapsed() >= SAVE_INTERVAL;
+            if is_due {
+                *written = Instant::now();
+            }
+            is_due
+        };
+        if is_due { self.save(|_| ()) } else { Ok(()) }
     }
 
     /// Copies every shard's changes up to now, and then says so in the manifest.
@@ -316,14 +331,12 @@ impl Backup {
         self.for_each_shard(stage, |shard| self.copy_changes(shard, checkpoint, &open, stage))?;
         self.write_segment(&open, 1, checkpoint)?;
 
-        let manifest = &mut self.manifest().0;
-        let checkpoints = Some(checkpoint.extend(manifest.checkpoints, latest_wall));
         let changes = open.into_inner().expect("no holder panics").series;
-        let granted = manifest.checkpoints.map_or(Timestamp(0), |[_, latest]| latest.at);
-        let next = Manifest { changes, checkpoints, granted, ..manifest.clone() };
-        next.write(&self.store, self.writer)?;
-        *manifest = next;
-        Ok(())
+        self.save(|manifest| {
+            manifest.granted = manifest.checkpoints.map_or(Timestamp(0), |[_, latest]| latest.at);
+            manifest.checkpoints = Some(checkpoint.extend(manifest.checkpoints, latest_wall));
+            manifest.changes = changes.clone();
+        })
     }
 
     /// Renews the leases, and chooses a checkpoint above every page and every acknowledged commit.
@@ -393,9 +406,47 @@ impl Backup {
             }
         };
         let segment = Segment { retention_cutoff, ..segment };
-        let size = format::write_file(&self.store, self.id, &name, &segment)?;
-        lock().series.bytes += size as u64;
+        let size = self.write_file(&name, &segment)?;
+        lock().series.bytes += size;
         Ok(())
+    }
+
+    /// Returns the file's size.
+    fn write_file(&self, name: &str, value: &impl Serialize) -> Result<u64> {
+        let contents = format::encode_file(self.id, name, value);
+        self.retry(|| self.store.write(name, &contents)).map(|()| contents.len() as u64)
+    }
+
+    /// Writes the manifest with a change, which takes effect here only once it is durable.
+    fn save(&self, change: impl Fn(&mut Manifest)) -> Result<()> {
+        let mut stored = self.stored.lock().expect("no holder panics");
+        let mut next = self.manifest().0.clone();
+        change(&mut next);
+        let contents = next.encode();
+        let replace = || self.store.replace(MANIFEST, stored.as_ref(), self.writer, &contents);
+        *stored = Some(self.retry(replace)?);
+        change(&mut self.manifest().0);
+        Ok(())
+    }
+
+    /// Waits out an outage of the storage for as long as one of the cluster.
+    fn retry<T>(&self, write: impl Fn() -> Result<T>) -> Result<T> {
+        let deadline = Instant::now() + TIMEOUT;
+        loop {
+            match write() {
+                Err(error) if error.is::<Outage>() => {
+                    if self.cluster.stop_at.get().is_some_and(|at| *at <= Instant::now()) {
+                        return Err(error.context(Stopped));
+                    }
+                    if !self.cluster.waits_for_ever && deadline <= Instant::now() {
+                        return Err(error);
+                    }
+                    eprintln!("... {error:#}; still trying");
+                    sleep(STORE_PAUSE);
+                }
+                result => return result,
+            }
+        }
     }
 
     fn take_lease(&self, shard: usize) -> Result<LeaseGrant> {
@@ -472,15 +523,15 @@ fn catch_first_signal() -> Result<Signals> {
 }
 
 /// Returns `None` if the store is empty. A finished backup is resumed only by `--follow`.
-fn find_backup_to_resume(store: &Store, follow: bool) -> Result<Option<Manifest>> {
+fn find_backup_to_resume(store: &Store, follow: bool) -> Result<Option<(Manifest, Version)>> {
     let not_empty = || format!("{store} is not empty; give --to a new one");
-    let Some(text) = store.read(MANIFEST)? else {
+    let Some(stored) = store.read_version(MANIFEST)? else {
         ensure!(store.prepare()?, not_empty());
         return Ok(None);
     };
-    let manifest = Manifest::decode(&text).with_context(not_empty)?;
+    let manifest = Manifest::decode(&stored.contents).with_context(not_empty)?;
     ensure!(follow || manifest.checkpoints.is_none(), not_empty());
-    Ok(Some(manifest))
+    Ok(Some((manifest, stored)))
 }
 
 /// Returns the cluster's state and, for a new backup, the shards that stay without a leader.

@@ -7,10 +7,10 @@
 //! PARTIAL                          only if shards were left out: says so to whoever lists the files
 //! ```
 //!
-//! Only the manifest is ever replaced, atomically and after the files that it names. So a backup can
-//! be stopped, or read, at any moment. Each run of the command has its own `WRITER` number, and never
-//! overwrites the files of another. A file begins with a checksum that is seeded with its name and
-//! the backup's ID, so one that is changed, renamed or from another backup is noticed.
+//! Only the manifest is ever replaced, by compare-and-swap and after the files that it names. So a
+//! backup can be stopped, or read, at any moment. Each run of the command has its own `WRITER` number,
+//! and never overwrites the files of another. A file begins with a checksum that is seeded with its
+//! name and the backup's ID, so one that is changed, renamed or from another backup is noticed.
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -134,11 +134,12 @@ fn file_name(series: &str, number: u64, writer: u32) -> String {
 }
 
 impl Manifest {
-    pub fn write(&self, store: &Store, writer: u32) -> Result<()> {
-        store.replace(MANIFEST, writer, self.encode())
+    /// Whether the shards have granted their leases. Until then it only reserves the backup's ID.
+    pub fn has_begun(&self) -> bool {
+        self.shards.iter().flatten().any(|it| it.copy != ShardCopy::default())
     }
 
-    fn encode(&self) -> Vec<u8> {
+    pub fn encode(&self) -> Vec<u8> {
         let checksum = xxh3_64(&codec::encode(self));
         let contents = ManifestFile { version: VERSION, checksum, backup: self };
         serde_json::to_vec(&contents).expect("it has only numbers, text and lists")
@@ -185,12 +186,10 @@ pub fn damaged_manifest() -> String {
     format!("{MANIFEST} is damaged")
 }
 
-/// Writes one file of the backup with this ID, and returns its size.
-pub fn write_file(store: &Store, id: u64, name: &str, value: &impl Serialize) -> Result<usize> {
+/// The contents of one file of the backup with this ID.
+pub fn encode_file(id: u64, name: &str, value: &impl Serialize) -> Vec<u8> {
     let body = codec::encode(value);
-    let contents = [&checksum(id, name, &body)[..], &body].concat();
-    let size = contents.len();
-    store.write(name, contents).map(|()| size)
+    [&checksum(id, name, &body)[..], &body].concat()
 }
 
 /// Reads one file of the backup with this ID, and returns it with its size.

@@ -2,22 +2,30 @@
 //!
 //! Files are written and read whole. Directories do not go through `object_store`, which cannot make
 //! its files private to their owner.
+//!
+//! A file is replaced only by **compare-and-swap**. So neither an upload that arrives late nor
+//! another run of the command can put an older version over a newer one.
 
 use std::{
     fmt,
     fs::{self, DirBuilder, File},
-    io::{ErrorKind, Write},
+    io::{self, ErrorKind, Write},
     os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
 use object_store::{
-    ObjectStore, ObjectStoreExt,
+    Error, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion,
     aws::{AmazonS3, AmazonS3Builder},
     path::Path as ObjectPath,
 };
 use tokio::runtime::{self, Runtime};
+
+/// How the name of a file ends until it is put in its place.
+const DRAFT: &str = ".draft";
+/// The object with which a bucket is tested. Most servers never store it.
+const PROBE: &str = "probe.draft";
 
 pub struct Store {
     location: PathBuf,
@@ -30,13 +38,30 @@ struct Bucket {
     runtime: Runtime,
 }
 
+/// A file as it was last read or written.
+#[derive(Clone)]
+pub struct Version {
+    pub contents: Vec<u8>,
+    e_tag: Option<String>,
+}
+
+/// A file was not replaced, because it had changed.
+#[derive(Debug, thiserror::Error)]
+#[error("another run of the command has taken it over")]
+pub struct Superseded;
+
+/// A bucket failed in a way that may pass. The same request may be made again.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Outage(String);
+
 impl Store {
     /// `location` is a directory or `s3://BUCKET/PREFIX`.
     pub fn open(location: PathBuf) -> Result<Store> {
         let url = location.to_str().and_then(|text| text.split_once("://"));
         let bucket = url.map(|(scheme, rest)| {
             ensure!(scheme == "s3", "give a directory or s3://BUCKET/PREFIX, and not {scheme}://");
-            Bucket::open(rest)
+            Bucket::open(AmazonS3Builder::from_env(), rest)
         });
         Ok(Store { bucket: bucket.transpose()?, location })
     }
@@ -45,53 +70,89 @@ impl Store {
         self.bucket.is_none().then_some(&self.location)
     }
 
-    /// Creates the directory if it is missing, and returns whether the store holds no file.
+    /// Creates the directory if it is missing, and returns whether the store holds nothing but drafts.
     pub fn prepare(&self) -> Result<bool> {
         let is_empty = || match &self.bucket {
             Some(Bucket { client, prefix, runtime }) => {
                 let listed = runtime.block_on(client.list_with_delimiter(Some(prefix)));
-                let listed = listed.map_err(without_causes)?;
-                anyhow::Ok(listed.objects.is_empty() && listed.common_prefixes.is_empty())
+                let listed = listed.map_err(classify)?;
+                let has_only_drafts =
+                    listed.objects.iter().all(|it| it.location.as_ref().ends_with(DRAFT));
+                anyhow::Ok(has_only_drafts && listed.common_prefixes.is_empty())
             }
             None => {
-                DirBuilder::new().recursive(true).mode(0o700).create(&self.location)?;
-                Ok(self.location.read_dir()?.next().is_none())
+                create_durably(&self.location, sync_names)?;
+                let files = self.location.read_dir()?.collect::<io::Result<Vec<_>>>()?;
+                Ok(files.iter().all(|it| it.file_name().to_string_lossy().ends_with(DRAFT)))
             }
         };
         is_empty().with_context(|| format!("cannot write to {self}"))
     }
 
+    /// Refuses a server that ignores the conditions on which [`Store::replace`] depends.
+    pub fn check_conditions(&self) -> Result<()> {
+        let checked = self.bucket.as_ref().map_or(Ok(()), Bucket::check_conditions);
+        checked.with_context(|| format!("cannot write to {self}"))
+    }
+
     /// Returns `None` if there is no such file.
     pub fn read(&self, name: &str) -> Result<Option<Vec<u8>>> {
-        let contents = match &self.bucket {
+        Ok(self.read_version(name)?.map(|it| it.contents))
+    }
+
+    /// As [`Store::read`], for a file that may then be replaced.
+    pub fn read_version(&self, name: &str) -> Result<Option<Version>> {
+        let version = match &self.bucket {
             Some(bucket) => bucket.read(name),
             None => match fs::read(self.location.join(name)) {
+                Ok(contents) => Ok(Some(Version { contents, e_tag: None })),
                 Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-                result => result.map(Some).map_err(Into::into),
+                Err(error) => Err(error.into()),
             },
         };
-        contents.with_context(|| format!("cannot read {self}/{name}"))
+        version.with_context(|| format!("cannot read {self}/{name}"))
     }
 
     /// Writes a file to which nothing refers yet. It is durable after the next [`Store::replace`].
-    pub fn write(&self, name: &str, contents: Vec<u8>) -> Result<()> {
+    /// An upload may arrive late, so one name must never be given two different contents.
+    pub fn write(&self, name: &str, contents: &[u8]) -> Result<()> {
         let written = match &self.bucket {
-            Some(bucket) => bucket.write(name, contents),
-            None => write_private(&self.location.join(name), &contents),
+            Some(bucket) => {
+                bucket.put(name, contents, PutMode::Overwrite).map(drop).map_err(classify)
+            }
+            None => write_private(&self.location.join(name), contents),
         };
         written.with_context(|| format!("cannot write {self}/{name}"))
     }
 
-    /// Replaces a file atomically and durably. No two writers may have the same `writer`.
-    pub fn replace(&self, name: &str, writer: u32, contents: Vec<u8>) -> Result<()> {
-        let Some(directory) = self.directory() else { return self.write(name, contents) };
-        let draft = format!("{name}.{writer:08x}.draft");
-        self.write(&draft, contents)?;
-        let sync_names = || File::open(directory)?.sync_all();
-        // The other files' names must be durable before this one refers to them.
-        let renamed =
-            sync_names().and_then(|()| fs::rename(directory.join(draft), directory.join(name)));
-        renamed.and_then(|()| sync_names()).with_context(|| format!("cannot write {self}/{name}"))
+    /// Replaces a file atomically and durably, if it is still `old`, and otherwise fails with
+    /// [`Superseded`]. A file must never return to contents that it has had. No two writers may have
+    /// the same `writer`.
+    pub fn replace(
+        &self,
+        name: &str,
+        old: Option<&Version>,
+        writer: u32,
+        contents: &[u8],
+    ) -> Result<Version> {
+        if let Some(old) = old.filter(|old| old.contents == contents) {
+            return Ok(old.clone());
+        }
+        let replaced = match &self.bucket {
+            Some(bucket) => bucket.replace(name, old, contents),
+            None => {
+                let draft = self.location.join(format!("{name}.{writer:08x}{DRAFT}"));
+                let swapped = write_private(&draft, contents).and_then(|()| {
+                    // The other files' names must be durable before this one refers to them.
+                    sync_names(&self.location)?;
+                    swap(&draft, &self.location, name, old)
+                });
+                fs::remove_file(draft).ok();
+                swapped.and_then(|()| Ok(sync_names(&self.location)?)).map(|()| None)
+            }
+        };
+        let e_tag = replaced.with_context(|| format!("cannot write {self}/{name}"))?;
+        Ok(Version { contents: contents.into(), e_tag })
     }
 }
 
@@ -102,34 +163,120 @@ impl fmt::Display for Store {
 }
 
 impl Bucket {
-    /// The endpoint, the region and the keys come from the usual `AWS_` environment variables.
-    fn open(bucket_and_prefix: &str) -> Result<Bucket> {
+    fn open(builder: AmazonS3Builder, bucket_and_prefix: &str) -> Result<Bucket> {
         let (bucket, prefix) = bucket_and_prefix.split_once('/').unwrap_or((bucket_and_prefix, ""));
         Ok(Bucket {
-            client: AmazonS3Builder::from_env().with_bucket_name(bucket).build()?,
+            client: builder.with_bucket_name(bucket).build()?,
             prefix: ObjectPath::parse(prefix)?,
             runtime: runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?,
         })
     }
 
-    fn read(&self, name: &str) -> Result<Option<Vec<u8>>> {
+    fn read(&self, name: &str) -> Result<Option<Version>> {
         let path = self.prefix.clone().join(name);
-        match self.runtime.block_on(async { self.client.get(&path).await?.bytes().await }) {
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            result => Ok(Some(result.map_err(without_causes)?.into())),
+        let read = async {
+            let found = self.client.get(&path).await?;
+            let e_tag = found.meta.e_tag.clone();
+            Ok(Version { contents: found.bytes().await?.into(), e_tag })
+        };
+        match self.runtime.block_on(read) {
+            Err(Error::NotFound { .. }) => Ok(None),
+            result => result.map(Some).map_err(classify),
         }
     }
 
-    fn write(&self, name: &str, contents: Vec<u8>) -> Result<()> {
+    /// Returns the object's new tag.
+    fn put(&self, name: &str, contents: &[u8], mode: PutMode) -> Result<Option<String>, Error> {
         let path = self.prefix.clone().join(name);
-        let written = self.runtime.block_on(self.client.put(&path, contents.into()));
-        written.map(drop).map_err(without_causes)
+        let put = self.client.put_opts(&path, contents.to_vec().into(), mode.into());
+        Ok(self.runtime.block_on(put)?.e_tag)
+    }
+
+    fn replace(
+        &self,
+        name: &str,
+        old: Option<&Version>,
+        contents: &[u8],
+    ) -> Result<Option<String>> {
+        ensure!(old.is_none_or(|it| it.e_tag.is_some()), "the server gives its objects no ETag");
+        let mode = old.map_or(PutMode::Create, |old| if_tag_is(old.e_tag.clone()));
+        match self.put(name, contents, mode) {
+            Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => {
+                // An earlier try may have arrived after all, or may still be arriving.
+                match self.read(name)? {
+                    Some(found) if found.contents == contents => Ok(found.e_tag),
+                    found if found.as_ref().map(|it| &it.e_tag) == old.map(|it| &it.e_tag) => {
+                        Err(Outage("it is being uploaded already".into()).into())
+                    }
+                    _ => Err(Superseded.into()),
+                }
+            }
+            result => result.map_err(classify),
+        }
+    }
+
+    fn check_conditions(&self) -> Result<()> {
+        let is_refused = |mode| match self.put(PROBE, PROBE.as_bytes(), mode) {
+            Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => Ok(true),
+            result => result.map(|_| false).map_err(classify),
+        };
+        // Some servers heed a tag only once the object exists.
+        let wrong_tag = || if_tag_is(Some(format!("\"{:032}\"", 0)));
+        ensure!(
+            is_refused(wrong_tag())? || is_refused(wrong_tag())? && is_refused(PutMode::Create)?,
+            "the server ignores If-Match or If-None-Match, so a late upload could undo a backup; \
+             use one that has conditional writes, or a directory"
+        );
+        Ok(())
     }
 }
 
+fn if_tag_is(e_tag: Option<String>) -> PutMode {
+    PutMode::Update(UpdateVersion { e_tag, version: None })
+}
+
 /// The message of such an error already repeats those of its causes.
-fn without_causes(error: object_store::Error) -> anyhow::Error {
-    anyhow::anyhow!("{error}")
+fn classify(error: Error) -> anyhow::Error {
+    match error {
+        Error::Generic { .. } => Outage(error.to_string()).into(),
+        _ => anyhow::anyhow!("{error}"),
+    }
+}
+
+/// Gives a draft this name, if the file of that name is still `old`.
+fn swap(draft: &Path, directory: &Path, name: &str, old: Option<&Version>) -> Result<()> {
+    let path = directory.join(name);
+    // Unlike a lock on the directory, these two hold between the machines that share one.
+    let lock = match old {
+        Some(_) => File::options().write(true).open(&path)?,
+        None if fs::hard_link(draft, &path).is_ok() => return Ok(()),
+        // The file exists, or else this file system has no links.
+        None => File::open(directory)?,
+    };
+    lock.lock()?;
+    match old {
+        Some(old) => ensure!(fs::read(&path)? == old.contents, Superseded),
+        None => ensure!(!fs::exists(&path)?, Superseded),
+    }
+    Ok(fs::rename(draft, path)?)
+}
+
+/// Creates a directory, and has `sync` make every name on the way to it durable. Those that exist
+/// may have been made a moment ago, by an earlier try or by the operator.
+fn create_durably(path: &Path, mut sync: impl FnMut(&Path) -> io::Result<()>) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    use ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem};
+    path.canonicalize()?.ancestors().skip(1).try_for_each(|parent| match sync(parent) {
+        // The backup made no name in such a directory.
+        Err(it) if matches!(it.kind(), InvalidInput | PermissionDenied | ReadOnlyFilesystem) => {
+            Ok(())
+        }
+        result => result,
+    })
+}
+
+fn sync_names(directory: &Path) -> io::Result<()> {
+    File::open(directory)?.sync_all()
 }
 
 /// A backup holds every key, so only its owner may read it.
@@ -139,3 +286,6 @@ fn write_private(path: &Path, contents: &[u8]) -> Result<()> {
     file.write_all(contents)?;
     Ok(file.sync_all()?)
 }
+
+#[cfg(test)]
+mod tests;

@@ -197,6 +197,16 @@ fn a_backup_of_the_first_format_is_restored() {
 }
 
 #[test]
+fn a_backup_of_the_second_format_is_restored() {
+    let target = Cluster::start(1);
+    run(restore(&target, &Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/backup-format-2")));
+    let mut session = Session::open(target.host(0));
+    session.expect("HMGET bag sword axe", "[+3 +1]");
+    session.expect("PEEK kept", "[committed []]");
+    session.expect("TXN later ADD a 10 HSET bag axe +1; GET a", "11");
+}
+
+#[test]
 fn a_damaged_backup_is_refused_and_an_interrupted_restore_is_finished_by_the_next() {
     let (source, mut target) = (Cluster::start(1), Cluster::start(1));
     Session::open(source.host(0)).expect("MSET a 1 b 2 c 3 d 4", "OK");
