@@ -7,7 +7,9 @@
 //! 2. Each shard is copied, page by page. A leader serves its pages from a pin of its own, so a new
 //!    leader goes on from the same bookmark at a later timestamp.
 //! 3. Each shard's changes are copied, up to one timestamp that is above all of the pages.
-//!    A continuous backup repeats this step.
+//!    A continuous backup repeats this step and the next.
+//! 4. Every shard confirms that it still has the [seals](crate::history::Seals) that came with all of
+//!    that. So a checkpoint never joins two pasts, whenever the nodes were put back to older disks.
 //!
 //! A restore [rolls each page forward](RollForward) from its own timestamp to one position in the
 //! feed. That position is the same for every shard, so every transaction is whole or absent.
@@ -21,7 +23,8 @@ use crate::{
     Blob, GroupId, Slot, Threshold, Timestamp,
     control::{ControlRequest, Page},
     history::{
-        HistoryStatus, Position, QueryResult, Selection, ShardQuery, ShardReport, Transaction,
+        Epoch, HistoryStatus, Position, QueryResult, Selection, ShardQuery, ShardReport,
+        Transaction,
     },
     step::UnixMillis,
 };
@@ -36,15 +39,14 @@ pub struct Lease {
     pub backup: u64,
     /// The backup no longer needs the records at or below this timestamp.
     pub keep_after: Timestamp,
-    /// A `keep_after` that this shard has already granted. A shard that has forgotten it was put back
-    /// to older disks. It answers `Lost`, since its changes no longer continue those in the backup.
-    pub granted: Timestamp,
+    /// The grant is to list the shard's epochs from this timestamp on.
+    pub epochs_from: Timestamp,
     /// The lease ends unless it is renewed within this time. Zero ends it now.
     pub seconds: u32,
 }
 
 /// A shard's answer to a [`Lease`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeaseGrant {
     /// Its clock is at or above every commit that this shard has decided.
     pub status: HistoryStatus,
@@ -54,6 +56,8 @@ pub struct LeaseGrant {
     pub latest_wall: UnixMillis,
     /// IDs that were made before this have expired.
     pub retention_cutoff: UnixMillis,
+    /// The last of them has been sealed for this grant.
+    pub epochs: Vec<Epoch>,
 }
 
 /// Asks a shard for one [`Page`] of its contents.
@@ -88,7 +92,7 @@ impl ExcludedShards {
 pub enum LogGap {
     /// The shard no longer has changes that the backup lacks.
     Truncated,
-    /// The shard was rebuilt by a recovery, and may have lost changes.
+    /// The shard was rebuilt by a recovery or put back to older disks, and may have lost changes.
     Rebuilt,
 }
 

@@ -5,12 +5,14 @@
 //! them into whole [`Transaction`]s. Nobody remembers a consumer: its [`Cursor`] is all of its state.
 
 mod cursor;
+mod epochs;
 mod messages;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::{
     cursor::{Cursor, KeyCursor, Partition, Position, TimeBucket},
+    epochs::{Epoch, Fingerprints, Seals},
     messages::*,
 };
 use crate::{

@@ -13,7 +13,9 @@
 //! | [`scan`], [`seek`], [`key_walk`] | reading by position, by wall time and by key |
 //! | [`gc`] | deleting pages after the retention period |
 //! | [`leases`] | recording and keeping changes for a backup |
+//! | [`epochs`] | telling this past from one that older disks have lost |
 
+mod epochs;
 mod gc;
 mod key_walk;
 mod leases;
@@ -35,7 +37,9 @@ use tallyport_model::{
 };
 
 pub use self::record::{MAX_OLD_VALUE_BYTES, Origin, recorded_bytes};
-use self::{gc::Gc, leases::Leases, pages::Pages, queries::Queries, record::Shortcuts};
+use self::{
+    epochs::Epochs, gc::Gc, leases::Leases, pages::Pages, queries::Queries, record::Shortcuts,
+};
 use crate::{Leader, outbox::Outbox, row_keys};
 
 /// The part of the state that is logged. See [`HistoryStatus`] for most of the fields.
@@ -75,6 +79,7 @@ impl Settings {
 pub struct History {
     settings: Settings,
     pub pages: Pages,
+    pub epochs: Epochs,
     queries: Queries,
     shortcuts: Shortcuts,
     gc: Gc,
@@ -83,7 +88,8 @@ pub struct History {
 impl History {
     pub fn new(seed: u64, now: Instant) -> History {
         let (settings, queries, shortcuts) = Default::default();
-        History { settings, pages: Pages::new(seed), queries, shortcuts, gc: Gc::new(now) }
+        let (pages, epochs) = (Pages::new(seed), Epochs::new(seed));
+        History { settings, pages, epochs, queries, shortcuts, gc: Gc::new(now) }
     }
 
     /// The new leader's commits must be above the timestamps that are no longer recorded.

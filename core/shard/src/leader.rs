@@ -158,6 +158,7 @@ impl Leader {
                 RecordRow::Retention => leader.receipt_gc.recover(row),
                 RecordRow::Intent(attempt) => leader.recover_intent(attempt, row, clock),
                 RecordRow::History => leader.history.recover(row, clock),
+                RecordRow::Epochs => leader.history.epochs.recover(row, clock),
                 RecordRow::Emptied(attempt) => match leader.intents.get_mut(&attempt) {
                     Some(intent) => codec::decode(row).map(|keys| intent.emptied = Some(keys)),
                     None => Err(Malformed::new("the row's intent is missing")),

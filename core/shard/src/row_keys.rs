@@ -8,6 +8,8 @@
 //! 0 3                          the retention of outcomes, and its retention cutoff
 //! 0 4                          how far a restore has come
 //! 0 9                          the settings of history, and how far back it goes
+//! 0 10                         the epochs that have ended
+//! 0 11                         the latest epoch
 //! 1 cursor length key          a key's head: its version, its string or its size, and its
 //!                              metadata if it has any
 //! 1 cursor length key 0        a string that is too long for its head
@@ -44,6 +46,8 @@ pub const MARKS: &[u8] = &[0, 0];
 pub const RETENTION: &[u8] = &[0, 3];
 pub const RESTORATION: &[u8] = &[0, 4];
 pub const HISTORY: &[u8] = &[0, 9];
+pub const ENDED_EPOCHS: &[u8] = &[0, 10];
+pub const LATEST_EPOCH: &[u8] = &[0, 11];
 pub const EXPIRIES: &[u8] = &[3];
 pub const HISTORY_PAGES: &[u8] = &[4];
 const HISTORY_INDEX: &[u8] = &[5];
@@ -80,6 +84,7 @@ pub enum RecordRow {
     Retention,
     Restoration,
     History,
+    Epochs,
     Intent(Attempt),
     Emptied(Attempt),
     Page(u64),
@@ -102,6 +107,7 @@ impl RecordRow {
             RETENTION => Ok(RecordRow::Retention),
             RESTORATION => Ok(RecordRow::Restoration),
             HISTORY => Ok(RecordRow::History),
+            ENDED_EPOCHS | LATEST_EPOCH => Ok(RecordRow::Epochs),
             [0, PAGE, rest @ ..] => Ok(RecordRow::Page(number(rest)?)),
             [0, INTENT, rest @ .., 0] if rest.len() == 16 => attempt(rest).map(RecordRow::Emptied),
             [0, INTENT, rest @ ..] => attempt(rest).map(RecordRow::Intent),

@@ -97,6 +97,7 @@ impl Standby {
             RecordRow::Page(number) => drop(self.unread.insert(number, value)),
             RecordRow::Retention
             | RecordRow::History
+            | RecordRow::Epochs
             | RecordRow::Intent(_)
             | RecordRow::Emptied(_) => {
                 self.rows.insert(row.into(), value);

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | [`create`] | copying the shards' pages, and then their changes |
 //! | [`restore`](mod@restore), [`replay`] | filling a cluster, and reading a backup as of one moment |
-//! | [`format`](mod@format), [`legacy`] | the files of a backup, and those of the first format |
+//! | [`format`](mod@format), [`legacy`] | the files of a backup, and those of older formats |
 //! | [`store`] | a directory, or a bucket of S3-compatible storage |
 //! | [`cluster`], [`jobs`] | requests to the shards, and the threads that send them |
 

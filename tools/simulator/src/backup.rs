@@ -11,7 +11,7 @@ use tallyport_model::{
     codec::Malformed,
     control::{ControlRequest, ControlResponse, Entry, Page, PinId},
     coverage,
-    history::{Position, Transaction},
+    history::{Position, Seals, Transaction},
     request::{Answer, Request},
     step::UnixMillis,
 };
@@ -40,6 +40,7 @@ struct ShardBackup {
     pages: Vec<Page>,
     changes: Vec<Transaction>,
     after: Position,
+    seals: Seals,
     /// Its clock, for the next checkpoint.
     clock: Option<Timestamp>,
     call: Option<usize>,
@@ -84,6 +85,14 @@ impl Backup {
 
     fn receive(&mut self, shard: usize, response: ControlResponse) -> Verdict {
         let own = &mut self.shards[shard];
+        match &response {
+            ControlResponse::Leased(grant) if !own.seals.confirm(&grant.epochs) => {
+                return Err(Promise::WholeBackup.broken(format!("shard {shard} has lost a seal")));
+            }
+            ControlResponse::Page(page) => own.seals.add(page.seal),
+            ControlResponse::History(it) => it.epochs.iter().for_each(|&it| own.seals.add(it)),
+            _ => {}
+        }
         match (response, &mut own.copy) {
             (ControlResponse::Leased(grant), None) => {
                 own.after = Position::end_of(grant.status.clock);

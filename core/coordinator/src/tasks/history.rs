@@ -13,9 +13,9 @@ use tallyport_model::{
     control::ControlResponse,
     coverage,
     history::{
-        self, ChangeRecord, Cursor, FeedPage, HistoryAnswer, HistoryRequest, HistoryStatus,
-        KeyCursor, KeyQuery, Partition, Position, QueryResult, Selection, ShardQuery, ShardReport,
-        Start, Transaction,
+        self, ChangeRecord, Cursor, FeedPage, Fingerprints, HistoryAnswer, HistoryRequest,
+        HistoryStatus, KeyCursor, KeyQuery, Partition, Position, QueryResult, Selection,
+        ShardQuery, ShardReport, Start, Transaction,
     },
 };
 
@@ -103,6 +103,7 @@ impl HistoryTask {
                 status: HistoryStatus::default(),
                 result: QueryResult::None,
                 head: Timestamp(0),
+                epochs: Vec::new(),
             },
         };
         let reports: Vec<_> = responses.map(report).collect();
@@ -113,6 +114,7 @@ impl HistoryTask {
         // The ID of the next round then raises every shard's clock to the highest.
         clock.observe(status.clock);
         let head = reports.iter().map(|report| report.head).max().unwrap_or_default();
+        let pasts = Fingerprints::new(reports.iter().map(|it| &it.epochs[..]));
         let results = reports.into_iter().map(|report| report.result);
         match std::mem::replace(&mut self.round, Round::Status) {
             Round::Clocks(seconds) => {
@@ -134,8 +136,15 @@ impl HistoryTask {
             {
                 Next::Answer(HistoryAnswer::Foreign)
             }
+            Round::Scan(cursor, ..)
+                if cursor.after >= Position::end_of(status.complete_after)
+                    && cursor.past != 0
+                    && cursor.past != pasts.at(cursor.after.at) =>
+            {
+                Next::Answer(HistoryAnswer::Foreign)
+            }
             Round::Scan(cursor, ..) if may_be_whole(cursor, status) => {
-                let page = feed_page(cursor, status.clock, head, results);
+                let page = feed_page(cursor, status.clock, head, pasts, results);
                 Next::Answer(match page.transactions.first() {
                     Some(first) if first.position.at <= status.complete_after => {
                         HistoryAnswer::TooOld
@@ -256,7 +265,7 @@ fn first_cursor(
             (results.map(start).min()?, Some(time))
         }
     };
-    Some(Cursor { after: Position::end_of(at), cluster, not_before })
+    Some(Cursor { after: Position::end_of(at), cluster, past: 0, not_before })
 }
 
 /// Whether history has all that is to follow a cursor. A start by time may lie before the position
@@ -272,6 +281,7 @@ fn feed_page(
     cursor: Cursor,
     clock: Timestamp,
     head: Timestamp,
+    pasts: Fingerprints,
     results: impl Iterator<Item = QueryResult>,
 ) -> FeedPage {
     let (mut parts, mut end) = (Vec::new(), Position::end_of(clock));
@@ -286,8 +296,9 @@ fn feed_page(
         transactions.drain(..transactions.iter().take_while(|it| it.time < time).count());
     }
     let not_before = cursor.not_before.filter(|_| transactions.is_empty());
-    let next = Cursor { after: end.max(cursor.after), not_before, ..cursor };
-    FeedPage { transactions, next, head: Position::end_of(head).max(next.after) }
+    let after = end.max(cursor.after);
+    let next = Cursor { after, past: pasts.at(after.at), not_before, ..cursor };
+    FeedPage { transactions, next, head: Position::end_of(head).max(after), pasts }
 }
 
 fn records_of(result: QueryResult) -> (Vec<ChangeRecord>, Position) {

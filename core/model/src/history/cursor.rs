@@ -98,6 +98,9 @@ pub struct Cursor {
     pub after: Position,
     /// Whose feed it is in. A copy of a cluster has its own ID, since it may lack what a consumer saw.
     pub cluster: ClusterId,
+    /// The [fingerprint](super::Fingerprints) of what has been delivered. It is 0, and is not checked,
+    /// in a cursor that did not come from reading the feed.
+    pub past: u64,
     /// For a consumer that asked to start at a wall time, and has had no transaction yet: that time.
     pub not_before: Option<UnixMillis>,
 }
@@ -105,22 +108,23 @@ pub struct Cursor {
 impl Cursor {
     /// The cursor just after this position in a cluster's feed.
     pub fn new(cluster: ClusterId, after: Position) -> Cursor {
-        Cursor { after, cluster, not_before: None }
+        Cursor { after, cluster, past: 0, not_before: None }
     }
 
     /// The cursor as clients see it.
     pub fn to_text(self) -> String {
         let Position { at, tag } = self.after;
         let not_before = self.not_before.map(|time| time as u64);
-        to_text([at.0, tag, self.cluster.0].into_iter().chain(not_before))
+        to_text([at.0, tag, self.cluster.0, self.past].into_iter().chain(not_before))
     }
 
     /// Reads a cursor, unless it is damaged or is something else.
     pub fn parse(text: &[u8]) -> Option<Cursor> {
         let (after, rest) = parse(text)?;
-        let (&cluster, rest) = rest.split_first().filter(|(_, rest)| rest.len() <= 1)?;
+        let (&[cluster, past], rest) =
+            rest.split_first_chunk().filter(|(_, rest)| rest.len() <= 1)?;
         let not_before = rest.first().map(|&it| it as i64);
-        Some(Cursor { after, cluster: ClusterId(cluster), not_before })
+        Some(Cursor { after, cluster: ClusterId(cluster), past, not_before })
     }
 }
 
@@ -150,7 +154,7 @@ impl KeyCursor {
 /// Hexadecimal words of a fixed width, and then a checksum.
 fn to_text(words: impl Iterator<Item = u64>) -> String {
     let digit = |word: u64, place: u32| b"0123456789abcdef"[(word >> (4 * place) & 15) as usize];
-    let mut text = Vec::with_capacity(56);
+    let mut text = Vec::with_capacity(72);
     words.for_each(|word| text.extend((0..16).rev().map(|place| digit(word, place))));
     let checksum = xxh3_64(&text);
     text.extend((0..2 * CHECKSUM_BYTES as u32).map(|place| digit(checksum, place)));

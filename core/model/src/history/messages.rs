@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{ChangeRecord, Cursor, KeyCursor, Partition, Position, Transaction};
+use super::{
+    ChangeRecord, Cursor, Epoch, Fingerprints, KeyCursor, Partition, Position, Transaction,
+};
 use crate::{Blob, ClusterId, Slot, Timestamp, backup::ExcludedShards, step::UnixMillis};
 
 /// A client's request to a coordinator.
@@ -56,7 +58,7 @@ pub enum HistoryAnswer {
     Off,
     /// Some transactions after the start are no longer kept, or never were.
     TooOld,
-    /// The cursor comes from another cluster, or is ahead of every clock.
+    /// The cursor comes from another cluster or another past, or is ahead of every clock.
     Foreign,
     /// A shard was rebuilt and may have lost transactions. History must be enabled again.
     Interrupted,
@@ -72,6 +74,15 @@ pub struct FeedPage {
     /// Every transaction that was acknowledged before the request is at or before this. It is never
     /// before `next`.
     pub head: Position,
+    /// For the cursors of the transactions.
+    pub pasts: Fingerprints,
+}
+
+impl FeedPage {
+    /// The cursor just after a position on this page.
+    pub fn cursor_after(&self, position: Position) -> Cursor {
+        Cursor { past: self.pasts.at(position.at), ..Cursor::new(self.next.cluster, position) }
+    }
 }
 
 /// The state of one shard's history, or of all of them together.
@@ -135,6 +146,8 @@ pub struct ShardReport {
     pub result: QueryResult,
     /// No transaction that this shard had decided by then has a later timestamp.
     pub head: Timestamp,
+    /// For the feed, the epochs that cover the scan. For a backup, the seal that follows it.
+    pub epochs: Vec<Epoch>,
 }
 
 /// What a shard found.

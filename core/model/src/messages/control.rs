@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Blob, Slot, Timestamp,
     backup::{Export, Lease, LeaseGrant},
-    history::{Selection, ShardQuery, ShardReport},
+    history::{Epoch, Selection, ShardQuery, ShardReport},
     key_scan::Scope,
     step::{Output, Step, UnixMillis},
     txn::attempt::RequestId,
@@ -126,7 +126,7 @@ pub enum ControlResponse {
     Outputs(Vec<Output>),
     /// The answer to an `Export`.
     Page(Page),
-    /// This leader does not hold the pin, or has forgotten a lease that the shard once granted.
+    /// This leader does not hold the pin.
     /// It is also the answer to an order that names a timestamp which no shard has reached.
     Lost,
     /// It holds as many pins as it may, or has no room for writes.
@@ -162,6 +162,8 @@ pub struct Page {
     pub next: Option<Blob>,
     /// The outcomes of IDs made before this may be missing.
     pub retention_cutoff: UnixMillis,
+    /// It was logged after all that the page shows.
+    pub seal: Epoch,
 }
 
 /// A piece of a shard's contents. Backups are made of these, so a change here, or in a

@@ -3,10 +3,9 @@
 pub mod json;
 
 use tallyport_model::{
-    ClusterId,
     history::{
-        Cursor, FeedPage, HistoryAnswer, HistoryRequest, HistoryStatus, KeyCursor, KeyQuery,
-        Partition, Start, Transaction,
+        Cursor, HistoryAnswer, HistoryRequest, HistoryStatus, KeyCursor, KeyQuery, Partition,
+        Position, Start, Transaction,
     },
     request::{Answer, Request},
     step::UnixMillis,
@@ -37,7 +36,8 @@ const DEFAULT_COUNT: u16 = 20;
 const MAX_COUNT: u16 = 200;
 
 const BAD_CURSOR: &str = "ERR invalid cursor: give one that this command returned, unchanged";
-const FOREIGN_CURSOR: &str = "ERR invalid cursor: it was not made by this cluster";
+const FOREIGN_CURSOR: &str = "ERR invalid cursor: it was not made by this cluster, or the nodes \
+    have since been put back to older disks";
 const OFF: &str = "NOHISTORY history is off; turn it on with `tallyport history enable`";
 const TOO_OLD: &str = "TOOOLD history does not go back that far, so transactions would be missed; \
     start again from a backup or a later time";
@@ -128,16 +128,17 @@ pub fn reply(client: &mut Client, period: Option<u32>, answer: Answer) -> Result
             client.replies.ok();
         }
         (HistoryAnswer::Status(status), _) => reply_with_status(client, status),
-        (HistoryAnswer::Changes(FeedPage { transactions, next, head }), _) => {
+        (HistoryAnswer::Changes(page), _) => {
             client.replies.array(3);
-            client.replies.bulk(next.to_text());
-            reply_with_transactions(client, &transactions, next.cluster);
-            client.replies.bulk(Cursor { after: head, ..next }.to_text());
+            client.replies.bulk(page.next.to_text());
+            reply_with_transactions(client, &page.transactions, |it| page.cursor_after(it));
+            let head = Cursor { not_before: page.next.not_before, ..page.cursor_after(page.head) };
+            client.replies.bulk(head.to_text());
         }
         (HistoryAnswer::Key(transactions, next, cluster), _) => {
             client.replies.array(2);
             client.replies.bulk_or_nil(next.map(|next| next.to_text()));
-            reply_with_transactions(client, &transactions, cluster);
+            reply_with_transactions(client, &transactions, |it| Cursor::new(cluster, it));
         }
     }
     Ok(())
@@ -156,10 +157,16 @@ fn reply_with_status(client: &mut Client, status: HistoryStatus) {
     client.replies.bulk_or_nil((state == "on").then(|| json::time(status.complete_since)));
 }
 
-fn reply_with_transactions(client: &mut Client, transactions: &[Transaction], cluster: ClusterId) {
+fn reply_with_transactions(
+    client: &mut Client,
+    transactions: &[Transaction],
+    cursor_after: impl Fn(Position) -> Cursor,
+) {
     let may_read = |key: &[u8]| client.access.may_read(key);
-    let lines: Vec<_> =
-        transactions.iter().filter_map(|it| json::line(it, cluster, may_read)).collect();
+    let lines: Vec<_> = transactions
+        .iter()
+        .filter_map(|it| json::line(it, cursor_after(it.position), may_read))
+        .collect();
     // A buffer that grew by doubling could be too large for the node to keep the connection open.
     client.replies.reserve(lines.iter().map(|line| line.len() + 16).sum::<usize>() + 128);
     client.replies.array(lines.len());

@@ -11,6 +11,7 @@ use tallyport_model::{
     Blob, Threshold, Timestamp,
     codec::{self, Malformed},
     control::{Content, ControlResponse, Entry, Page, Pin},
+    history::Epoch,
     rows::{Query, Range, Row},
     step::Step,
 };
@@ -20,7 +21,7 @@ use crate::{
     backup::pin::{PinnedSnapshot, Pins},
     context::{Caller, Context},
     eval::plan::{Limits, Plan},
-    ids::{CacheLoad, LoadFor, LoadId},
+    ids::{BatchId, CacheLoad, LoadFor, LoadId},
     mvcc::{
         cache::{BlockedRequest, Cache},
         header::{self, Value},
@@ -49,8 +50,8 @@ struct PinnedRead {
 
 enum Task {
     Steps(Box<StepsRead>),
-    /// The next page of a backup comes from these rows.
-    Export(Range),
+    /// The next page of a backup comes from these rows. Its seal is in this batch.
+    Export(Range, Epoch, BatchId),
 }
 
 struct StepsRead {
@@ -89,6 +90,7 @@ impl PinnedReads {
         caller: Caller,
         pin: Pin,
         bookmark: Blob,
+        seal: Epoch,
         pins: &Pins,
         outbox: &mut Outbox,
     ) {
@@ -104,7 +106,9 @@ impl PinnedReads {
             let range = Range { from, prefix, limit: PAGE_ROWS.get(), heads: false };
             let query = Query::Range(Box::new(range.clone()));
             outbox.send(Effect::LoadView { view, load: LoadId(LoadFor::Export(index)), query });
-            self.waiting.insert(PinnedRead { caller, pin, task: Task::Export(range) });
+            let task = Task::Export(range, seal, outbox.open_batch());
+            outbox.expedite(outbox.open_batch());
+            self.waiting.insert(PinnedRead { caller, pin, task });
         }
     }
 
@@ -162,7 +166,7 @@ impl PinnedReads {
     fn reserved(&self) -> usize {
         let reserved = |(_, read): (_, &PinnedRead)| match &read.task {
             Task::Steps(read) => read.plan.reserved(),
-            Task::Export(_) => 0,
+            Task::Export(..) => 0,
         };
         self.waiting.iter().map(reserved).sum()
     }
@@ -211,16 +215,18 @@ impl PinnedReads {
         pins: &mut Pins,
         ctx: &mut Context,
     ) -> Result<(), Malformed> {
-        let PinnedRead { caller, pin, task: Task::Export(range) } =
+        let PinnedRead { caller, pin, task: Task::Export(range, seal, batch) } =
             self.waiting.remove(index as usize)
         else {
             unreachable!("only an export asks for a page")
         };
-        let page = pins.frozen(pin).map(|frozen| frozen.page(pin.at, &range, rows)).transpose()?;
+        let page =
+            pins.frozen(pin).map(|frozen| frozen.page(pin.at, seal, &range, rows)).transpose()?;
         if page.as_ref().is_some_and(|page| page.next.is_none()) {
             pins.release(pin.id, ctx);
         }
-        ctx.outbox.send(caller.reply(page.map_or(ControlResponse::Lost, ControlResponse::Page)));
+        let response = page.map_or(ControlResponse::Lost, ControlResponse::Page);
+        ctx.outbox.send_after(batch, caller.reply(response));
         Ok(())
     }
 }
@@ -270,7 +276,13 @@ impl PinnedSnapshot {
         merged.into_iter().filter_map(|(name, value)| Some(Row { name, value: value? })).collect()
     }
 
-    fn page(&self, at: Timestamp, range: &Range, rows: Vec<Row>) -> Result<Page, Malformed> {
+    fn page(
+        &self,
+        at: Timestamp,
+        seal: Epoch,
+        range: &Range,
+        rows: Vec<Row>,
+    ) -> Result<Page, Malformed> {
         let last =
             rows.last().filter(|_| Range::is_full(range.limit, &rows)).map(|row| row.name.clone());
         let mut next = match &last {
@@ -293,7 +305,7 @@ impl PinnedSnapshot {
             bytes += codec::encoded_size(&entry);
             entries.push(entry);
         }
-        Ok(Page { at, entries, next, retention_cutoff: self.retention_cutoff })
+        Ok(Page { at, entries, next, retention_cutoff: self.retention_cutoff, seal })
     }
 }
 

@@ -23,8 +23,6 @@ const MAX_LEASES: usize = 64;
 pub struct Leases {
     /// The leases, by the IDs of their backups.
     held: BTreeMap<u64, HeldLease>,
-    /// The highest `keep_after` that was ever granted, which stands in for a lease that has lapsed.
-    highest_granted: Timestamp,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -51,29 +49,27 @@ impl Leases {
 impl Leader {
     /// Grants, renews or ends a backup's lease.
     pub(crate) fn lease_history(&mut self, caller: Caller, lease: Lease, clock: &mut Clock) {
-        let Lease { backup, keep_after, granted, seconds } = lease;
+        let Lease { backup, keep_after, epochs_from, seconds } = lease;
         if seconds > 0 && !self.can_record() {
             return;
         }
         let was_recording = self.history.is_recording();
-        let Leases { held: leases, highest_granted } = &mut self.history.settings.leases;
-        if leases.get(&backup).map_or(*highest_granted, |held| held.keep_after) < granted {
-            return self.reply_once_confirmed(caller, ControlResponse::Lost, clock);
-        }
+        let leases = &mut self.history.settings.leases.held;
         let held = leases.remove(&backup);
         if seconds > 0 && leases.len() >= MAX_LEASES {
             return self.outbox.send(caller.reply(ControlResponse::Full));
         }
         if seconds > 0 {
             let keep_after = held.map_or(keep_after, |held| held.keep_after.max(keep_after));
-            *highest_granted = keep_after.max(*highest_granted);
             leases.insert(backup, HeldLease { keep_after, seconds, renewed: Some(clock.now()) });
         }
         self.log_history_settings(was_recording, clock);
+        self.seal_epoch(clock);
+        let epochs = self.history.epochs.since(epochs_from).to_vec();
         let (status, retention_cutoff) =
             (self.history.status(clock), self.receipt_gc.retention_cutoff());
         let (wall, latest_wall) = (clock.wall_reached(), clock.wall());
-        let grant = LeaseGrant { status, wall, latest_wall, retention_cutoff };
+        let grant = LeaseGrant { status, wall, latest_wall, retention_cutoff, epochs };
         self.reply_once_confirmed(caller, ControlResponse::Leased(Box::new(grant)), clock);
     }
 

@@ -14,7 +14,7 @@ use tallyport_model::{
     codec::Malformed,
     control::ControlResponse,
     coverage,
-    history::{Position, QueryResult, Selection, ShardQuery, ShardReport},
+    history::{Epoch, Position, QueryResult, Selection, ShardQuery, ShardReport},
     protocol::Attempt,
     rows::{Range, Row},
 };
@@ -90,7 +90,7 @@ impl Leader {
         if matches!(query, ShardQuery::Configure(_) | ShardQuery::Status)
             || !self.history.is_recording()
         {
-            return self.report_history(caller, QueryResult::None, clock);
+            return self.report_history(caller, QueryResult::None, Vec::new(), clock);
         }
         if self.history.queries.has_room_for(caller) {
             let intents = self.intents_awaited_by(&query);
@@ -223,18 +223,46 @@ impl Leader {
             entry.insert(Running { caller, reader, load });
             return Ok(());
         }
+        let epochs =
+            if let Reader::Scan(scan) = &reader { self.seal_scan(scan, clock) } else { vec![] };
         let result = match reader {
             Reader::Scan(scan) => scan.finish()?,
             Reader::Seek(seek) => seek.finish(),
             Reader::Key(walk) => walk.finish(),
         };
-        self.report_history(caller, result, clock);
+        self.report_history(caller, result, epochs, clock);
         Ok(())
     }
 
-    fn report_history(&mut self, caller: Caller, result: QueryResult, clock: &Clock) {
+    /// Returns the [epochs](ShardReport::epochs) for a scan that has ended.
+    ///
+    /// The feed needs no new seal for an intent that was resolved after the last one. The decision
+    /// came before its anchor's seal, which the same cursor covers. A backup asks the shards at
+    /// different times, so its seal must follow all that it copies.
+    fn seal_scan(&mut self, scan: &Scan, clock: &Clock) -> Vec<Epoch> {
+        match scan.selection {
+            Selection::Only(_) => Vec::new(),
+            Selection::Through(..) => vec![self.seal_epoch(clock)],
+            Selection::Partition(_) => {
+                let last = scan.through.max(scan.after).at;
+                if self.history.epochs.sealed() < last {
+                    self.seal_epoch(clock);
+                }
+                self.history.epochs.covering(scan.after.at, last).to_vec()
+            }
+        }
+    }
+
+    fn report_history(
+        &mut self,
+        caller: Caller,
+        result: QueryResult,
+        epochs: Vec<Epoch>,
+        clock: &Clock,
+    ) {
         let head = self.txn_records.marks().highest_commit;
-        let report = Box::new(ShardReport { status: self.history.status(clock), result, head });
+        let report =
+            Box::new(ShardReport { status: self.history.status(clock), result, head, epochs });
         self.reply_once_confirmed(caller, ControlResponse::History(report), clock);
     }
 

@@ -19,10 +19,10 @@ const MAX_LOADS: Threshold = Threshold::new(64, 2);
 const SMALL_BYTES: Threshold = Threshold::new(32 << 10, 200);
 
 pub struct Scan {
-    after: Position,
+    pub after: Position,
     /// The last position that is wanted. It is lowered when the records would be too large.
-    through: Position,
-    selection: Selection,
+    pub through: Position,
+    pub selection: Selection,
     max_bytes: usize,
     /// Encoded records, in no order.
     found: Vec<(Position, Blob)>,

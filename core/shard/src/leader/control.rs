@@ -99,7 +99,8 @@ impl Leader {
         let pin = self.pins.find(id).unwrap_or(Pin { id, at: clock.reading() });
         if self.pins.frozen(pin).is_some() {
             self.pins.renew(id, clock.now());
-            self.pinned_reads.export(caller, pin, bookmark, &self.pins, &mut self.outbox);
+            let seal = self.seal_epoch(clock);
+            self.pinned_reads.export(caller, pin, bookmark, seal, &self.pins, &mut self.outbox);
         } else if self.pins.open(caller, id, clock, context!(self)) {
             self.fix_pin(caller, pin, |anchor| !excluded.contains(anchor), clock);
         }

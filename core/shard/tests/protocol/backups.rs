@@ -6,7 +6,7 @@ use tallyport_model::{
     Blob, ClusterId, GroupId, Timestamp,
     backup::{ExcludedShards, Export, Lease, LogGap, RollForward, ShardCopy, changes_request},
     control::{Content, ControlRequest, ControlResponse, Page, Pin, PinId},
-    history::{Position, Transaction},
+    history::{Epoch, HistoryRequest, Position, Seals, Transaction},
     request::{Answer, Request},
 };
 
@@ -198,22 +198,61 @@ fn the_snapshots_of_clients_cannot_block_a_backup() {
     harness.kill_coordinator();
 }
 
+/// Renews a lease of a second, and returns whether the shard has these seals.
+fn confirms(harness: &mut Harness, backup: u64, seals: &mut Seals) -> bool {
+    let lease = Lease { backup, epochs_from: seals.earliest(), seconds: 1, ..Lease::default() };
+    let ControlResponse::Leased(grant) = ask(harness, ControlRequest::Lease(lease)) else {
+        panic!("no lease")
+    };
+    seals.confirm(&grant.epochs)
+}
+
 #[test]
 fn a_shard_that_has_forgotten_a_lease_does_not_continue_its_backup() {
-    let mut harness = Harness::new();
-    let is_granted = |harness: &mut Harness, keep_after, granted| {
-        let (keep_after, granted) = (Timestamp(keep_after), Timestamp(granted));
-        let lease = Lease { backup: 1, keep_after, granted, seconds: 1 };
-        matches!(ask(harness, ControlRequest::Lease(lease)), ControlResponse::Leased(_))
+    let (mut harness, mut seals) = (Harness::new(), Seals::default());
+    harness.submit(Request::History(Box::new(HistoryRequest::Configure(3600))));
+    assert!(confirms(&mut harness, 1, &mut seals));
+    let (disks, mut earlier) = (harness.copy_disks(), seals.clone());
+    assert!(confirms(&mut harness, 1, &mut seals));
+    // The lease lapses and the leader changes, but what was granted is remembered.
+    harness.pass(3000);
+    harness.fail_over('b');
+    assert!(confirms(&mut harness, 1, &mut seals.clone()));
+
+    harness.put_back(disks);
+    assert!(!confirms(&mut harness, 1, &mut seals));
+    // Neither time nor another backup hides the step back.
+    harness.pass(3000);
+    (0..3).for_each(|_| assert!(confirms(&mut harness, 2, &mut Seals::default())));
+    assert!(!confirms(&mut harness, 1, &mut seals));
+    assert!(confirms(&mut harness, 1, &mut earlier));
+    harness.submit(Request::History(Box::new(HistoryRequest::Configure(0))));
+}
+
+#[test]
+fn a_backup_does_not_go_on_from_a_page_or_from_changes_that_older_disks_lack() {
+    let page: fn(&mut Harness, &mut Backup) -> Epoch = |harness, backup| {
+        backup.copy_page(harness);
+        backup.pages[0].seal
     };
-    assert!(is_granted(&mut harness, 10, 0));
-    assert!(is_granted(&mut harness, 20, 10));
-    assert!(!is_granted(&mut harness, 40, 30));
-    // The lease lapses, but what was granted is remembered.
-    harness.pass(3000);
-    assert!(!is_granted(&mut harness, 40, 30));
-    assert!(is_granted(&mut harness, 30, 20));
-    harness.pass(3000);
+    let changes = |harness: &mut Harness, backup: &mut Backup| {
+        let after = Position::end_of(backup.copy.start);
+        let request = changes_request(after, harness.last_commit(), ExcludedShards::default());
+        let ControlResponse::History(report) = ask(harness, request) else { panic!("no changes") };
+        report.epochs[0]
+    };
+    for copy in [page, changes] {
+        let (mut harness, mut seals) = (Harness::new(), Seals::default());
+        let mut backup = Backup::begin(&mut harness);
+        let disks = harness.copy_disks();
+        assert_eq!(harness.run(TRANSFER), "ok");
+        seals.add(copy(&mut harness, &mut backup));
+        let later_disks = harness.copy_disks();
+        harness.put_back(disks);
+        assert!(!confirms(&mut harness, 1, &mut seals));
+        harness.put_back(later_disks);
+        assert!(confirms(&mut harness, 1, &mut seals));
+    }
 }
 
 #[test]

@@ -12,7 +12,8 @@ use std::{
 
 use tallyport_coordinator::{self as coordinator, Coordinator, Directory};
 use tallyport_model::{
-    Address, Clock, Endpoint, GroupId, Instant, Message, NodeId, Pressure, ReplicaId, Timestamp,
+    Address, Blob, Clock, Endpoint, GroupId, Instant, Message, NodeId, Pressure, ReplicaId,
+    Timestamp,
     control::{ControlRequest, Pin},
     protocol::{Confirmation, LeaderAck, ToCoordinator, ToShard},
     request::{Answer, Outcome, Request, Ticket},
@@ -236,6 +237,19 @@ impl Harness {
         let mut empty = Shard::elect(BTreeMap::new(), &self.tuning.shard, clock);
         empty.leader.note_rebuilt(7);
         self.route_to(name, empty);
+    }
+
+    /// What a copy of each shard's disks would hold now.
+    pub fn copy_disks(&self) -> Vec<BTreeMap<Blob, Blob>> {
+        self.shards.iter().map(Shard::committed_rows).collect()
+    }
+
+    /// Starts every shard again from a copy of its disks.
+    pub fn put_back(&mut self, disks: Vec<BTreeMap<Blob, Blob>>) {
+        self.kill_coordinator();
+        let elect =
+            |rows| Shard::elect(rows, &self.tuning.shard, Clock::new(self.now, Timestamp(0)));
+        self.shards = disks.into_iter().map(elect).collect();
     }
 
     pub fn hand_over(&mut self, name: char, mut transferee: Transferee) {

@@ -179,6 +179,56 @@ fn a_cursor_is_refused_after_history_was_off_or_has_been_deleted() {
     }
 }
 
+/// The cursor of the first transaction after this cursor.
+fn next_line(harness: &mut Harness, mut cursor: Cursor) -> Cursor {
+    loop {
+        let answer = ask(harness, HistoryRequest::Changes(Start::After(cursor), Partition::WHOLE));
+        let HistoryAnswer::Changes(page) = answer else { panic!("the feed says {answer:?}") };
+        match page.transactions.first() {
+            Some(first) => return page.cursor_after(first.position),
+            None => cursor = page.next,
+        }
+    }
+}
+
+#[test]
+fn a_cursor_from_a_past_that_older_disks_have_lost_is_refused() {
+    // Either every shard loses the sale, or only its own does, whose disks were copied first.
+    for is_staggered in [false, true] {
+        let (mut harness, mut cursor) = (with_history(), None);
+        for _ in 0..3 {
+            assert_eq!(harness.run(TRANSFER), "ok");
+            assert_eq!(read_on(&mut harness, &mut cursor), ["ab"]);
+            harness.fail_over('b');
+        }
+        read_on(&mut harness, &mut cursor);
+        // The leaders are in the middle of their terms, and their bounds are above what follows.
+        let (mut disks, common) = (harness.copy_disks(), cursor.unwrap());
+        assert_eq!([harness.run("SET c ann"), harness.run("SET a 0")], ["ok"; 2]);
+        assert_eq!(read_on(&mut harness, &mut cursor), ["c", "a"]);
+        let sale = next_line(&mut harness, common);
+        let lost = [sale, next_line(&mut harness, sale), cursor.unwrap()];
+        if is_staggered {
+            let own = std::mem::take(&mut disks[script::shard_number('c')]);
+            disks = harness.copy_disks();
+            disks[script::shard_number('c')] = own;
+        }
+
+        harness.put_back(disks);
+        assert_eq!(harness.run("SET c bob"), "ok");
+        for _ in 0..2 {
+            for cursor in lost {
+                let request = HistoryRequest::Changes(Start::After(cursor), Partition::WHOLE);
+                assert_eq!(ask(&mut harness, request), HistoryAnswer::Foreign);
+            }
+            // Another consumer, who saw nothing that was lost, goes on past those positions.
+            assert_eq!(read_on(&mut harness, &mut Some(common)).last().unwrap(), "c");
+            harness.pass(1000);
+        }
+        end_history(harness);
+    }
+}
+
 #[test]
 fn a_cursor_from_another_cluster_is_refused_although_its_position_is_in_this_feed() {
     let (mut harness, mut cursor) = (with_history(), None);

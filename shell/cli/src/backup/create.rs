@@ -29,7 +29,7 @@ use tallyport_model::{
     backup::{ExcludedShards, Export, Lease, LeaseGrant, LogGap, ShardCopy, changes_request},
     codec,
     control::{ControlRequest, ControlResponse, Page},
-    history::Position,
+    history::{Position, Seals},
     placement::{Condition, Overview},
     step::UnixMillis,
 };
@@ -148,8 +148,8 @@ impl Backup {
             let shards =
                 (0..overview.shards.len()).map(|it| (!down.contains(&it)).then(|| files.clone()));
             let (cluster, changes) = (overview.status.cluster.clone(), Series::default());
-            let (shards, granted) = (shards.collect(), Timestamp(0));
-            Manifest { id, cluster, shards, changes, checkpoints: None, granted }
+            let (shards, seals) = (shards.collect(), vec![Seals::default(); overview.shards.len()]);
+            Manifest { id, cluster, shards, changes, checkpoints: None, seals }
         });
         let missing = manifest.missing_shards();
         ensure!(
@@ -189,7 +189,7 @@ impl Backup {
         let grants = self.for_each_shard(&self.stage(), |shard| self.take_lease(shard))?;
         self.save(|manifest| {
             for (files, grant) in manifest.shards.iter_mut().flatten().zip(&grants) {
-                files.copy = ShardCopy::new(*grant);
+                files.copy = ShardCopy::new(grant.clone());
             }
         })
     }
@@ -274,6 +274,8 @@ impl Backup {
         let (mut pages, mut bytes) = (Pages::new(), 0);
         while let Some(bookmark) = files.copy.bookmark() {
             let page = self.export(shard, bookmark)?;
+            ensure!(page.at >= files.copy.start, explain(shard, LogGap::Rebuilt));
+            self.manifest().0.seals[shard].add(page.seal);
             files.copy.add_page(&page);
             let size = codec::encoded_size(&page.entries);
             stage.add_bytes(size);
@@ -330,10 +332,11 @@ impl Backup {
         let open = Mutex::new(open);
         self.for_each_shard(stage, |shard| self.copy_changes(shard, checkpoint, &open, stage))?;
         self.write_segment(&open, 1, checkpoint)?;
+        // The nodes may have been put back to older disks between one shard's answer and the next.
+        self.for_each_shard(stage, |shard| self.take_lease(shard))?;
 
         let changes = open.into_inner().expect("no holder panics").series;
         self.save(|manifest| {
-            manifest.granted = manifest.checkpoints.map_or(Timestamp(0), |[_, latest]| latest.at);
             manifest.checkpoints = Some(checkpoint.extend(manifest.checkpoints, latest_wall));
             manifest.changes = changes.clone();
         })
@@ -343,10 +346,9 @@ impl Backup {
     /// With it comes the latest that the wall time can have been.
     fn read_clocks(&self, stage: &Stage) -> Result<(Checkpoint, UnixMillis)> {
         let of_shard = |shard| {
-            let LeaseGrant { status, wall, latest_wall, retention_cutoff } =
+            let LeaseGrant { status, wall, latest_wall, retention_cutoff, .. } =
                 self.take_lease(shard)?;
             let (ShardFiles { copy, .. }, after) = self.progress_of(shard);
-            copy.check(status, Position::end_of(after)).map_err(|gap| explain(shard, gap))?;
             let at = status.clock.max(copy.newest()).max(after);
             Ok((Checkpoint { at, time: wall, retention_cutoff }, latest_wall))
         };
@@ -376,6 +378,7 @@ impl Backup {
                 ControlResponse::Lost => return Err(explain(shard, LogGap::Rebuilt)),
                 other => return Err(unexpected(shard, other)),
             };
+            report.epochs.iter().for_each(|&seal| self.manifest().0.seals[shard].add(seal));
             let changes;
             (changes, after) = copy.changes_in(report, after).map_err(|gap| explain(shard, gap))?;
             if !changes.is_empty() {
@@ -449,13 +452,20 @@ impl Backup {
         }
     }
 
+    /// Takes or renews a lease, and checks that the shard still continues what has been copied.
     fn take_lease(&self, shard: usize) -> Result<LeaseGrant> {
-        match self.cluster.send(shard, self.lease_request(shard))? {
-            ControlResponse::Leased(grant) => Ok(*grant),
+        let grant = match self.cluster.send(shard, self.lease_request(shard))? {
+            ControlResponse::Leased(grant) => *grant,
             ControlResponse::Full => bail!("too many backups have begun in the last few minutes"),
-            ControlResponse::Lost => Err(explain(shard, LogGap::Rebuilt)),
-            other => Err(unexpected(shard, other)),
+            other => return Err(unexpected(shard, other)),
+        };
+        let (ShardFiles { copy, .. }, after) = self.progress_of(shard);
+        if copy != ShardCopy::default() {
+            copy.check(grant.status, Position::end_of(after)).map_err(|gap| explain(shard, gap))?;
         }
+        let is_same_past = self.manifest().0.seals[shard].confirm(&grant.epochs);
+        ensure!(is_same_past, explain(shard, LogGap::Rebuilt));
+        Ok(grant)
     }
 
     /// Keeps every lease alive while pages are copied, and while one shard holds a checkpoint up.
@@ -470,11 +480,11 @@ impl Backup {
 
     fn lease_request(&self, shard: usize) -> ControlRequest {
         let (_, keep_after) = self.progress_of(shard);
-        let granted = self.manifest().0.granted;
+        let epochs_from = self.manifest().0.seals[shard].earliest();
         ControlRequest::Lease(Lease {
             backup: self.id,
             keep_after,
-            granted,
+            epochs_from,
             seconds: LEASE_SECONDS,
         })
     }

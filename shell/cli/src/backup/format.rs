@@ -15,7 +15,12 @@
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyport_model::{
-    Timestamp, backup::ShardCopy, codec, control::Entry, history::Transaction, step::UnixMillis,
+    Timestamp,
+    backup::ShardCopy,
+    codec,
+    control::Entry,
+    history::{Seals, Transaction},
+    step::UnixMillis,
     wall_time::DISPUTE,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -23,7 +28,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::store::Store;
 use crate::shards;
 
-const VERSION: u64 = 2;
+const VERSION: u64 = 3;
 pub const MANIFEST: &str = "manifest.json";
 pub const PARTIAL: &str = "PARTIAL";
 /// The name of the series of segments.
@@ -52,8 +57,8 @@ pub struct Manifest {
     pub changes: Series,
     /// The first and the latest checkpoint. The backup is unfinished until it has them.
     pub checkpoints: Option<[Checkpoint; 2]>,
-    /// The checkpoint before the latest, which every shard has logged in its lease.
-    pub granted: Timestamp,
+    /// For each shard, what it must still have for the backup to go on. Older formats have none.
+    pub seals: Vec<Seals>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -106,6 +111,17 @@ struct ManifestFile<T> {
     backup: T,
 }
 
+fn encode_manifest(version: u64, backup: &impl Serialize) -> Vec<u8> {
+    let contents = ManifestFile { version, checksum: xxh3_64(&codec::encode(backup)), backup };
+    serde_json::to_vec(&contents).expect("it has only numbers, text and lists")
+}
+
+/// Reads a manifest of format 2 or later, unless any byte of it has changed.
+pub fn decode_manifest<T: Serialize + DeserializeOwned>(version: u64, text: &[u8]) -> Result<T> {
+    let backup = serde_json::from_slice::<ManifestFile<T>>(text).ok().map(|file| file.backup);
+    backup.filter(|it| encode_manifest(version, it) == text).with_context(damaged_manifest)
+}
+
 /// The name of the series of a shard's pages.
 pub fn shard_series(shard: usize) -> String {
     format!("shard-{shard:05}")
@@ -140,16 +156,13 @@ impl Manifest {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let checksum = xxh3_64(&codec::encode(self));
-        let contents = ManifestFile { version: VERSION, checksum, backup: self };
-        serde_json::to_vec(&contents).expect("it has only numbers, text and lists")
+        encode_manifest(VERSION, self)
     }
 
     pub fn decode(text: &[u8]) -> Result<Manifest> {
         let version = version_of(text)?;
         ensure!(version == VERSION, "its format is {version}, and this release writes {VERSION}");
-        let file = serde_json::from_slice::<ManifestFile<Manifest>>(text).ok();
-        file.map(|it| it.backup).filter(|it| it.encode() == text).with_context(damaged_manifest)
+        decode_manifest(VERSION, text)
     }
 
     pub fn bytes(&self) -> u64 {

@@ -1,5 +1,6 @@
-//! Reading a backup of format 1, which is a directory with one snapshot and no changes.
+//! Reading backups of older formats. Format 2 differs only in the last field of its manifest.
 //!
+//! Format 1 is a directory with one snapshot and no changes.
 //! Each shard has one file, `shard-00000.pages`, in which every page follows its length and its
 //! checksum. Each checksum is seeded with the one before, and the first with the backup's ID and the
 //! shard's number. The manifest has each file's length and last checksum.
@@ -15,7 +16,9 @@ use serde::{Deserialize, Serialize};
 use tallyport_model::{Timestamp, backup::ShardCopy, codec, control::Entry, step::UnixMillis};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::format::{Checkpoint, Manifest, Series, ShardFiles, damaged_manifest};
+use super::format::{
+    Checkpoint, Manifest, Series, ShardFiles, damaged_manifest, decode_manifest, version_of,
+};
 
 pub const VERSION: u64 = 1;
 /// No shard sent a page nearly so large, so a greater length is damage.
@@ -51,6 +54,26 @@ struct FileSummary {
     checksum: u64,
 }
 
+#[derive(Serialize, Deserialize)]
+struct SecondManifest {
+    id: u64,
+    cluster: Option<String>,
+    shards: Vec<Option<ShardFiles>>,
+    changes: Series,
+    checkpoints: Option<[Checkpoint; 2]>,
+    granted: Timestamp,
+}
+
+/// Reads a manifest of format 2 or later, in today's form.
+pub fn upgrade_manifest(text: &[u8]) -> Result<Manifest> {
+    if version_of(text)? != 2 {
+        return Manifest::decode(text);
+    }
+    let SecondManifest { id, cluster, shards, changes, checkpoints, .. } =
+        decode_manifest(2, text)?;
+    Ok(Manifest { id, cluster, shards, changes, checkpoints, seals: Vec::new() })
+}
+
 impl LegacyBackup {
     pub fn open(directory: &Path, manifest: &[u8]) -> Result<LegacyBackup> {
         let ManifestFile { checksum, backup } =
@@ -72,7 +95,7 @@ impl LegacyBackup {
         let time = taken.parse::<jiff::Timestamp>()?.as_millisecond();
         let checkpoint = Checkpoint { at: Timestamp(0), time, retention_cutoff: *retention_cutoff };
         Ok(Manifest {
-            granted: Default::default(),
+            seals: Vec::new(),
             id: *id,
             cluster: None,
             shards: (0..).zip(files).map(shard).collect(),

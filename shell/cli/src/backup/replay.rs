@@ -91,7 +91,7 @@ impl Reader {
         let directory = store.directory().filter(|_| is_legacy);
         let legacy = directory.map(|directory| LegacyBackup::open(directory, &text)).transpose()?;
         let manifest =
-            legacy.as_ref().map_or_else(|| Manifest::decode(&text), |it| it.manifest())?;
+            legacy.as_ref().map_or_else(|| legacy::upgrade_manifest(&text), |it| it.manifest())?;
         let checkpoints = manifest.checkpoints.context("the backup is unfinished")?;
         Ok(Reader { store, manifest, checkpoints, legacy, jobs })
     }
@@ -338,10 +338,13 @@ mod tests {
             shards: Vec::new(),
             changes: Default::default(),
             checkpoints: Some(checkpoints),
-            granted: Timestamp(0),
+            seals: Vec::new(),
         };
         let name = manifest.changes.push(CHANGES, 0);
-        format::write_file(&store, 1, &name, &Segment { retention_cutoff: 0, changes })?;
+        store.write(
+            &name,
+            &format::encode_file(1, &name, &Segment { retention_cutoff: 0, changes }),
+        )?;
         let reader = Reader { store, manifest, checkpoints, legacy: None, jobs: 1 };
         Ok(reader.verify(Some(until))?.last.at.0)
     }

@@ -10,7 +10,7 @@ use std::{
 use serde_json::{Value, json};
 use tallyport_model::{
     Blob, NodeId, Slot, codec,
-    history::{HistoryAnswer, HistoryRequest, KeyCursor, KeyQuery},
+    history::{Cursor, HistoryAnswer, HistoryRequest, KeyCursor, KeyQuery},
     placement::{AdminAnswer, AdminRequest, NodeStatus, Overview},
     request::{Answer, Outcome, Request},
     step::Output,
@@ -173,8 +173,10 @@ pub fn history(node_handle: &NodeHandle, query: &str) -> Result<Reply, Reply> {
     let HistoryAnswer::Key(transactions, next, cluster) = answer else {
         return Err(Reply::text(409, "history is off; see `tallyport history enable`\n"));
     };
-    let lines: Vec<_> =
-        transactions.iter().filter_map(|it| transaction_json(it, cluster, |_| true)).collect();
+    let lines: Vec<_> = transactions
+        .iter()
+        .filter_map(|it| transaction_json(it, Cursor::new(cluster, it.position), |_| true))
+        .collect();
     let (lines, next) = (text(&lines.join(&b',')), json!(next.map(|next| next.to_text())));
     Ok(Reply::found(JSON, format!(r#"{{"transactions":[{lines}],"next":{next}}}"#)))
 }

@@ -112,7 +112,7 @@ impl<'a> FeedCheck<'a> {
         sent: Time,
         start: Start,
         partition: Partition,
-        FeedPage { transactions, next, head }: &'a FeedPage,
+        FeedPage { transactions, next, head, .. }: &'a FeedPage,
         is_intact: bool,
     ) -> Verdict {
         let is_own = |at| partition.first_from(TimeBucket::of(at)) == TimeBucket::of(at);

@@ -1,7 +1,7 @@
 //! Consumers of the change feed, readers of a key's history, and operators who turn history on and off.
 
 use tallyport_model::{
-    history::{Cursor, HistoryAnswer, HistoryRequest, KeyQuery, Partition, Start},
+    history::{HistoryAnswer, HistoryRequest, KeyQuery, Partition, Start},
     request::{Answer, Request},
 };
 
@@ -44,8 +44,7 @@ impl Workload {
             (HistoryRequest::Changes(_, partition), HistoryAnswer::Changes(page)) => {
                 // A consumer may have stored the cursor of any transaction.
                 let own = page.transactions.first().filter(|_| self.rng.chance(0.2));
-                let cursor =
-                    own.map_or(page.next, |it| Cursor::new(page.next.cluster, it.position));
+                let cursor = own.map_or(page.next, |it| page.cursor_after(it.position));
                 HistoryRequest::Changes(Start::After(cursor), *partition)
             }
             (HistoryRequest::Key(query), HistoryAnswer::Key(_, next @ Some(_), _)) => {

@@ -4,7 +4,6 @@
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use tallyport_model::{
-    ClusterId,
     history::{Change, Cursor, Edit, OldValue, Target, Transaction},
     step::UnixMillis,
 };
@@ -19,7 +18,7 @@ const MAX_EXACT: u128 = 1 << 53;
 /// As JSON, the part of a transaction that a user may see, if there is any.
 pub fn line(
     transaction: &Transaction,
-    cluster: ClusterId,
+    cursor: Cursor,
     may_read: impl Fn(&[u8]) -> bool,
 ) -> Option<Vec<u8>> {
     let id = transaction.receipt.as_ref().map(|(id, _)| &**id);
@@ -33,7 +32,7 @@ pub fn line(
     let mut json = Json(Vec::with_capacity(expected + 512), expected > LONG_LINE_BYTES);
     json.raw(r#"{"id":"#).text(id);
     json.raw(r#","time":""#).raw(&time(transaction.time));
-    json.raw(r#"","cursor":""#).raw(&Cursor::new(cluster, transaction.position).to_text());
+    json.raw(r#"","cursor":""#).raw(&cursor.to_text());
     json.raw(r#"","changes":["#);
     for key in &keys {
         key.changes.iter().for_each(|change| json.change(&key.key, change));
