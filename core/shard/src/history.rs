@@ -113,7 +113,8 @@ impl History {
     #[inline]
     pub fn deadline(&self) -> Option<Instant> {
         self.settings.first_bucket?;
-        self.queries.deadline().into_iter().chain(self.gc.deadline()).min()
+        let dues = [self.queries.deadline(), self.gc.deadline(), self.settings.leases.deadline()];
+        dues.into_iter().flatten().min()
     }
 
     fn status(&self, clock: &Clock) -> HistoryStatus {

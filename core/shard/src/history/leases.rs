@@ -1,7 +1,8 @@
 //! Leases on the change log, by which [backups](tallyport_model::backup) outlast a change of leader.
 //!
 //! While a shard has a lease, it records its changes even if history is off, and deletes none that
-//! the backup still needs. Leases are logged. Each leader times them by its own monotonic clock.
+//! the backup still needs. Leases are logged. Each leader counts them down by its own monotonic
+//! clock and logs what is left, so they lapse however often the leader changes.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -13,31 +14,42 @@ use tallyport_model::{
     coverage,
 };
 
-use crate::{Leader, context::Caller};
+use crate::{Leader, context::Caller, row_keys};
 
 /// Further backups are refused.
 const MAX_LEASES: usize = 64;
+/// The most of a lease's age that a change of leader can lose.
+const COUNT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What a shard has promised to backups.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Leases {
     /// The leases, by the IDs of their backups.
     held: BTreeMap<u64, HeldLease>,
+    /// When to count them down again.
+    #[serde(skip)]
+    due: Instant,
 }
 
 #[derive(Serialize, Deserialize)]
 struct HeldLease {
     keep_after: Timestamp,
+    /// How long it has left.
     seconds: u32,
-    /// When this leader last heard of it, or first looked at it.
+    /// From when this leader counts those seconds.
     #[serde(skip)]
-    renewed: Option<Instant>,
+    counted: Option<Instant>,
 }
 
 impl Leases {
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.held.is_empty()
+    }
+
+    #[inline]
+    pub fn deadline(&self) -> Option<Instant> {
+        (!self.is_empty()).then_some(self.due)
     }
 
     /// Whether a backup needs records at or below this timestamp.
@@ -61,7 +73,7 @@ impl Leader {
         }
         if seconds > 0 {
             let keep_after = held.map_or(keep_after, |held| held.keep_after.max(keep_after));
-            leases.insert(backup, HeldLease { keep_after, seconds, renewed: Some(clock.now()) });
+            leases.insert(backup, HeldLease { keep_after, seconds, counted: Some(clock.now()) });
         }
         self.log_history_settings(was_recording, clock);
         self.seal_epoch(clock);
@@ -73,16 +85,27 @@ impl Leader {
         self.reply_once_confirmed(caller, ControlResponse::Leased(Box::new(grant)), clock);
     }
 
-    /// Ends the leases that were not renewed in time.
+    /// Counts the leases down, and ends those that were not renewed in time.
     pub(super) fn expire_history_leases(&mut self, clock: &mut Clock) {
-        let leases = &mut self.history.settings.leases.held;
-        let (count, now) = (leases.len(), clock.now());
+        let (Leases { held: leases, due }, now) = (&mut self.history.settings.leases, clock.now());
+        if now < *due {
+            return;
+        }
+        *due = now + COUNT_INTERVAL;
+        let (count, mut has_aged) = (leases.len(), false);
         leases.retain(|_, held| {
-            now < *held.renewed.get_or_insert(now) + Duration::from_secs(held.seconds.into())
+            let counted = held.counted.get_or_insert(now);
+            let passed = (now - *counted).as_secs().min(held.seconds.into());
+            *counted = *counted + Duration::from_secs(passed);
+            held.seconds -= passed as u32;
+            has_aged |= passed > 0;
+            held.seconds > 0
         });
         if leases.len() < count {
             coverage::reached("backup: a lease lapses");
             self.log_history_settings(true, clock);
+        } else if has_aged {
+            self.outbox.put(row_keys::HISTORY, &self.history.settings);
         }
     }
 }

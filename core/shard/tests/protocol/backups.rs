@@ -127,6 +127,18 @@ fn a_backup_whose_lease_has_lapsed_is_told_of_the_gap() {
 }
 
 #[test]
+fn a_lease_lapses_although_no_leader_lasts_as_long() {
+    let mut harness = Harness::new();
+    let backup = Backup::begin(&mut harness);
+    for _ in 0..8 {
+        harness.pass(1500);
+        harness.fail_over('b');
+    }
+    assert_eq!(harness.run(TRANSFER), "ok");
+    assert_eq!(backup.changes(&mut harness), Err(LogGap::Truncated));
+}
+
+#[test]
 fn a_backup_does_not_go_on_across_a_recovery() {
     let mut harness = Harness::new();
     let backup = Backup::begin(&mut harness);
@@ -226,6 +238,18 @@ fn a_shard_that_has_forgotten_a_lease_does_not_continue_its_backup() {
     (0..3).for_each(|_| assert!(confirms(&mut harness, 2, &mut Seals::default())));
     assert!(!confirms(&mut harness, 1, &mut seals));
     assert!(confirms(&mut harness, 1, &mut earlier));
+    harness.submit(Request::History(Box::new(HistoryRequest::Configure(0))));
+}
+
+#[test]
+fn a_late_request_for_a_lease_does_not_keep_its_backup_from_resuming() {
+    let (mut harness, mut seals) = (Harness::new(), Seals::default());
+    harness.submit(Request::History(Box::new(HistoryRequest::Configure(3600))));
+    let late = ControlRequest::Lease(Lease { backup: 1, seconds: 5, ..Lease::default() });
+    (0..3).for_each(|_| assert!(confirms(&mut harness, 1, &mut seals)));
+    harness.pass(3000);
+    ask(&mut harness, late);
+    assert!(confirms(&mut harness, 1, &mut seals));
     harness.submit(Request::History(Box::new(HistoryRequest::Configure(0))));
 }
 
