@@ -58,6 +58,8 @@ pub struct LeaseGrant {
     pub retention_cutoff: UnixMillis,
     /// The last of them has been sealed for this grant.
     pub epochs: Vec<Epoch>,
+    /// The shard's clock when an intent that a partial backup had passed over last committed.
+    pub late_commit: Timestamp,
 }
 
 /// Asks a shard for one [`Page`] of its contents.
@@ -140,6 +142,11 @@ impl ShardCopy {
             return Err(LogGap::Rebuilt);
         }
         (after >= Position::end_of(status.kept_after)).then_some(()).ok_or(LogGap::Truncated)
+    }
+
+    /// Whether a partial backup may have later changes without a commit on which they were built.
+    pub fn may_lack_commit(&self, grant: &LeaseGrant) -> bool {
+        grant.late_commit > self.start
     }
 
     /// The answer to a [`changes_request`]: the shard's parts of transactions in commit order, and

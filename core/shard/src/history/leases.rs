@@ -4,17 +4,21 @@
 //! the backup still needs. Leases are logged. Each leader counts them down by its own monotonic
 //! clock and logs what is left, so they lapse however often the leader changes.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
     Clock, Instant, Timestamp,
-    backup::{Lease, LeaseGrant},
+    backup::{ExcludedShards, Lease, LeaseGrant},
     control::ControlResponse,
     coverage,
+    protocol::Attempt,
 };
 
-use crate::{Leader, context::Caller, row_keys};
+use crate::{Leader, context::Caller, row_keys, txn::resolve::Intent};
 
 /// Further backups are refused.
 const MAX_LEASES: usize = 64;
@@ -29,6 +33,10 @@ pub struct Leases {
     /// When to count them down again.
     #[serde(skip)]
     due: Instant,
+    /// The intents for which a partial backup did not wait. Some may have ended since.
+    passed_over: BTreeSet<Attempt>,
+    /// See [`LeaseGrant::late_commit`].
+    late_commit: Timestamp,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,14 +88,41 @@ impl Leader {
         let epochs = self.history.epochs.since(epochs_from).to_vec();
         let (status, retention_cutoff) =
             (self.history.status(clock), self.receipt_gc.retention_cutoff());
+        let late_commit = self.history.settings.leases.late_commit;
         let (wall, latest_wall) = (clock.wall_reached(), clock.wall());
-        let grant = LeaseGrant { status, wall, latest_wall, retention_cutoff, epochs };
+        let grant = LeaseGrant { status, wall, latest_wall, retention_cutoff, epochs, late_commit };
         self.reply_once_confirmed(caller, ControlResponse::Leased(Box::new(grant)), clock);
+    }
+
+    /// Notes the intents for which a partial backup, up to this timestamp, does not wait.
+    pub(crate) fn pass_over_intents(&mut self, excluded: &ExcludedShards, through: Timestamp) {
+        let is_passed = |(attempt, intent): &(&Attempt, &Intent)| {
+            attempt.start_ts <= through && excluded.contains(intent.anchor)
+        };
+        let noted = &mut self.history.settings.leases.passed_over;
+        noted.retain(|attempt| self.intents.contains_key(attempt));
+        let count = noted.len();
+        noted.extend(self.intents.iter().filter(is_passed).map(|(attempt, _)| attempt));
+        if noted.len() > count {
+            self.outbox.put(row_keys::HISTORY, &self.history.settings);
+        }
+    }
+
+    /// Call this when an intent commits. Its commit may lie below what a partial backup has copied.
+    #[inline]
+    pub(crate) fn note_if_passed_over(&mut self, attempt: Attempt, clock: &mut Clock) {
+        let leases = &mut self.history.settings.leases;
+        if leases.passed_over.remove(&attempt) {
+            leases.late_commit = clock.issue();
+            self.txn_records.cover(clock.reading(), &self.tuning, &mut self.outbox);
+            self.outbox.put(row_keys::HISTORY, &self.history.settings);
+        }
     }
 
     /// Counts the leases down, and ends those that were not renewed in time.
     pub(super) fn expire_history_leases(&mut self, clock: &mut Clock) {
-        let (Leases { held: leases, due }, now) = (&mut self.history.settings.leases, clock.now());
+        let (Leases { held: leases, due, .. }, now) =
+            (&mut self.history.settings.leases, clock.now());
         if now < *due {
             return;
         }

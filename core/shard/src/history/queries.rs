@@ -78,8 +78,9 @@ impl Leader {
     pub(crate) fn query_history(&mut self, caller: Caller, query: ShardQuery, clock: &mut Clock) {
         // An idle shard would otherwise hold the feed back for as long as its clock was behind.
         clock.observe(caller.request_id.issued_at);
-        if let ShardQuery::Scan { selection: Selection::Through(last, _), .. } = query {
-            clock.observe(last);
+        if let ShardQuery::Scan { selection: Selection::Through(last, excluded), .. } = &query {
+            clock.observe(*last);
+            self.pass_over_intents(excluded, *last);
         }
         if let ShardQuery::Configure(seconds) = query {
             if seconds > 0 && !self.can_record() {

@@ -102,6 +102,7 @@ impl Leader {
             let seal = self.seal_epoch(clock);
             self.pinned_reads.export(caller, pin, bookmark, seal, &self.pins, &mut self.outbox);
         } else if self.pins.open(caller, id, clock, context!(self)) {
+            self.pass_over_intents(&excluded, pin.at);
             self.fix_pin(caller, pin, |anchor| !excluded.contains(anchor), clock);
         }
     }

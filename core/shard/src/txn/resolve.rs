@@ -232,6 +232,7 @@ impl Leader {
         }
         clock.observe(commit.at);
         self.txn_records.note_commit(commit.at);
+        self.note_if_passed_over(attempt, clock);
         if intent.logged_in == BatchId::NONE {
             self.lower_missing_versions(&intent, commit.at);
         }

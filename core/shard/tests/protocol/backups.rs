@@ -202,6 +202,37 @@ fn a_partial_backup_needs_neither_a_dead_shard_nor_the_intents_that_it_anchors()
 }
 
 #[test]
+fn a_partial_backup_is_told_if_an_intent_that_it_passed_over_commits() {
+    let mut harness = Harness::new();
+    assert_eq!(harness.run("SET b text"), "ok");
+    harness.delay(Resolve);
+    harness.delay(Status);
+    assert_eq!(harness.run("SET a 1, SET b 5"), "ok");
+    let may_lack_commit = |harness: &mut Harness, copy: &ShardCopy| {
+        let lease = Lease { backup: 1, seconds: 5, ..Lease::default() };
+        let response = ask(harness, ControlRequest::Lease(lease));
+        matches!(response, ControlResponse::Leased(grant) if copy.may_lack_commit(&grant))
+    };
+    let mut backup = Backup::begin(&mut harness);
+    backup.excluded = ExcludedShards { shards: vec![GroupId(0)], total: SHARDS };
+    backup.copy_page(&mut harness);
+    harness.fail_over('b');
+    assert!(!may_lack_commit(&mut harness, &backup.copy));
+
+    // The anchor comes back. The backup would have an add, and the text to which it cannot be made.
+    harness.allow(Resolve);
+    harness.allow(Status);
+    assert_eq!(harness.run("ADD b 1"), "ok");
+    assert_eq!(backup.changes(&mut harness).unwrap().len(), 1);
+    assert!(
+        matches!(&backup.pages[0].entries[0].content, Content::String { value, .. } if **value == *b"text")
+    );
+    assert!(may_lack_commit(&mut harness, &backup.copy));
+    let next = lease(&mut harness);
+    assert!(!may_lack_commit(&mut harness, &next));
+}
+
+#[test]
 fn the_snapshots_of_clients_cannot_block_a_backup() {
     let mut harness = Harness::new();
     (0..8).for_each(|_| assert_eq!(harness.run("PIN"), "pinned"));

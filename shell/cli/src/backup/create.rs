@@ -462,6 +462,11 @@ impl Backup {
         let (ShardFiles { copy, .. }, after) = self.progress_of(shard);
         if copy != ShardCopy::default() {
             copy.check(grant.status, Position::end_of(after)).map_err(|gap| explain(shard, gap))?;
+            ensure!(
+                self.excluded.shards.is_empty() || !copy.may_lack_commit(&grant),
+                "a shard that it leaves out has come back, and has settled transactions that it \
+                 lacks; give --to a new one, which can then be complete"
+            );
         }
         let is_same_past = self.manifest().0.seals[shard].confirm(&grant.epochs);
         ensure!(is_same_past, explain(shard, LogGap::Rebuilt));
