@@ -47,6 +47,9 @@ pub struct Reader {
 pub struct Moment {
     /// The last position that is restored.
     pub last: Position,
+    /// The last transaction that is restored from the changes. Unlike `last`, it stays the same
+    /// while the backup grows.
+    pub last_change: Option<Position>,
     pub time: UnixMillis,
     pub retention_cutoff: UnixMillis,
     /// The segments that have changes up to there.
@@ -75,6 +78,7 @@ struct ShardReplay {
 /// What choosing a moment needs to know of one segment.
 struct SegmentSummary {
     first: Option<Position>,
+    last: Option<Position>,
     /// The first of its transactions that committed after the time to restore.
     first_late: Option<Position>,
     /// The first whose date is known to be wrong, and so does not say whether it is late.
@@ -126,13 +130,33 @@ impl Reader {
             self.check_last_date(&names, last)?;
         }
         let (mut segments, mut bytes) = (Vec::new(), self.manifest.bytes());
+        let mut last_change = None;
+        for (name, summary) in names.iter().zip(&summaries) {
+            last_change = last_change.max(self.last_change_in(name, summary, last)?);
+        }
         for (name, summary) in names.into_iter().zip(summaries) {
             match summary.first.is_some_and(|first| first <= last) {
                 true => segments.push(name),
                 false => bytes = bytes.saturating_sub(summary.bytes as u64),
             }
         }
-        Ok(Moment { last, time: until.unwrap_or(latest.time), retention_cutoff, segments, bytes })
+        let time = until.unwrap_or(latest.time);
+        Ok(Moment { last, last_change, time, retention_cutoff, segments, bytes })
+    }
+
+    /// A segment's last transaction that is not after this position.
+    fn last_change_in(
+        &self,
+        name: &str,
+        summary: &SegmentSummary,
+        last: Position,
+    ) -> Result<Option<Position>> {
+        if summary.last <= Some(last) || summary.first > Some(last) {
+            return Ok(summary.last.filter(|it| *it <= last));
+        }
+        let (segment, _): (Segment, _) = format::read_file(&self.store, self.manifest.id, name)?;
+        let parts = segment.changes.iter().flat_map(|(_, parts)| parts);
+        Ok(parts.map(|part| part.position).filter(|it| *it <= last).max())
     }
 
     fn summarize(
@@ -150,7 +174,8 @@ impl Reader {
         };
         let (first_late, first_misdated) = (first_where(false), first_where(true));
         let first = parts().map(|part| part.position).min();
-        Ok(SegmentSummary { first, first_late, first_misdated, retention_cutoff, bytes })
+        let last = parts().map(|part| part.position).max();
+        Ok(SegmentSummary { first, last, first_late, first_misdated, retention_cutoff, bytes })
     }
 
     fn is_misdated(&self, time: UnixMillis) -> bool {

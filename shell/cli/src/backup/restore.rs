@@ -9,7 +9,6 @@ use bytesize::ByteSize;
 use tallyport_model::{
     Slot, codec,
     control::{ControlRequest, ControlResponse, Entry, RestorePhase},
-    history::Position,
     step::UnixMillis,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -115,12 +114,10 @@ fn restore_moment(args: &RestoreArgs, reader: &Reader, moment: &Moment) -> Resul
     Ok(())
 }
 
-/// Each moment of a backup has its own ID, so that a cluster is never filled with parts of two.
+/// Each state of a backup has its own ID, so that a cluster is never filled with parts of two.
 fn restore_id(reader: &Reader, moment: &Moment) -> u64 {
-    match moment.last == Position::end_of(reader.checkpoints[0].at) {
-        true => reader.manifest.id,
-        false => xxh3_64_with_seed(&codec::encode(&moment.last), reader.manifest.id),
-    }
+    let id = reader.manifest.id;
+    moment.last_change.map_or(id, |last| xxh3_64_with_seed(&codec::encode(&last), id))
 }
 
 fn describe(reader: &Reader, moment: &Moment, totals: &Totals) -> String {

@@ -188,6 +188,42 @@ fn a_backup_that_is_killed_before_it_has_every_page_is_resumed() {
 }
 
 #[test]
+fn a_moment_after_the_last_commit_stays_the_same_while_its_backup_grows() {
+    let (source, target) = (Cluster::start(1), Cluster::start(1));
+    let (dir, mut session) = (source.path("backup"), Session::open(source.host(0)));
+    let mut follow = backup(&source, &dir);
+    follow.args(["--follow", "--interval", "100ms"]);
+    let _follower = Process::start(follow, &source.path("backup.log"));
+    let check = |flags: &str| {
+        let mut check = tallyport(&format!("restore --check --from {} {flags}", dir.display()));
+        check.output().unwrap().status.success().then_some(())
+    };
+    let checkpoint = || {
+        sleep(Duration::from_millis(100));
+        let until = format!("--until={}", humantime::format_rfc3339_millis(SystemTime::now()));
+        eventually("a checkpoint", || check(&until));
+        until
+    };
+    eventually("the first checkpoint", || check(""));
+    session.expect("SET a 1", "OK");
+    let until = checkpoint();
+    let restore_until = || {
+        let mut command = restore(&target, &dir);
+        command.arg(&until);
+        command
+    };
+    run(restore_until());
+
+    // A cluster knows a restore by the same ID, whether or not that was finished.
+    checkpoint();
+    assert!(fails(restore_until()).contains("has this backup already"));
+    session.expect("SET a 2", "OK");
+    checkpoint();
+    assert!(fails(restore_until()).contains("has this backup already"));
+    assert!(fails(restore(&target, &dir)).contains("of another moment"));
+}
+
+#[test]
 fn a_backup_of_the_first_format_is_restored() {
     let target = Cluster::start(1);
     run(restore(&target, &Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/backup-format-1")));
