@@ -69,13 +69,15 @@ fn a_backup_taken_under_load_is_restored_into_a_cluster_of_another_size() {
     let (source, target) = (Cluster::start(3), Cluster::start(1));
     succeeds(source.workload("load peak --players 300"));
     let mut session = Session::open(source.host(0));
-    session.ask("SADD guild ann bob; PEXPIREAT guild 9000000000000; SET fleeting 1 EX 1000");
+    session.expect("SADD guild ann bob", ":2");
+    session.expect("PEXPIREAT guild 9000000000000", ":1");
+    session.expect("SET fleeting 1 EX 1000", "OK");
     session.expect("TXN kept SET a 1 GET a", "[committed [1]]");
     session.expect(&format!("TXN {ANCIENT} ADD a 1"), "[committed []]");
     session.expect("RETENTION 3600", "OK");
     // This hash takes several pages.
     let value = "v".repeat(100_000);
-    (0..40).for_each(|field| _ = session.ask(&format!("HSET huge {field} {value}")));
+    (0..40).for_each(|field| session.expect(&format!("HSET huge {field} {value}"), ":1"));
 
     // The target is given the record of this run, all of whose outcomes it must know.
     let earlier = Traffic::start(&source, "peak --rate 300 --duration 1 --give-up 60").finish();
