@@ -3,6 +3,7 @@
 use proptest::{collection::vec, prelude::*, sample::select};
 use tallyport_model::{
     Blob, Instant, Timestamp,
+    control::ControlResponse,
     key_scan::KeyScan,
     request::{Answer, Outcome, Request},
     step::{Op, Output, Step, Test},
@@ -319,6 +320,17 @@ fn a_long_command_can_arrive_a_byte_at_a_time() {
     let harness = Harness::run(&encode(["DEL"].repeat(100_000)), &[1]);
     assert_eq!(harness.writes.len(), 1);
     assert!(harness.session.buffered_bytes() < 64 << 10, "an idle session keeps little");
+}
+
+#[test]
+fn a_large_reply_to_a_backup_takes_little_more_memory_than_its_size() {
+    let (mut session, size) = (Session::new(1), 17 << 20);
+    session.receive(b"ARCHIVE \"\\x00\\x08\\x00\"\r\n", NOW);
+    let (id, _) = session.poll(NOW).unwrap();
+    let response = ControlResponse::Outputs(vec![Output::String(Blob::new(&vec![0; size]))]);
+    session.respond(id, Response::Answer(Answer::Control(vec![response])));
+    assert!(session.poll(NOW).is_none() && session.output().len() > size);
+    assert!(session.buffered_bytes() < size + (1 << 20));
 }
 
 #[test]

@@ -117,6 +117,9 @@ fn parse_cluster(text: &[u8]) -> Result<ClusterId> {
 
 pub fn reply_to_archive(client: &mut Client, answer: Answer) -> Result {
     let Answer::Control(responses) = answer else { return settled(answer).map(drop) };
-    client.replies.bulk(codec::encode(&responses));
+    let encoded = codec::encode(&responses);
+    // A buffer that grew by doubling could be too large for the node to keep the connection open.
+    client.replies.reserve(encoded.len() + 32);
+    client.replies.bulk(encoded);
     Ok(())
 }
