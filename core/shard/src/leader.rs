@@ -287,6 +287,9 @@ impl Leader {
             self.sweep_readers(now);
             self.answer_open_pins(clock);
             self.sweep_pins(now);
+            for attempt in std::mem::take(&mut self.pins.held_back) {
+                self.job_loaded(attempt, clock);
+            }
             self.delegated_sums.sweep(now, &self.tuning);
             self.txn_records.sweep(now, &self.tuning, &mut self.outbox);
             self.cache.forget(now, self.tuning.undo_log);

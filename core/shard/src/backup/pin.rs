@@ -10,6 +10,8 @@
 //! 4. The engine's view is frozen. It may also hold later commits, but all of those are still in
 //!    memory, and undoing them gives the patch. Versions can be forgotten again.
 //!
+//! A write that cannot be undone would lose the pin, so a new one waits for a moment until step 4.
+//!
 //! A backup's pin is of this shard alone. It is opened and fixed at once, at this leader's clock.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -39,11 +41,16 @@ const MAX_PATCH_BYTES: usize = 128 << 20;
 const FIRST_LEASE: Duration = Duration::from_secs(4);
 const LEASE: Duration = Duration::from_secs(10);
 
+/// How long a write waits for pins. Its intents on other shards would be pushed after a second.
+pub const MAX_HOLD_BACK: Duration = Duration::from_millis(700);
+
 /// The pins that a leader holds or is making, by name.
 #[derive(Default)]
 pub struct Pins {
     held: BTreeMap<PinId, PinEntry>,
     views_opened: u64,
+    /// The jobs that wait for the pins that are being made. Each sweep wakes them.
+    pub held_back: Vec<Attempt>,
 }
 
 struct PinEntry {

@@ -18,6 +18,7 @@ use tallyport_model::{
 
 use crate::{
     Effect, Leader,
+    backup::pin::MAX_HOLD_BACK,
     eval::plan::{Evaluation, Limits, Plan},
     history::Origin,
     locks::{EXPIRY_PRIORITY, Lock, LockRequest, LockWaiter, Mode, Owner},
@@ -359,12 +360,26 @@ impl Leader {
             return self.refuse(job, Refusal::DiskFull, clock);
         }
         match evaluation {
+            Ok(evaluation) if self.must_await_pins(&job, &evaluation, clock.now()) => {
+                coverage::reached("a write that cannot be undone waits for a pin");
+                self.pins.held_back.push(job.attempt);
+                self.jobs.insert(job.attempt, Job { loads: 1, ..job });
+            }
             Ok(evaluation) if !self.has_room_for(&evaluation) => {
                 self.refuse(job, Refusal::Busy, clock)
             }
             Ok(evaluation) => self.run(job, evaluation, clock),
             Err(fault) => self.refuse(job, Refusal::Failed(fault), clock),
         }
+    }
+
+    /// An expiry does not wait, since a pin may be waiting for it.
+    #[inline]
+    fn must_await_pins(&self, job: &Job, evaluation: &Evaluation, now: Instant) -> bool {
+        self.cache.held_since.is_some()
+            && now < job.arrived + MAX_HOLD_BACK
+            && !matches!(job.task, Task::Expire)
+            && job.plan.written(evaluation).any(|(key, new)| !self.cache[key].can_undo(new))
     }
 
     /// Asked again on every waking, since the GC threshold may have risen meanwhile.

@@ -193,3 +193,25 @@ fn a_pin_does_not_hurry_an_expiry_that_a_full_queue_refuses() {
     assert_eq!([harness.wait(waiter), harness.wait(pin)], ["ok", "pinned"]);
     harness.run("UNPIN");
 }
+
+#[test]
+fn a_deletion_that_cannot_be_undone_waits_for_a_pin_but_not_for_long() {
+    let mut harness = Harness::tuned(|tuning| tuning.shard.huge = 2);
+    assert_eq!(harness.run("SET b1.ann 1, SET b1.bob 2, SET b1.cy 3"), "ok");
+    harness.shard('b').stalls.engine = true;
+    let pin = harness.send("PIN");
+    harness.pass(100);
+    let deletion = harness.send("DEL b1");
+    harness.pass(200);
+    harness.shard('b').stalls.engine = false;
+    assert_eq!([harness.wait(pin), harness.wait(deletion)], ["pinned", "ok"]);
+    assert_eq!(harness.run("PINNED GET b1.ann"), "1");
+
+    assert_eq!(harness.run("SET b1.ann 1, SET b1.bob 2, SET b1.cy 3"), "ok");
+    harness.shard('b').stalls.engine = true;
+    let pin = harness.send("PIN");
+    let deletion = harness.send("DEL b1");
+    harness.pass(1000);
+    assert_eq!([harness.answer(pin), harness.answer(deletion)], [WAITING, "ok"]);
+    harness.kill_coordinator();
+}

@@ -300,7 +300,14 @@ impl Backup {
     }
 
     fn export(&self, shard: usize, bookmark: Blob) -> Result<Page> {
+        let mut deadline = Instant::now() + TIMEOUT;
         loop {
+            if deadline <= Instant::now() {
+                let complaint = format!("shard {shard} could make no snapshot for a minute");
+                ensure!(self.cluster.waits_for_ever, "{complaint}; run the same command to resume");
+                eprintln!("... {complaint}; still trying");
+                deadline = Instant::now() + TIMEOUT;
+            }
             match self.cluster.send(shard, self.export_request(bookmark.clone()))? {
                 ControlResponse::Page(page) => return Ok(page),
                 ControlResponse::Done => {}

@@ -28,6 +28,15 @@ impl Key {
         Some(overlay)
     }
 
+    /// Whether the key can still be [rewound](Key::rewind) once `overlay` has been committed.
+    pub fn can_undo(&self, overlay: &Overlay) -> bool {
+        !overlay.deletes_all_fields && !self.loses_unloaded_string(overlay)
+    }
+
+    fn loses_unloaded_string(&self, overlay: &Overlay) -> bool {
+        matches!(self.value, Value::LongString { .. }) && overlay.value != self.value
+    }
+
     /// Makes `overlay` the newest version and logs its rows. `shared` tells the counters that were
     /// only added to.
     pub fn commit(
@@ -47,7 +56,7 @@ impl Key {
             outbox.log(Change::DeleteAll { prefix: &row_keys::contents(&row) });
             self.delete_all_fields();
         }
-        if matches!(self.value, Value::LongString { .. }) && overlay.value != self.value {
+        if self.loses_unloaded_string(&overlay) {
             // The old string was never loaded, so older snapshots start again.
             self.known_from = self.version;
         }
