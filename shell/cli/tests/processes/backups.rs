@@ -8,6 +8,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use rustix::process::Signal;
 use tallyport_client::{Client, Transaction};
 use tallyport_model::{
     GroupId, codec,
@@ -16,6 +17,7 @@ use tallyport_model::{
 
 use crate::{
     harness::{Cluster, Process, Traffic, eventually, fails, succeeds, tallyport},
+    nodes::Nodes,
     session::Session,
 };
 
@@ -223,6 +225,48 @@ fn a_moment_after_the_last_commit_stays_the_same_while_its_backup_grows() {
     checkpoint();
     assert!(fails(restore_until()).contains("has this backup already"));
     assert!(fails(restore(&target, &dir)).contains("of another moment"));
+}
+
+#[test]
+fn backups_that_cannot_write_their_first_manifest_keep_no_other_from_beginning() {
+    let source = Cluster::start(1);
+    let wanted = backup(&source, &source.path("backup"));
+    // More than a shard has leases for. Each dies at its first write, and leaves its draft behind.
+    for _ in 0..65 {
+        let mut doomed = Command::new("sh");
+        doomed.args(["-c", "ulimit -c 0; ulimit -f 0; exec \"$@\"", "sh"]);
+        doomed.arg(wanted.get_program()).args(wanted.get_args());
+        assert!(!doomed.output().unwrap().status.success());
+    }
+    run(wanted);
+}
+
+#[test]
+fn a_backup_is_not_continued_from_older_disks() {
+    let mut nodes = Nodes::form(1, "shop");
+    nodes.flags = "--prefer-availability".into();
+    Session::open(&nodes.host(0)).expect("HISTORY ENABLE 3600", "OK");
+    nodes.stop(&[0], Signal::TERM);
+    nodes.copy(0, 1);
+    nodes.start(&[0]);
+    nodes.write(0, "ann");
+    let line = format!("backup --host {} --to {}", nodes.host(0), nodes.path("backup").display());
+    run(tallyport(&line));
+
+    nodes.stop(&[0], Signal::TERM);
+    nodes.lose_evidence(0);
+    fs::remove_dir_all(nodes.dir(0)).unwrap();
+    nodes.copy(1, 0);
+    nodes.start(&[0]);
+    nodes.write(0, "bob");
+    let log = nodes.path("follower.txt");
+    let _follower = Process::start(tallyport(&format!("{line} --follow")), &log);
+    let said = eventually("the backup to stop or to go on", || {
+        fs::read_to_string(&log)
+            .ok()
+            .filter(|it| it.contains("older disks") || it.contains("backed up"))
+    });
+    assert!(!said.contains("backed up"), "{said}");
 }
 
 #[test]
