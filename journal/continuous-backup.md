@@ -25,7 +25,7 @@ Only the last was built. Each of the others fails a requirement, so there was no
 
 **A lease, and not `history enable`.** The command could have turned history on and off again, but a killed command would leave it on, and two commands would turn it off under each other.
 A lease is in the shard's logged settings, lapses after five minutes of silence, and also keeps the records from being deleted when the retention period is shorter than the backup.
-Each leader times it afresh on its monotonic clock, so no jump of a wall clock ends one early.
+Each leader counts it down on its monotonic clock and [logs what is left](bug-lease-never-lapses.md), so no jump of a wall clock ends one early.
 
 **Each shard's log, and not the feed.** The feed merges whole transactions in one coordinator and needs every shard. A backup needs neither: cutting every shard at the same position makes transactions whole.
 So its changes are copied in parallel, and a partial backup takes the same path.
