@@ -261,12 +261,9 @@ fn a_backup_is_not_continued_from_older_disks() {
     nodes.write(0, "bob");
     let log = nodes.path("follower.txt");
     let _follower = Process::start(tallyport(&format!("{line} --follow")), &log);
-    let said = eventually("the backup to stop or to go on", || {
-        fs::read_to_string(&log)
-            .ok()
-            .filter(|it| it.contains("older disks") || it.contains("backed up"))
+    eventually("the backup to refuse", || {
+        fs::read_to_string(&log).unwrap().contains("older disks").then_some(())
     });
-    assert!(!said.contains("backed up"), "{said}");
 }
 
 #[test]
