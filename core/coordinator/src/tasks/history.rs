@@ -50,6 +50,8 @@ enum Round {
     Configure,
     Status,
     Seek(Start, Partition),
+    /// A cursor from a key's history has no fingerprint, so its transaction is looked for instead.
+    Find(Cursor, Partition),
     Scan(Cursor, Partition, Start),
     Walk(KeyQuery),
     Gather(Box<Gather>),
@@ -85,7 +87,7 @@ impl HistoryTask {
     /// Whether this round is for a page of records. The walk along a key's chain is not, since it
     /// returns only positions, and others must not queue behind its wait for the key's intents.
     pub fn reads_records(&self) -> bool {
-        matches!(self.round, Round::Seek(..) | Round::Scan(..) | Round::Gather(_))
+        matches!(self.round, Round::Seek(..) | Round::Find(..) | Round::Scan(..) | Round::Gather(_))
     }
 
     /// Takes the reports of all the shards that were `asked`. A reply may take `room` bytes.
@@ -131,6 +133,15 @@ impl HistoryTask {
                 Some(cursor) => Next::Ask(self.scan(cursor, partition, start)),
                 None => Next::Answer(HistoryAnswer::TooOld),
             },
+            Round::Find(cursor, partition) => {
+                let is_found = results.map(records_of).any(|(records, _)| !records.is_empty());
+                // The scan has other errors for a transaction that may have been deleted or lost.
+                if is_found || cursor.after.at <= status.complete_after || status.is_interrupted {
+                    Next::Ask(self.scan(cursor, partition, Start::After(cursor)))
+                } else {
+                    Next::Answer(HistoryAnswer::Foreign)
+                }
+            }
             Round::Scan(cursor, ..)
                 if cursor.cluster != cluster || cursor.after.at > status.clock =>
             {
@@ -210,6 +221,13 @@ impl HistoryTask {
 
     fn seek(&mut self, start: Start, partition: Partition) -> Queries {
         let query = match start {
+            Start::After(cursor @ Cursor { after, past: 0, .. })
+                if after != Position::end_of(after.at) =>
+            {
+                let (selection, after) = (Selection::Only(vec![after]), after.previous());
+                let query = ShardQuery::Scan { after, selection, max_bytes: 0 };
+                return self.ask_all(Round::Find(cursor, partition), query);
+            }
             Start::After(cursor) => return self.scan(cursor, partition, start),
             Start::Since(time) => ShardQuery::Seek(time),
             Start::Oldest | Start::Now => ShardQuery::Status,

@@ -299,6 +299,7 @@ fn a_backup_does_not_go_on_from_a_page_or_from_changes_that_older_disks_lack() {
     for copy in [page, changes] {
         let (mut harness, mut seals) = (Harness::new(), Seals::default());
         let mut backup = Backup::begin(&mut harness);
+        assert!(confirms(&mut harness, 2, &mut seals));
         let disks = harness.copy_disks();
         assert_eq!(harness.run(TRANSFER), "ok");
         seals.add(copy(&mut harness, &mut backup));

@@ -207,7 +207,9 @@ fn a_cursor_from_a_past_that_older_disks_have_lost_is_refused() {
         assert_eq!([harness.run("SET c ann"), harness.run("SET a 0")], ["ok"; 2]);
         assert_eq!(read_on(&mut harness, &mut cursor), ["c", "a"]);
         let sale = next_line(&mut harness, common);
-        let lost = [sale, next_line(&mut harness, sale), cursor.unwrap()];
+        let from_key = Cursor { past: 0, ..sale };
+        assert_eq!(read_on(&mut harness, &mut Some(from_key)), ["a"]);
+        let lost = [sale, from_key, next_line(&mut harness, sale), cursor.unwrap()];
         if is_staggered {
             let own = std::mem::take(&mut disks[script::shard_number('c')]);
             disks = harness.copy_disks();
