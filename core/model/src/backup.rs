@@ -37,7 +37,7 @@ const CHANGES_BYTES: Threshold = Threshold::new(256 << 10, 600);
 pub struct Lease {
     /// The backup's ID.
     pub backup: u64,
-    /// The backup no longer needs the records at or below this timestamp.
+    /// The backup no longer needs the records at or below this timestamp, or the seals before it.
     pub keep_after: Timestamp,
     /// The grant is to list the shard's epochs from this timestamp on.
     pub epochs_from: Timestamp,

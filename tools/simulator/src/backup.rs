@@ -41,6 +41,8 @@ struct ShardBackup {
     changes: Vec<Transaction>,
     after: Position,
     seals: Seals,
+    /// Whether it has confirmed its seals since every shard's changes reached the target.
+    has_confirmed: bool,
     /// Its clock, for the next checkpoint.
     clock: Option<Timestamp>,
     call: Option<usize>,
@@ -61,6 +63,11 @@ impl Backup {
         self.shards.iter().all(has_all)
     }
 
+    fn has_all_changes(&self) -> bool {
+        let reached = |target| self.shards.iter().all(|it| it.after >= Position::end_of(target));
+        self.target.is_some_and(reached)
+    }
+
     fn lease(&self, seconds: u32) -> ControlRequest {
         let keep_after = self.checkpoint.unwrap_or_default();
         ControlRequest::Lease(Lease { backup: self.id, keep_after, seconds, ..Lease::default() })
@@ -68,12 +75,15 @@ impl Backup {
 
     /// What to ask a shard next, unless it must wait for the others.
     fn next_request(&self, shard: usize) -> Option<ControlRequest> {
-        let ShardBackup { copy, after, clock, .. } = &self.shards[shard];
+        let ShardBackup { copy, after, clock, has_confirmed, .. } = &self.shards[shard];
         let Some(copy) = copy else { return Some(self.lease(LONG_RETENTION)) };
         let excluded = ExcludedShards::default();
         match (copy.bookmark(), self.target) {
             (Some(bookmark), _) => {
                 Some(ControlRequest::Export(Export { backup: self.id, bookmark, excluded }))
+            }
+            (None, _) if self.has_all_changes() => {
+                (!has_confirmed).then(|| self.lease(LONG_RETENTION))
             }
             (None, Some(target)) => (*after < Position::end_of(target))
                 .then(|| changes_request(*after, target, excluded)),
@@ -98,6 +108,7 @@ impl Backup {
                 own.after = Position::end_of(grant.status.clock);
                 own.copy = Some(ShardCopy::new(*grant));
             }
+            (ControlResponse::Leased(_), _) if self.target.is_some() => own.has_confirmed = true,
             (ControlResponse::Leased(grant), Some(copy)) => {
                 own.clock = Some(grant.status.clock.max(copy.newest()).max(own.after.at));
                 self.retention_cutoff = self.retention_cutoff.max(grant.retention_cutoff);
@@ -125,7 +136,8 @@ impl Backup {
             None if shards.iter().all(|shard| shard.clock.is_some()) => {
                 self.target = shards.iter_mut().filter_map(|shard| shard.clock.take()).max();
             }
-            Some(target) if shards.iter().all(|it| it.after >= Position::end_of(target)) => {
+            Some(_) if shards.iter().all(|shard| shard.has_confirmed) => {
+                shards.iter_mut().for_each(|shard| shard.has_confirmed = false);
                 self.checkpoint = self.target.take();
             }
             _ => {}
