@@ -91,6 +91,15 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_seal_is_confirmed_by_no_earlier_one_of_its_epoch_even_at_the_same_timestamp() {
+        let epoch = |seals| Epoch { id: 7, through: Timestamp(10), seals };
+        let mut seen = Seals::default();
+        [2, 1].into_iter().for_each(|seals| seen.add(epoch(seals)));
+        assert!(!seen.confirm(&[epoch(1), Epoch { id: 8, ..epoch(9) }]));
+        assert!(seen.confirm(&[epoch(2)]));
+    }
+
+    #[test]
     fn a_fingerprint_sums_the_epoch_of_each_shard_as_far_as_all_have_sealed() {
         let epoch = |(id, through)| Epoch { id, through: Timestamp(through), seals: 1 };
         let shards = [[(1, 2), (2, 2), (3, 9)].map(epoch), [(10, 2), (20, 4), (30, 5)].map(epoch)];
