@@ -155,7 +155,12 @@ mod tests {
         let keys = (0..3000).map(deletion).collect();
         let transaction =
             Transaction { position: Default::default(), time: 0, receipt: None, keys };
-        let line = line(&transaction, ClusterId(1), |_| true).unwrap();
+        let line = line(
+            &transaction,
+            Cursor::new(tallyport_model::ClusterId(1), transaction.position),
+            |_| true,
+        )
+        .unwrap();
         assert!(line.len() <= transaction.text_bytes(), "it has {} bytes", line.len());
     }
 }
