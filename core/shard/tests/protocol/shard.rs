@@ -42,7 +42,8 @@ pub struct Shard {
 
 impl Shard {
     pub fn elect(rows: BTreeMap<Blob, Blob>, tuning: &Tuning, mut clock: Clock) -> Shard {
-        let (txn_records, seed) = (Leader::txn_records_query().answer(&rows), clock.now().0);
+        // A seed of 0 on every shard would give cursors that seem to have no fingerprint.
+        let (txn_records, seed) = (Leader::txn_records_query().answer(&rows), clock.now().0 + 1);
         let leader =
             Leader::new(txn_records, tuning.clone(), seed, &mut clock).expect("rows decode");
         Shard::new(leader, clock, rows)
