@@ -169,6 +169,11 @@ impl Broadcast {
 
     /// `error` says "no effect", which is not known of an order that has been sent.
     pub fn give_up(&self, error: Answer) -> Progress {
+        if let Purpose::History(task, _) = &self.purpose
+            && let Some(answer) = task.fallback()
+        {
+            return Progress::Done(Answer::History(answer.into()));
+        }
         let in_doubt = match &self.purpose {
             // A backup only reads. The pins and leases that it leaves behind lapse by themselves.
             Purpose::Relay(

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `Configure` | Learn every clock, change the setting, and raise every clock above its start. |
 //! | `Changes` | Find the start, unless a cursor gives it. Then scan every shard, and merge. |
-//! | `Key` | Walk the key's records. Then follow their peers to the rest of each transaction. |
+//! | `Key` | Walk the key's records. Then follow their peers to the rest of each transaction, and ask every shard for its epochs. |
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -50,11 +50,13 @@ enum Round {
     Configure,
     Status,
     Seek(Start, Partition),
-    /// A cursor from a key's history has no fingerprint, so its transaction is looked for instead.
+    /// A cursor from a key's history may have no fingerprint, so its transaction is looked for instead.
     Find(Cursor, Partition),
     Scan(Cursor, Partition, Start),
     Walk(KeyQuery),
     Gather(Box<Gather>),
+    /// A page of a key's history is ready, but for the fingerprints in its cursors.
+    Epochs(Vec<Transaction>, Option<KeyCursor>, ClusterId),
 }
 
 /// The transactions on one page of a key's history, while their records are being collected.
@@ -88,6 +90,13 @@ impl HistoryTask {
     /// returns only positions, and others must not queue behind its wait for the key's intents.
     pub fn reads_records(&self) -> bool {
         matches!(self.round, Round::Seek(..) | Round::Find(..) | Round::Scan(..) | Round::Gather(_))
+    }
+
+    /// What can be answered without this round. A key's history needs only the shards that hold it.
+    pub fn fallback(&self) -> Option<HistoryAnswer> {
+        let Round::Epochs(transactions, next, cluster) = &self.round else { return None };
+        let cursors = (*cluster, Fingerprints::default());
+        Some(HistoryAnswer::Key(transactions.clone(), next.clone(), cursors))
     }
 
     /// Takes the reports of all the shards that were `asked`. A reply may take `room` bytes.
@@ -125,6 +134,9 @@ impl HistoryTask {
             }
             Round::Configure => Next::Ask(self.ask_all(Round::Status, ShardQuery::Status)),
             Round::Status => Next::Answer(HistoryAnswer::Status(status)),
+            Round::Epochs(transactions, next, _) => {
+                Next::Answer(HistoryAnswer::Key(transactions, next, (cluster, pasts)))
+            }
             _ if status.retain_seconds == 0 => Next::Answer(HistoryAnswer::Off),
             Round::Seek(..) | Round::Scan(..) if status.is_interrupted => {
                 Next::Answer(HistoryAnswer::Interrupted)
@@ -246,7 +258,13 @@ impl HistoryTask {
     fn gather(&mut self, gather: Box<Gather>, cluster: ClusterId) -> Next {
         let queries = gather.queries();
         if queries.is_empty() {
-            return Next::Answer(gather.finish(cluster));
+            let (transactions, next) = gather.finish();
+            let Some((newest, oldest)) = transactions.first().zip(transactions.last()) else {
+                let cursors = (cluster, Fingerprints::default());
+                return Next::Answer(HistoryAnswer::Key(transactions, next, cursors));
+            };
+            let query = ShardQuery::Epochs(oldest.position.at, newest.position.at);
+            return Next::Ask(self.ask_all(Round::Epochs(transactions, next, cluster), query));
         }
         self.round = Round::Gather(gather);
         Next::Ask(queries)
@@ -408,9 +426,9 @@ impl Gather {
         self.parts.retain(|part| part.position > dropped);
     }
 
-    fn finish(self, cluster: ClusterId) -> HistoryAnswer {
+    fn finish(self) -> (Vec<Transaction>, Option<KeyCursor>) {
         let mut transactions = history::merge(self.parts);
         transactions.reverse();
-        HistoryAnswer::Key(transactions, self.next, cluster)
+        (transactions, self.next)
     }
 }

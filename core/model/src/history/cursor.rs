@@ -98,8 +98,8 @@ pub struct Cursor {
     pub after: Position,
     /// Whose feed it is in. A copy of a cluster has its own ID, since it may lack what a consumer saw.
     pub cluster: ClusterId,
-    /// The [fingerprint](super::Fingerprints) of what has been delivered. It is 0 in a cursor that
-    /// did not come from reading the feed.
+    /// The [fingerprint](super::Fingerprints) of what has been delivered. It is 0 if it is not
+    /// known, as for a key's history while some other shard is down.
     pub past: u64,
     /// For a consumer that asked to start at a wall time, and has had no transaction yet: that time.
     pub not_before: Option<UnixMillis>,

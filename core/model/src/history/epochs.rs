@@ -7,7 +7,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Timestamp;
+use super::{Cursor, Position};
+use crate::{ClusterId, Timestamp};
 
 /// What one leader has sealed. It covers the timestamps after those of the shard's previous epoch.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,7 +29,8 @@ pub struct Fingerprints(Vec<(Timestamp, u64)>);
 impl Fingerprints {
     /// Takes each shard's epochs in order, from the one that covers the start of the range.
     pub fn new<'a>(shards: impl Iterator<Item = &'a [Epoch]>) -> Fingerprints {
-        let (mut sum, mut changes, mut end) = (0u64, Vec::new(), Timestamp(u64::MAX));
+        // The sum starts at 1, since 0 stands for no fingerprint.
+        let (mut sum, mut changes, mut end) = (1u64, Vec::new(), Timestamp(u64::MAX));
         for epochs in shards {
             let Some((first, last)) = epochs.first().zip(epochs.last()) else {
                 return Fingerprints::default();
@@ -52,6 +54,11 @@ impl Fingerprints {
     pub fn at(&self, at: Timestamp) -> u64 {
         let step = self.0.partition_point(|(through, _)| *through < at);
         self.0.get(step).map_or(0, |(_, sum)| *sum)
+    }
+
+    /// The cursor just after a position in this range.
+    pub fn cursor_after(&self, cluster: ClusterId, position: Position) -> Cursor {
+        Cursor { past: self.at(position.at), ..Cursor::new(cluster, position) }
     }
 }
 
@@ -106,7 +113,7 @@ mod tests {
         let fingerprints = Fingerprints::new(shards.iter().map(|it| &it[..]));
         assert_eq!(
             [1, 2, 3, 4, 5, 6].map(|at| fingerprints.at(Timestamp(at))),
-            [11, 11, 23, 23, 33, 0]
+            [12, 12, 24, 24, 34, 0]
         );
     }
 }

@@ -52,8 +52,8 @@ pub enum HistoryAnswer {
     /// A page of the feed.
     Changes(FeedPage),
     /// A page of a key's history, and where the next one begins unless this is the last.
-    /// The cluster is for the cursors of its transactions.
-    Key(Vec<Transaction>, Option<KeyCursor>, ClusterId),
+    /// The rest is for the cursors of its transactions.
+    Key(Vec<Transaction>, Option<KeyCursor>, (ClusterId, Fingerprints)),
     /// History is off, on some shard at least.
     Off,
     /// Some transactions after the start are no longer kept, or never were.
@@ -81,7 +81,7 @@ pub struct FeedPage {
 impl FeedPage {
     /// The cursor just after a position on this page.
     pub fn cursor_after(&self, position: Position) -> Cursor {
-        Cursor { past: self.pasts.at(position.at), ..Cursor::new(self.next.cluster, position) }
+        self.pasts.cursor_after(self.next.cluster, position)
     }
 }
 
@@ -124,6 +124,8 @@ pub enum ShardQuery {
     },
     /// Find the transactions that wrote a key.
     Key(KeyQuery),
+    /// Only the epochs that cover these timestamps are wanted.
+    Epochs(Timestamp, Timestamp),
 }
 
 /// The records that a scan is for.

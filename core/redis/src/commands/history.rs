@@ -135,10 +135,10 @@ pub fn reply(client: &mut Client, period: Option<u32>, answer: Answer) -> Result
             let head = Cursor { not_before: page.next.not_before, ..page.cursor_after(page.head) };
             client.replies.bulk(head.to_text());
         }
-        (HistoryAnswer::Key(transactions, next, cluster), _) => {
+        (HistoryAnswer::Key(transactions, next, (cluster, pasts)), _) => {
             client.replies.array(2);
             client.replies.bulk_or_nil(next.map(|next| next.to_text()));
-            reply_with_transactions(client, &transactions, |it| Cursor::new(cluster, it));
+            reply_with_transactions(client, &transactions, |it| pasts.cursor_after(cluster, it));
         }
     }
     Ok(())

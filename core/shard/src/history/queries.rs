@@ -88,6 +88,10 @@ impl Leader {
             }
             self.configure_history(caller.request_id, seconds, clock);
         }
+        if let ShardQuery::Epochs(first, last) = query {
+            let epochs = self.seal_through(first, last, clock);
+            return self.report_history(caller, QueryResult::None, epochs, clock);
+        }
         if matches!(query, ShardQuery::Configure(_) | ShardQuery::Status)
             || !self.history.is_recording()
         {
@@ -164,7 +168,9 @@ impl Leader {
                 let (walk, range) = KeyWalk::start(query, version, kept_after, waiting.newest);
                 (Reader::Key(Box::new(walk)), range)
             }
-            ShardQuery::Configure(_) | ShardQuery::Status => unreachable!("these read nothing"),
+            ShardQuery::Configure(_) | ShardQuery::Status | ShardQuery::Epochs(..) => {
+                unreachable!("these read nothing")
+            }
         };
         self.load_or_answer(waiting.caller, reader, range, clock).expect("it has read nothing");
     }
@@ -245,13 +251,17 @@ impl Leader {
             Selection::Only(_) => Vec::new(),
             Selection::Through(..) => vec![self.seal_epoch(clock)],
             Selection::Partition(_) => {
-                let last = scan.through.max(scan.after).at;
-                if self.history.epochs.sealed() < last {
-                    self.seal_epoch(clock);
-                }
-                self.history.epochs.covering(scan.after.at, last).to_vec()
+                self.seal_through(scan.after.at, scan.through.max(scan.after).at, clock)
             }
         }
+    }
+
+    /// Returns the epochs that cover these timestamps, with a new seal if they need one.
+    fn seal_through(&mut self, first: Timestamp, last: Timestamp, clock: &Clock) -> Vec<Epoch> {
+        if self.history.epochs.sealed() < last {
+            self.seal_epoch(clock);
+        }
+        self.history.epochs.covering(first, last).to_vec()
     }
 
     fn report_history(

@@ -232,6 +232,27 @@ fn a_cursor_from_a_past_that_older_disks_have_lost_is_refused() {
 }
 
 #[test]
+fn a_keys_history_has_the_feeds_cursors_and_is_served_without_them_while_another_shard_is_down() {
+    let (mut harness, mut start) = (with_history(), None);
+    read_on(&mut harness, &mut start);
+    assert_eq!(harness.run(TRANSFER), "ok");
+    let newest = |harness: &mut Harness| match ask(harness, key_request("b")) {
+        HistoryAnswer::Key(page, _, (cluster, pasts)) => {
+            pasts.cursor_after(cluster, page[0].position)
+        }
+        other => panic!("history is {other:?}"),
+    };
+    let cursor = newest(&mut harness);
+    harness.fail_over('c');
+    assert_eq!([next_line(&mut harness, start.unwrap()), newest(&mut harness)], [cursor; 2]);
+    harness.shard('c').cut_off();
+    assert_eq!(newest(&mut harness), Cursor { past: 0, ..cursor });
+    harness.shard('c').stalls = Default::default();
+    harness.pass(1000);
+    end_history(harness);
+}
+
+#[test]
 fn a_cursor_from_another_cluster_is_refused_although_its_position_is_in_this_feed() {
     let (mut harness, mut cursor) = (with_history(), None);
     read_on(&mut harness, &mut cursor);

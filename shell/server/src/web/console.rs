@@ -10,7 +10,7 @@ use std::{
 use serde_json::{Value, json};
 use tallyport_model::{
     Blob, NodeId, Slot, codec,
-    history::{Cursor, HistoryAnswer, HistoryRequest, KeyCursor, KeyQuery},
+    history::{HistoryAnswer, HistoryRequest, KeyCursor, KeyQuery},
     placement::{AdminAnswer, AdminRequest, NodeStatus, Overview},
     request::{Answer, Outcome, Request},
     step::Output,
@@ -170,12 +170,12 @@ pub fn history(node_handle: &NodeHandle, query: &str) -> Result<Reply, Reply> {
         ConsoleResponse::Answer(Answer::History(answer)) => *answer,
         _ => return Err(Reply::text(503, "a shard that holds this history cannot answer now\n")),
     };
-    let HistoryAnswer::Key(transactions, next, cluster) = answer else {
+    let HistoryAnswer::Key(transactions, next, (cluster, pasts)) = answer else {
         return Err(Reply::text(409, "history is off; see `tallyport history enable`\n"));
     };
     let lines: Vec<_> = transactions
         .iter()
-        .filter_map(|it| transaction_json(it, Cursor::new(cluster, it.position), |_| true))
+        .filter_map(|it| transaction_json(it, pasts.cursor_after(cluster, it.position), |_| true))
         .collect();
     let (lines, next) = (text(&lines.join(&b',')), json!(next.map(|next| next.to_text())));
     Ok(Reply::found(JSON, format!(r#"{{"transactions":[{lines}],"next":{next}}}"#)))
