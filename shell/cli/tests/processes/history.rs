@@ -3,7 +3,6 @@
 use std::process::Command;
 
 use serde_json::{Value, json};
-use tallyport_model::history::Cursor;
 
 use crate::{
     harness::{Cluster, eventually, fails, tallyport},
@@ -38,14 +37,6 @@ fn lines(cluster: &Cluster, arguments: &str) -> Vec<Value> {
 
 fn text<'a>(line: &'a Value, name: &str) -> &'a str {
     line[name].as_str().unwrap()
-}
-
-/// A line of the feed as a key's history shows it, whose cursors have no fingerprint.
-fn without_fingerprint(line: &Value) -> Value {
-    let cursor = Cursor::parse(text(line, "cursor").as_bytes()).unwrap();
-    let mut line = line.clone();
-    line["cursor"] = Cursor { past: 0, ..cursor }.to_text().into();
-    line
 }
 
 #[test]
@@ -91,7 +82,7 @@ fn each_kind_of_write_has_its_form() {
         Some(lines(&cluster, "history key h --json")).filter(|history| history.len() == 4)
     });
     assert_eq!(history[0]["changes"], json!([{"key": "h", "before": "1", "after": null}]));
-    assert_eq!(history[2..], [&feed[6], &feed[0]].map(without_fingerprint));
+    assert_eq!(history[2..], [feed[6].clone(), feed[0].clone()]);
 }
 
 #[test]
@@ -114,10 +105,7 @@ fn the_feed_starts_at_a_cursor_or_a_time_and_divides_into_parts_across_a_restart
         lines(&cluster, &format!("changes --since {}", text(&feed[120], "time"))),
         feed[120..]
     );
-    let history = lines(&cluster, "history key hot --json");
-    assert!(feed.iter().rev().map(without_fingerprint).eq(history.iter().cloned()));
-    let after = format!("changes --after {}", text(&history[5], "cursor"));
-    assert_eq!(lines(&cluster, &after), feed[235..]);
+    assert!(lines(&cluster, "history key hot --json").iter().rev().eq(&feed));
 
     let parts = (1..=3).map(|part| lines(&cluster, &format!("changes --part {part}/3")));
     let mut all: Vec<_> = parts.inspect(|part| assert!(!part.is_empty())).flatten().collect();
