@@ -19,5 +19,5 @@ It keeps the old allowance only in the seeds that set the bound 5 or 60 seconds 
 **The cost.** A shard that was being read serves again no sooner than 250 to 500 ms after its last read. An election by timeout takes longer than that, so it costs nothing.
 The wait is felt when a leader's process dies and its followers notice at once, and when a slow or stalled leader hands over without a last entry. An ordinary planned transfer does not wait.
 
-**What remains.** Clocks can still differ because a node starts with a fast wall clock, or because monotonic clocks drift. Two shards that exchange no message cannot order their commits by anything but their clocks.
+**What remains.** Clocks can still differ because monotonic clocks drift. [A fast wall clock at a start](bug-fast-start-reorders.md) no longer parts them. Two shards that exchange no message cannot order their commits by anything but their clocks.
 To rule that out, every commit would have to ask one oracle, or wait out a bound on skew that nothing enforces. See [timestamps](timestamps.md).

@@ -64,6 +64,9 @@ pub struct Tuning {
     pub report_interval: Duration,
     /// How long a draining node waits for others to take over what it leads.
     pub drain_timeout: Duration,
+    /// Starts the hybrid clock at this node's own wall time, however wrong that is. Only the simulator
+    /// sets this, to show that the five promises hold while hybrid clocks are far apart.
+    pub starts_at_own_wall: bool,
 }
 
 impl Default for Tuning {
@@ -75,6 +78,7 @@ impl Default for Tuning {
             placement: Default::default(),
             links: Default::default(),
             delay_target: Duration::from_millis(3),
+            starts_at_own_wall: false,
             max_pending_messages: 1024,
             report_interval: Duration::from_millis(250),
             drain_timeout: Duration::from_secs(2),

@@ -37,7 +37,8 @@ pub(crate) struct Router {
 
 impl Router {
     pub fn new(config: &Config, now: Instant) -> Router {
-        let mut clock = Clock::new(now, config.wall);
+        let start = if config.tuning.starts_at_own_wall { Clock::new } else { Clock::follower };
+        let mut clock = start(now, config.wall);
         clock.set_witnesses(Witnesses::default());
         Router {
             node: config.node,

@@ -31,6 +31,8 @@ pub(crate) struct WallClocks {
     token_offset: u64,
     last_round: Instant,
     next_round: Option<Instant>,
+    /// Whether the workers have been told where their hybrid clocks start.
+    has_started: bool,
 }
 
 impl WallClocks {
@@ -45,6 +47,7 @@ impl WallClocks {
             token_offset: seed,
             last_round,
             next_round,
+            has_started: false,
         }
     }
 
@@ -117,8 +120,14 @@ impl WallClocks {
         }
     }
 
-    fn publish(&self, router: &mut Router) {
-        router.tell_workers(SupervisorCommand::Witnesses(self.witnesses.clone()));
+    fn publish(&mut self, router: &mut Router) {
+        let mut start = None;
+        if !self.has_started {
+            router.clock.set_witnesses(self.witnesses.clone());
+            self.has_started = router.clock.has_witness();
+            start = self.has_started.then(|| router.clock.agreed_start());
+        }
+        router.tell_workers(SupervisorCommand::Witnesses(self.witnesses.clone(), start));
     }
 }
 

@@ -599,8 +599,9 @@ impl Worker {
                     .into_iter()
                     .for_each(|(group, it)| coordinator.note_local_leader(group, it));
             }
-            SupervisorCommand::Witnesses(witnesses) => {
-                if !self.ctx.router.clock.has_witness() {
+            SupervisorCommand::Witnesses(witnesses, start) => {
+                self.ctx.router.clock.observe(start.unwrap_or_default());
+                if start.is_some() || !self.ctx.router.clock.has_witness() {
                     // Leaders may have been waiting for this.
                     self.replica_set.touch_all().for_each(drop);
                 }

@@ -34,8 +34,8 @@ pub(crate) enum SupervisorCommand {
     SlowNodes(Vec<NodeId>),
     /// This node's replicas of these groups have come to follow these leaders, or none.
     Leaders(Vec<(GroupId, Option<NodeId>)>),
-    /// What other nodes' wall clocks show.
-    Witnesses(Witnesses),
+    /// What other nodes' wall clocks show, and the first time, where the hybrid clock is to start.
+    Witnesses(Witnesses, Option<tallyport_model::Timestamp>),
 }
 
 /// From a worker to the supervisor.

@@ -234,6 +234,9 @@ impl Cluster {
         let wall_fault = std::mem::take(&mut self.next_wall_fault);
         let wall = wall_time(self.now) + wall_error;
         let wall = Timestamp(wall.0.saturating_add_signed(wall_fault * 1_000_000_000));
+        if setup.tuning.starts_at_own_wall {
+            self.leaps.allow_start(wall_fault);
+        }
         let workers = rng.pick(&setup.workers);
         let recovered = machine.open_disk(|| NodeId::from_random(rng.bits()));
         let tuning = &setup.tuning;

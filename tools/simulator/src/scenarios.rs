@@ -14,7 +14,12 @@ mod wrong_clocks;
 use tallyport_model::placement::{AdminAnswer, AdminRequest, Status};
 use tallyport_node::Tuning;
 
-use crate::{rng::SeededRng, run::Run, setup::Setup, trace::Trace};
+use crate::{
+    rng::{SeededRng, seconds},
+    run::Run,
+    setup::Setup,
+    trace::Trace,
+};
 
 const SHARDS: u16 = 4;
 
@@ -27,6 +32,7 @@ fn cluster_with(nodes: usize, adjust: impl FnOnce(&mut Setup)) -> Run {
     let mut setup = Setup::draw(&mut SeededRng::new(1));
     (setup.nodes, setup.shards, setup.workers) = (nodes, SHARDS, [2, 2]);
     (setup.memory, setup.tuning, setup.drift) = (16 << 20, Tuning::default(), 0);
+    setup.tuning.starts_at_own_wall = setup.skew >= seconds(2);
     adjust(&mut setup);
     let mut run = Run::with_setup(SeededRng::new(1), setup, Trace::new(None));
     run.form().unwrap();

@@ -6,7 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::{
     step::UnixMillis,
-    wall_time::{Interval, Witnesses},
+    wall_time::{DISPUTE, Interval, Witnesses},
 };
 
 /// A reading of this process's monotonic clock, in nanoseconds. It means nothing to another node.
@@ -86,7 +86,7 @@ impl ops::Add<Duration> for Timestamp {
 }
 
 /// A hybrid logical clock. It is the monotonic clock plus an offset that only rises, so nodes that
-/// talk keep in step. Unlike the textbook's, it has no separate counter, and reads the wall clock
+/// talk keep in step. Unlike the textbook's, it has no separate counter, and heeds the wall time
 /// only when it starts.
 ///
 /// A timestamp from elsewhere raises the reading at once, but raises the offset only when the time
@@ -113,6 +113,20 @@ impl Clock {
         let witnesses = Witnesses::alone();
         let agreed_wall = witnesses.agree(wall, now);
         Clock { now, reading, base: (reading, now), own_wall: (wall, now), witnesses, agreed_wall }
+    }
+
+    /// A clock that takes nothing from this node's wall clock, which may be fast. Other clocks would
+    /// follow it one by one, and would order commits wrongly until all had. It starts from zero, and
+    /// follows its peers, or else the [agreed wall time](Clock::agreed_start).
+    pub fn follower(now: Instant, wall: Timestamp) -> Clock {
+        Clock { reading: Timestamp(0), base: (Timestamp(0), now), ..Clock::new(now, wall) }
+    }
+
+    /// What a node's clocks should read when it first has a witness. That is the agreed wall time,
+    /// unless a peer's clock, which may be a little behind it, has already been followed.
+    pub fn agreed_start(&self) -> Timestamp {
+        let agreed = self.agreed_wall(self.now).earliest.min(LATEST_START);
+        if self.reading + DISPUTE < agreed { agreed } else { self.reading }
     }
 
     /// Tells what this node's own wall clock shows. It may jump either way.

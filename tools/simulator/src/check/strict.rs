@@ -66,6 +66,11 @@ impl ClockLeaps {
     /// Each timestamp that is issued adds a nanosecond.
     const TOLERANCE: u64 = 20_000;
 
+    /// A scenario has started a hybrid clock so many seconds fast on purpose.
+    pub fn allow_start(&mut self, seconds_fast: i64) {
+        self.lead = self.lead.max(seconds_fast.max(0) as u64 * 1_000_000_000);
+    }
+
     pub fn check(&mut self, clock: Timestamp, now: Time, setup: &Setup, past: &History) -> Verdict {
         let lead = clock.0.saturating_sub((wall_time(now) + setup.skew).0);
         let gain = lead.saturating_sub(self.lead);

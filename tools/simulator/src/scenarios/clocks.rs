@@ -41,3 +41,17 @@ fn no_clock_leaps_when_a_leader_dies_just_after_a_read() {
     // `StrictOrder` fails the run at the first leap.
     assert!(matches!(read(&mut run), Some(Answer::Snapshot { .. })));
 }
+
+#[test]
+fn no_clock_leaps_when_a_node_starts_with_a_fast_wall_clock() {
+    let mut run = cluster_with(3, |setup| {
+        (setup.skew, setup.tuning.starts_at_own_wall) = (Duration::ZERO, false);
+    });
+    for seconds_fast in [1, 3600] {
+        run.cluster.crash(0);
+        run.cluster.next_wall_fault = seconds_fast;
+        run.cluster.start(0);
+        // `StrictOrder` fails the run at the first leap.
+        run.recover().unwrap();
+    }
+}

@@ -69,6 +69,7 @@ impl Drill {
     fn restart_with_clock(&mut self, seconds_fast: i64) {
         self.run.cluster.crash(0);
         self.run.cluster.next_wall_fault = seconds_fast;
+        self.run.cluster.setup.tuning.starts_at_own_wall = true;
         self.run.cluster.start(0);
         self.run.recover().unwrap();
         self.await_leadership(Some(tallyport_model::Slot::of(&self.key).shard(SHARDS)));
