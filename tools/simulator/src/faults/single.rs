@@ -264,13 +264,22 @@ impl Run {
         self.run_clients_for(millis(350));
         self.pass(due + millis(1) - self.cluster.now)?;
 
-        let machine = self.rng.pick(&self.cluster.running());
         // Another leader would go by other wall clocks.
         // Where those differ, the leader must be sure of the time all through the read.
         let reached = |run: &mut Run| {
             let process = run.cluster.machines[leader].process.as_mut();
             process.map_or(0, |it| millis_of(it.agreed_wall(run.cluster.now).earliest))
         };
+        // A time that rests on other nodes' clocks can fall back a little with each new reading.
+        let sure = if reached(self) > expires { expires } else { expires + 20 };
+        let patience = self.cluster.now + millis(700);
+        while !self.cluster.history.skew.is_zero()
+            && reached(self) <= sure
+            && self.cluster.now < patience
+        {
+            self.pass(millis(1))?;
+        }
+        let machine = self.rng.pick(&self.cluster.running());
         let (sent, at_first) = (self.cluster.now, reached(self));
         if let Some(Answer::Snapshot { outputs, .. }) = self.call(machine, read(&keys))?
             && let at_last = reached(self) - (self.cluster.now - sent).as_millis() as UnixMillis
