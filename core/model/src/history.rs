@@ -28,7 +28,7 @@ pub struct ChangeRecord {
     pub part: Transaction,
     /// Where the other records are. The anchor names the participants, and they name the anchor.
     pub peers: Vec<Slot>,
-    /// Clocks were in dispute, so the part's time may be far too late.
+    /// Clocks did not agree, so the part's time may be too late.
     pub is_time_in_doubt: bool,
 }
 
@@ -37,7 +37,8 @@ pub struct ChangeRecord {
 pub struct Transaction {
     /// Its place in the feed.
     pub position: Position,
-    /// The wall time of its commit, by the latest of its shards' agreed times. It orders nothing.
+    /// The wall time of its commit, by its anchor's agreed time. It orders nothing. A participant's
+    /// part has an earlier time, which may be zero.
     pub time: UnixMillis,
     /// Its ID and the outcome that was stored under it, if it had an ID.
     pub receipt: Option<(Blob, Receipt)>,

@@ -62,6 +62,7 @@ impl WallClocks {
         let is_alone = neighbours.is_empty() && strangers.is_empty();
         (self.neighbours, self.strangers) = (neighbours.into_iter().collect(), strangers);
         if is_alone != self.witnesses.is_alone {
+            self.witnesses.note_pause(router.clock.resumed());
             self.witnesses.remember(router.clock.own_wall(), None, router.now());
             self.witnesses.is_alone = is_alone;
             self.publish(router);
@@ -97,6 +98,7 @@ impl WallClocks {
 
     pub fn receive(&mut self, from: NodeId, message: wall_time::Message, router: &mut Router) {
         let (now, own) = (router.now(), router.clock.own_wall());
+        self.witnesses.note_pause(router.clock.resumed());
         match message {
             wall_time::Message::Ask { token, askers } => {
                 let remembered = self.witnesses.remembered(now).map(|time| time.0);

@@ -6,7 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::{
     step::UnixMillis,
-    wall_time::{DISPUTE, Interval, Witnesses},
+    wall_time::{DISPUTE, Interval, MAX_AGE, Witnesses},
 };
 
 /// A reading of this process's monotonic clock, in nanoseconds. It means nothing to another node.
@@ -100,6 +100,8 @@ pub struct Clock {
     base: (Timestamp, Instant),
     /// This node's own wall clock when it was last told, and when that was.
     own_wall: (Timestamp, Instant),
+    /// When it was last told after a long gap.
+    resumed: Instant,
     witnesses: Witnesses,
     /// The wall time that they and this node agreed on at that instant.
     agreed_wall: Interval,
@@ -112,7 +114,8 @@ impl Clock {
         let reading = wall.min(LATEST_START);
         let witnesses = Witnesses::alone();
         let agreed_wall = witnesses.agree(wall, now);
-        Clock { now, reading, base: (reading, now), own_wall: (wall, now), witnesses, agreed_wall }
+        let (base, own_wall) = ((reading, now), (wall, now));
+        Clock { now, reading, base, own_wall, resumed: now, witnesses, agreed_wall }
     }
 
     /// A clock that takes nothing from this node's wall clock, which may be fast. Other clocks would
@@ -131,8 +134,17 @@ impl Clock {
 
     /// Tells what this node's own wall clock shows. It may jump either way.
     pub fn set_wall(&mut self, now: Instant, wall: Timestamp) {
+        if now - self.own_wall.1 > MAX_AGE {
+            self.resumed = now;
+        }
+        self.witnesses.note_pause(self.resumed);
         self.own_wall = (wall, now);
         self.agreed_wall = self.witnesses.agree(wall, now);
+    }
+
+    /// The end of its last [pause](Witnesses::note_pause).
+    pub fn resumed(&self) -> Instant {
+        self.resumed
     }
 
     /// Tells what other nodes' wall clocks show.
@@ -155,7 +167,9 @@ impl Clock {
     /// Bounds on the [agreed wall time](crate::wall_time) at `now`.
     pub fn agreed_wall(&self, now: Instant) -> Interval {
         let (Interval { earliest, latest }, elapsed) = (self.agreed_wall, now - self.own_wall.1);
-        let earliest = if self.has_witness() { earliest + elapsed } else { earliest };
+        // Both of this node's clocks may have leapt since it was told.
+        let sure = if self.witnesses.is_alone { elapsed } else { elapsed.min(MAX_AGE) };
+        let earliest = if self.has_witness() { earliest + sure } else { earliest };
         Interval { earliest, latest: latest + elapsed }
     }
 
@@ -243,6 +257,7 @@ impl Clock {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::wall_time::Reading;
 
     #[test]
     fn a_timestamp_that_arrives_late_in_a_turn_does_not_put_the_clock_ahead_of_its_sender() {
@@ -276,6 +291,25 @@ mod tests {
         assert!(!Clock::new(Instant(0), wall).accepts(raised.reading()));
         let later = Instant(0) + 3 * second;
         assert!(Clock::new(later, wall + 3 * second).accepts(raised.reading_at(later)));
+    }
+
+    #[test]
+    fn a_leap_of_both_of_a_nodes_clocks_makes_nothing_old() {
+        let (wall, now, leap) = (Timestamp(1 << 60), Instant(0), Duration::from_secs(7200));
+        let (node, mut witnesses) = (crate::NodeId(1), Witnesses::default());
+        let reading = Reading { node, time: wall, asked: now, own_when_asked: wall, answered: now };
+        witnesses.add(reading, wall);
+        witnesses.remember(wall, None, now);
+        let mut clock = Clock::new(now, wall);
+        clock.set_witnesses(witnesses.clone());
+        let is_safe = |clock: &Clock| clock.agreed_wall(now + leap).earliest <= wall + MAX_AGE;
+        assert!(is_safe(&clock));
+        clock.set_wall(now + leap, wall + leap);
+        assert!(is_safe(&clock));
+        // These may have waited in the worker's mailbox.
+        clock.advance(now + leap);
+        clock.set_witnesses(witnesses);
+        assert!(is_safe(&clock));
     }
 
     #[test]

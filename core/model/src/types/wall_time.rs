@@ -18,8 +18,8 @@ use crate::{Instant, NodeId, Timestamp, step::UnixMillis};
 pub const MAX_WITNESSES: usize = 4;
 /// An answer that took longer than this says too little about the time.
 pub const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
-/// An older reading no longer counts.
-const MAX_AGE: Duration = Duration::from_secs(2);
+/// An older reading no longer counts. Nor does a node trust its monotonic clock over a longer pause.
+pub(crate) const MAX_AGE: Duration = Duration::from_secs(2);
 /// A reading is carried forward by the monotonic clock, which may gain or lose this fraction.
 const DRIFT_DIVISOR: u32 = 10;
 /// A node may read its clocks this long before it reads its sockets.
@@ -68,6 +68,11 @@ impl Interval {
 
     fn width(self) -> Duration {
         distance(self.earliest, self.latest)
+    }
+
+    /// Whether its latest end is near enough to the truth for a restore to end by it.
+    pub fn is_narrow(self) -> bool {
+        self.earliest > Timestamp(0) && self.width() <= AGREEMENT
     }
 
     /// The two ends in milliseconds, unless they are too far apart to say what time it is.
@@ -122,6 +127,11 @@ pub struct Witnesses {
     readings: Vec<Reading>,
     /// The last time that clocks agreed on, and when. It settles a dispute between two.
     remembered: Option<(Timestamp, Instant)>,
+    /// The end of the node's last pause, across which that memory does not count. A pause cannot be
+    /// told from a leap of the counter that drives both the wall clock and the monotonic one.
+    resumed: Instant,
+    /// Another node remembers a different time, so one of the two monotonic clocks is wrong.
+    is_contradicted: bool,
 }
 
 impl Witnesses {
@@ -137,7 +147,13 @@ impl Witnesses {
 
     /// The last time that clocks agreed on, carried forward.
     pub fn remembered(&self, now: Instant) -> Option<Timestamp> {
-        self.remembered.map(|(time, then)| time + (now - then))
+        let unbroken = self.remembered.filter(|&(_, then)| then >= self.resumed);
+        unbroken.map(|(time, then)| time + (now - then))
+    }
+
+    /// Notes that the node seemed to stand still until this instant.
+    pub fn note_pause(&mut self, resumed: Instant) {
+        self.resumed = self.resumed.max(resumed);
     }
 
     /// Notes a reading that has just come, while this node's `own` clock shows this.
@@ -152,18 +168,21 @@ impl Witnesses {
         }
     }
 
-    /// Remembers the time if the clocks agree on it. Otherwise it takes what another node
-    /// `remembers`, if that is later, since a monotonic clock can stand still but does not jump.
+    /// Remembers the time if the clocks agree on it. Otherwise it goes by what another node
+    /// `remembers` only if it has no memory of its own, since either monotonic clock may be wrong.
     pub fn remember(&mut self, own: Timestamp, remembers: Option<Timestamp>, now: Instant) {
-        match self.majority(own, now).filter(|time| time.width() <= AGREEMENT) {
-            Some(time) => self.remembered = Some((time.earliest, now)),
-            None => self.remembered = self.remembered(now).max(remembers).map(|time| (time, now)),
-        }
+        let agreed = self.majority(own, now).filter(|time| time.width() <= AGREEMENT);
+        let time = agreed.map(|it| it.earliest).or(self.remembered(now)).or(remembers);
+        self.remembered = time.map(|time| (time, now)).or(self.remembered);
+        self.is_contradicted = agreed.is_none()
+            && time
+                .zip(remembers)
+                .is_some_and(|(ours, theirs)| distance(ours, theirs) > DISPUTE / 2);
     }
 
     /// The wall time, given that this node's `own` clock shows this.
     pub fn agree(&self, own: Timestamp, now: Instant) -> Interval {
-        let remembered = self.remembered(now);
+        let remembered = self.remembered(now).filter(|_| !self.is_contradicted);
         let is_remembered =
             |time, within| remembered.is_some_and(|it| distance(it, time) <= within);
         match self.majority(own, now) {
@@ -174,7 +193,11 @@ impl Witnesses {
             }
             Some(time) => time,
             None if is_remembered(own, AGREEMENT) => Interval::exactly(own),
-            None => Interval { earliest: Timestamp(0), latest: own.max(remembered.unwrap_or(own)) },
+            None => {
+                // A memory that is not trusted can still make a date later.
+                let carried = self.remembered.map_or(own, |(time, then)| time + (now - then));
+                Interval { earliest: Timestamp(0), latest: own.max(carried) }
+            }
         }
     }
 
@@ -274,6 +297,22 @@ mod tests {
         hear(&mut witnesses, TRUE, &[TRUE, TRUE], 0);
         assert_eq!(hear(&mut witnesses, TRUE + 60, &[], 0).if_agreed(), None);
         assert!(is_true(hear(&mut witnesses, TRUE + 60, &[TRUE + 60], 1), 61));
+    }
+
+    #[test]
+    fn two_nodes_whose_monotonic_clocks_have_drifted_apart_believe_neither() {
+        for error in [-60, 60] {
+            let mut witnesses = Witnesses::default();
+            hear(&mut witnesses, TRUE, &[TRUE], 0);
+            let (own, other) = (time(TRUE + 100), time((TRUE + 100).saturating_add_signed(error)));
+            let (node, now) = (NodeId(1), after(100));
+            let reading =
+                Reading { node, time: other, asked: now, own_when_asked: own, answered: now };
+            witnesses.add(reading, own);
+            witnesses.remember(own, Some(other), now);
+            let interval = witnesses.agree(own, now);
+            assert!(interval.earliest <= own.min(other) && own.max(other) <= interval.latest);
+        }
     }
 
     #[test]

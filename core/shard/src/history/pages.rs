@@ -67,7 +67,7 @@ impl Pages {
     }
 
     pub(super) fn add_record(&mut self, part: Transaction, peers: Vec<Slot>, clock: &Clock) {
-        let is_time_in_doubt = clock.agreed_wall(clock.now()).if_agreed().is_none();
+        let is_time_in_doubt = !clock.agreed_wall(clock.now()).is_narrow();
         let record = &ChangeRecord { part, peers, is_time_in_doubt };
         let mut encoded = std::mem::take(&mut self.scratch);
         codec::encode_into(record, &mut encoded);

@@ -7,11 +7,12 @@
 //! A write that changes nothing is in the chain too, but may point past others of its kind.
 
 use tallyport_model::{
-    Blob, Clock, HashMap, Instant, Slot, Threshold, Timestamp, coverage,
+    Blob, Clock, HashMap, Slot, Threshold, Timestamp, coverage,
     history::{Change, Edit, KeyChanges, OldValue, Position, Target, TimeBucket, Transaction},
     integer,
     protocol::Attempt,
     request::{Outcome, Receipt},
+    step::UnixMillis,
 };
 
 use crate::{
@@ -66,8 +67,8 @@ pub struct Origin<'a> {
     pub attempt: Attempt,
     /// See [`ChangeRecord::peers`](tallyport_model::history::ChangeRecord::peers).
     pub peers: &'a [Slot],
-    /// When its Prepare came to this leader, if it had one.
-    pub prepared_at: Option<Instant>,
+    /// A participant's date for it, which is never later than the commit. The anchor's is the true one.
+    pub prepared_at: Option<UnixMillis>,
 }
 
 impl Leader {
@@ -95,6 +96,7 @@ impl Leader {
         attempt: Attempt,
         plan: &Plan,
         receipt: &Receipt,
+        prepared_at: Option<UnixMillis>,
         stamp: Stamp,
         clock: &Clock,
     ) {
@@ -104,7 +106,8 @@ impl Leader {
                 self.txn_records.cover(stamp.at, &self.tuning, &mut self.outbox);
             }
             let receipt = plan.receipt.map(|id| (self.cache[id].name.clone(), receipt.clone()));
-            let (position, time) = (Position::of(attempt, stamp.at), clock.wall_at(stamp.at));
+            let position = Position::of(attempt, stamp.at);
+            let time = prepared_at.unwrap_or_else(|| clock.wall_at(stamp.at));
             let part = Transaction { position, time, receipt, keys: Vec::new() };
             self.history.pages.add_record(part, Vec::new(), clock);
         }
@@ -166,9 +169,8 @@ impl Leader {
         }
         // An anchor that wrote nothing must still say where the rest of its transaction is.
         if !keys.is_empty() || !peers.is_empty() {
-            // If the clock has leapt since the commit, the timestamp alone makes it seem too old.
-            let earliest = prepared_at.map_or(0, |arrived| clock.wall_when(arrived));
-            let (position, time) = (Position::of(attempt, at), clock.wall_at(at).max(earliest));
+            let position = Position::of(attempt, at);
+            let time = prepared_at.unwrap_or_else(|| clock.wall_at(at));
             let part = Transaction { position, time, receipt: None, keys };
             self.history.pages.add_record(part, peers.to_vec(), clock);
         }

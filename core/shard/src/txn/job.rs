@@ -419,7 +419,7 @@ impl Leader {
             Task::Expire => return self.finish_expiry(attempt, plan, evaluation, &requests, clock),
             Task::FinalizeOutcome(Some(receipt)) => {
                 let stamp = self.stamp(clock);
-                self.store_receipt(attempt, &plan, &receipt, stamp, clock);
+                self.store_receipt(attempt, &plan, &receipt, None, stamp, clock);
                 plan.finish(&mut self.cache);
                 ToCoordinator::OutcomeFinalized {
                     request_id: attempt.into(),
@@ -487,7 +487,7 @@ impl Leader {
                 let outcome =
                     Outcome::Committed { outputs: outputs.clone(), memo: idempotency_key.memo };
                 let receipt = Receipt { fingerprint: idempotency_key.fingerprint, outcome };
-                self.store_receipt(decide.txn_meta.attempt, plan, &receipt, stamp, clock);
+                self.store_receipt(decide.txn_meta.attempt, plan, &receipt, None, stamp, clock);
                 None
             }
             (None, _) => None,
@@ -583,7 +583,7 @@ impl Leader {
                 outcome: Outcome::Aborted(*fault),
             };
             let stamp = self.stamp(clock);
-            self.store_receipt(decide.txn_meta.attempt, plan, &receipt, stamp, clock);
+            self.store_receipt(decide.txn_meta.attempt, plan, &receipt, None, stamp, clock);
             refusal = Refusal::Settled(Box::new(receipt));
         }
         let record = Record::refused(&refusal);

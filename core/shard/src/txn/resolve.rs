@@ -239,13 +239,16 @@ impl Leader {
         let (plan, stamp) =
             (&intent.plan, Stamp { at: commit.at, now: clock.now(), certain_after: BatchId::NONE });
         let evaluation = plan.replay(&self.cache);
-        let prepared_at = Some(intent.arrived).filter(|_| !intent.holder.is_inherited);
+        // The timestamp cannot date the commit, since the hybrid clock may have leapt or stood still
+        // since. Nor is it known when an inherited intent was prepared.
+        let prepared_at =
+            Some(if intent.holder.is_inherited { 0 } else { clock.wall_when(intent.arrived) });
         let origin = Origin { attempt, peers: &[intent.anchor], prepared_at };
         self.apply_writes(origin, plan, evaluation, &intent.requests, stamp, clock);
         self.locks.note_resolved(&intent.requests);
         self.note_emptied(plan);
         if let (Some(receipt), Some(_)) = (&commit.receipt, plan.receipt) {
-            self.store_receipt(attempt, plan, receipt, stamp, clock);
+            self.store_receipt(attempt, plan, receipt, prepared_at, stamp, clock);
         }
         self.acknowledge(attempt, intent.anchor, intent.participant, true);
         self.release_intent(attempt, intent);

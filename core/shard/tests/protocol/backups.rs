@@ -103,6 +103,47 @@ fn a_backup_does_not_believe_a_date_from_clocks_in_dispute() {
 }
 
 #[test]
+fn a_backup_does_not_believe_a_date_from_clocks_that_are_a_second_apart() {
+    use tallyport_model::{NodeId, wall_time};
+
+    let mut harness = Harness::new();
+    harness.pass(10);
+    let backup = Backup::begin(&mut harness);
+    let clock = &mut harness.shard('b').clock;
+    let (now, own, mut witnesses) =
+        (clock.now(), clock.own_wall(), wall_time::Witnesses::default());
+    let (node, time) = (NodeId(2), own + Duration::from_secs(1));
+    witnesses.add(
+        wall_time::Reading { node, time, asked: now, own_when_asked: own, answered: now },
+        own,
+    );
+    clock.set_witnesses(witnesses);
+    assert_eq!(harness.run("SET b 1"), "ok");
+    assert_eq!(backup.changes(&mut harness).unwrap()[0].time, i64::MAX);
+    harness.pass(6000);
+}
+
+#[test]
+fn an_intent_that_is_resolved_after_an_outage_is_not_dated_after_it() {
+    for trade in [TRANSFER, "ID b1, ADD a -1, ADD b 1"] {
+        let mut harness = Harness::new();
+        let backup = Backup::begin(&mut harness);
+        harness.delay(Resolve);
+        assert_eq!(harness.run(trade), "ok");
+        harness.fail_over('b');
+        // A hybrid clock that is ahead of the wall clock stands still while every node is down.
+        let clock = &mut harness.shard('b').clock;
+        let acknowledged = clock.wall();
+        clock.set_wall(clock.now(), clock.own_wall() + Duration::from_secs(3600));
+        harness.allow(Resolve);
+        harness.pass(2000);
+        let changes = backup.changes(&mut harness).unwrap();
+        assert!(!changes.is_empty() && changes.iter().all(|it| it.time <= acknowledged));
+        harness.pass(6000);
+    }
+}
+
+#[test]
 fn a_backup_goes_on_under_a_new_leader_and_counts_each_add_once() {
     let mut harness = Harness::new();
     let mut backup = Backup::begin(&mut harness);
