@@ -10,16 +10,18 @@ use tallyport_model::{
     Address, ClusterId, Endpoint, GroupId, Instant, Message, NodeId, Pressure, Slot,
     placement::ShardMap,
     protocol::{ToCoordinator, ToShard},
-    request::Ticket,
+    request::{Request, Ticket},
+    wall_time,
 };
 
-use crate::{Config, Effect, Location, router::Router};
+use crate::{Config, Effect, Location, lifetime_check::LifetimeCheck, router::Router};
 
 /// How long `LOCATE` waits for a shard that has not been heard from lately to answer a leader ping.
 const LOCATE_TIMEOUT: Duration = Duration::from_millis(100);
 
 pub(crate) struct CoordinatorHost {
     pub coordinator: Coordinator,
+    pub lifetime_check: LifetimeCheck,
     node: NodeId,
     endpoint: Endpoint,
     map: Option<Arc<ShardMap>>,
@@ -58,10 +60,13 @@ impl Directory for Routes {
 
 impl CoordinatorHost {
     pub fn new(config: &Config, incarnation: u64) -> CoordinatorHost {
+        let endpoint = Endpoint::Coordinator(config.index);
+        let timeout = config.tuning.coordinator.deadline;
         CoordinatorHost {
             coordinator: Coordinator::new(incarnation, config.tuning.coordinator.clone()),
+            lifetime_check: LifetimeCheck::new(endpoint, timeout, incarnation),
             node: config.node,
-            endpoint: Endpoint::Coordinator(config.index),
+            endpoint,
             map: None,
             is_draining: false,
             pending_locates: Vec::new(),
@@ -91,6 +96,22 @@ impl CoordinatorHost {
         self.is_draining
     }
 
+    pub fn submit(&mut self, ticket: Ticket, request: Request, router: &mut Router) {
+        let ready = match self.shards() {
+            0 => Some(request),
+            _ => self.lifetime_check.hold(ticket, request, &router.clock),
+        };
+        if let Some(request) = ready {
+            self.coordinator.submit(ticket, request, &mut router.clock);
+        }
+    }
+
+    pub fn receive_time(&mut self, message: wall_time::Message, router: &mut Router) {
+        for (ticket, request) in self.lifetime_check.receive(message, router) {
+            self.coordinator.submit(ticket, request, &mut router.clock);
+        }
+    }
+
     pub fn receive(
         &mut self,
         from: Address,
@@ -118,13 +139,16 @@ impl CoordinatorHost {
     }
 
     pub fn tick(&mut self, router: &mut Router) {
-        if self.deadline().is_some_and(|due| due <= router.now()) {
+        if let Some(map) = &self.map {
+            self.lifetime_check.tick(map, router);
+        }
+        if self.coordinator.deadline().is_some_and(|due| due <= router.now()) {
             self.coordinator.tick(&mut router.clock);
         }
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.coordinator.deadline()
+        self.coordinator.deadline().into_iter().chain(self.lifetime_check.deadline()).min()
     }
 
     /// Passes the coordinator's effects to the router.

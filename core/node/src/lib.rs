@@ -35,6 +35,7 @@ mod coordinator_host;
 mod event_limiter;
 mod fence;
 mod health;
+mod lifetime_check;
 mod replica;
 mod replica_set;
 mod router;

@@ -96,24 +96,21 @@ impl WallClocks {
         asked.into_iter().for_each(|node| send(node, question, router));
     }
 
-    pub fn receive(&mut self, from: NodeId, message: wall_time::Message, router: &mut Router) {
+    pub fn receive(&mut self, from: Address, message: wall_time::Message, router: &mut Router) {
         let (now, own) = (router.now(), router.clock.own_wall());
         self.witnesses.note_pause(router.clock.resumed());
         match message {
             wall_time::Message::Ask { token, askers } => {
                 let remembered = self.witnesses.remembered(now).map(|time| time.0);
-                send(
-                    from,
-                    wall_time::Message::Tell { token, askers, own: own.0, remembered },
-                    router,
-                );
+                let answer = wall_time::Message::Tell { token, askers, own: own.0, remembered };
+                router.send(Endpoint::Agent, from, Message::WallTime(answer));
             }
             wall_time::Message::Tell { token, askers, own: theirs, remembered } => {
                 let asked = Instant(token.wrapping_sub(self.token_offset));
-                if asked <= now && now - asked <= MAX_ROUND_TRIP && from != router.node {
+                if asked <= now && now - asked <= MAX_ROUND_TRIP && from.node != router.node {
                     let (time, own_when_asked) = (Timestamp(theirs), Timestamp(askers));
                     let reading =
-                        Reading { node: from, time, asked, own_when_asked, answered: now };
+                        Reading { node: from.node, time, asked, own_when_asked, answered: now };
                     self.witnesses.add(reading, own);
                     self.witnesses.remember(own, remembered.map(Timestamp), now);
                     self.publish(router);

@@ -310,7 +310,8 @@ impl Worker {
             disk_full: self.replica_set.is_disk_full(),
             slow: self.replica_set.is_slow(router.node),
             draining: coordinator_host.is_draining(),
-            requests_in_flight: coordinator_host.coordinator.in_flight(),
+            requests_in_flight: coordinator_host.coordinator.in_flight()
+                + coordinator_host.lifetime_check.len(),
             hot_keys: coordinator_host.coordinator.hot_keys(router.now()),
             replicas: self.replica_set.iter().map(|replica| replica.state(router.now())).collect(),
         }
@@ -359,7 +360,7 @@ impl Worker {
         let now = ctx.router.now();
         match input {
             Input::Request(ticket, request) => {
-                ctx.coordinator_host.coordinator.submit(ticket, request, &mut ctx.router.clock);
+                ctx.coordinator_host.submit(ticket, request, &mut ctx.router);
             }
             Input::Locate(ticket, key) => {
                 let follows = |shard| self.replica_set.get(shard).and_then(Replica::leader);
@@ -394,7 +395,9 @@ impl Worker {
                 ctx.agent().set_console_metrics(console_metrics)
             }
             Input::UsersEnforced { edition, allowed } => {
-                ctx.coordinator_host.coordinator.revoke(|ticket| !allowed.contains(&ticket));
+                let is_revoked = |ticket| !allowed.contains(&ticket);
+                ctx.coordinator_host.lifetime_check.revoke(is_revoked, &mut ctx.router);
+                ctx.coordinator_host.coordinator.revoke(is_revoked);
                 // What the coordinator has already sent was let in under the earlier edition.
                 ctx.coordinator_host.route_effects(&mut ctx.router);
                 self.users_fence.enforce(edition, &mut ctx.router);
@@ -513,9 +516,16 @@ impl Worker {
                 let (supervisor, router) = ctx.supervisor();
                 supervisor.receive_health(from.node, *message, router.now());
             }
-            (Endpoint::Agent, Endpoint::Agent, Message::WallTime(message)) => {
+            (
+                Endpoint::Agent | Endpoint::Coordinator(_),
+                Endpoint::Agent,
+                Message::WallTime(message),
+            ) => {
                 let (supervisor, router) = ctx.supervisor();
-                supervisor.wall_clocks.receive(from.node, message, router);
+                supervisor.wall_clocks.receive(from, message, router);
+            }
+            (Endpoint::Agent, Endpoint::Coordinator(_), Message::WallTime(message)) => {
+                ctx.coordinator_host.receive_time(message, &mut ctx.router);
             }
             _ => ctx.router.counters.dropped += 1,
         }
@@ -605,7 +615,8 @@ impl Worker {
                     // Leaders may have been waiting for this.
                     self.replica_set.touch_all().for_each(drop);
                 }
-                self.ctx.router.clock.set_witnesses(witnesses);
+                let WorkerContext { coordinator_host, router, .. } = &mut self.ctx;
+                coordinator_host.lifetime_check.set_witnesses(witnesses, &mut router.clock);
             }
             SupervisorCommand::Drain => {
                 self.ctx.coordinator_host.begin_drain();

@@ -153,6 +153,11 @@ impl Clock {
         self.set_wall(self.now.max(self.own_wall.1), self.own_wall());
     }
 
+    /// What this node knows of the other nodes' wall clocks.
+    pub fn witnesses(&self) -> &Witnesses {
+        &self.witnesses
+    }
+
     /// Whether the wall time rests on more than this node's clock, where there is any other.
     #[inline]
     pub fn has_witness(&self) -> bool {

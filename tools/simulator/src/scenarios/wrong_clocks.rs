@@ -200,3 +200,45 @@ fn two_nodes_that_start_with_different_clocks_serve_and_delete_nothing() {
     assert!(drill.has_key());
     assert_eq!(drill.feed(Start::Oldest), 1);
 }
+
+#[test]
+fn no_lifetime_counts_from_before_a_node_was_suspended_with_all_of_its_clocks() {
+    // The last write comes after the node has learnt the time, from a command that came before.
+    for (asleep, delay) in [(20, 0), (1, 0), (20, 700)] {
+        let mut drill = Drill::new();
+        let (now, dated) = (drill.run.cluster.now, drill.now());
+        let process = drill.run.cluster.machines[0].process.as_mut().unwrap();
+        let begun = process.clock.read(now);
+        process.suspend(now, seconds(asleep));
+        process.wall_fault = -(asleep as i64);
+        // The simulator's own check allows no node to go by a wrong time, even for a moment.
+        drill.run.cluster.setup.skew = seconds(asleep);
+        drill.pass(seconds(asleep) + millis(delay));
+        let set = |drill: &Drill, dated| {
+            let steps = set_until(&drill.key, dated + 10_000).into();
+            Request::Write { steps, idempotency_key: None }
+        };
+        let request = Box::new(set(&drill, dated));
+        let request = Request::Continuation { begun, is_pipelined: false, request };
+        let call = drill.run.cluster.request_for(0, 0, request, Vec::new());
+        assert_eq!(drill.run.await_answer(call).unwrap(), Some(Answer::Unavailable));
+        assert!(!drill.has_key());
+
+        drill.pass(seconds(3));
+        let answer = drill.run.call(0, set(&drill, drill.now())).unwrap();
+        assert!(matches!(answer, Some(Answer::Final(Outcome::Committed { .. }))), "{answer:?}");
+    }
+}
+
+#[test]
+fn a_lifetime_can_be_set_although_the_only_other_clock_is_wrong() {
+    for (error, machine) in [(YEAR, 0), (YEAR, 1), (-YEAR, 0), (-YEAR, 1)] {
+        let mut drill = Drill::new();
+        drill.run.cluster.crash(2);
+        drill.set_clock(error);
+        drill.pass(seconds(4));
+        let steps = set_until(&drill.key, drill.now() + 5000).into();
+        let answer = drill.run.call(machine, Request::Write { steps, idempotency_key: None });
+        assert!(matches!(answer, Ok(Some(Answer::Final(Outcome::Committed { .. })))));
+    }
+}

@@ -1,0 +1,177 @@
+//! Holds each write that gives a key an expiry time, until another node has confirmed the time.
+//!
+//! A machine that is suspended with all of its clocks stopped cannot tell, and its readings of other
+//! clocks then agree with its own. Only an answer to a question that was sent after a command came
+//! can show that the command's lifetime does not count from some time long before it.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use tallyport_model::{
+    Address, Clock, Endpoint, Instant, Message, Slot, Timestamp, coverage,
+    placement::ShardMap,
+    request::{Answer, Request, Ticket},
+    step::{Lifetime, Op, Step, WriteOp},
+    wall_time::{self, DISPUTE, Witnesses},
+};
+
+use crate::{Effect, router::Router};
+
+/// Another clock may be this far ahead. A node takes a reading for its own time if drift explains
+/// the difference, so a healthy cluster needs some allowance.
+const TOLERANCE: Duration = Duration::from_millis(250);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(crate) struct LifetimeCheck {
+    endpoint: Endpoint,
+    timeout: Duration,
+    /// In order of arrival. Each waits for at most `timeout`, and its connection bounds their size.
+    held: Vec<Held>,
+    /// Each write has the next token, and a question has that of the last write before it. They
+    /// start at random, so that no answer to an earlier process fits.
+    last_token: u64,
+    next_question: Option<Instant>,
+    /// The last time that the wall time was found to be later than was thought, and what was thought.
+    before_leap: Option<(Instant, Timestamp)>,
+}
+
+struct Held {
+    ticket: Ticket,
+    request: Request,
+    slot: Slot,
+    token: u64,
+    /// When its command was read, and when it came here.
+    begun: Instant,
+    since: Instant,
+    /// The time at `since`, by the reckoning from which its lifetimes count.
+    dated: Timestamp,
+}
+
+impl LifetimeCheck {
+    pub fn new(endpoint: Endpoint, timeout: Duration, seed: u64) -> LifetimeCheck {
+        let (held, next_question, before_leap) = Default::default();
+        let last_token = seed >> 1;
+        LifetimeCheck { endpoint, timeout, held, last_token, next_question, before_leap }
+    }
+
+    pub fn len(&self) -> usize {
+        self.held.len()
+    }
+
+    /// Gives the clock new readings. A command that is under way may have gone by the old ones.
+    pub fn set_witnesses(&mut self, witnesses: Witnesses, clock: &mut Clock) {
+        let now = clock.now();
+        let before = clock.agreed_wall(now);
+        clock.set_witnesses(witnesses);
+        if before.if_agreed().is_some() && clock.agreed_wall(now).latest > before.latest + TOLERANCE
+        {
+            let recent = self.before_leap.filter(|&(then, _)| now - then < self.timeout);
+            let earlier = recent.map_or(before.latest, |(then, time)| time + (now - then));
+            self.before_leap = Some((now, earlier.min(before.latest)));
+        }
+    }
+
+    /// Keeps a request, or gives it back if it needs no check.
+    pub fn hold(&mut self, ticket: Ticket, request: Request, clock: &Clock) -> Option<Request> {
+        let (now, mut begun, mut inner) = (clock.now(), clock.now(), &request);
+        while let Request::Continuation { begun: earlier, request, .. } = inner {
+            (begun, inner) = (begun.min(*earlier), request);
+        }
+        let Request::Write { steps, .. } = inner else { return Some(request) };
+        let Some(step) = steps.iter().find(|it| sets_expiry(it) && !clock.witnesses().is_alone)
+        else {
+            return Some(request);
+        };
+        let (slot, mut dated) = (Slot::of(&step.key), clock.agreed_wall(now).latest);
+        if let Some((then, time)) = self.before_leap.filter(|&(then, _)| begun <= then) {
+            dated = dated.min(time + (now - then));
+        }
+        self.last_token += 1;
+        let token = self.last_token;
+        self.held.push(Held { ticket, request, slot, token, begun, since: now, dated });
+        self.next_question = Some(now);
+        None
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.next_question
+    }
+
+    /// Asks the node's witnesses. If they are slow it also asks the replicas of each key's shard,
+    /// without which the write could not commit anyway.
+    pub fn tick(&mut self, map: &ShardMap, router: &mut Router) {
+        let now = router.now();
+        if self.next_question.is_none_or(|due| now < due) {
+            return;
+        }
+        for late in self.held.extract_if(.., |it| now - it.begun >= self.timeout) {
+            // One that has only just come here spent its time elsewhere.
+            let has_waited = now - late.since >= self.timeout / 2;
+            let answer = if has_waited { Answer::Unavailable } else { Answer::Overloaded };
+            router.emit(Effect::Answer(late.ticket, answer));
+        }
+        self.next_question = self.held.first().map(|_| now + RETRY_INTERVAL);
+        if self.held.is_empty() {
+            return;
+        }
+        let own = router.clock.own_wall();
+        let mut asked: BTreeSet<_> = router.clock.witnesses().fresh(own, now).collect();
+        let is_due = |it: &&Held| asked.is_empty() || now - it.since >= RETRY_INTERVAL;
+        let shards: BTreeSet<_> =
+            self.held.iter().take_while(is_due).map(|it| it.slot.shard(map.shards)).collect();
+        asked.extend(shards.into_iter().flat_map(|shard| map.nodes_of(shard)));
+        asked.remove(&router.node);
+        let question = wall_time::Message::Ask { token: self.last_token, askers: own.0 };
+        for node in asked {
+            let to = Address { node, endpoint: Endpoint::Agent };
+            router.send(self.endpoint, to, Message::WallTime(question));
+        }
+    }
+
+    /// Takes another node's answer, and returns the writes that may now go on.
+    pub fn receive(
+        &mut self,
+        message: wall_time::Message,
+        router: &mut Router,
+    ) -> Vec<(Ticket, Request)> {
+        let wall_time::Message::Tell { token, own, remembered, .. } = message else {
+            return Vec::new();
+        };
+        if token > self.last_token {
+            return Vec::new();
+        }
+        // A node whose own clock has leapt ahead still knows what time it has kept.
+        let kept = remembered.map(Timestamp).filter(|&it| it + DISPUTE < Timestamp(own));
+        let (theirs, now) = (kept.unwrap_or(Timestamp(own)), router.now());
+        let is_behind = |it: &Held, time| it.dated + (now - it.since) + TOLERANCE < time;
+        let confirmed = self.held.extract_if(.., |it| it.token <= token && !is_behind(it, theirs));
+        let confirmed = confirmed.map(|Held { ticket, request, begun, .. }| {
+            let request = Box::new(request);
+            (ticket, Request::Continuation { begun, is_pipelined: false, request })
+        });
+        let confirmed = confirmed.collect();
+        // One clock that is ahead proves nothing, so a write is refused only when most are.
+        let reached = router.clock.agreed_wall(now).earliest;
+        for wrong in self.held.extract_if(.., |it| it.token <= token && is_behind(it, reached)) {
+            coverage::reached("a lifetime counts from a time that had long passed");
+            router.emit(Effect::Answer(wrong.ticket, Answer::Unavailable));
+        }
+        self.next_question = self.next_question.filter(|_| !self.held.is_empty());
+        confirmed
+    }
+
+    /// Refuses the writes that were let in under rights which may be gone.
+    pub fn revoke(&mut self, is_revoked: impl Fn(Ticket) -> bool, router: &mut Router) {
+        for revoked in self.held.extract_if(.., |it| is_revoked(it.ticket)) {
+            router.emit(Effect::Answer(revoked.ticket, Answer::Overloaded));
+        }
+    }
+}
+
+fn sets_expiry(step: &Step) -> bool {
+    let Op::WriteOp { edit, .. } = &step.op else { return false };
+    matches!(
+        **edit,
+        WriteOp::Store { lifetime: Lifetime::Until(_), .. }
+            | WriteOp::Expire { lifetime: Lifetime::Until(_), .. }
+    )
+}
