@@ -16,7 +16,9 @@ use std::{
 
 use slab::Slab;
 use tallyport_model::{
-    Address, Blob, Clock, Endpoint, GroupId, HashMap, Instant, NodeId, Pressure, Slot, coverage,
+    Address, Blob, Clock, Endpoint, GroupId, HashMap, Instant, NodeId, Pressure, Slot, codec,
+    control::{ControlRequest, RestorePhase},
+    coverage,
     cpu_cost::CpuCost,
     protocol::{RequestId, ToCoordinator, ToShard},
     request::{Answer, Outages, Request, Ticket},
@@ -640,6 +642,16 @@ fn bulk_of(request: &Request) -> usize {
         | Request::MergedRead(steps)
         | Request::ReadPinned(_, steps)
         | Request::Write { steps, .. } => size_of_val(&steps[..]) + write::weigh(steps),
+        Request::Control { control, .. } => {
+            codec::encoded_size(control)
+                + match control {
+                    ControlRequest::Restore(_, RestorePhase::Fill(all)) => size_of_val(&all[..]),
+                    ControlRequest::Read(_, steps) | ControlRequest::ReadIfSmall(_, steps) => {
+                        size_of_val(&steps[..])
+                    }
+                    _ => 0,
+                }
+        }
         _ => 0,
     };
     if bytes > SMALL_REQUEST { bytes } else { 0 }

@@ -14,7 +14,7 @@ pub enum Progress {
     Waiting,
     /// The task waits to hear from this shard's leader, and is refused if that takes too long.
     AwaitingLeader(GroupId),
-    /// The task holds its locks, and waits for a sign that this shard still has a majority.
+    /// The task holds its locks or its room, and waits for a sign that this shard has a majority.
     AwaitingMajority(GroupId),
     /// The task is to be polled again once it has a permit for this much of this resource.
     NeedsPermit(Resource, usize),

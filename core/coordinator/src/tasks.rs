@@ -141,7 +141,7 @@ impl Task {
             Task::Read(read) => read.poll(deadline, has_permit, context, clock),
             Task::Write(write) => write.poll(deadline, has_permit, context, clock),
             Task::FinalizeOutcome(task) => task.poll(deadline, context, clock),
-            Task::KeyScan(key_scan) => key_scan.poll(deadline, context, clock),
+            Task::KeyScan(key_scan) => key_scan.poll(deadline, has_permit, context, clock),
             Task::Broadcast(broadcast) => broadcast.poll(deadline, has_permit, context, clock),
         }
     }

@@ -1,4 +1,7 @@
 //! A key scan: names from one shard after another, or a count from all of them at once.
+//!
+//! Nobody knows beforehand how long the names are. So a scan for more than a few takes room among the
+//! large reads as if each were as long as a key can be, and it stops when it has a reply's worth.
 
 use tallyport_model::{
     Clock, GroupId,
@@ -8,9 +11,16 @@ use tallyport_model::{
     request::Answer,
 };
 
-use crate::{context::TaskContext, deadline::Deadline, progress::Progress, routes::Sent};
+use crate::{
+    admission::Resource, context::TaskContext, deadline::Deadline, progress::Progress, routes::Sent,
+};
+
+/// So few names are no larger than a small read's reply.
+const FEW_NAMES: u32 = 32;
+const MAX_NAME_BYTES: usize = 4 << 10;
 
 pub struct KeyScanTask {
+    asked: Scope,
     /// What is still wanted.
     scope: Scope,
     pin: Option<Pin>,
@@ -18,6 +28,8 @@ pub struct KeyScanTask {
     pub request_id: Option<RequestId>,
     awaited: Vec<(GroupId, Option<Sent>)>,
     found: KeyScan,
+    /// The memory that the names in `found` take.
+    found_bytes: usize,
 }
 
 impl KeyScanTask {
@@ -26,7 +38,8 @@ impl KeyScanTask {
             Scope::Names { from, .. } => vec![(from.shard(shards), None)],
             Scope::Count => (0..shards).map(|shard| (GroupId(shard), None)).collect(),
         };
-        KeyScanTask { scope, pin, request_id: None, awaited, found: KeyScan::default() }
+        let found = KeyScan::default();
+        KeyScanTask { asked: scope, scope, pin, request_id: None, awaited, found, found_bytes: 0 }
     }
 
     /// The shards that have yet to answer.
@@ -41,15 +54,37 @@ impl KeyScanTask {
     pub fn poll(
         &mut self,
         deadline: Deadline,
+        has_permit: bool,
         context: &mut TaskContext,
         clock: &mut Clock,
     ) -> Progress {
         let now = clock.now();
+        let room = match self.asked {
+            Scope::Names { count, .. } if count > FEW_NAMES => {
+                Some(count as usize * MAX_NAME_BYTES)
+            }
+            _ => None,
+        };
         if let Some(shard) = self.shards().filter(|&shard| !context.reach(shard, now)).min() {
+            // It keeps its room while a leader is found. In a longer wait it can keep no names.
+            let is_brief = context.routes.silence(shard, now) < context.tuning.leader_timeout;
+            if has_permit && is_brief && !deadline.has_passed(now) {
+                return Progress::AwaitingMajority(shard);
+            }
+            if room.is_some() {
+                self.request_id = None;
+                self.awaited[0].1 = None;
+                (self.found, self.found_bytes) = Default::default();
+            }
             return Progress::AwaitingLeader(shard);
         }
         if deadline.has_passed(now) {
             return Progress::Done(Answer::Overloaded);
+        }
+        if let Some(bytes) = room.filter(|_| !has_permit) {
+            *self = KeyScanTask::new(self.asked, self.pin, context.routes.shards());
+            let most = context.tuning.large_bytes_limit;
+            return Progress::NeedsPermit(Resource::LargeReads, bytes.min(most));
         }
         let request_id = *self.request_id.get_or_insert_with(|| context.new_request_id(clock));
         for (shard, sent) in &mut self.awaited {
@@ -81,7 +116,10 @@ impl KeyScanTask {
             let shards = context.routes.shards();
             self.found.next = key_scan.next.or_else(|| from.next_shard(shards));
             *count = count.saturating_sub(key_scan.names.len() as u32);
-            if let Some(next) = self.found.next.filter(|next| *count > 0 && next != from) {
+            let bytes = key_scan.names.iter().map(|name| size_of_val(name) + name.heap_bytes());
+            self.found_bytes += bytes.sum::<usize>();
+            let wants_more = *count > 0 && self.found_bytes < context.tuning.max_reply_bytes;
+            if let Some(next) = self.found.next.filter(|next| wants_more && next != from) {
                 (*from, self.request_id) = (next, None);
                 self.awaited.push((next.shard(shards), None));
             }
