@@ -426,7 +426,20 @@ impl Cache {
                 self.evict(id);
             } else {
                 self.shed_fields(id);
+                if !spared {
+                    self.shed_string(id);
+                }
             }
+        }
+    }
+
+    /// A request pins its keys while it waits for memory or for a lock, and an intent until it is
+    /// resolved. Each loads what it lacks before it runs, so none needs a long string meanwhile.
+    fn shed_string(&mut self, id: KeyId) {
+        let key = &self[id];
+        let is_stored = key.written_in.max(key.certain_after) <= self.stored && !key.has_history();
+        if is_stored && key.loads == 0 && self.held_since.is_none() {
+            self.change(id, Key::shed_string);
         }
     }
 

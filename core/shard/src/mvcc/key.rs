@@ -141,6 +141,13 @@ impl Key {
         }
     }
 
+    /// Lets go of a string that has a row of its own.
+    pub fn shed_string(&mut self) {
+        if self.value.is_long_text(self.space) {
+            self.value = self.value.in_head(self.space).into_owned();
+        }
+    }
+
     /// Logs the head, and then the row of a long string if that has changed.
     #[inline]
     fn log_value(&self, was: &Value, head: &[u8], outbox: &mut Outbox) {

@@ -100,3 +100,18 @@ fn an_idle_leader_gives_memory_back_when_its_budget_shrinks() {
     harness.pass(100);
     assert!(harness.report('d').cached_bytes <= 1000);
 }
+
+#[test]
+fn a_long_string_that_an_intent_pins_is_shed_and_its_commit_is_right_all_the_same() {
+    let long = "7".repeat(20_000);
+    for (clause, after) in [("GET d", &long[..]), ("SET d 1", "1"), ("DEL d", "nil")] {
+        let mut harness = Harness::new();
+        assert_eq!(harness.run(&format!("SET d {long}")), "ok");
+        harness.pass(2000);
+        let trade = harness.prepare(&format!("ADD a -1, {clause}"));
+        harness.shard('d').evict();
+        assert!(harness.report('d').cached_bytes < 2000);
+        harness.decide(&trade);
+        assert!(harness.run("GET d") == after);
+    }
+}
