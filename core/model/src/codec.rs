@@ -95,6 +95,43 @@ pub fn decode<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> Result<T, Malforme
     if bytes.is_empty() { Ok(value) } else { Err(undecodable::<T>("more bytes follow it")) }
 }
 
+/// As [`decode`], but fails once it has read `most` bytes besides the contents of strings. One such
+/// byte can stand for dozens in memory, so this bounds what a value that anyone may send grows to.
+pub fn decode_bounded<'a, T: Deserialize<'a>>(
+    bytes: &'a [u8],
+    most: usize,
+) -> Result<T, Malformed> {
+    let mut decoder = postcard::Deserializer::from_flavor(Bounded { rest: bytes, most });
+    let value = T::deserialize(&mut decoder).map_err(undecodable::<T>)?;
+    match decoder.finalize() {
+        Ok([]) => Ok(value),
+        _ => Err(undecodable::<T>("more bytes follow it")),
+    }
+}
+
+struct Bounded<'a> {
+    rest: &'a [u8],
+    most: usize,
+}
+
+impl<'a> postcard::de_flavors::Flavor<'a> for Bounded<'a> {
+    type Remainder = &'a [u8];
+    type Source = &'a [u8];
+
+    fn pop(&mut self) -> postcard::Result<u8> {
+        self.most = self.most.checked_sub(1).ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
+        Ok(self.try_take_n(1)?[0])
+    }
+
+    fn try_take_n(&mut self, count: usize) -> postcard::Result<&'a [u8]> {
+        self.rest.split_off(..count).ok_or(postcard::Error::DeserializeUnexpectedEnd)
+    }
+
+    fn finalize(self) -> postcard::Result<&'a [u8]> {
+        Ok(self.rest)
+    }
+}
+
 #[cold]
 fn undecodable<T>(reason: impl fmt::Display) -> Malformed {
     Malformed::new(format_args!("{} does not decode: {reason}", type_name::<T>()))

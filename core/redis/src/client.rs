@@ -37,6 +37,8 @@ pub struct Client {
     pub failed_logins: u8,
     pub replies: Replies,
     pub block: Block,
+    /// The most memory that the block may take, if the node has said.
+    pub block_allowance: Option<usize>,
     /// Between `SNAPSHOT BEGIN` and `END`.
     pub pin: Option<Pin>,
     /// After `CLIENT UNORDERED ON`.

@@ -27,7 +27,7 @@ pub struct Plan {
     pub steps: Vec<Step>,
     /// Whom to blame for the steps that come next.
     pub position: u32,
-    /// A command names its key once, but each of its fields' steps carries a copy.
+    /// A command names its key once, but each of its fields' steps carries a copy to the shard.
     pub key_bytes: usize,
     /// How many `LCS` commands there are.
     pub comparisons: usize,
@@ -62,7 +62,10 @@ impl Plan {
         if self.key_bytes > MAX_REQUEST_BYTES {
             return Err(Limit::Request.into());
         }
-        self.steps.push(Step { key: key.into(), op, position: self.position, answered });
+        // Here those steps share the key, so a block holds no more of it than the client has sent.
+        let same = self.steps.last().filter(|last| last.key.heap_bytes() > 0 && *last.key == *key);
+        let key = same.map_or_else(|| key.into(), |last| last.key.clone());
+        self.steps.push(Step { key, op, position: self.position, answered });
         Ok(())
     }
 }

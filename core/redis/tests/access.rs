@@ -314,3 +314,8 @@ fn calls_in_flight_go_on_only_if_their_user_has_lost_no_right() {
         assert_eq!(running.session.change_policy(Arc::new(editing.policy)), goes_on, "{rules}");
     }
 }
+
+#[test]
+fn an_order_is_not_decoded_for_anyone_but_an_admin() {
+    assert!(Harness::with("+@read +@write ~*").say("ARCHIVE garbage").starts_with("-NOPERM"));
+}

@@ -497,3 +497,35 @@ fn the_memos_of_earlier_releases_still_give_their_replies() {
     let reply = String::from_utf8_lossy(session.output()).replace("\r\n", " ");
     assert_eq!(reply, "*2 $9 committed *3 :5 $2 sw *2 $10 2147483648 *1 $1 m ");
 }
+
+#[test]
+fn the_steps_of_one_command_share_their_long_key() {
+    let mut session = Session::new(1);
+    session
+        .receive(format!("MULTI\r\nHMGET {} a b c\r\nEXEC\r\n", "k".repeat(4096)).as_bytes(), NOW);
+    let Some((_, Call::Request(Request::Read(steps)))) = session.poll(NOW) else { panic!() };
+    assert!(steps.len() == 3 && steps.iter().all(|it| it.key.as_ptr() == steps[0].key.as_ptr()));
+}
+
+#[test]
+fn an_order_that_would_grow_too_large_in_memory_is_refused() {
+    use tallyport_model::{
+        GroupId, codec,
+        control::{ControlRequest, Pin},
+    };
+    let step = Step { key: "".into(), op: Op::Count, position: 0, answered: false };
+    let pin: Pin = codec::take(&mut &[0; 32][..]).unwrap();
+    for (steps, is_taken) in [(1000, true), (300_000, false)] {
+        let order = (None::<GroupId>, ControlRequest::Read(pin, vec![step.clone(); steps]));
+        let order = codec::encode(&order);
+        let parts = order.chunks(1 << 20);
+        let mut command = format!("*{}\r\n$7\r\nARCHIVE\r\n", 1 + parts.len()).into_bytes();
+        for part in parts {
+            command.extend([format!("${}\r\n", part.len()).as_bytes(), part, b"\r\n"].concat());
+        }
+        let mut session = Session::new(1);
+        session.receive(&command, NOW);
+        assert_eq!(session.poll(NOW).is_some(), is_taken);
+        assert_eq!(session.output().starts_with(b"-ERR malformed order"), !is_taken);
+    }
+}

@@ -4,7 +4,8 @@
 //! and is not read at all while its replies go untaken. Connections are served in
 //! rotation, so no client delays another even when a turn has no time for all of them.
 //! Large commands wait in their sockets until there is memory for them; see [`large_requests`].
-//! When a node's connections together hold too much memory, those that hold most are closed.
+//! When a node's connections together hold nearly all of their memory, a block that would grow is
+//! refused. When they hold too much, those that hold most are closed.
 //!
 //! A connection with many requests in flight is written only now and then, so that its replies share
 //! packets. How its commands are ordered, batched and timed is up to its [`Session`].
@@ -49,6 +50,8 @@ const LARGE_REQUESTS_DIVISOR: usize = 4;
 /// The connections that are pipelining share this fraction of it for the commands that they have
 /// compiled ahead. It is small because each keeps what it has compiled while its share shrinks.
 const PIPELINES_DIVISOR: usize = 16;
+/// Blocks leave this fraction of it free, so that they are refused before any connection is closed.
+const HEADROOM_DIVISOR: usize = 8;
 /// When memory is short, the connections that have not logged in may keep this fraction of it.
 const UNAUTHENTICATED_DIVISOR: usize = 16;
 /// A thread that has not looked at its sockets for this long has stood still. One that is idle looks
@@ -131,6 +134,17 @@ impl Connection {
         self.session.wants_input()
             && !self.ended
             && self.arriving.as_ref().is_none_or(|arriving| arriving.may_read)
+    }
+
+    /// Keeps a sum of the connections' memory true for this one. A user's connection does not count
+    /// for merely being open, since it would then be closed for what it cannot give back.
+    fn update_buffered(&mut self, sum: &mut usize) {
+        let own = match self.session.is_logged_in() {
+            true => 0,
+            false => size_of::<Connection>() + self.socket.tls_state_bytes(),
+        };
+        let bytes = own + self.session.buffered_bytes() + self.socket.buffered_bytes();
+        *sum = *sum + bytes - std::mem::replace(&mut self.buffered, bytes);
     }
 
     /// Keeps a count of the connections that are pipelining true for this one.
@@ -306,8 +320,10 @@ impl Clients {
         self.schedule_flush(key);
         self.read(key, scratch, now)?;
         let burst_length = std::mem::take(&mut self.burst_length) + 1;
+        let room = self.room_for_blocks();
         let connection = &mut self.connections[key];
         connection.session.set_shards(self.shards);
+        connection.session.limit_block_growth(room);
         connection.session.limit_pipeline(self.pipeline_budget / (self.pipelining + 1));
         if let Some(refuses) = shedder
             && connection.session.shed_async(BURST, refuses) == BURST
@@ -317,9 +333,15 @@ impl Clients {
         }
         let polled = connection.session.poll(now);
         connection.update_count(&mut self.pipelining);
+        // Steps can take forty times the bytes that were read, so they count before the turn ends.
+        if connection.session.has_open_block() {
+            connection.update_buffered(&mut self.buffered);
+            self.report_buffered();
+        }
         let (id, call) = polled?;
         self.calls += 1;
         let ticket = Ticket((self.calls << 8 | self.worker as u64) << KEY_BITS | key as u64);
+        let connection = &mut self.connections[key];
         connection.calls.insert(ticket, id);
         if let Call::Request(request) = &call {
             self.times.start((ticket, request), (&connection.session, connection.address), now);
@@ -335,6 +357,18 @@ impl Clients {
             }
         }
         Some((ticket, call))
+    }
+
+    fn room_for_blocks(&self) -> usize {
+        let ClientLoad { max_buffered, buffered, .. } = &*self.load;
+        (max_buffered - max_buffered / HEADROOM_DIVISOR).saturating_sub(buffered.load(Relaxed))
+    }
+
+    fn report_buffered(&mut self) {
+        if self.buffered != self.reported {
+            self.load.buffered.fetch_add(self.buffered.wrapping_sub(self.reported), Relaxed);
+            self.reported = self.buffered;
+        }
     }
 
     fn charge_if_large(&mut self, key: usize, ticket: Ticket) {
@@ -464,8 +498,7 @@ impl Clients {
         if session.is_finished() || connection.ended && idle {
             return self.close(key);
         }
-        self.buffered = self.buffered - connection.buffered + session.buffered_bytes();
-        connection.buffered = session.buffered_bytes();
+        connection.update_buffered(&mut self.buffered);
         (connection.to_flush, connection.was_read) = (false, false);
         if has_more || may_read {
             self.add_to_rotation(key);
@@ -475,10 +508,7 @@ impl Clients {
     /// While the node is over its budget, closes connections that hold more than an even share.
     fn keep_within_budget(&mut self) {
         loop {
-            if self.buffered != self.reported {
-                self.load.buffered.fetch_add(self.buffered.wrapping_sub(self.reported), Relaxed);
-                self.reported = self.buffered;
-            }
+            self.report_buffered();
             if self.load.buffered.load(Relaxed) <= self.load.max_buffered {
                 return;
             }

@@ -12,6 +12,8 @@ use rustls::{
 
 /// The most that is encrypted ahead of the socket. The rest waits with the caller.
 const MAX_ENCRYPTED_BYTES: usize = 128 << 10;
+/// The most that rustls keeps of what has arrived: a message of the handshake, and one record more.
+const MAX_UNFINISHED_BYTES: usize = 82 << 10;
 /// What the emptied buffer of plain text may keep.
 const SPARE_BYTES: usize = 16 << 10;
 
@@ -24,6 +26,8 @@ pub struct Tunnel {
     plaintext: Vec<u8>,
     /// How many of the caller's next bytes are encrypted already.
     encrypted: usize,
+    /// At least as many bytes as have arrived and are kept until their record or message is whole.
+    unfinished: usize,
 }
 
 impl Tunnel {
@@ -33,7 +37,7 @@ impl Tunnel {
     ) -> io::Result<Tunnel> {
         let mut connection: Connection = connection.map_err(io::Error::other)?.into();
         connection.set_buffer_limit(Some(MAX_ENCRYPTED_BYTES));
-        Ok(Tunnel { connection, required_name, plaintext: Vec::new(), encrypted: 0 })
+        Ok(Tunnel { connection, required_name, plaintext: Vec::new(), encrypted: 0, unfinished: 0 })
     }
 
     /// Whether the handshake is unfinished, so that nothing can be written yet.
@@ -56,9 +60,15 @@ impl Tunnel {
         !self.plaintext.is_empty()
     }
 
+    /// About the memory that holds bytes on their way in or out.
+    pub fn buffered_bytes(&self) -> usize {
+        self.unfinished + self.plaintext.capacity() + self.encrypted
+    }
+
     /// Decrypts what has arrived, and sends what the handshake has to say to that.
     pub fn receive(&mut self, mut arrived: &[u8], socket: &mut impl Write) -> io::Result<()> {
         let was_handshaking = self.is_handshaking();
+        let (received, decrypted) = (arrived.len(), self.plaintext.len());
         // Nothing more is taken once the other end has sent its close_notify.
         while !arrived.is_empty() && self.connection.read_tls(&mut arrived)? > 0 {
             if let Err(error) =
@@ -74,6 +84,12 @@ impl Tunnel {
                 reader.consume(length);
             }
         }
+        // Whatever came before a record that is now whole has gone.
+        self.unfinished = match self.plaintext.len() - decrypted {
+            0 => self.unfinished + received,
+            whole => received.min((self.unfinished + received).saturating_sub(whole)),
+        }
+        .min(MAX_UNFINISHED_BYTES);
         if was_handshaking { self.flush(socket) } else { Ok(()) }
     }
 
@@ -209,6 +225,17 @@ mod tests {
         let sent: Vec<u8> = (0..1_000_000u32).flat_map(u32::to_le_bytes).collect();
         let received = transfer(node.dial_peer().unwrap(), node.accept_peer().unwrap(), &sent);
         assert!(received.unwrap() == sent);
+    }
+
+    #[test]
+    fn an_unfinished_hello_counts_as_buffered() {
+        let mut tunnel = cluster().2.accept_client(false).unwrap();
+        let record = [&b"\x16\x03\x01\x40\x00"[..], &[0; 16_384]].concat();
+        let hello = [&b"\x16\x03\x01\x00\x04\x01\x00\xff\x00"[..], &record.repeat(3)].concat();
+        for part in hello.chunks(4096) {
+            tunnel.receive(part, &mut Vec::new()).unwrap();
+        }
+        assert_eq!(tunnel.buffered_bytes(), hello.len());
     }
 
     #[test]

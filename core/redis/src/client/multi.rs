@@ -128,6 +128,11 @@ impl Block {
         Ok(())
     }
 
+    /// Drops all that an open block holds. Its `EXEC` will be answered `OVERLOADED`.
+    pub fn shed(&mut self) {
+        *self = Block { open: true, lacked_memory: true, ..Block::default() };
+    }
+
     pub fn defer(&mut self, compile: Compile, arguments: Arguments) {
         self.reply_formats.push(ReplyFormat::Ok);
         let (number, place) = (self.reply_formats.len(), self.plan.steps.len());

@@ -26,6 +26,10 @@ pub const COMMANDS: &[Command] = &[
     ),
 ];
 
+/// How many bytes of an order may be numbers, tags and lengths. A restore fills a shard with about
+/// half as many at a time, strings included.
+const MAX_ORDER_STRUCTURE_BYTES: usize = 1 << 20;
+
 const NO_PIN: &str = "ERR no snapshot has begun on this connection";
 
 fn snapshot(client: &mut Client, arguments: Arguments) -> Result {
@@ -97,11 +101,12 @@ pub fn reply_to_retention(client: &mut Client, set: Option<u32>, answer: Answer)
 
 /// An order may be longer than one argument can be, so it comes in parts.
 fn archive(client: &mut Client, arguments: Arguments) -> Result {
+    client.access.require_admin()?;
     let is_bound = arguments.len() > 2 && is(&arguments[0], "cluster");
     let cluster = is_bound.then(|| parse_cluster(&arguments[1])).transpose()?;
     let parts = arguments.skip(if is_bound { 2 } else { 0 });
     let encoded = parts.iter().collect::<Vec<_>>().concat();
-    let (shard, control) = codec::decode(&encoded)
+    let (shard, control) = codec::decode_bounded(&encoded, MAX_ORDER_STRUCTURE_BYTES)
         .map_err(|_| "ERR malformed order; use the release that this node runs")?;
     let mut request = Request::Control { shard, control };
     if let Some(cluster) = cluster {

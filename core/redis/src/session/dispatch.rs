@@ -154,6 +154,10 @@ fn dispatch(client: &mut Client, command: &Command, arguments: Arguments) -> Res
             client
                 .block
                 .queue(command.name, compile, arguments, || command.normalize(arguments))?;
+            if client.block_allowance.is_some_and(|most| client.block.memory() > most) {
+                client.block.shed();
+                return Err(Limit::Memory.into());
+            }
             client.replies.status("QUEUED");
         }
         Run::Alone(_) if client.block.open => {

@@ -17,6 +17,18 @@ impl Session {
         self.pipeline.allowance = Some(bytes);
     }
 
+    /// Says how much more memory the open block may take. One that outgrows it is dropped, and
+    /// answered `OVERLOADED`. A small block always fits.
+    pub fn limit_block_growth(&mut self, bytes: usize) {
+        let most = self.client.block.memory().saturating_add(bytes);
+        self.client.block_allowance = Some(most.max(BUFFER_BYTES));
+    }
+
+    /// Whether a `MULTI` has been run, and its `EXEC` has not.
+    pub fn has_open_block(&self) -> bool {
+        self.client.block.open
+    }
+
     /// Whether to read from the client. Ask again after each [`Session::poll`].
     pub fn wants_input(&self) -> bool {
         let room = match self.is_logged_in() {

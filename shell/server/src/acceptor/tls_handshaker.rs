@@ -5,6 +5,7 @@
 //! of clients cannot delay them.
 
 use std::{
+    cell::Cell,
     sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
 };
@@ -21,6 +22,9 @@ use crate::{
 
 /// With this many handshakes unfinished, a new one displaces the oldest.
 const MAX_PENDING: usize = 4096;
+/// When they hold more than this of what they were sent, the one that holds most is closed. It is
+/// enough for each to have sent an ordinary hello.
+const MAX_BUFFERED_BYTES: usize = MAX_PENDING * (2 << 10);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SLEEP: Duration = Duration::from_secs(3600);
@@ -32,7 +36,9 @@ pub fn run(node: &Shared, mut receiver: MailboxReceiver<Option<PendingClient>>) 
     system::lower_priority(NICENESS);
     let (mut events, mut mail) = (Events::with_capacity(256), Vec::new());
     let mut pending = Slab::<PendingClient>::new();
+    let buffered = Cell::new(0);
     let reject = |client: &PendingClient| {
+        buffered.set(buffered.get() - client.client.socket.buffered_bytes());
         node.clients.connections[usize::from(client.worker)].fetch_sub(1, Relaxed);
     };
     loop {
@@ -43,13 +49,23 @@ pub fn run(node: &Shared, mut receiver: MailboxReceiver<Option<PendingClient>>) 
                 continue;
             };
             client.socket.handle_event(event);
+            let before = client.socket.buffered_bytes();
             let progress = client.socket.advance_handshake();
+            buffered.set(buffered.get() + client.socket.buffered_bytes() - before);
             if let Ok(false) = progress {
+                while buffered.get() > MAX_BUFFERED_BYTES {
+                    let all = pending.iter();
+                    let fullest = all.max_by_key(|(_, it)| it.client.socket.buffered_bytes());
+                    reject(&pending.remove(fullest.expect("some hold those bytes").0));
+                }
                 continue;
             }
             let mut done = pending.remove(event.token().0);
             match progress.and_then(|_| done.client.socket.deregister(receiver.registry())) {
-                Ok(()) => node.mailbox(done.worker).send(Mail::Client(done.client)),
+                Ok(()) => {
+                    buffered.set(buffered.get() - done.client.socket.buffered_bytes());
+                    node.mailbox(done.worker).send(Mail::Client(done.client));
+                }
                 Err(error) => {
                     tracing::debug!("a client's handshake failed: {error}");
                     reject(&done);

@@ -372,3 +372,27 @@ fn a_client_that_awaits_a_reply_is_not_closed_to_free_a_descriptor() {
     assert_eq!(node.clients.connection_count(), 1);
     assert_eq!(idle.read(&mut [0]).unwrap(), 0);
 }
+
+#[test]
+fn a_block_that_outgrows_the_clients_memory_is_refused_and_its_connection_goes_on() {
+    let mut node = Node::new(1 << 20);
+    let reads = format!("HMGET k{}\r\n", " f".repeat(1000)).repeat(20);
+    let client = converse(node.connect(), format!("MULTI\r\nDEL a\r\n{reads}EXEC\r\nPING\r\n"));
+    while !node.clients.connections.is_empty() {
+        assert!(node.turn(Instant(0)).is_empty(), "a part of the block was run");
+    }
+    assert_eq!(node.clients.evicted, 0);
+    let replies = client.join().unwrap();
+    let last: Vec<_> = replies.lines().rev().take(2).collect();
+    assert!(last[0] == "+PONG" && last[1].starts_with("-OVERLOADED"), "{replies}");
+}
+
+#[test]
+fn strangers_that_send_nothing_are_closed_when_they_fill_the_clients_memory() {
+    let mut node = Node::new(20 * size_of::<Connection>());
+    node.clients.policy = Arc::new(Policy { users: Default::default(), ..Policy::default() });
+    let _strangers: Vec<_> = (0..30).map(|_| node.connect()).collect();
+    (0..30).for_each(|key| node.clients.schedule_flush(key));
+    node.clients.flush(Instant(0));
+    assert!(node.clients.connection_count() <= 20);
+}

@@ -11,6 +11,8 @@ use tallyport_tls::Tunnel;
 
 /// The most that one read takes during a handshake.
 const HANDSHAKE_READ: usize = 4 << 10;
+/// About what a tunnel's keys and its smallest buffers take.
+const TLS_STATE_BYTES: usize = 12 << 10;
 
 /// A TCP stream, its TLS state if any, and what edge-triggered events have said of its readiness.
 pub struct Socket {
@@ -99,6 +101,16 @@ impl Socket {
     /// Has the next read ask the kernel, although no event has come.
     pub fn presume_readable(&mut self) {
         self.readable = true;
+    }
+
+    /// About the memory that TLS takes although no bytes are on their way.
+    pub fn tls_state_bytes(&self) -> usize {
+        if self.tunnel.is_some() { TLS_STATE_BYTES } else { 0 }
+    }
+
+    /// About the memory in which TLS holds bytes on their way in or out.
+    pub fn buffered_bytes(&self) -> usize {
+        self.tunnel.as_ref().map_or(0, |tunnel| tunnel.buffered_bytes())
     }
 
     pub fn is_readable(&self) -> bool {
