@@ -12,4 +12,4 @@ Deleting a large hash lost every pin that was being made on its shard, so such a
 
 **Wrong guesses.** A backup could ignore such a key, since its changes replace it anyway. That does nothing for a client's snapshot.
 
-**What it cost.** Those writes take up to 0.7 s longer while a pin is being made. A pin that takes longer than that, or meets an expiry or an intent of that kind, is still lost and tried again.
+**What it cost.** Those writes take up to 0.7 s longer while a pin is being made. A pin that takes longer than that, or meets an intent of that kind, is still lost and tried again. Expiries [have their own entry](bug-backup-among-expiries.md).

@@ -23,6 +23,7 @@ use tallyport_model::{
 
 use crate::{
     Leader,
+    backup::pin::MAX_HOLD_BACK,
     eval::plan::{Evaluation, Limits, Plan},
     history::Origin,
     locks::{LockId, LockRequest},
@@ -138,11 +139,14 @@ impl Leader {
 
     /// Asks for the next page of the index, if it is due and the shard has time for it.
     pub(crate) fn poll_expiry_index(&mut self, clock: &Clock) {
+        // The deletion of a large hash cannot be undone, and would lose the pins that are being made.
+        let is_recent = |(opened, _)| clock.now() < opened + MAX_HOLD_BACK;
+        let awaits_pins = self.cache.held_since.is_some_and(is_recent) && !self.pins.await_expiry();
         // Change records alone can fill a batch, which would then refuse every deletion.
         let is_busy = self.jobs.len() >= self.tuning.max_parked / 2
             || self.batch_is_full()
             || self.outbox.size() > self.tuning.max_batch_bytes / 2;
-        self.cache.expiry_index.poll(is_busy, clock, &mut self.outbox);
+        self.cache.expiry_index.poll(is_busy || awaits_pins, clock, &mut self.outbox);
     }
 
     /// Expires the overdue keys on a page of the index.

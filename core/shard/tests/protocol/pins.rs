@@ -215,3 +215,36 @@ fn a_deletion_that_cannot_be_undone_waits_for_a_pin_but_not_for_long() {
     assert_eq!([harness.answer(pin), harness.answer(deletion)], [WAITING, "ok"]);
     harness.kill_coordinator();
 }
+
+#[test]
+fn the_sweep_of_expired_keys_waits_for_a_pin_but_not_for_long() {
+    let mut harness = Harness::tuned(|tuning| tuning.shard.huge = 2);
+    let expire_soon = |harness: &mut Harness| {
+        let soon = harness.shard('b').clock.wall() + 100;
+        let line = format!("SET b1.ann 1, SET b1.bob 2, SET b1.cy 3, EXPIRE b1 {soon}");
+        assert_eq!(harness.run(&line), "ok");
+    };
+    expire_soon(&mut harness);
+    harness.pass(50);
+    harness.shard('b').stalls.engine = true;
+    assert_eq!(harness.run("ADD b 1"), "ok");
+    let pin = harness.send("PIN");
+    harness.pass(400);
+    harness.shard('b').stalls.engine = false;
+    assert_eq!(harness.wait(pin), "pinned");
+    assert_eq!(harness.run("PINNED GET b1.ann"), "1");
+
+    expire_soon(&mut harness);
+    harness.pass(50);
+    harness.shard('b').stalls.engine = true;
+    assert_eq!(harness.run("ADD b 1"), "ok");
+    let has_hash = |harness: &mut Harness| {
+        harness.shard('b').committed_rows().keys().any(|row| row.ends_with(b"ann"))
+    };
+    let pin = harness.send("PIN");
+    harness.pass(400);
+    assert!(has_hash(&mut harness));
+    harness.pass(600);
+    assert!(harness.answer(pin) == WAITING && !has_hash(&mut harness));
+    harness.kill_coordinator();
+}
