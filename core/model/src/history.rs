@@ -30,6 +30,8 @@ pub struct ChangeRecord {
     pub peers: Vec<Slot>,
     /// Clocks did not agree, so the part's time may be too late.
     pub is_time_in_doubt: bool,
+    /// Which of the part's keys were hashes or sets, and were deleted or replaced as a whole.
+    pub emptied: Vec<u32>,
 }
 
 /// A transaction that committed, or an ID that was given another final outcome.
@@ -120,7 +122,41 @@ impl Change {
     }
 }
 
+impl ChangeRecord {
+    /// Leaves out all that is not needed to reproduce the data, and returns whether there was any.
+    pub fn abridge(&mut self) -> bool {
+        let has_omitted = self.part.omit_old_values();
+        for &place in &self.emptied {
+            self.part
+                .keys
+                .get_mut(place as usize)
+                .into_iter()
+                .for_each(KeyChanges::omit_old_fields);
+        }
+        has_omitted || !self.emptied.is_empty()
+    }
+}
+
 impl KeyChanges {
+    /// Gives a hash or set that was deleted as a whole the form of a large one, which lists no old field.
+    fn omit_old_fields(&mut self) {
+        let mut after = None;
+        self.changes.retain_mut(|change| match change {
+            Change { target: Target::Key, edit: Edit::Replace { after: text, .. } } => {
+                after = text.take();
+                false
+            }
+            Change { edit: Edit::Replace { before, after }, .. } => {
+                *before = OldValue::Absent;
+                after.is_some()
+            }
+            Change { edit: Edit::Add(_), .. } => true,
+        });
+        let edit = Edit::Replace { before: OldValue::Omitted, after };
+        self.changes.insert(0, Change { target: Target::Key, edit });
+        self.changes.shrink_to_fit();
+    }
+
     /// Whether the key is any different. A write may leave it as it was.
     pub fn is_change(&self) -> bool {
         !self.changes.is_empty() || self.expiry.is_some()
@@ -138,7 +174,7 @@ impl Transaction {
     }
 
     /// Leaves out the old values, and returns whether there were any.
-    pub fn omit_old_values(&mut self) -> bool {
+    fn omit_old_values(&mut self) -> bool {
         let mut has_omitted = false;
         for change in self.keys.iter_mut().flat_map(|key| &mut key.changes) {
             if let Edit::Replace { before: before @ OldValue::Value(_), .. } = &mut change.edit {

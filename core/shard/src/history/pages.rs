@@ -66,9 +66,15 @@ impl Pages {
         self.open_bytes
     }
 
-    pub(super) fn add_record(&mut self, part: Transaction, peers: Vec<Slot>, clock: &Clock) {
+    pub(super) fn add_record(
+        &mut self,
+        part: Transaction,
+        peers: Vec<Slot>,
+        emptied: Vec<u32>,
+        clock: &Clock,
+    ) {
         let is_time_in_doubt = !clock.agreed_wall(clock.now()).is_narrow();
-        let record = &ChangeRecord { part, peers, is_time_in_doubt };
+        let record = &ChangeRecord { part, peers, is_time_in_doubt, emptied };
         let mut encoded = std::mem::take(&mut self.scratch);
         codec::encode_into(record, &mut encoded);
         self.add_item(TimeBucket::of(record.part.position.at), 0, &encoded, clock);

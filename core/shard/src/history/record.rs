@@ -109,7 +109,7 @@ impl Leader {
             let position = Position::of(attempt, stamp.at);
             let time = prepared_at.unwrap_or_else(|| clock.wall_at(stamp.at));
             let part = Transaction { position, time, receipt, keys: Vec::new() };
-            self.history.pages.add_record(part, Vec::new(), clock);
+            self.history.pages.add_record(part, Vec::new(), Vec::new(), clock);
         }
         plan.store_receipt(receipt, stamp, &mut self.cache, &mut self.outbox);
     }
@@ -153,12 +153,15 @@ impl Leader {
     ) {
         // Deleting is how a full disk is cured, so it must not copy what it deletes.
         let mut allowance = if self.disk_is_full { 0 } else { MAX_OLD_VALUE_BYTES.get() };
-        let mut keys = Vec::new();
+        let (mut keys, mut emptied) = (Vec::new(), Vec::new());
         for (id, overlay) in plan.written(evaluation) {
             let key = &self.cache[id];
             let is_counter = |field: Option<&Blob>| plan.only_adds(requests, id, field);
             let mut changes = key_changes(key, overlay, at, is_counter, &mut allowance);
             self.history.shortcuts.shorten(&mut changes, key, at);
+            if overlay.replaces_value && key.value.fields() > 0 && !overlay.deletes_all_fields {
+                emptied.push(keys.len() as u32);
+            }
             keys.push(changes);
             for at in unchained_versions(key, overlay, at) {
                 if at > self.history.settings.kept_after {
@@ -172,7 +175,7 @@ impl Leader {
             let position = Position::of(attempt, at);
             let time = prepared_at.unwrap_or_else(|| clock.wall_at(at));
             let part = Transaction { position, time, receipt: None, keys };
-            self.history.pages.add_record(part, peers.to_vec(), clock);
+            self.history.pages.add_record(part, peers.to_vec(), emptied, clock);
         }
     }
 }

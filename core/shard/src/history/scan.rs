@@ -24,8 +24,8 @@ pub struct Scan {
     pub through: Position,
     pub selection: Selection,
     max_bytes: usize,
-    /// Encoded records, in no order.
-    found: Vec<(Position, Blob)>,
+    /// Encoded records, in no order, each with its [size](Scan::size_of) once that is known.
+    found: Vec<(Position, Blob, Option<usize>)>,
     loads: usize,
 }
 
@@ -51,11 +51,11 @@ impl Scan {
                 let Item::Record(record) = item? else { continue };
                 let position = pages::position_of(record)?;
                 if self.wants(position) {
-                    self.found.push((position, record.into()));
+                    self.found.push((position, record.into(), None));
                 }
             }
         }
-        self.keep_within_budget();
+        self.keep_within_budget()?;
         let Some(rest) = rest else { return Ok(None) };
 
         // Only the buckets before the last page's are sure to be complete.
@@ -69,16 +69,16 @@ impl Scan {
     }
 
     pub fn finish(self) -> Result<QueryResult, Malformed> {
-        let within = self.found.iter().filter(|(position, _)| *position <= self.through);
-        let bytes: usize = within.clone().map(|(_, record)| record.len()).sum();
+        let within = self.found.iter().filter(|(position, ..)| *position <= self.through);
+        let bytes: usize = within.clone().filter_map(|(.., size)| *size).sum();
         let mut records: Vec<ChangeRecord> =
-            within.map(|(_, record)| codec::decode(record)).collect::<Result<_, _>>()?;
+            within.map(|(_, record, _)| codec::decode(record)).collect::<Result<_, _>>()?;
         let through = self.through;
         // Old values are not bounded by the size of a request, and every shard may have megabytes.
         let is_for_backup = matches!(self.selection, Selection::Through(..));
         if bytes > self.max_bytes.max(SMALL_BYTES.get()) && !is_for_backup {
             let text_bytes = records.iter().map(|it| it.part.text_bytes() as u64).sum();
-            if records.iter_mut().fold(false, |any, it| it.part.omit_old_values() | any) {
+            if records.iter_mut().fold(false, |any, it| it.abridge() | any) {
                 let max_bytes = bytes.try_into().unwrap_or(u32::MAX);
                 return Ok(QueryResult::Abridged { records, through, max_bytes, text_bytes });
             }
@@ -88,17 +88,27 @@ impl Scan {
 
     /// Drops the last transactions if the records are too large. An answer goes over its budget only
     /// for the very next position, so a coordinator never holds a large record from every shard.
-    fn keep_within_budget(&mut self) {
-        self.found.sort_by_key(|(position, _)| *position);
+    fn keep_within_budget(&mut self) -> Result<(), Malformed> {
+        self.found.sort_by_key(|(position, ..)| *position);
         let mut bytes = 0;
-        let excess = self.found.iter().find(|(position, record)| {
-            bytes += record.len();
-            bytes > self.max_bytes && position.previous() > self.after
-        });
-        if let Some(&(position, _)) = excess {
-            self.through = self.through.min(position.previous());
-            self.found.retain(|(kept, _)| *kept < position);
+        for (position, record, size) in &mut self.found {
+            bytes += *size.insert(size.map_or_else(|| Scan::size_of(record, &self.selection), Ok)?);
+            if bytes > self.max_bytes && position.previous() > self.after {
+                let position = *position;
+                self.through = self.through.min(position.previous());
+                self.found.retain(|(kept, ..)| *kept < position);
+                break;
+            }
         }
+        Ok(())
+    }
+
+    /// What a record counts for. It names a key once, but a line of text does so for every field.
+    fn size_of(record: &[u8], selection: &Selection) -> Result<usize, Malformed> {
+        Ok(match selection {
+            Selection::Through(..) => record.len(),
+            _ => record.len().max(codec::decode::<ChangeRecord>(record)?.part.text_bytes() / 2),
+        })
     }
 
     fn wants(&self, position: Position) -> bool {

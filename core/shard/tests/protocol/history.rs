@@ -6,7 +6,8 @@ use tallyport_model::{
     ClusterId, GroupId, Timestamp,
     control::ControlRequest,
     history::{
-        Cursor, HistoryAnswer, HistoryRequest, KeyQuery, Partition, ShardQuery, Start, Transaction,
+        Cursor, HistoryAnswer, HistoryRequest, KeyQuery, Partition, ShardQuery, Start, Target,
+        Transaction,
     },
     request::{Answer, Request, Ticket},
 };
@@ -562,5 +563,70 @@ fn a_transaction_is_given_without_its_old_values_only_if_no_reply_could_hold_the
         assert_eq!(in_feed.text_bytes() / 1_200_000, kept);
         assert!(of_key[0].text_bytes() / 1_200_000 >= kept);
         end_history(harness);
+    }
+}
+
+/// Every page of the feed, from its oldest transaction on.
+fn feed_pages(harness: &mut Harness) -> Vec<Vec<Transaction>> {
+    let (mut start, mut pages) = (Start::Oldest, Vec::new());
+    loop {
+        let request = HistoryRequest::Changes(start, Partition::WHOLE);
+        let HistoryAnswer::Changes(page) = ask(harness, request) else { panic!("no page") };
+        start = Start::After(page.next);
+        pages.push(page.transactions);
+        if page.next.after >= page.head {
+            return pages;
+        }
+    }
+}
+
+/// Writes so many fields of a hash.
+fn write_fields(harness: &mut Harness, key: &str, count: usize, padding: usize) {
+    let clauses = (0..count).map(|number| format!("SET {key}.f{number:0padding$} 1"));
+    assert_eq!(harness.run(&clauses.collect::<Vec<_>>().join(", ")), "ok");
+}
+
+#[test]
+fn a_page_is_short_although_its_lines_repeat_a_long_name_for_each_field() {
+    let (mut harness, key) = (with_history(), format!("b{}", "1".repeat(4000)));
+    (0..20).for_each(|_| write_fields(&mut harness, &key, 100, 0));
+    let mut pages = feed_pages(&mut harness);
+    let (mut cursor, in_feed) = (None, pages.len());
+    while cursor.is_some() || pages.len() == in_feed {
+        let request = KeyQuery { key: script::key(&key), cursor, count: 100 };
+        let answer = ask(&mut harness, HistoryRequest::Key(request));
+        let HistoryAnswer::Key(transactions, next, _) = answer else { panic!("{answer:?}") };
+        pages.push(transactions);
+        cursor = next;
+    }
+    assert_eq!(pages.concat().len(), 2 * 20);
+    for page in pages {
+        assert!(page.iter().map(Transaction::text_bytes).sum::<usize>() <= 2 << 20);
+    }
+    end_history(harness);
+}
+
+#[test]
+fn a_deleted_hash_is_one_change_only_if_no_reply_could_hold_its_fields() {
+    // Either the names of the fields are long, or that of the key, which its record has only once.
+    for (name, padding) in [(1, 1000), (1000, 0)] {
+        for (room, expected) in [(1 << 20, [201, 199]), (400 << 10, [2, 199])] {
+            let mut harness = Harness::tuned(|tuning| tuning.coordinator.max_reply_bytes = room);
+            let [b, c] = ['b', 'c'].map(|shard| format!("{shard}{}", "1".repeat(name)));
+            [&b, &c].iter().for_each(|key| write_fields(&mut harness, key, 200, padding));
+            ask(&mut harness, HistoryRequest::Configure(3600));
+            // The second hash loses all of its fields but one, so it is not deleted.
+            let fields = (1..200).map(|number| format!(", DEL {c}.f{number:0padding$}"));
+            let line = format!("DEL {b}, SET {b}.new 1{}", fields.collect::<String>());
+            assert_eq!(harness.run(&line), "ok");
+            let [transaction] = &feed_pages(&mut harness).concat()[..] else { panic!("not one") };
+            let mut keys = transaction.keys.clone();
+            keys.sort_by_key(|it| it.key != script::key(&b));
+            assert_eq!(Vec::from_iter(keys.iter().map(|it| it.changes.len())), expected);
+            let targets = [&keys[0].changes[0].target, &keys[0].changes.last().unwrap().target];
+            assert_eq!(*targets[0] == Target::Key, expected[0] == 2);
+            assert!(matches!(targets[1], Target::Field(name) if **name == *b"new"));
+            end_history(harness);
+        }
     }
 }
