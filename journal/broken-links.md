@@ -32,7 +32,7 @@ Pinging every peer would make an idle node's cost grow with the cluster. So a wo
 that when anything arrives. After 150 ms it tells the node's link monitor, which pings directly, and 100 ms later through four other nodes at a time, as
 SWIM does. A search tries at most 32 nodes, those that share a shard with the peer first, and then slows to twice a second. It ends 2 s after the peer was last wanted.
 
-Replies start no timer. If a link fails in one direction only, one of its ends hears nothing, and that end's relayed ping tells the other.
+Replies start no timer. If a link fails in one direction only, one of its ends hears nothing, and that end tells the other once it has found a relay.
 
 Under `peak` on three nodes, at 300 and at 6,000 trades a second, the functions of `PeerRoutes` and `LinkMonitor` had 0.2% and 0.1% of `perf`'s samples.
 The second rate saturated the three cores that the cluster had, and nothing was relayed by mistake.
@@ -65,8 +65,9 @@ machine, so the times are rough. The figure is when the last request that failed
 In the first four rows no request failed and there was no election. The relay is in use after about 300 ms, and the rest is the coordinator's wait before it
 resends. The direct link was in use again 1.0 to 2.0 s after it mended.
 
+Since then, [all of a node's pings have been given one bound](bug-ping-storm.md), and [a link that loses only large packets](bug-large-packets.md) is relayed around too.
+
 ## Left undone
 
-- A path that passes small packets and loses large ones answers pings, and is not relayed around.
 - In a cluster of more than 34 nodes, a search may miss the only node that reaches both ends. That takes 32 or more broken links at those two nodes.
 - Greetings by address are not relayed. `init` needs every link, and a new node must reach one of its `--join` addresses.

@@ -99,6 +99,9 @@ pub enum Input {
     Envelope(Envelope),
     /// The driver could not connect to this peer, so the link to it should be tested.
     Unreachable(NodeId),
+    /// A connection to this peer has stopped carrying what is written to it, so the link should be
+    /// tested with large packets too.
+    Stalled(NodeId),
     /// For every worker. The peer's machine has begun to refuse connections, so its process has
     /// probably ended. This is only a hint, which hastens the replacement of its leaders.
     PeerExited(NodeId),

@@ -90,7 +90,8 @@ impl Router {
         self.local.push_back(Input::Envelope(envelope));
     }
 
-    /// Passes on an envelope for another node, if this node is its next relay.
+    /// Passes on an envelope for another node, if this node is its next relay. A ping is not passed
+    /// to a link that is known to be broken, which might carry it and yet lose what is larger.
     pub fn forward(&mut self, mut envelope: Envelope) {
         match &mut envelope.relay {
             Some(path)
@@ -98,6 +99,12 @@ impl Router {
                     && path.relays.len() <= RelayPath::MAX_RELAYS =>
             {
                 path.forwarded += 1;
+                if matches!(envelope.message, Message::Link(_))
+                    && self.relay_table.is_relayed(envelope.next_hop())
+                {
+                    self.counters.dropped += 1;
+                    return;
+                }
                 self.counters.relayed += 1;
                 self.emit(Effect::Send(envelope));
             }

@@ -95,6 +95,7 @@ impl Supervisor {
     pub fn receive_report(&mut self, worker: u16, report: WorkerReport, router: &mut Router) {
         match report {
             WorkerReport::Silent(peer) => self.links.note_silence(peer, router.now()),
+            WorkerReport::Stalled(peer) => self.links.note_stall(peer, router.now()),
             WorkerReport::OldUsers(peer) => self.agent().update_users_of(peer, router.now()),
             WorkerReport::Lost(group, replica) => self.agent().lose(group, replica),
             WorkerReport::NodeMetrics(samples) => {

@@ -1,14 +1,15 @@
 //! Asks a few other nodes for the [wall time](tallyport_model::wall_time), and tells the workers.
 //!
-//! A node goes on asking those that answer. While fewer than two do, it also asks every node with
-//! which it shares a group, so a leader that has a majority always has a second clock. Besides
-//! those it tries the other members, a few at a time.
+//! A node goes on asking those that answer. While fewer than two do, it also asks the nodes with
+//! which it shares a group, so a leader that has a majority soon has a second clock, and the other
+//! members too. It takes a few of each in turn, at a rate that is the same in a cluster of any size.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use tallyport_model::{
     Address, Endpoint, Instant, Message, NodeId, Timestamp,
     placement::Role,
+    transport::TokenBucket,
     wall_time::{self, MAX_ROUND_TRIP, Reading, Witnesses},
 };
 use tallyport_placement::PlacementView;
@@ -20,13 +21,18 @@ const INTERVAL: Duration = Duration::from_millis(500);
 const URGENT_INTERVAL: Duration = Duration::from_millis(100);
 /// It takes this many other clocks to outvote a wrong one.
 const WITNESSES_NEEDED: usize = 2;
+const NEIGHBOURS_PER_ROUND: usize = 4;
+/// Every question is paid for from this, so that a node which hears nothing cannot fill the network.
+const QUESTIONS: TokenBucket = TokenBucket::new(128, Duration::from_millis(50));
 
 pub(crate) struct WallClocks {
     witnesses: Witnesses,
     /// The members that share a group with this node, and all the others.
-    neighbours: BTreeSet<NodeId>,
+    neighbours: Vec<NodeId>,
     strangers: Vec<NodeId>,
+    next_neighbour: usize,
     next_stranger: usize,
+    questions: TokenBucket,
     /// Added to the instant of each question, so that no answer to an earlier process fits.
     token_offset: u64,
     last_round: Instant,
@@ -43,7 +49,9 @@ impl WallClocks {
             witnesses,
             neighbours,
             strangers,
+            next_neighbour: next_stranger,
             next_stranger,
+            questions: QUESTIONS,
             token_offset: seed,
             last_round,
             next_round,
@@ -60,7 +68,7 @@ impl WallClocks {
         let (neighbours, strangers): (Vec<_>, _) =
             members.map(|(&node, _)| node).partition(|node| sharers.contains(node));
         let is_alone = neighbours.is_empty() && strangers.is_empty();
-        (self.neighbours, self.strangers) = (neighbours.into_iter().collect(), strangers);
+        (self.neighbours, self.strangers) = (neighbours, strangers);
         if is_alone != self.witnesses.is_alone {
             self.witnesses.note_pause(router.clock.resumed());
             self.witnesses.remember(router.clock.own_wall(), None, router.now());
@@ -78,22 +86,22 @@ impl WallClocks {
         let (now, own) = (router.now(), router.clock.own_wall());
         let Some(due) = &mut self.next_round else { return };
         let interval = if router.clock.has_witness() { INTERVAL } else { URGENT_INTERVAL };
-        *due = (self.last_round + interval).min(*due);
+        *due = (self.last_round + interval).min(*due).max(self.questions.ready_at());
         if now < *due {
             return;
         }
         (self.last_round, *due) = (now, now + interval);
         let mut asked: BTreeSet<_> = self.witnesses.fresh(own, now).collect();
         if asked.len() < WITNESSES_NEEDED {
-            asked.extend(&self.neighbours);
-            for _ in 0..self.strangers.len().min(WITNESSES_NEEDED) {
-                self.next_stranger = (self.next_stranger + 1) % self.strangers.len();
-                asked.insert(self.strangers[self.next_stranger]);
-            }
+            asked.extend(in_turn(&self.neighbours, &mut self.next_neighbour, NEIGHBOURS_PER_ROUND));
+            asked.extend(in_turn(&self.strangers, &mut self.next_stranger, WITNESSES_NEEDED));
         }
         let token = now.0.wrapping_add(self.token_offset);
         let question = wall_time::Message::Ask { token, askers: own.0 };
-        asked.into_iter().for_each(|node| send(node, question, router));
+        for node in asked {
+            self.questions.reserve(now);
+            send(node, question, router);
+        }
     }
 
     pub fn receive(&mut self, from: Address, message: wall_time::Message, router: &mut Router) {
@@ -128,6 +136,14 @@ impl WallClocks {
         }
         router.tell_workers(SupervisorCommand::Witnesses(self.witnesses.clone(), start));
     }
+}
+
+/// At most `count` of `nodes`, going on from where the last call stopped.
+fn in_turn(nodes: &[NodeId], next: &mut usize, count: usize) -> impl Iterator<Item = NodeId> {
+    (0..nodes.len().min(count)).map(move |_| {
+        *next = (*next + 1) % nodes.len();
+        nodes[*next]
+    })
 }
 
 fn send(node: NodeId, message: wall_time::Message, router: &mut Router) {

@@ -369,6 +369,7 @@ impl Worker {
             Input::Admin(ticket, request) => ctx.agent().admin(ticket, request, now),
             Input::Envelope(envelope) => self.deliver(envelope),
             Input::Unreachable(peer) => ctx.router.tell_supervisor(WorkerReport::Silent(peer)),
+            Input::Stalled(peer) => ctx.router.tell_supervisor(WorkerReport::Stalled(peer)),
             Input::PeerExited(peer) => {
                 self.replica_set.note_exit(peer, now);
                 self.client_routes.note_exit(peer, now);
@@ -422,11 +423,10 @@ impl Worker {
             ctx.router.counters.dropped += 1;
             return;
         }
-        if envelope.relay.is_none() {
-            ctx.router.relay_table.heard_from(envelope.from.node, &envelope.message);
-        } else if envelope.to.node != ctx.router.node {
+        if envelope.relay.is_some() && envelope.to.node != ctx.router.node {
             return ctx.router.forward(envelope);
         }
+        ctx.router.relay_table.note_arrival(&envelope);
         if self.users_fence.rejects(&envelope, &mut ctx.router) {
             ctx.router.counters.dropped += 1;
             return;

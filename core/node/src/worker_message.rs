@@ -53,6 +53,8 @@ pub(crate) enum WorkerReport {
     NodeMetrics(NodeMetrics),
     /// This peer goes by an older edition of the users.
     OldUsers(NodeId),
+    /// A connection to this peer has stopped carrying what is written to it.
+    Stalled(NodeId),
 }
 
 /// All that the supervisor needs to know of one worker.

@@ -15,13 +15,13 @@
 //! The planner takes no part, because it may be running on the slow node. Nothing here bears on
 //! safety, since a mistake only moves leaders.
 
+mod bandwidth_test;
 mod lateness;
 mod neighbours;
 mod slow_state;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration, vec::Drain};
 
-use bytes::Bytes;
 use fastrand::Rng;
 use tallyport_model::{
     Instant, NodeId,
@@ -31,6 +31,7 @@ use tallyport_model::{
 };
 
 use self::{
+    bandwidth_test::BandwidthTest,
     lateness::{History, Sample},
     slow_state::SlowState,
 };
@@ -72,7 +73,7 @@ pub enum Effect {
 pub struct SlowNodeDetector {
     me: NodeId,
     rng: Rng,
-    padding_bytes: usize,
+    bandwidth_test: BandwidthTest,
     map: Option<Arc<ShardMap>>,
     /// The nodes that this one has chosen to watch.
     chosen: Vec<NodeId>,
@@ -88,6 +89,7 @@ pub struct SlowNodeDetector {
     /// Whether this period's first pings were padded, and how many periods' have been.
     padded: bool,
     paddings: u64,
+    period_began: Instant,
     effects: Vec<Effect>,
 }
 
@@ -100,6 +102,8 @@ struct Peer {
     requested_until: Instant,
     /// Its answers in the current period.
     sample: Option<Sample>,
+    /// The round trip of the period's first ping, which is the one that may be padded.
+    first_round_trip: Option<Duration>,
     history: History,
     /// When the first ping since its last answer was sent.
     unanswered_since: Option<Instant>,
@@ -139,7 +143,7 @@ impl SlowNodeDetector {
         SlowNodeDetector {
             me,
             rng: Rng::with_seed(seed),
-            padding_bytes: tuning.bandwidth_test_bytes,
+            bandwidth_test: BandwidthTest::new(tuning.bandwidth_test_bytes),
             map: None,
             chosen: Vec::new(),
             peers: BTreeMap::new(),
@@ -151,6 +155,7 @@ impl SlowNodeDetector {
             active_until: now,
             padded: false,
             paddings: 0,
+            period_began: now,
             effects: Vec::new(),
         }
     }
@@ -173,9 +178,9 @@ impl SlowNodeDetector {
             return;
         }
         match message {
-            Message::Ping(Ping { sent, pad_answer, .. }) => {
-                let message =
-                    Message::Pong(Pong { sent, metrics, padding: self.padding(pad_answer) });
+            Message::Ping(Ping { sent, answer_padding, .. }) => {
+                let padding = self.bandwidth_test.padding(answer_padding);
+                let message = Message::Pong(Pong { sent, metrics, padding });
                 self.effects.push(Effect::Send { to: from, message });
             }
             Message::SuspicionReport(SuspicionReport {
@@ -202,6 +207,9 @@ impl SlowNodeDetector {
                 let sample = Sample::new(now - Instant(pong.sent), pong.metrics);
                 peer.sample = Some(peer.sample.map_or(sample, |earlier| earlier.merge(sample)));
                 peer.unanswered_since = None;
+                if pong.sent == self.period_began.0 {
+                    peer.first_round_trip.get_or_insert(now - self.period_began);
+                }
             }
         }
     }
@@ -235,6 +243,7 @@ impl SlowNodeDetector {
         if begins_period {
             self.period_ends = next_multiple(now, PERIOD);
             self.end_period(metrics, now);
+            self.period_began = now;
             self.send_suspicion_reports(metrics, now);
         }
         self.send_pings(begins_period, now);
@@ -255,11 +264,10 @@ impl SlowNodeDetector {
         let pads = begins_period && self.padded;
         let pads_answer = self.paddings.is_multiple_of(2);
         for (&to, peer) in self.peers.iter().filter(|(_, peer)| peer.watched || begins_period) {
-            let ping = Ping {
-                sent: now.0,
-                padding: self.padding(pads && peer.watched && !pads_answer),
-                pad_answer: pads && peer.watched && pads_answer,
-            };
+            let bytes = if pads && peer.watched { self.bandwidth_test.bytes() } else { 0 };
+            let (own, answer_padding) = if pads_answer { (0, bytes) } else { (bytes, 0) };
+            let ping =
+                Ping { sent: now.0, padding: self.bandwidth_test.padding(own), answer_padding };
             self.effects.push(Effect::Send { to, message: Message::Ping(ping) });
         }
         self.peers.values_mut().filter(|peer| peer.watched).for_each(|peer| {
@@ -280,8 +288,24 @@ impl SlowNodeDetector {
         }
     }
 
-    fn padding(&self, wanted: bool) -> Bytes {
-        vec![0; if wanted { self.padding_bytes } else { 0 }].into()
+    /// Judges the test of bandwidth that this period was, if any, and decides whether the next is one.
+    fn plan_bandwidth_test(&mut self, own: NodeMetrics, now: Instant) {
+        if self.padded {
+            let delay = |peer: &Peer| {
+                let sample = peer.sample?;
+                let sample = sample.at(self.distances[&peer.zone].min(sample.quickest));
+                Some(sample.delay_from_padding(peer.first_round_trip?, own))
+            };
+            let delays =
+                self.watched().map(|peer| delay(peer).unwrap_or(PERIOD).min(PERIOD)).collect();
+            self.bandwidth_test.end(delays, now);
+        }
+        if self.watched().all(|peer| peer.history.suspicion().is_none()) {
+            self.bandwidth_test.start_over();
+        }
+        let is_due = self.peers.values().any(|peer| peer.history.needs_bandwidth_test(now));
+        self.padded = self.bandwidth_test.begins(is_due, now);
+        self.paddings += u64::from(self.padded);
     }
 
     fn end_period(&mut self, metrics: NodeMetrics, now: Instant) {
@@ -301,12 +325,11 @@ impl SlowNodeDetector {
                 self.effects.push(Effect::Event(Event::NodeSuspected { node, slowness }));
             }
         }
+        self.peers.values_mut().for_each(|peer| peer.forget_if_silent(now));
+        self.plan_bandwidth_test(metrics, now);
         for peer in self.peers.values_mut() {
-            peer.sample = None;
-            peer.forget_if_silent(now);
+            (peer.sample, peer.first_round_trip) = (None, None);
         }
-        self.padded = self.peers.values().any(|peer| peer.history.needs_bandwidth_test(now));
-        self.paddings += u64::from(self.padded);
 
         let has_lapsed = |(node, peer): (&NodeId, &Peer)| {
             peer.watched && !self.chosen.contains(node) && peer.requested_until <= now

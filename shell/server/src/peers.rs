@@ -4,6 +4,9 @@
 //! to. Each link is read at most once and written at most once a turn. Delivery is best effort:
 //! while a peer is unreachable its envelopes are dropped, and the core resends what still matters.
 //!
+//! All of a node's dials are paid for from one [`DialBudget`], since they would otherwise keep a
+//! congested network congested.
+//!
 //! An envelope is assigned to one of the [`lanes`], waits in a [`link`]'s [`send_queue`], and travels
 //! in a checksummed [`frame`]. Every link begins with a [`handshake`].
 
@@ -21,7 +24,7 @@ mod tests;
 use std::{
     io,
     net::{SocketAddr, ToSocketAddrs},
-    sync::Arc,
+    sync::{Arc, Mutex, PoisonError},
     time::Duration,
 };
 
@@ -32,7 +35,9 @@ pub use lanes::Lane;
 use link::Link;
 use mio::{Registry, Token, event::Event, net::TcpStream};
 use slab::Slab;
-use tallyport_model::{Envelope, HashMap, Instant, NodeId, health::PacketCount};
+use tallyport_model::{
+    Envelope, HashMap, Instant, NodeId, health::PacketCount, transport::TokenBucket,
+};
 use tallyport_tls::NodeTls;
 
 use crate::net::socket::Socket;
@@ -47,6 +52,12 @@ const MIN_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// A peer that nobody has dialled for this long starts with a clean record.
 const BACKOFF_TTL: Duration = Duration::from_secs(60);
+
+/// The dials to peers that are not known to be unreachable. One `status` of 1,000 nodes fits.
+const FIRST_DIALS: TokenBucket = TokenBucket::new(1024, Duration::from_millis(10));
+/// The dials to peers whose last dial failed. They have a bucket of their own, so that dead nodes
+/// cannot delay the dials to live ones.
+const REDIALS: TokenBucket = TokenBucket::new(128, Duration::from_millis(40));
 
 /// The most unsent bytes that the kernel may hold for a link, since nothing can overtake them.
 const KERNEL_UNSENT: u32 = 256 << 10;
@@ -107,10 +118,34 @@ pub struct Resolved {
     result: io::Result<SocketAddr>,
 }
 
-/// The record of a target that could not be reached.
+/// The record of a target that could not be reached, or whose dial must wait for its turn.
+#[derive(Default)]
 struct Backoff {
     until: Instant,
+    /// Zero unless the last dial failed.
     pause: Duration,
+    /// The next dial has been paid for.
+    is_reserved: bool,
+}
+
+/// Limits the dials of all of a node's workers together.
+pub struct DialBudget {
+    first_dials: Mutex<TokenBucket>,
+    redials: Mutex<TokenBucket>,
+}
+
+impl Default for DialBudget {
+    fn default() -> DialBudget {
+        DialBudget { first_dials: FIRST_DIALS.into(), redials: REDIALS.into() }
+    }
+}
+
+impl DialBudget {
+    /// Pays for a dial, and says when it may be made. Those that wait are served in order.
+    fn reserve(&self, is_redial: bool, now: Instant) -> Instant {
+        let bucket = if is_redial { &self.redials } else { &self.first_dials };
+        bucket.lock().unwrap_or_else(PoisonError::into_inner).reserve(now)
+    }
 }
 
 /// A worker's links, and its back-off from the peers that it could not reach.
@@ -128,6 +163,8 @@ pub struct Peers {
     resolving: Vec<String>,
     /// Nodes to which a dial has failed or is slow, since [`Peers::take_failed_dial`] was last asked.
     failed_dials: Vec<NodeId>,
+    /// Nodes to which a link has stalled, since [`Peers::take_stall`] was last asked.
+    stalls: Vec<NodeId>,
     /// Nodes that have begun to refuse connections, since [`Peers::take_exit`] was last asked.
     exits: Vec<NodeId>,
     sent_bulk: bool,
@@ -155,6 +192,7 @@ impl Peers {
             backoffs: HashMap::default(),
             resolving: Vec::new(),
             failed_dials: Vec::new(),
+            stalls: Vec::new(),
             exits: Vec::new(),
             sent_bulk: false,
             packet_counts: Vec::new(),
@@ -197,6 +235,11 @@ impl Peers {
     /// the core would not notice that some lanes carry nothing.
     pub fn take_failed_dial(&mut self) -> Option<NodeId> {
         self.failed_dials.pop()
+    }
+
+    /// A node that leaves what is written to one of its links unanswered. Its other links may work.
+    pub fn take_stall(&mut self) -> Option<NodeId> {
+        self.stalls.pop()
     }
 
     /// A node whose machine has begun to refuse connections. It is named once, however long that lasts.
@@ -302,6 +345,9 @@ impl Peers {
             Target::Node(node) => self.address_book.address_of(*node)?,
             Target::Address(address) => address.clone(),
         };
+        if !self.pay_for_dial(&target, now) {
+            return None;
+        }
         let link = Link::dial(target.clone(), address.clone(), lane, &self.address_book, now);
         let key = self.links.insert(link);
         self.routes.insert((target, lane), key);
@@ -310,6 +356,23 @@ impl Peers {
             Err(_) => self.resolve(address),
         }
         self.links.contains(key).then_some(key)
+    }
+
+    /// Whether `target` may be dialled now. If not, it backs off until its turn.
+    fn pay_for_dial(&mut self, target: &Target, now: Instant) -> bool {
+        let mut is_redial = false;
+        if let Some(backoff) = self.backoffs.get_mut(target) {
+            if std::mem::take(&mut backoff.is_reserved) {
+                return true;
+            }
+            is_redial = !backoff.pause.is_zero();
+        }
+        let turn = self.address_book.dial_budget.reserve(is_redial, now);
+        if turn > now {
+            let backoff = self.backoffs.entry(target.clone()).or_default();
+            (backoff.until, backoff.is_reserved) = (turn, true);
+        }
+        turn <= now
     }
 
     fn resolve(&mut self, address: String) {
@@ -393,7 +456,9 @@ impl Peers {
         if pause == MAX_BACKOFF && before < pause {
             tracing::warn!(peer = link.address, "unreachable: {error}");
         }
-        self.backoffs.insert(target, Backoff { until: now + pause, pause });
+        // Another lane may have reserved a dial meanwhile, and it keeps its turn.
+        let backoff = self.backoffs.entry(target).or_default();
+        (backoff.until, backoff.pause) = (backoff.until.max(now + pause), pause);
     }
 
     /// Runs every link's timers, and collects its packet counts.
@@ -405,6 +470,7 @@ impl Peers {
         for key in 0..self.links.capacity() {
             let Some(link) = self.links.get_mut(key) else { continue };
             self.failed_dials.extend(link.unanswered_dial(CHECK_INTERVAL, now));
+            self.stalls.extend(link.stalled_peer(now));
             self.packet_counts.extend(link.count_packets());
             link.trim_if_quiet(now);
             link.acknowledge(now);

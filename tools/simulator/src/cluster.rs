@@ -696,6 +696,12 @@ impl Cluster {
             metered.send((from, to), envelope, size, Packet { from, to, node, bytes }, self.now);
             return Ok(());
         }
+        if self.network.is_too_large((from, to), size)
+            && !matches!(envelope.message, Message::Link(_))
+        {
+            // A real connection would stall, and the server would say so.
+            self.post(from, 0, Input::Stalled(envelope.next_hop()));
+        }
         let arrivals = self.network.carry((from, to), envelope, &bytes, self.now);
         for arrival in arrivals.into_iter().flatten() {
             self.serial += 1;

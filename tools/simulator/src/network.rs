@@ -10,6 +10,7 @@ use tallyport_model::{
     Envelope, Message,
     protocol::{ToCoordinator, ToShard},
     transport::MAX_DEFERRAL,
+    wall_time,
 };
 
 use crate::{
@@ -133,6 +134,9 @@ pub enum Impairment {
 const TIMEOUT_SHARE: f64 = 0.25;
 const RETRANSMISSION_TIMEOUT: Duration = millis(200);
 
+/// The largest packet of a switch that lacks jumbo frames.
+const SMALL_MTU: usize = 1500;
+
 pub struct Network {
     rng: SeededRng,
     /// What a packet typically takes from one machine to another.
@@ -140,6 +144,8 @@ pub struct Network {
     pub storm: Option<Storm>,
     /// Pairs of machines, from and to, between which nothing passes.
     pub cuts: BTreeSet<(usize, usize)>,
+    /// Pairs of machines, from and to, between which no message passes that needs a jumbo frame.
+    pub small_mtus: BTreeSet<(usize, usize)>,
     /// Machines, each with a kind of message that never reaches it.
     pub blocked: Vec<(usize, Kind)>,
     /// Of every link, in each direction.
@@ -150,6 +156,8 @@ pub struct Network {
     pub bytes_carried: u64,
     /// All the pings and pongs that were sent or forwarded, whether or not they arrived.
     pub link_messages: u64,
+    /// All the questions about the wall time that each machine has sent or forwarded.
+    pub time_questions: Vec<u64>,
     /// The lasting faults of the links from one machine to another, apart from any storm.
     pub impairments: BTreeMap<(usize, usize), Impairment>,
     /// While this is set, it carries every message in place of the rest of the network.
@@ -168,11 +176,13 @@ impl Network {
             rng,
             storm: None,
             cuts: BTreeSet::new(),
+            small_mtus: BTreeSet::new(),
             blocked: Vec::new(),
             capacity: Capacity::FAST,
             max_message: Capacity::FAST.limits.full_backlog,
             bytes_carried: 0,
             link_messages: 0,
+            time_questions: vec![0; machines],
             impairments: BTreeMap::new(),
             metered: None,
             queues: vec![vec![LinkQueue::default(); machines]; machines],
@@ -185,6 +195,11 @@ impl Network {
         self.queues.iter_mut().for_each(|queues| queues.fill(LinkQueue::default()));
     }
 
+    /// Whether this link loses a message of so many bytes for its size.
+    pub fn is_too_large(&self, link: (usize, usize), bytes: usize) -> bool {
+        bytes > SMALL_MTU && self.small_mtus.contains(&link)
+    }
+
     /// When the copies of a message arrive: usually one, in order, as over TCP.
     pub fn carry(
         &mut self,
@@ -194,7 +209,12 @@ impl Network {
         now: Time,
     ) -> [Option<Time>; 2] {
         self.link_messages += u64::from(matches!(envelope.message, Message::Link(_)));
+        self.time_questions[from] += u64::from(matches!(
+            envelope.message,
+            Message::WallTime(wall_time::Message::Ask { .. })
+        ));
         if self.cuts.contains(&(from, to))
+            || self.is_too_large((from, to), encoded.len())
             || self.blocked.contains(&(to, Kind::of(&envelope.message)))
         {
             return [None; 2];

@@ -23,8 +23,8 @@ pub struct Ping {
     pub sent: u64,
     /// Meaningless bytes, which test the bandwidth towards the receiver.
     pub padding: Bytes,
-    /// The answer should be padded, to test the bandwidth in the other direction.
-    pub pad_answer: bool,
+    /// The answer should have so many bytes of padding, to test the bandwidth in the other direction.
+    pub answer_padding: usize,
 }
 
 /// The answer to a [`Ping`].

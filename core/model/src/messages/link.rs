@@ -1,25 +1,44 @@
 //! Testing the link between two nodes, and relaying messages around a link that is broken.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
 
 /// From one node's link monitor to another's. A pong returns by the path that its ping took, so it
 /// proves that the path works in both directions.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     /// Asks for a `Pong` by the same path.
     Ping {
         /// The sender's monotonic clock, which the pong repeats.
         sent: u64,
-        /// The sender has just begun to use this path, and the receiver should reply by it too.
-        adopted: bool,
+        /// What the path is to the sender.
+        purpose: Purpose,
+        /// Meaningless bytes, which test whether the path carries large packets.
+        padding: Bytes,
     },
     /// The answer to a `Ping`.
     Pong {
         /// Copied from the ping.
         sent: u64,
+        /// Copied from the ping.
+        padding: Bytes,
     },
+}
+
+/// Why a ping was sent by its path.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// The sender is only trying the path, and the receiver need do nothing but answer.
+    Trial,
+    /// The sender has just begun to use these relays, and the receiver should reply by them too.
+    Adoption {
+        /// The direct link carries small packets, so only a large one can show that it has mended.
+        loses_large_packets: bool,
+    },
+    /// The sender still uses these relays, so the receiver should doubt the direct link.
+    Upkeep,
 }
 
 /// The nodes that an envelope passes through. Its sender chooses them all, so it cannot loop.

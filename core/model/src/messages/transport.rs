@@ -67,6 +67,41 @@ pub struct PacketBudget {
     pub links: usize,
 }
 
+/// Limits how often a node does something that could feed a congested network, such as pinging or
+/// dialling. It holds a number of tokens, and regains them at a fixed rate.
+#[derive(Debug, Clone, Copy)]
+pub struct TokenBucket {
+    size: u32,
+    /// The time that it takes to regain one token.
+    interval: Duration,
+    full_at: Instant,
+}
+
+impl TokenBucket {
+    /// A full bucket of `size` tokens, which regains one in each `interval`.
+    pub const fn new(size: u32, interval: Duration) -> TokenBucket {
+        TokenBucket { size, interval, full_at: Instant(0) }
+    }
+
+    /// From when it holds a token.
+    pub fn ready_at(&self) -> Instant {
+        let spare = self.interval * (self.size - 1);
+        Instant(self.full_at.0.saturating_sub(spare.as_nanos() as u64))
+    }
+
+    /// Takes the next token, even if it has yet to be regained, and says when it may be used.
+    pub fn reserve(&mut self, now: Instant) -> Instant {
+        let ready = self.ready_at().max(now);
+        self.full_at = self.full_at.max(now) + self.interval;
+        ready
+    }
+
+    /// Takes a token if there is one.
+    pub fn try_take(&mut self, now: Instant) -> bool {
+        self.ready_at() <= now && self.reserve(now) == now
+    }
+}
+
 /// Decides when one link is written.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct WritePacer {

@@ -9,10 +9,17 @@
 //! nodes, as the failure detector SWIM does. A path that answers is given to every worker, until
 //! the direct link has answered steadily again.
 //!
-//! While links work, replies show that they do, and nothing is pinged.
+//! While links work, replies show that they do, and nothing is pinged. A congested network looks like
+//! many broken links, and pings would keep it congested. So all of a node's pings are paid for from
+//! a few token buckets, and the more peers are in doubt, the less often each is pinged.
+//!
+//! A link may carry small packets and lose large ones. If a connection stalls although pings are
+//! answered, the link is tested with a padded ping, and so is any relay that would replace it.
 
 mod monitor;
 mod relay_table;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 

@@ -74,6 +74,13 @@ impl Sample {
         Sample { distance, ..self }
     }
 
+    /// How much later a padded ping was answered than the distance and the two nodes' loads explain.
+    pub fn delay_from_padding(&self, round_trip: Duration, own: NodeMetrics) -> Duration {
+        let loads = self.delay_from_work() + own.paused.max(own.working).get();
+        round_trip
+            .saturating_sub(ROUND_TRIP_MARGIN + loads + self.distance * SLOW_START_ROUND_TRIPS)
+    }
+
     /// The delay that its own work explains. A node that was paused has a backlog, which is no excuse.
     fn delay_from_work(&self) -> Duration {
         let NodeMetrics { paused, working, .. } = self.metrics;

@@ -27,6 +27,9 @@ struct Detectors {
     now: Instant,
     network: BTreeMap<Instant, Vec<(usize, usize, Message)>>,
     sent: Vec<usize>,
+    /// All the padding that has been sent, and how many bytes of it cross a link in a millisecond.
+    padding: usize,
+    bandwidth: usize,
     events: Vec<(usize, Event)>,
 }
 
@@ -48,6 +51,8 @@ impl Detectors {
             now: Instant(0),
             network: BTreeMap::new(),
             sent: vec![0; nodes],
+            padding: 0,
+            bandwidth: usize::MAX,
             events: Vec::new(),
         }
     }
@@ -70,7 +75,14 @@ impl Detectors {
                 Effect::Send { to, message } => {
                     let to = self.ids.iter().position(|&id| id == to).unwrap();
                     let link = self.link_delays.get(&(node, to)).copied().unwrap_or_default();
-                    let arrives = self.now + millis(1) + self.delays[node] + link;
+                    let padding = match &message {
+                        Message::Ping(ping) => ping.padding.len(),
+                        Message::Pong(pong) => pong.padding.len(),
+                        Message::SuspicionReport(_) => 0,
+                    };
+                    self.padding += padding;
+                    let transfer = millis((padding / self.bandwidth) as u64);
+                    let arrives = self.now + millis(1) + self.delays[node] + link + transfer;
                     self.network.entry(arrives).or_default().push((node, to, message));
                     self.sent[node] += 1;
                 }
@@ -167,6 +179,21 @@ fn a_node_that_alone_retransmits_is_slow_although_its_pings_are_on_time() {
     assert_eq!(found(Some(0), true), []);
     assert_eq!(found(Some(15_000), false), []);
     assert_eq!(found(None, false), []);
+}
+
+#[test]
+fn tests_of_bandwidth_reach_their_full_size_only_on_a_network_that_has_room_for_them() {
+    let padding_with = |bandwidth| {
+        let mut cluster = Detectors::of(&Harness::formed(9));
+        (cluster.delays[0], cluster.bandwidth) = (millis(200), bandwidth);
+        cluster.run(seconds(5));
+        assert_eq!(cluster.found_slow(), [(0, Cause::Delay)]);
+        cluster.delays[0] = Duration::ZERO;
+        cluster.run(seconds(20));
+        cluster.padding
+    };
+    let (narrow, wide) = (padding_with(100), padding_with(usize::MAX));
+    assert!(narrow < 256 << 10 && wide > 2 << 20, "{narrow} and {wide} bytes");
 }
 
 #[test]

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tallyport_model::{ClusterId, HashMap, NodeId, codec, transport::DEFAULT_PACKET_RATE};
 
 use super::{
-    Lane, LinkError,
+    DialBudget, Lane, LinkError,
     frame::{self, Frame, Inbound, Outbound},
     receive_budget::ReceiveBudget,
 };
@@ -56,6 +56,7 @@ pub struct AddressBook {
     pub(super) frame_budget: ReceiveBudget,
     /// For the fragments of unfinished large messages.
     pub(super) fragment_budget: ReceiveBudget,
+    pub(super) dial_budget: DialBudget,
 }
 
 struct PeerAddress {
@@ -82,6 +83,7 @@ impl AddressBook {
             known,
             frame_budget,
             fragment_budget,
+            dial_budget: DialBudget::default(),
         }
     }
 

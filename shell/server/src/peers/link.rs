@@ -20,6 +20,8 @@ use crate::net::socket::Socket;
 
 /// How long to wait for a message that would show the peer that we heard it.
 const ACK_DELAY: Duration = Duration::from_millis(250);
+/// A working link answers sooner than this, if only with an empty frame, even after a lost packet or two.
+const STALL_TIMEOUT: Duration = Duration::from_millis(1250);
 const DEAD_TIMEOUT: Duration = Duration::from_millis(1750);
 /// A link that is this quiet gives back its buffers, since a node may have a thousand such.
 const TRIM_DELAY: Duration = Duration::from_millis(250);
@@ -213,6 +215,13 @@ impl Link {
     pub fn unanswered_dial(&self, timeout: Duration, now: Instant) -> Option<NodeId> {
         let is_unanswered = self.peer.is_none() && now - self.last_heard >= timeout;
         self.dialled.as_ref()?.node().filter(|_| is_unanswered && self.lane != Lane::PING)
+    }
+
+    /// The node at the other end, if it has greeted us and now leaves what we send unanswered. That
+    /// is what a path does that loses only large packets. Pings' own links do not count.
+    pub fn stalled_peer(&self, now: Instant) -> Option<NodeId> {
+        let is_stalled = self.waiting_since.is_some_and(|since| now - since >= STALL_TIMEOUT);
+        self.peer.filter(|_| is_stalled && self.lane != Lane::PING)
     }
 
     /// Fails if the link should close.

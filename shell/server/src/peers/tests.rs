@@ -204,6 +204,43 @@ fn a_silent_peer_is_given_up_within_two_seconds() {
 }
 
 #[test]
+fn a_link_that_stalls_is_reported_before_it_is_given_up() {
+    let (mut a, _silent) = linked();
+    a.send(2, 1);
+    let stalls = [(); 5].map(|()| {
+        a.now = a.now + CHECK_INTERVAL;
+        a.turn();
+        a.peers.take_stall()
+    });
+    assert_eq!(stalls, [None, None, None, None, Some(NodeId(2))]);
+}
+
+#[test]
+fn hundreds_of_dead_peers_are_dialled_slowly_and_in_turn_and_delay_no_other_dial() {
+    let (mut a, mut b) = (End::new(1, 7), End::new(2, 7));
+    let dead = 10..410;
+    dead.clone().for_each(|node| a.address_book.learn(NodeId(node), "127.0.0.1:1"));
+    let mut dials = HashMap::<u64, usize>::default();
+    for _ in 0..200 {
+        a.now = a.now + Duration::from_millis(100);
+        for node in dead.clone() {
+            let route = (Target::Node(NodeId(node)), Lane::PING);
+            let pause = |a: &End| a.peers.backoffs.get(&route.0).map(|backoff| backoff.pause);
+            let before = pause(&a);
+            let key = a.peers.dial(route.clone(), a.now);
+            *dials.entry(node).or_default() += usize::from(key.is_some() || pause(&a) != before);
+            key.into_iter().for_each(|key| a.peers.close(key, LinkError::Unresponsive, a.now));
+        }
+    }
+    assert!(dials.values().sum::<usize>() <= 400 + 128 + 20 * 25);
+    assert!(dials.values().all(|&count| count >= 2));
+
+    a.address_book.learn(NodeId(2), &b.address());
+    a.send(2, 1);
+    run_until(&mut a, &mut b, |_, b| b.received == [1]);
+}
+
+#[test]
 fn a_peer_with_nothing_to_say_still_shows_that_it_listens() {
     let (mut a, mut b) = linked();
     a.send(2, 1);
@@ -302,7 +339,7 @@ fn a_heartbeat_overtakes_data_that_has_already_been_written() {
 fn a_node_that_cannot_dial_answers_no_ping_and_says_so() {
     let (mut a, mut b) = (End::new(1, 7), End::new(2, 7));
     let ping = |end: &End, to| Envelope {
-        message: Message::Link(link::Message::Pong { sent: 0 }),
+        message: Message::Link(link::Message::Pong { sent: 0, padding: Default::default() }),
         ..end.envelope(to, 1)
     };
     a.address_book.learn(NodeId(2), &b.address());

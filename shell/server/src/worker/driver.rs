@@ -485,6 +485,9 @@ impl Dispatcher {
                 .iter()
                 .for_each(|mailbox| mailbox.send(Mail::Input(Input::PeerExited(peer))));
         }
+        while let Some(peer) = self.peers.take_stall() {
+            self.node.mailbox(self.index).send(Mail::Input(Input::Stalled(peer)));
+        }
         while let Some(peer) = self.peers.take_failed_dial() {
             let rank = self.node.address_book.rank_of(peer).unwrap_or(0);
             let owner = Lane::PING.owner(rank, self.node.config.threads);

@@ -190,6 +190,65 @@ fn commit(run: &mut Run, machine: usize, shard: GroupId, bytes: usize) {
     assert!(matches!(answer, Some(Answer::Final(Outcome::Committed { .. }))), "{answer:?}");
 }
 
+/// Every machine must commit a value of several packets on every shard, with no second try.
+#[track_caller]
+fn assert_all_commit_large_values(run: &mut Run) {
+    for machine in run.cluster.running() {
+        (0..SHARDS).for_each(|shard| commit(run, machine, GroupId(shard), 5000));
+    }
+}
+
+#[test]
+fn a_link_that_loses_only_large_packets_is_relayed_around_until_it_mends() {
+    for links in [&[(0, 1)][..], &[(1, 0)], &[(0, 1), (1, 0)]] {
+        let mut run = settled(3);
+        run.cluster.network.small_mtus.extend(links);
+        assert_all_commit_large_values(&mut run);
+        for _ in 0..20 {
+            run.pass(seconds(1)).unwrap();
+            assert_eq!(run.status().broken_links, [["m0:6379", "m1:6379"]]);
+            assert_all_commit_large_values(&mut run);
+        }
+        run.cluster.network.small_mtus.clear();
+        run.mend_links().unwrap();
+    }
+}
+
+#[test]
+fn a_relay_that_loses_large_packets_is_passed_over_or_replaced() {
+    for good in 2..5 {
+        for is_cut_first in [false, true] {
+            let mut run = settled(5);
+            separate(&mut run, &[0], &[1]);
+            if is_cut_first {
+                assert_all_commit_large_values(&mut run);
+            }
+            let bad = (2..5).filter(|&it| it != good);
+            run.cluster.network.small_mtus.extend(bad.flat_map(|it| [(it, 1), (1, it)]));
+            for (machine, shard) in (0..5).flat_map(|it| (0..SHARDS).map(move |shard| (it, shard)))
+            {
+                let request = write(&mut run, GroupId(shard), 5000);
+                run.cluster.request(machine, request);
+            }
+            run.pass(seconds(5)).unwrap();
+            assert_all_commit_large_values(&mut run);
+        }
+    }
+}
+
+#[test]
+fn a_node_that_hears_nobody_asks_the_time_no_more_often_for_having_many_neighbours() {
+    let mut run = cluster_with(15, |setup| setup.shards = 32);
+    run.cluster.crash(0);
+    separate(&mut run, &[0], &Vec::from_iter(1..15));
+    run.cluster.start(0);
+    run.pass(seconds(10)).unwrap();
+    let before = run.cluster.network.time_questions[0];
+    run.pass(seconds(10)).unwrap();
+    let each_second = (run.cluster.network.time_questions[0] - before) / 10;
+    assert!((1..=21).contains(&each_second), "{each_second}");
+}
+
 /// A megabyte then takes as long as 30 MB do at 100 Mbit/s.
 fn slow_down_links(run: &mut Run) {
     run.cluster.network.capacity = Capacity { bytes_per_second: 400_000, ..Capacity::FAST };

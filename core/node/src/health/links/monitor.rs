@@ -4,14 +4,17 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
     vec::Drain,
 };
 
+use bytes::Bytes;
 use tallyport_model::{
     Instant, NodeId, coverage,
     event::Event,
-    link::{Message, RelayPath},
+    link::{Message, Purpose, RelayPath},
     placement::{Role, ShardMap},
+    transport::TokenBucket,
 };
 
 use super::LinkTuning;
@@ -20,6 +23,24 @@ use super::LinkTuning;
 const FAN_OUT: usize = 4;
 /// A search keeps to this many candidates, so a dead node costs no more in a larger cluster.
 const MAX_CANDIDATES: usize = 32;
+/// A link that answers within this many rounds of a search has not been losing small packets.
+const PROMPT_ROUNDS: usize = 5;
+/// A relay is given up only if it has left at least this many pings unanswered.
+const MISSED_PINGS: usize = 2;
+/// A ping with this much padding fills a jumbo frame.
+static PADDING: [u8; 9216] = [0; _];
+/// The least time between a search's padded pings through relays, and between two by the same path.
+const PADDED_INTERVAL: Duration = Duration::from_millis(250);
+const PADDED_REPEAT_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The pings for peers whose messages have just begun to go unanswered.
+const URGENT_PINGS: TokenBucket = TokenBucket::new(512, Duration::from_millis(50));
+/// The pings for peers that are probably dead, and for those whose relays work. They have a bucket
+/// of their own, so that old faults cannot delay the search for a way round a new one.
+const ROUTINE_PINGS: TokenBucket = TokenBucket::new(128, Duration::from_millis(40));
+/// The padded pings of searches, and those that ask whether a direct link has mended.
+const URGENT_PADDED_PINGS: TokenBucket = TokenBucket::new(32, Duration::from_secs(4));
+const ROUTINE_PADDED_PINGS: TokenBucket = TokenBucket::new(4, Duration::from_secs(2));
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum LinkEffect {
@@ -45,10 +66,18 @@ pub(crate) struct LinkMonitor {
     co_replicas: BTreeMap<NodeId, BTreeSet<NodeId>>,
     /// The peers whose direct links are in doubt.
     suspects: BTreeMap<NodeId, Suspect>,
+    pings: Buckets,
+    padded_pings: Buckets,
     effects: Vec<LinkEffect>,
 }
 
+struct Buckets {
+    urgent: TokenBucket,
+    routine: TokenBucket,
+}
+
 struct Suspect {
+    /// The round is later than this if its bucket is empty.
     next_round: Instant,
     state: State,
 }
@@ -68,6 +97,20 @@ struct Search {
     considered: usize,
     /// A path that has answered. The next round adopts it, unless the direct link answers first.
     found: Option<Vec<NodeId>>,
+    doubt: Doubt,
+    /// The paths that have lately been sent a padded ping, and when.
+    padded: Vec<(Vec<NodeId>, Instant)>,
+}
+
+/// What a search holds against the direct link.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Doubt {
+    /// Any pong by the direct link ends the search.
+    Silent,
+    /// A connection has stalled, which is suspicious if small pings are answered.
+    Stalled,
+    /// They were answered, so only a padded pong shows that a path works.
+    LosesLargePackets,
 }
 
 impl Search {
@@ -84,12 +127,24 @@ struct Relayed {
     answered: Instant,
     /// When the first and last pings were sent, of the latest unbroken run of direct answers.
     direct_run: Option<(Instant, Instant)>,
+    /// When the last round was, and how long after the one before.
+    last_round: Instant,
+    interval: Duration,
+    /// The rounds since the relays last brought a pong, and whether a worker has found the peer
+    /// silent since then.
+    missed: usize,
+    is_silent: bool,
+    loses_large_packets: bool,
+    /// When the direct link may have the padded ping for which it is waiting.
+    padded_ping_at: Option<Instant>,
 }
 
 impl LinkMonitor {
     pub fn new(node: NodeId, tuning: LinkTuning) -> LinkMonitor {
         let (map, co_replicas, suspects, effects) = Default::default();
-        LinkMonitor { node, tuning, map, co_replicas, suspects, effects }
+        let pings = Buckets { urgent: URGENT_PINGS, routine: ROUTINE_PINGS };
+        let padded_pings = Buckets { urgent: URGENT_PADDED_PINGS, routine: ROUTINE_PADDED_PINGS };
+        LinkMonitor { node, tuning, map, co_replicas, suspects, pings, padded_pings, effects }
     }
 
     pub fn set_map(&mut self, map: Arc<ShardMap>) {
@@ -105,9 +160,10 @@ impl LinkMonitor {
     pub fn broken_links(&self) -> Vec<NodeId> {
         let is_broken = |suspect: &Suspect| match &suspect.state {
             State::Searching(_) => false,
+            State::Relayed(relayed) if relayed.loses_large_packets => true,
             State::Relayed(relayed) => relayed
                 .direct_run
-                .is_none_or(|(_, last)| relayed.answered - last > self.tuning.relayed_interval * 2),
+                .is_none_or(|(_, last)| relayed.answered - last > relayed.interval * 2),
         };
         self.suspects.iter().filter(|(_, it)| is_broken(it)).map(|(&peer, _)| peer).collect()
     }
@@ -119,6 +175,19 @@ impl LinkMonitor {
         if member.is_some_and(|member| !member.role.is_gone()) {
             self.suspect(peer, now);
         }
+        if let Some(Suspect { state: State::Relayed(relayed), .. }) = self.suspects.get_mut(&peer) {
+            relayed.is_silent = true;
+        }
+    }
+
+    /// A connection to `peer` has stopped carrying what is written to it.
+    pub fn note_stall(&mut self, peer: NodeId, now: Instant) {
+        self.note_silence(peer, now);
+        if let Some(Suspect { state: State::Searching(search), .. }) = self.suspects.get_mut(&peer)
+            && search.doubt == Doubt::Silent
+        {
+            search.doubt = Doubt::Stalled;
+        }
     }
 
     /// Starts or prolongs the search for a path to `peer`.
@@ -127,7 +196,7 @@ impl LinkMonitor {
         if !is_member || peer == self.node {
             return;
         }
-        let new = || Suspect { next_round: now, state: State::search(now) };
+        let new = || Suspect { next_round: now, state: State::search(Doubt::Silent, now) };
         if let State::Searching(search) = &mut self.suspects.entry(peer).or_insert_with(new).state {
             search.wanted = now;
         }
@@ -142,59 +211,80 @@ impl LinkMonitor {
         now: Instant,
     ) {
         match message {
-            Message::Ping { sent, adopted } => {
-                if !return_path.is_empty() {
+            Message::Ping { sent, purpose, padding } => {
+                // A mere trial starts no search here, or searches would keep each other going.
+                if purpose != Purpose::Trial && !return_path.is_empty() {
                     // The peer's direct pings fail, perhaps because our replies are lost.
                     self.suspect(from, now);
-                    let state = self.suspects.get(&from).map(|suspect| &suspect.state);
-                    if adopted && matches!(state, Some(State::Searching(_))) {
-                        let suspect = self.adopt(from, return_path.clone(), now);
-                        self.suspects.insert(from, suspect);
+                    if let Purpose::Adoption { loses_large_packets } = purpose {
+                        self.follow(from, return_path.clone(), loses_large_packets, now);
                     }
                 }
-                let message = Message::Pong { sent };
+                let message = Message::Pong { sent, padding };
                 self.effects.push(LinkEffect::Send { to: from, relays: return_path, message });
             }
             // An earlier process sent the ping.
-            Message::Pong { sent } if Instant(sent) > now => {}
-            Message::Pong { sent } if return_path.is_empty() => {
-                self.direct_pong(from, Instant(sent))
+            Message::Pong { sent, .. } if Instant(sent) > now => {}
+            Message::Pong { sent, padding } if return_path.is_empty() => {
+                self.direct_pong(from, Instant(sent), !padding.is_empty(), now)
             }
-            Message::Pong { sent } => self.relayed_pong(from, return_path, Instant(sent), now),
+            Message::Pong { sent, padding } => {
+                self.relayed_pong(from, return_path, Instant(sent), !padding.is_empty(), now)
+            }
         }
     }
 
+    /// Makes the rounds that are due and can be paid for, beginning with those that have waited longest.
     pub fn tick(&mut self, now: Instant) {
-        let due = self.suspects.iter().filter(|(_, suspect)| suspect.next_round <= now);
-        for peer in due.map(|(&peer, _)| peer).collect::<Vec<_>>() {
+        let due = self.suspects.iter().filter(|(_, suspect)| self.due(suspect) <= now);
+        let mut due: Vec<_> = due.map(|(&peer, suspect)| (suspect.next_round, peer)).collect();
+        due.sort_unstable();
+        for (_, peer) in due {
+            if self.due(&self.suspects[&peer]) > now {
+                continue;
+            }
             let suspect = self.suspects.remove(&peer).expect("it is due");
+            let is_urgent = suspect.is_urgent();
             let next = match suspect.state {
-                State::Searching(Search { found: Some(relays), .. }) => {
-                    let message = Message::Ping { sent: now.0, adopted: true };
-                    self.effects.push(LinkEffect::Send {
-                        to: peer,
-                        relays: relays.clone(),
-                        message,
-                    });
-                    Some(self.adopt(peer, relays, now))
+                State::Searching(Search { found: Some(relays), doubt, .. }) => {
+                    let loses_large_packets = doubt == Doubt::LosesLargePackets;
+                    let purpose = Purpose::Adoption { loses_large_packets };
+                    self.ping(peer, relays.clone(), purpose, is_urgent, now);
+                    Some(self.adopt(peer, relays, loses_large_packets, now))
                 }
-                State::Searching(search) => self.search_round(peer, search, now),
-                State::Relayed(relayed) => Some(self.relayed_round(peer, relayed, now)),
+                State::Searching(search) => self.search_round(peer, search, is_urgent, now),
+                State::Relayed(relayed) => Some(self.relayed_round(peer, relayed, is_urgent, now)),
             };
             self.suspects.extend(next.map(|suspect| (peer, suspect)));
         }
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.suspects.values().map(|suspect| suspect.next_round).min()
+        self.suspects.values().map(|suspect| self.due(suspect)).min()
+    }
+
+    /// When the suspect's next round can be made. A round needs one token to begin, and may leave
+    /// its bucket a few in debt. An adoption is the end of an earlier round, and does not wait.
+    fn due(&self, suspect: &Suspect) -> Instant {
+        let bucket = if suspect.is_urgent() { &self.pings.urgent } else { &self.pings.routine };
+        match suspect.state {
+            State::Searching(Search { found: Some(_), .. }) => suspect.next_round,
+            _ => suspect.next_round.max(bucket.ready_at()),
+        }
     }
 
     /// Pings directly, and from the second round on through a few more candidates.
-    fn search_round(&mut self, peer: NodeId, mut search: Search, now: Instant) -> Option<Suspect> {
+    fn search_round(
+        &mut self,
+        peer: NodeId,
+        mut search: Search,
+        is_urgent: bool,
+        now: Instant,
+    ) -> Option<Suspect> {
         if now - search.wanted > self.tuning.search_ttl {
             return None;
         }
-        self.ping(peer, Vec::new(), now);
+        self.ping(peer, Vec::new(), Purpose::Trial, is_urgent, now);
         if search.rounds > 0 {
             let candidates = self.candidates(peer);
             let mut tried = 0;
@@ -202,7 +292,7 @@ impl LinkMonitor {
                 let candidate = candidates[search.considered % candidates.len()];
                 search.considered += 1;
                 if let Some(relays) = self.path_through(candidate, peer) {
-                    self.ping(peer, relays, now);
+                    self.ping(peer, relays, Purpose::Trial, is_urgent, now);
                     tried += 1;
                 }
                 if tried == FAN_OUT {
@@ -217,47 +307,99 @@ impl LinkMonitor {
     }
 
     /// Pings by both paths, unless the relays have stopped working.
-    fn relayed_round(&mut self, peer: NodeId, relayed: Relayed, now: Instant) -> Suspect {
-        if now - relayed.heard > self.tuning.relay_timeout {
+    fn relayed_round(
+        &mut self,
+        peer: NodeId,
+        mut relayed: Relayed,
+        is_urgent: bool,
+        now: Instant,
+    ) -> Suspect {
+        if relayed.missed >= MISSED_PINGS && now - relayed.heard > self.tuning.relay_timeout {
             coverage::reached("links: a relay stops working");
             self.effects.push(LinkEffect::Reroute { peer, relays: Vec::new() });
-            return Suspect { next_round: now, state: State::search(now) };
+            let doubt =
+                if relayed.loses_large_packets { Doubt::LosesLargePackets } else { Doubt::Silent };
+            return Suspect { next_round: now, state: State::search(doubt, now) };
         }
-        self.ping(peer, Vec::new(), now);
-        self.ping(peer, relayed.relays.clone(), now);
+        self.ping(peer, Vec::new(), Purpose::Trial, is_urgent, now);
+        self.ping(peer, relayed.relays.clone(), Purpose::Upkeep, is_urgent, now);
+        relayed.missed += 1;
+        relayed.interval = (now - relayed.last_round).max(self.tuning.relayed_interval);
+        relayed.last_round = now;
         Suspect { next_round: now + self.tuning.relayed_interval, state: State::Relayed(relayed) }
     }
 
-    fn direct_pong(&mut self, peer: NodeId, sent: Instant) {
+    fn direct_pong(&mut self, peer: NodeId, sent: Instant, is_padded: bool, now: Instant) {
         let Some(suspect) = self.suspects.get_mut(&peer) else { return };
-        if let State::Relayed(relayed) = &mut suspect.state {
+        match &mut suspect.state {
+            State::Searching(_) if is_padded => {}
+            State::Searching(Search { doubt: Doubt::LosesLargePackets, .. }) => return,
+            State::Searching(Search {
+                doubt: Doubt::Stalled, rounds: ..=PROMPT_ROUNDS, ..
+            }) if self.padded_pings.urgent.ready_at() <= now => {
+                self.padded_pings.urgent.reserve(now);
+                suspect.state = State::search(Doubt::LosesLargePackets, now);
+                return self.padded_ping(peer, Vec::new(), now);
+            }
+            State::Searching(_) => {}
             // A link that is a whole round slower than the relays is no better than they are.
-            if sent < relayed.answered {
-                return;
+            State::Relayed(relayed) if sent < relayed.answered => return,
+            State::Relayed(relayed) => {
+                if !is_padded {
+                    let longest_gap = relayed.interval * 3 / 2;
+                    let run = relayed.direct_run.filter(|&(_, last)| sent - last <= longest_gap);
+                    let first = run.map_or(sent, |(first, _)| first);
+                    relayed.direct_run = Some((first, sent));
+                    if sent - first < self.tuning.mend_delay {
+                        return;
+                    }
+                    if relayed.loses_large_packets {
+                        let reserve = || self.padded_pings.routine.reserve(now);
+                        if *relayed.padded_ping_at.get_or_insert_with(reserve) <= now {
+                            (relayed.padded_ping_at, relayed.direct_run) = (None, None);
+                            self.padded_ping(peer, Vec::new(), now);
+                        }
+                        return;
+                    }
+                }
+                coverage::reached("links: a direct link is used again");
+                self.effects.push(LinkEffect::Event(Event::LinkMended { peer }));
+                self.effects.push(LinkEffect::Reroute { peer, relays: Vec::new() });
             }
-            let longest_gap = self.tuning.relayed_interval * 3 / 2;
-            let run = relayed.direct_run.filter(|&(_, last)| sent - last <= longest_gap);
-            let first = run.map_or(sent, |(first, _)| first);
-            relayed.direct_run = Some((first, sent));
-            if sent - first < self.tuning.mend_delay {
-                return;
-            }
-            coverage::reached("links: a direct link is used again");
-            self.effects.push(LinkEffect::Event(Event::LinkMended { peer }));
-            self.effects.push(LinkEffect::Reroute { peer, relays: Vec::new() });
         }
         self.suspects.remove(&peer);
     }
 
-    fn relayed_pong(&mut self, peer: NodeId, relays: Vec<NodeId>, sent: Instant, now: Instant) {
+    fn relayed_pong(
+        &mut self,
+        peer: NodeId,
+        relays: Vec<NodeId>,
+        sent: Instant,
+        is_padded: bool,
+        now: Instant,
+    ) {
         let Some(suspect) = self.suspects.get_mut(&peer) else { return };
+        let is_urgent = suspect.is_urgent();
         match &mut suspect.state {
             State::Relayed(relayed) if relayed.relays == relays => {
-                relayed.heard = now;
+                (relayed.heard, relayed.missed, relayed.is_silent) = (now, 0, false);
                 relayed.answered = relayed.answered.max(sent);
             }
             // A pong to an earlier ping says nothing against the direct link, which may have mended.
             State::Searching(search) if search.found.is_none() && sent > search.began => {
+                let needs_padding = search.doubt == Doubt::LosesLargePackets;
+                if needs_padding && !is_padded {
+                    search.padded.retain(|&(_, at)| now - at < PADDED_REPEAT_INTERVAL);
+                    let must_wait =
+                        |(path, at): &(_, _)| *path == relays || now - *at < PADDED_INTERVAL;
+                    if !search.padded.iter().any(must_wait)
+                        && self.padded_pings.urgent.try_take(now)
+                    {
+                        search.padded.push((relays.clone(), now));
+                        self.padded_ping(peer, relays, now);
+                    }
+                    return;
+                }
                 // The peer may only just have come back, so the direct link gets one more chance.
                 // A peer that was long silent may first have to be dialled again.
                 let LinkTuning { search_interval, retry_interval, .. } = self.tuning;
@@ -265,23 +407,69 @@ impl LinkMonitor {
                     if search.is_exhausted() { retry_interval } else { search_interval / 2 };
                 search.found = Some(relays);
                 suspect.next_round = now + grace;
-                self.ping(peer, Vec::new(), now);
+                self.ping(peer, Vec::new(), Purpose::Trial, is_urgent, now);
             }
             _ => {}
         }
     }
 
+    /// The peer has adopted these relays, so this node does too unless it has some already.
+    fn follow(&mut self, peer: NodeId, relays: Vec<NodeId>, loses_large: bool, now: Instant) {
+        match self.suspects.get_mut(&peer).map(|suspect| &mut suspect.state) {
+            Some(State::Searching(search)) => {
+                let loses_large = loses_large || search.doubt == Doubt::LosesLargePackets;
+                let suspect = self.adopt(peer, relays, loses_large, now);
+                self.suspects.insert(peer, suspect);
+            }
+            Some(State::Relayed(relayed)) => relayed.loses_large_packets |= loses_large,
+            None => {}
+        }
+    }
+
     /// Has every worker send to `peer` through `relays`, and returns the peer's new state.
-    fn adopt(&mut self, peer: NodeId, relays: Vec<NodeId>, now: Instant) -> Suspect {
+    fn adopt(
+        &mut self,
+        peer: NodeId,
+        relays: Vec<NodeId>,
+        loses_large_packets: bool,
+        now: Instant,
+    ) -> Suspect {
         coverage::reached("links: a relay is adopted");
         self.effects.push(LinkEffect::Reroute { peer, relays: relays.clone() });
         self.effects.push(LinkEffect::Event(Event::LinkBroken { peer, relay: relays[0] }));
-        let relayed = Relayed { relays, heard: now, answered: now, direct_run: None };
+        let relayed = Relayed {
+            relays,
+            heard: now,
+            answered: now,
+            direct_run: None,
+            last_round: now,
+            interval: self.tuning.relayed_interval,
+            missed: 0,
+            is_silent: false,
+            loses_large_packets,
+            padded_ping_at: None,
+        };
         Suspect { next_round: now, state: State::Relayed(relayed) }
     }
 
-    fn ping(&mut self, to: NodeId, relays: Vec<NodeId>, now: Instant) {
-        let message = Message::Ping { sent: now.0, adopted: false };
+    fn ping(
+        &mut self,
+        to: NodeId,
+        relays: Vec<NodeId>,
+        purpose: Purpose,
+        is_urgent: bool,
+        now: Instant,
+    ) {
+        let bucket = if is_urgent { &mut self.pings.urgent } else { &mut self.pings.routine };
+        bucket.reserve(now);
+        let message = Message::Ping { sent: now.0, purpose, padding: Bytes::new() };
+        self.effects.push(LinkEffect::Send { to, relays, message });
+    }
+
+    /// The caller has paid for it.
+    fn padded_ping(&mut self, to: NodeId, relays: Vec<NodeId>, now: Instant) {
+        let padding = Bytes::from_static(&PADDING);
+        let message = Message::Ping { sent: now.0, purpose: Purpose::Trial, padding };
         self.effects.push(LinkEffect::Send { to, relays, message });
     }
 
@@ -315,9 +503,20 @@ impl LinkMonitor {
     }
 }
 
+impl Suspect {
+    fn is_urgent(&self) -> bool {
+        match &self.state {
+            State::Searching(search) => !search.is_exhausted(),
+            State::Relayed(relayed) => relayed.is_silent,
+        }
+    }
+}
+
 impl State {
-    fn search(now: Instant) -> State {
-        State::Searching(Search { began: now, wanted: now, rounds: 0, considered: 0, found: None })
+    fn search(doubt: Doubt, now: Instant) -> State {
+        let (rounds, considered, found, padded) = Default::default();
+        let (began, wanted) = (now, now);
+        State::Searching(Search { began, wanted, rounds, considered, found, doubt, padded })
     }
 }
 

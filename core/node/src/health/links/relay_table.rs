@@ -30,18 +30,27 @@ impl RelayTable {
         let peer = envelope.to.node;
         if let Some(relays) = self.relays.get(&peer) {
             envelope.relay = Some(RelayPath::through(relays.clone()));
-        } else if expects_reply(&envelope.message) {
+        }
+        if expects_reply(&envelope.message) {
             self.awaited_since.entry(peer).or_insert(now);
             self.next_check.get_or_insert(now + self.silence_timeout);
         }
     }
 
-    /// A message has arrived from `peer`, by the direct link. Measurements of speed and of
-    /// time are sent whether or not they are heard, so they say nothing of the other direction.
-    pub fn heard_from(&mut self, peer: NodeId, message: &Message) {
-        if !matches!(message, Message::Health(_) | Message::WallTime(_)) {
+    /// An envelope has arrived for this node. If it was relayed, it says nothing for the direct link.
+    /// Measurements of speed and of time are sent whether or not they are heard, so they say nothing
+    /// of the other direction.
+    pub fn note_arrival(&mut self, envelope: &Envelope) {
+        let peer = envelope.from.node;
+        if !matches!(envelope.message, Message::Health(_) | Message::WallTime(_))
+            && (envelope.relay.is_none() || self.is_relayed(peer))
+        {
             self.awaited_since.remove(&peer);
         }
+    }
+
+    pub fn is_relayed(&self, peer: NodeId) -> bool {
+        self.relays.contains_key(&peer)
     }
 
     /// With no relays, the direct link is used again.

@@ -1,0 +1,236 @@
+//! Link monitors behind one switch of limited capacity, in clusters too large to simulate whole.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use tallyport_model::{
+    ClusterId, Instant, NodeId,
+    link::{Message, Purpose},
+    placement::{Member, Profile, Role, ShardMap},
+};
+
+use super::{LinkEffect, LinkMonitor, LinkTuning};
+
+const STEP: Duration = Duration::from_millis(10);
+const STEPS_A_SECOND: usize = 100;
+/// Each node sends each of its peers a heartbeat in so many steps, and expects an answer by the next.
+const HEARTBEAT_STEPS: usize = 15;
+/// The packets a second that the switch carries for each node. An idle node with six peers sends 80.
+const CAPACITY: usize = 240;
+
+enum Body {
+    Heartbeat,
+    Answer,
+    Link(Message),
+}
+
+struct Packet {
+    /// The sender, any relays, and the receiver.
+    path: Vec<usize>,
+    hops_made: usize,
+    body: Body,
+}
+
+struct Node {
+    monitor: LinkMonitor,
+    peers: Vec<usize>,
+    awaited: BTreeSet<usize>,
+    relays: BTreeMap<usize, Vec<NodeId>>,
+    pings: usize,
+}
+
+struct Network {
+    nodes: Vec<Node>,
+    /// It holds a second's worth of packets, and drops the rest.
+    queue: VecDeque<Packet>,
+    is_down: bool,
+    cuts: BTreeSet<(usize, usize)>,
+    steps: usize,
+    /// How many heartbeats have gone unanswered.
+    silences: usize,
+}
+
+fn id(node: usize) -> NodeId {
+    NodeId(node as u64)
+}
+
+fn map(size: usize) -> Arc<ShardMap> {
+    let member = |id| {
+        let (client, cluster_mode, peer, zone) = Default::default();
+        let profile = Profile { id, client, cluster_mode, peer, zone, workers: 1 };
+        (id, Arc::new(Member { profile, role: Role::Active }))
+    };
+    let (members, (groups, users)) = ((0..size).map(id).map(member).collect(), Default::default());
+    Arc::new(ShardMap { cluster: ClusterId(1), version: 1, shards: 0, members, groups, users })
+}
+
+impl Network {
+    /// Each node has the next `peers` nodes for its peers.
+    fn new(size: usize, peers: usize) -> Network {
+        let map = map(size);
+        let node = |me: usize| {
+            let mut monitor = LinkMonitor::new(id(me), LinkTuning::default());
+            monitor.set_map(map.clone());
+            let peers = (1..=peers).map(|step| (me + step) % size).collect();
+            Node { monitor, peers, awaited: BTreeSet::new(), relays: BTreeMap::new(), pings: 0 }
+        };
+        let (queue, is_down, cuts, steps, silences) = Default::default();
+        Network { nodes: (0..size).map(node).collect(), queue, is_down, cuts, steps, silences }
+    }
+
+    fn now(&self) -> Instant {
+        Instant(0) + STEP * self.steps as u32
+    }
+
+    fn enqueue(&mut self, packet: Packet) {
+        let (from, to) = (packet.path[packet.hops_made], packet.path[packet.hops_made + 1]);
+        let is_cut = self.is_down || self.cuts.contains(&(from.min(to), from.max(to)));
+        if !is_cut && self.queue.len() < CAPACITY * self.nodes.len() {
+            self.queue.push_back(packet);
+        }
+    }
+
+    fn send_by(&mut self, from: usize, relays: &[NodeId], to: usize, body: Body) {
+        let relays = relays.iter().map(|relay| relay.0 as usize);
+        let path = [from].into_iter().chain(relays).chain([to]).collect();
+        self.enqueue(Packet { path, hops_made: 0, body });
+    }
+
+    fn send(&mut self, from: usize, to: usize, body: Body) {
+        let relays = self.nodes[from].relays.get(&to).cloned().unwrap_or_default();
+        self.send_by(from, &relays, to, body);
+    }
+
+    fn deliver(&mut self, mut packet: Packet) {
+        packet.hops_made += 1;
+        if packet.hops_made + 1 < packet.path.len() {
+            return self.enqueue(packet);
+        }
+        let (from, to, now) = (packet.path[0], packet.path[packet.hops_made], self.now());
+        let back: Vec<_> = packet.path[1..packet.hops_made].iter().rev().map(|&n| id(n)).collect();
+        if back.is_empty() || self.nodes[to].relays.contains_key(&from) {
+            self.nodes[to].awaited.remove(&from);
+        }
+        match packet.body {
+            Body::Heartbeat => self.send(to, from, Body::Answer),
+            Body::Answer => {}
+            Body::Link(message) => self.nodes[to].monitor.receive(id(from), back, message, now),
+        }
+    }
+
+    fn turn(&mut self, me: usize) {
+        let now = self.now();
+        if (self.steps + me).is_multiple_of(HEARTBEAT_STEPS) {
+            for peer in self.nodes[me].peers.clone() {
+                if !self.nodes[me].awaited.insert(peer) {
+                    self.silences += 1;
+                    self.nodes[me].monitor.note_silence(id(peer), now);
+                }
+                self.send(me, peer, Body::Heartbeat);
+            }
+        }
+        self.nodes[me].monitor.tick(now);
+        for effect in self.nodes[me].monitor.effects().collect::<Vec<_>>() {
+            let node = &mut self.nodes[me];
+            match effect {
+                LinkEffect::Send { to, relays, message } => {
+                    node.pings += usize::from(matches!(message, Message::Ping { .. }));
+                    self.send_by(me, &relays, to.0 as usize, Body::Link(message));
+                }
+                LinkEffect::Reroute { peer, relays } if relays.is_empty() => {
+                    node.relays.remove(&(peer.0 as usize));
+                }
+                LinkEffect::Reroute { peer, relays } => {
+                    node.relays.insert(peer.0 as usize, relays);
+                }
+                LinkEffect::Event(_) => {}
+            }
+        }
+    }
+
+    fn pass(&mut self, seconds: usize) {
+        for _ in 0..seconds * STEPS_A_SECOND {
+            self.steps += 1;
+            for _ in 0..self.queue.len().min(CAPACITY * self.nodes.len() / STEPS_A_SECOND) {
+                let packet = self.queue.pop_front().unwrap();
+                self.deliver(packet);
+            }
+            (0..self.nodes.len()).for_each(|node| self.turn(node));
+        }
+    }
+
+    /// Whether every heartbeat of the next second is answered in time.
+    fn serves(&mut self) -> bool {
+        let before = self.silences;
+        self.pass(1);
+        self.silences == before
+    }
+}
+
+#[test]
+fn a_cluster_of_any_size_falls_quiet_after_its_switch_was_down() {
+    for size in [16, 48, 400] {
+        let mut network = Network::new(size, 6);
+        network.pass(1);
+        network.is_down = true;
+        network.pass(3);
+        network.is_down = false;
+        network.pass(15);
+        assert!(network.serves(), "{size} nodes");
+        assert!(network.nodes.iter().all(|node| node.monitor.deadline().is_none()), "{size} nodes");
+    }
+}
+
+#[test]
+fn a_cluster_falls_quiet_after_a_load_that_filled_its_switch() {
+    for size in [48, 400] {
+        let mut network = Network::new(size, 40);
+        network.pass(5);
+        network.nodes.iter_mut().for_each(|node| node.peers.truncate(6));
+        network.pass(25);
+        assert!(network.serves(), "{size} nodes");
+        assert!(network.nodes.iter().all(|node| node.monitor.deadline().is_none()), "{size} nodes");
+    }
+}
+
+#[test]
+fn a_node_pings_no_more_for_having_hundreds_of_silent_peers() {
+    let mut network = Network::new(400, 0);
+    network.nodes[0].peers = (1..400).collect();
+    network.is_down = true;
+    network.pass(20);
+    assert!(network.nodes[0].pings <= 650 + 20 * 45, "{}", network.nodes[0].pings);
+}
+
+#[test]
+fn fifty_broken_links_are_relayed_around_although_fifty_other_peers_are_long_dead() {
+    let mut network = Network::new(400, 0);
+    network.nodes[0].peers = (100..200).collect();
+    for (dead, other) in (100..150).flat_map(|dead| (0..400).map(move |other| (dead, other))) {
+        network.cuts.insert((dead.min(other), dead.max(other)));
+    }
+    network.pass(120);
+    network.cuts.extend((150..200).map(|peer| (0, peer)));
+    network.pass(2);
+    network.nodes[0].peers = (150..200).collect();
+    for _ in 0..30 {
+        assert!(network.serves());
+    }
+    network.cuts.clear();
+    network.pass(15);
+    assert!(network.nodes.iter().all(|node| node.relays.is_empty()));
+}
+
+#[test]
+fn a_ping_that_only_tries_a_relay_starts_no_search_at_its_receiver() {
+    for (purpose, searches) in [(Purpose::Trial, false), (Purpose::Upkeep, true)] {
+        let mut monitor = LinkMonitor::new(id(0), LinkTuning::default());
+        monitor.set_map(map(3));
+        let ping = Message::Ping { sent: 0, purpose, padding: Default::default() };
+        monitor.receive(id(1), vec![id(2)], ping, Instant(0));
+        assert_eq!(monitor.deadline().is_some(), searches);
+    }
+}
