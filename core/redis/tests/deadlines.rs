@@ -335,3 +335,30 @@ fn a_long_pipeline_of_plain_writes_is_slowed_down_and_never_refused() {
         }
     }
 }
+
+/// Some clients give a whole pipeline 3 seconds, and then send it again.
+#[test]
+fn a_pipeline_of_scattered_writes_is_finished_before_its_client_would_repeat_it() {
+    for (total, round) in [(200, 19), (1000, 6), (1024, 3), (5000, 1), (5000, 30)] {
+        let scattered = |count| (0..count).map(|n| format!("INCR {n}|")).collect::<String>();
+        let mut harness = Harness::new(&scattered(total));
+        harness.session.set_shards(16);
+        let mut replies = String::new();
+        while harness.answer(round, success).is_some() || !harness.session.output().is_empty() {
+            replies += &String::from_utf8_lossy(harness.session.output());
+            harness.take_replies();
+        }
+        assert!(!replies.contains("OVERLOADED") && replies.lines().count() == total);
+        assert!(harness.now < 2000, "{total} writes took {} ms", harness.now);
+
+        // The next pipeline is short, and stays within shards however long it waits.
+        harness.send(&scattered(100));
+        while let Some((id, request, _)) = harness.poll() {
+            let Request::Write { steps, .. } = &request else { panic!("{request:?}") };
+            let shard = |place: usize| Slot::of(&steps[place].key).shard(16);
+            assert!((0..steps.len()).all(|place| shard(place) == shard(0)), "{request:?}");
+            harness.now += 10;
+            harness.session.respond(id, Response::Answer(success(&request)));
+        }
+    }
+}

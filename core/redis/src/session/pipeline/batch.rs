@@ -7,6 +7,8 @@
 //!
 //! A transaction takes in only commands that name one and the same shard. One that spanned shards
 //! would hold the keys of healthy shards for as long as its anchor was lost. A snapshot holds nothing.
+//! The exception is a long pipeline, which at one round of consensus for each write would outlast its
+//! client's timeout. Some clients then send it all again, and a write that is made twice is the worse harm.
 //!
 //! Trying commands alone is too slow for a connection that keeps sending some for a lost shard. So
 //! when a batch is unavailable, the node is first asked which shards are lost. The commands that
@@ -18,10 +20,11 @@
 use std::{
     cmp::Reverse,
     collections::{BinaryHeap, VecDeque},
+    time::Duration,
 };
 
 use tallyport_model::{
-    Blob, Slot, coverage,
+    Blob, Instant, Slot, coverage,
     request::{Answer, Outcome, Request},
     step::{Op, Output, Reason, Step},
 };
@@ -30,16 +33,24 @@ use super::{Entry, Pipeline, Source, id_and_steps};
 use crate::{
     api::{Response, Sequence},
     client::{Awaited, Client},
-    limits::{BUFFER_BYTES, MAX_COMPARISONS, PIPELINE_WIDTH},
+    limits::{BUFFER_BYTES, BULK_LOAD_DEPTH, MAX_COMPARISONS, PIPELINE_WIDTH, PROMPT_RUN},
     reply::ReplyFormat,
 };
 
 /// How many failing keys a connection remembers. The one that failed longest ago is forgotten first.
 const MAX_FAILING_KEYS: usize = 16;
+/// A long pipeline goes shard by shard until one of its commands has waited this long.
+const MAX_WAIT_APART: Duration = Duration::from_millis(500);
+/// This much input that cannot be queued yet may hold as many commands as a long pipeline.
+const LONG_BACKLOG_BYTES: usize = 16 * PROMPT_RUN;
 
 pub struct Batching {
     /// How many shards the cluster has.
     shards: u16,
+    /// Whether the pipeline has been long since it was last idle, and whether its transactions may
+    /// therefore span shards by now.
+    is_long: bool,
+    may_span_shards: bool,
     /// How many of the first plain commands are in flight, and whether as a transaction.
     in_flight: usize,
     is_write: bool,
@@ -72,6 +83,8 @@ impl Default for Batching {
     fn default() -> Batching {
         Batching {
             shards: 1,
+            is_long: false,
+            may_span_shards: false,
             in_flight: 0,
             is_write: false,
             read_width: 1,
@@ -92,6 +105,19 @@ pub fn must_go_alone(steps: &[Step]) -> bool {
 impl Pipeline {
     pub fn set_shards(&mut self, shards: u16) {
         self.batching.shards = shards;
+    }
+
+    /// Decides whether transactions may span shards. `backlog` is the bytes that cannot be queued yet.
+    /// A short pipeline never needs that, since it gets no extra time and so is answered in 3 seconds.
+    pub fn note_length(&mut self, backlog: usize, now: Instant) {
+        let oldest = self.plain_entries().next().map(|entry| entry.source.read_at);
+        let (queued, batching) = (self.plain.len(), &mut self.batching);
+        if queued == 0 && backlog == 0 {
+            (batching.is_long, batching.may_span_shards) = (false, false);
+        }
+        batching.is_long |= queued > PROMPT_RUN || queued > 1 && backlog > LONG_BACKLOG_BYTES;
+        batching.may_span_shards |= queued > BULK_LOAD_DEPTH
+            || batching.is_long && oldest.is_some_and(|read_at| read_at + MAX_WAIT_APART <= now);
     }
 
     /// How many commands the batch in flight has.
@@ -225,7 +251,8 @@ impl Pipeline {
         };
         let shard_of = |key: &Blob| Slot::of(key).shard(self.batching.shards);
         let home = self.plain_entries().next().and_then(Entry::first_key).map(shard_of);
-        let is_home = |step: &Step| Some(shard_of(&step.key)) == home;
+        let is_home =
+            |step: &Step| self.batching.may_span_shards || Some(shard_of(&step.key)) == home;
         let (mut count, mut steps, mut bytes, mut comparisons) = (1, 0, 0, 0);
         for (entry, length) in self.plain_entries().take(width).zip(1..) {
             steps += entry.steps().len();

@@ -1,0 +1,18 @@
+# A slow pipeline was sent again, and its writes were repeated
+
+Once batches were kept within a shard, a long pipeline of plain writes outlasted its client's timeout, so with no fault go-redis made each write up to four times.
+
+**How it showed.** go-redis, with its default settings, pipelined 5,000 `INCR`s of scattered keys to a healthy cluster. It failed after 12 seconds, and left 3,309 keys at 4. Before, it had taken a tenth of a second. `tools/defects/resent_pipeline.py` shows it.
+
+**The cause.** [The fix for held keys](bug-shared-hostage.md) gave each such write a round of consensus, and gave a long pipeline as much time as it needed. go-redis gives a whole pipeline 3 seconds, and then sends it again.
+
+**The fix.** A pipeline's transactions span shards again, until it is next idle, once more than 1,024 commands are queued, or once it has been longer than 128 and a command has waited half a second.
+A pipeline of up to 128 gets no extra time, so it is answered within 3 seconds and stays within shards.
+
+**The test.** `a_pipeline_of_scattered_writes_is_finished_before_its_client_would_repeat_it`.
+
+**Wrong guesses.** Refusing what is left after 3 seconds would fail every bulk load, and a pipeline that the node reads in parts would still be too slow.
+
+**The cost.** A lost shard can again hold keys of a long pipeline on healthy shards, which `tools/defects/long_hostage.py` shows. No design avoids both harms.
+Nobody may see a later write without an earlier one. So either each shard waits for the commit before its own, which is a round for each, or it prepares ahead and then depends on another shard's word, which can be lost.
+A write that is made twice is the worse of the two. No format changed.
