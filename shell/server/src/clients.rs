@@ -11,7 +11,8 @@
 //! packets. How its commands are ordered, batched and timed is up to its [`Session`].
 //!
 //! After a [standstill](STANDSTILL), nobody knows how long the bytes in a socket have waited. They
-//! are given to the session as stale, until the socket has been found empty.
+//! are given to the session as stale, until the socket has been found empty. If they may have filled
+//! its window, so are those that arrive in the next second, which the client had sent long before.
 
 pub mod console_requests;
 mod large_requests;
@@ -57,6 +58,10 @@ const UNAUTHENTICATED_DIVISOR: usize = 16;
 /// A thread that has not looked at its sockets for this long has stood still. One that is idle looks
 /// at least twice as often.
 const STANDSTILL: Duration = Duration::from_secs(2);
+/// This much stale input may have filled the socket's window, and kept more of it with the client.
+const SMALLEST_WINDOW_BYTES: usize = 8 << 10;
+/// The rest has arrived, or is keeping the socket busy, this long after the window has opened.
+const WINDOW_FLUSH: Duration = Duration::from_secs(1);
 /// A ticket is a count of calls, then 8 bits for the worker, then these for the connection.
 const KEY_BITS: u32 = 24;
 
@@ -119,6 +124,8 @@ struct Connection {
     was_read: bool,
     /// Whether its socket may still hold input that waited during a standstill.
     has_stale_input: bool,
+    /// What arrives before this may have waited in the client's kernel, behind a closed window.
+    stale_until: Instant,
     /// No more will be read, but the client may still be waiting for replies.
     ended: bool,
     /// Its part of [`Clients::buffered`].
@@ -235,6 +242,7 @@ impl Clients {
             in_rotation: false,
             was_read: false,
             has_stale_input: false,
+            stale_until: Instant(0),
             ended: false,
             buffered: 0,
             arriving: None,
@@ -383,9 +391,20 @@ impl Clients {
     /// nothing if it had to be closed.
     fn read(&mut self, key: usize, scratch: &mut [u8], now: Instant) -> Option<()> {
         let connection = &mut self.connections[key];
+        connection.has_stale_input |=
+            now < connection.stale_until && connection.socket.is_readable();
         if connection.may_read() && !std::mem::replace(&mut connection.was_read, true) {
             match connection.socket.read(&mut scratch[..BUFFER_BYTES]) {
-                Ok(bytes) => connection.session.receive(bytes, now),
+                Ok(bytes) => {
+                    // This is renewed only while the socket is backed up, so a busy one recovers.
+                    if connection.has_stale_input
+                        && connection.stale_until <= now
+                        && bytes.len() >= SMALLEST_WINDOW_BYTES
+                    {
+                        connection.stale_until = now + WINDOW_FLUSH;
+                    }
+                    connection.session.receive(bytes, now);
+                }
                 Err(error) if error.kind() == ErrorKind::UnexpectedEof => connection.ended = true,
                 Err(_) => {
                     self.close(key);

@@ -396,3 +396,28 @@ fn strangers_that_send_nothing_are_closed_when_they_fill_the_clients_memory() {
     node.clients.flush(Instant(0));
     assert!(node.clients.connection_count() <= 20);
 }
+
+#[test]
+fn writes_that_a_closed_window_held_back_during_a_standstill_are_refused() {
+    let mut node = Node::new(usize::MAX);
+    node.clients.note_time(Instant(0));
+    let mut client = node.connect();
+    let mut events = Events::with_capacity(16);
+    let mut send = |node: &mut Node, commands: &[u8], now| {
+        client.write_all(commands).unwrap();
+        events.clear();
+        while !events.iter().any(Event::is_readable) {
+            node.poll.poll(&mut events, None).unwrap();
+        }
+        node.clients.note_time(now);
+        events.iter().for_each(|event| node.clients.handle_event(event));
+        let call = node.next_call(now);
+        node.clients.flush(now);
+        call
+    };
+    let woken = Instant(0) + STANDSTILL;
+    let backlog = format!("SET other {}\r\n", "v".repeat(10_000));
+    assert_eq!(send(&mut node, backlog.as_bytes(), woken), None);
+    assert_eq!(send(&mut node, b"SET owner ann\r\n", woken + Duration::from_millis(100)), None);
+    assert!(send(&mut node, b"SET owner bob\r\n", woken + Duration::from_millis(1500)).is_some());
+}
