@@ -138,6 +138,19 @@ def test_no_thread_can_leave_a_snapshot_on_a_pooled_connection(cluster):
     assert client.insist("GET", "pooled") == "2"
 
 
+def test_no_pipeline_can_leave_a_block_open_on_a_pooled_connection(cluster):
+    client = Client(cluster.hosts, decode_responses=True)
+    client.insist("SET", "unqueued", "1")
+    client.redis.pipeline(transaction=False).execute_command("MULTI").execute()
+    assert client.insist("GET", "unqueued") == "1"
+    with client.redis.pipeline() as abandoned:
+        abandoned.watch("unqueued")
+        abandoned.execute_command("MULTI")
+    assert client.insist("GET", "unqueued") == "1"
+    with pytest.raises(ValueError, match="connection of its own"):
+        client.redis.pipeline().pipeline_execute_command("SNAPSHOT", "BEGIN")
+
+
 @pytest.mark.parametrize("price", [-1000, 0, 1.5, "7"])
 def test_the_example_shop_takes_only_a_positive_whole_price(cluster, price):
     shop = runpy.run_path(f"{BUILT}/python/examples/shop.py")["Shop"](Client(cluster.hosts), f"priced{price}")

@@ -8,17 +8,39 @@ LASTING = {"ASYNC", "AUTH", "CLIENT", "HELLO", "QUIT", "RESET", "SNAPSHOT"}
 OF_BLOCKS = {"DISCARD", "EXEC", "MULTI", "TXID", "UNWATCH", "WATCH"}
 
 
-def refuse(names: set[str], name: str | bytes) -> None:
+def first_word(name: str | bytes) -> str:
     # redis-py takes "SNAPSHOT BEGIN" for two words.
     words = (name.decode(errors="replace") if isinstance(name, bytes) else str(name)).upper().split()
-    if words and words[0] in names:
-        raise ValueError(f"{words[0]} needs a connection of its own")
+    return words[0] if words else ""
+
+
+def refuse(names: set[str], name: str | bytes) -> None:
+    if first_word(name) in names:
+        raise ValueError(f"{first_word(name)} needs a connection of its own")
 
 
 class SharedPipeline(redis.client.Pipeline):
-    def execute_command(self, *command, **options):
-        refuse(LASTING, command[0])
-        return super().execute_command(*command, **options)
+    # redis-py ends only the blocks that it began itself, so it could put back a connection in mid-block.
+    _may_leave_block_open = False
+
+    def _admit(self, name):
+        refuse(LASTING, name)
+        self._may_leave_block_open |= name != "WATCH" and first_word(name) in ("MULTI", "WATCH")
+
+    def immediate_execute_command(self, *command, **options):
+        self._admit(command[0])
+        return super().immediate_execute_command(*command, **options)
+
+    def pipeline_execute_command(self, *command, **options):
+        self._admit(command[0])
+        return super().pipeline_execute_command(*command, **options)
+
+    def reset(self):
+        if self._may_leave_block_open and self.connection:
+            self.connection.disconnect()
+            self.watching = False
+        self._may_leave_block_open = False
+        super().reset()
 
 
 class SharedRedis(redis.Redis):
