@@ -46,6 +46,8 @@ struct Connection {
     partial_reply: Vec<u8>,
     unanswered: VecDeque<Unanswered>,
     is_unordered: bool,
+    /// Whether it has been answered `MOVED`, without which its session has no reason to end.
+    was_moved: bool,
     /// When the session last ran, and the wall time then.
     told: Option<(Instant, Option<[i64; 2]>)>,
 }
@@ -139,6 +141,7 @@ impl Connections {
             partial_reply: Vec::new(),
             unanswered: VecDeque::new(),
             is_unordered: false,
+            was_moved: false,
         };
         open.insert(number, connection);
         Some(number)
@@ -207,7 +210,7 @@ impl Connection {
     fn process<'a>(&self, cluster: &'a Cluster) -> Option<&'a Process> {
         let process = cluster.machines[self.machine].process.as_ref();
         // A session ends when it has refused a write because of an earlier `MOVED`.
-        let is_open = !self.session.is_finished();
+        let is_open = !(self.was_moved && self.session.is_finished());
         process.filter(|process| is_open && process.clock.origin == self.clock_origin)
     }
 
@@ -241,6 +244,7 @@ impl Connection {
 
     /// `resumed` is when the node's last pause ended, before which it could not have answered.
     fn take_replies(&mut self, cluster: &mut Cluster, now: Instant, resumed: Instant) -> Verdict {
+        self.was_moved |= self.session.output().windows(7).any(|bytes| bytes == b"-MOVED ");
         self.partial_reply.extend(self.session.output());
         self.session.written(self.session.output().len());
         let (mut rest, mut taken) = (&self.partial_reply[..], 0);
