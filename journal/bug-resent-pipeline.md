@@ -8,11 +8,12 @@ Once batches were kept within a shard, a long pipeline of plain writes outlasted
 
 **The fix.** A pipeline's transactions span shards again, until it is next idle, once more than 1,024 commands are queued, or once it has been longer than 128 and a command has waited half a second.
 A pipeline of up to 128 gets no extra time, so it is answered within 3 seconds and stays within shards.
+They also span shards on a shared connection that is falling behind. An idle cluster had refused 44% of 1,500 plain writes a second on one.
 
-**The test.** `a_pipeline_of_scattered_writes_is_finished_before_its_client_would_repeat_it`.
+**The tests.** `a_pipeline_of_scattered_writes_is_finished_before_its_client_would_repeat_it` and `a_shared_connection_is_not_refused_for_writing_to_more_than_one_shard_in_a_round`.
 
 **Wrong guesses.** Refusing what is left after 3 seconds would fail every bulk load, and a pipeline that the node reads in parts would still be too slow.
 
-**The cost.** A lost shard can again hold keys of a long pipeline on healthy shards, which `tools/defects/long_hostage.py` shows. No design avoids both harms.
+**The cost.** A lost shard can again hold keys of a long pipeline, or of a busy shared connection, on healthy shards, which `tools/defects/long_hostage.py` shows. No design avoids both harms.
 Nobody may see a later write without an earlier one. So either each shard waits for the commit before its own, which is a round for each, or it prepares ahead and then depends on another shard's word, which can be lost.
 A write that is made twice is the worse of the two. No format changed.

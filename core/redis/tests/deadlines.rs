@@ -362,3 +362,25 @@ fn a_pipeline_of_scattered_writes_is_finished_before_its_client_would_repeat_it(
         }
     }
 }
+
+#[test]
+fn a_shared_connection_is_not_refused_for_writing_to_more_than_one_shard_in_a_round() {
+    let mut harness = Harness::new("");
+    harness.session.set_shards(16);
+    let (mut sent, mut in_flight) = (0, None);
+    while sent < 6000 {
+        for _ in 0..2 {
+            harness.send(&format!("SET {sent} v|"));
+            sent += 1;
+            in_flight = in_flight.or_else(|| harness.poll());
+        }
+        assert!(harness.poll().is_none());
+        harness.now += 1;
+        let (id, request, _) = in_flight.take().expect("something is unanswered");
+        harness.session.respond(id, Response::Answer(success(&request)));
+        in_flight = harness.poll();
+        let replies = String::from_utf8_lossy(harness.session.output());
+        assert!(replies.lines().all(|reply| reply == "+OK"), "refused after {sent} writes");
+        harness.take_replies();
+    }
+}

@@ -102,7 +102,7 @@ impl Session {
             && self.may_run()
             && self.run_next().is_some()
         {}
-        self.pipeline.note_length(self.parser.backlog(), now);
+        self.pipeline.note_length(self.parser.backlog(), self.overload.is_falling_behind(), now);
         if let Some((place, request)) = self.client.async_requests.uncollected.take() {
             return Some((Caller::Async(place), Call::Request(request)));
         }

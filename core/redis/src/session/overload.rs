@@ -63,6 +63,11 @@ impl Overload {
         self.overlaps >= OVERLAPS_OF_SHARED
     }
 
+    /// Whether the connection is overloaded, or is on its way to that.
+    pub fn is_falling_behind(&self) -> bool {
+        self.is_overloaded || self.streak >= INTERVALS_TO_CHANGE / 2
+    }
+
     /// Commands have failed for want of a shard. The backlog is that shard's doing only if it has just
     /// held up the pipeline. Once it is known to be lost its requests fail promptly, and count as
     /// dealt with. They pass through the pipeline too, which must have room for them.

@@ -108,8 +108,9 @@ impl Pipeline {
     }
 
     /// Decides whether transactions may span shards. `backlog` is the bytes that cannot be queued yet.
-    /// A short pipeline never needs that, since it gets no extra time and so is answered in 3 seconds.
-    pub fn note_length(&mut self, backlog: usize, now: Instant) {
+    /// A short pipeline gets no extra time, and so is answered in 3 seconds without that. A shared
+    /// connection that is falling behind would be refused for less than the cluster can take.
+    pub fn note_length(&mut self, backlog: usize, is_falling_behind: bool, now: Instant) {
         let oldest = self.plain_entries().next().map(|entry| entry.source.read_at);
         let (queued, batching) = (self.plain.len(), &mut self.batching);
         if queued == 0 && backlog == 0 {
@@ -117,6 +118,7 @@ impl Pipeline {
         }
         batching.is_long |= queued > PROMPT_RUN || queued > 1 && backlog > LONG_BACKLOG_BYTES;
         batching.may_span_shards |= queued > BULK_LOAD_DEPTH
+            || queued > 1 && is_falling_behind
             || batching.is_long && oldest.is_some_and(|read_at| read_at + MAX_WAIT_APART <= now);
     }
 
