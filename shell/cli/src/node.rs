@@ -14,6 +14,7 @@ use crate::{certs, log_queue::LogQueue, options::address};
 pub const DEFAULT_MEMORY: ByteSize = ByteSize::gib(2);
 pub const MIN_MEMORY: ByteSize = ByteSize::mib(16);
 const MIN_COPY_RATE: ByteSize = ByteSize::mib(4);
+const LAST_MESSAGE_TIMEOUT: Duration = Duration::from_secs(1);
 pub const MAX_THREADS: i64 = 256;
 /// Set for a node that `dev` started.
 pub const STARTED_BY_DEV: &str = "TALLYPORT_STARTED_BY_DEV";
@@ -168,7 +169,16 @@ pub fn run(args: Args) -> Result<()> {
         require_ids: args.require_ids,
     });
     log.drain();
-    ending
+    ending.inspect_err(|_| exit_even_if_log_blocks())
+}
+
+/// The error is yet to be written to standard error, which may be a pipe that nobody reads.
+fn exit_even_if_log_blocks() {
+    // If no thread can be started, the process still ends once the error is written.
+    _ = std::thread::Builder::new().spawn(|| {
+        std::thread::sleep(LAST_MESSAGE_TIMEOUT);
+        std::process::exit(1);
+    });
 }
 
 fn start_logging(format: LogFormat, log: LogQueue) {

@@ -317,6 +317,11 @@ impl Process {
         Process(child)
     }
 
+    /// Waits for the process to end by itself.
+    pub fn exit_code(&mut self) -> Option<i32> {
+        eventually("the process to end", || self.0.try_wait().unwrap()).code()
+    }
+
     /// Sends SIGTERM, and waits for the process to end.
     pub fn stop(&mut self) {
         kill_process(Pid::from_child(&self.0), Signal::TERM).unwrap();

@@ -118,3 +118,23 @@ fn a_node_whose_log_nobody_reads_still_answers_and_stops() {
     crate::session::Session::open(&listen).expect("PING", "PONG");
     node.stop();
 }
+
+#[test]
+fn a_node_whose_log_nobody_reads_still_ends_when_it_fails() {
+    use std::{io::Write, os::fd::OwnedFd, os::unix::net::UnixStream};
+    let (mut log, _reader) = UnixStream::pair().unwrap();
+    log.set_nonblocking(true).unwrap();
+    while log.write(b"\n").is_ok() {}
+    log.set_nonblocking(false).unwrap();
+
+    // No directory can be made inside a file.
+    let cluster = Cluster::start(1);
+    std::fs::write(cluster.path("file"), "").unwrap();
+    let listen = cluster.spare_address(0);
+    let peer = listen.replace("127.0.0.1", "127.0.0.2");
+    let line = format!("node --listen {listen} --peer-listen {peer} --join {peer} --threads 1");
+    let mut node = crate::harness::tallyport(&line);
+    node.arg("--dir").arg(cluster.path("file/extra")).stderr(OwnedFd::from(log));
+    let mut node = crate::harness::Process::adopt(node.spawn().unwrap());
+    assert_eq!(node.exit_code(), Some(1));
+}
