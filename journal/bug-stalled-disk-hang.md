@@ -8,7 +8,7 @@ Measuring the disk takes the engine's lock, and both `INFO` and the main thread 
 
 **The fix.** [One thread](../shell/server/src/resources/meter.rs) measures the disk, and the others read its last figures.
 
-**The test.** Only the script shows it, since it needs a file system that can be frozen at the moment when RocksDB holds that lock.
+**The test.** `tools/defects/stalled_disk_read.py` stops a disk while RocksDB holds that lock, with no race. [Its fix](bug-stalled-disk-read.md) takes that log away, and has a test.
 
 **Wrong guesses.** Sparing the workers alone is not enough. A comment already forbade them to measure, and left it to the thread that accepts connections.
 

@@ -7,7 +7,7 @@ use std::{sync::Once, thread};
 
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, ColumnFamilyDescriptor, DBCompressionType, Env,
-    LogLevel, Options, SliceTransform,
+    InfoLogger, LogLevel, Options, SliceTransform,
 };
 
 use super::keys::{Family, stem};
@@ -48,9 +48,6 @@ pub fn database(config: &Config, new: bool) -> Options {
     options.set_compaction_readahead_size((config.memory / 512).clamp(64 << 10, 2 << 20));
     options.set_manifest_preallocation_size(0);
     options.set_max_manifest_file_size(16 << 20);
-    options.set_log_level(LogLevel::Warn);
-    options.set_keep_log_file_num(2);
-    options.set_max_log_file_size(4 << 20);
     options.set_stats_dump_period_sec(0);
     options.set_stats_persist_period_sec(0);
     // These have no setters. The last keeps a scan from stopping at the end of a stem unasked.
@@ -58,7 +55,19 @@ pub fn database(config: &Config, new: bool) -> Options {
         "max_background_flushes=1;max_background_compactions={compactions};\
          strict_bytes_per_sync=true;prefix_seek_opt_in_only=true"
     );
-    options.get_options_from_string(more).expect("valid options")
+    let mut options = options.get_options_from_string(more).expect("valid options");
+    options.set_log_level(LogLevel::Warn);
+    options.set_info_logger(InfoLogger::new_callback_logger(LogLevel::Warn, log_line));
+    options
+}
+
+/// RocksDB logs with its mutex held, and a worker's read may need that mutex. So its lines must go
+/// to no file on a disk that can stall. Its warnings are of write stalls, which are routine.
+fn log_line(level: LogLevel, line: &str) {
+    match level {
+        LogLevel::Error | LogLevel::Fatal => tracing::warn!("the engine says: {line}"),
+        _ => tracing::debug!("the engine says: {line}"),
+    }
 }
 
 /// The pool belongs to the process, and its threads inherit the priority of whoever starts them.

@@ -335,3 +335,14 @@ fn a_receipt_is_found_whatever_its_time_and_wherever_it_is() {
         }
     }
 }
+
+/// It would write there with its mutex held, so a stalled disk would hang whoever reads or measures.
+#[test]
+fn the_engine_keeps_no_log_file_of_its_own() {
+    let dir = scratch();
+    let mut harness = Harness::open(dir.path());
+    harness.append(0, Discard::Nothing, vec![]);
+    harness.checkpoint(0, 1, vec![body([put(b"row", b"value")])]);
+    let engine = dir.path().join("engine");
+    assert!(engine.join("CURRENT").exists() && !engine.join("LOG").exists());
+}
