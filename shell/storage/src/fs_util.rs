@@ -73,10 +73,11 @@ pub(crate) fn create_durably(path: &Path) -> io::Result<()> {
 
 /// Shuts other users out of a directory that someone else made, and so out of any older files in it.
 /// Only its owner may do so, and a volume that is lent to the node through its group stays as it is.
+/// So does a directory with the sticky bit, such as `/tmp`, which other programs need.
 pub(crate) fn make_private(path: &Path) {
     use std::os::unix::fs::PermissionsExt;
     let Ok(mode) = fs::metadata(path).map(|found| found.permissions().mode()) else { return };
-    if mode & 0o077 != 0 {
+    if mode & 0o077 != 0 && mode & 0o1000 == 0 {
         _ = fs::set_permissions(path, fs::Permissions::from_mode(mode & !0o077));
     }
 }

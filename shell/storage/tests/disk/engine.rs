@@ -346,3 +346,12 @@ fn the_engine_keeps_no_log_file_of_its_own() {
     let engine = dir.path().join("engine");
     assert!(engine.join("CURRENT").exists() && !engine.join("LOG").exists());
 }
+
+#[test]
+fn a_directory_that_everyone_shares_is_not_made_private() {
+    use std::{fs, os::unix::fs::PermissionsExt};
+    let dir = scratch();
+    fs::set_permissions(dir.path(), fs::Permissions::from_mode(0o1777)).unwrap();
+    let _harness = Harness::open(dir.path());
+    assert_eq!(fs::metadata(dir.path()).unwrap().permissions().mode() & 0o7777, 0o1777);
+}
