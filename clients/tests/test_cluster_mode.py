@@ -23,23 +23,39 @@ PROGRAMS = {
 ROUTE_TRADES = set(PROGRAMS) - {"ioredis-call"}
 
 
-def await_routing(traders):
-    """Waits until, by the nodes' slow logs, every trade goes to the leader of its ID, and every node gets some."""
+def routes(traders, programs):
+    """By the nodes' slow logs, each trade's program, the hash tag of its ID, and the node that it went to."""
+    hosts, found = traders.cluster.hosts, set()
     nodes = [redis.Redis(port=port, decode_responses=True) for port in traders.cluster.ports]
-
-    def trades_at(node):
-        """Each trade's program, and the leader of its ID."""
+    for node in nodes:
+        node.config_set("slowlog-log-slower-than", 0, "slowlog-max-len", 1000)
+        node.slowlog_reset()
+    traders.await_trades(each=2)
+    for host, node in zip(hosts, nodes):
         entries = (re.match(r"(?i)txn (\S+) ([\w-]+):", entry["command"].decode()) for entry in node.slowlog_get(-1))
-        ids = {(trade[2], trade[1].partition("}")[0] + "}") for trade in entries if trade and trade[2] in ROUTE_TRADES}
-        return {(program, node.execute_command("LOCATE", tag)[1]) for program, tag in ids}
+        found |= {(trade[2], trade[1].partition("}")[0] + "}", host) for trade in entries if trade and trade[2] in programs}
+    return found
+
+
+def await_routing_by_id(traders):
+    """Waits until each program spreads its trades by their IDs' tags. Its map may be stale, which costs only a hop."""
 
     def are_routed():
-        for node in nodes:
-            node.config_set("slowlog-log-slower-than", 0, "slowlog-max-len", 1000)
-            node.slowlog_reset()
-        traders.await_trades(each=2)
-        found = zip(traders.cluster.hosts, map(trades_at, nodes))
-        return all(trades == {(program, host) for program in ROUTE_TRADES} for host, trades in found)
+        found = routes(traders, ROUTE_TRADES)
+        are_spread = all(len({host for name, _, host in found if name == program}) > 1 for program in ROUTE_TRADES)
+        return are_spread and len(found) == len({(program, tag) for program, tag, _ in found})
+
+    eventually(are_routed)
+
+
+def await_routing_to_leaders(traders):
+    """Waits until the packages, which refresh their maps, send every trade to its ID's leader, and some to each node."""
+    node = redis.Redis(port=traders.cluster.ports[0], decode_responses=True)
+
+    def are_routed():
+        seen = routes(traders, PACKAGES)
+        found = {(program, node.execute_command("LOCATE", tag)[1], host) for program, tag, host in seen}
+        return found == {(program, host, host) for program in PACKAGES for host in traders.cluster.hosts}
 
     eventually(are_routed)
 
@@ -47,7 +63,8 @@ def await_routing(traders):
 def test_clients_that_know_one_node_trade_through_its_death_and_a_rolling_restart():
     # With these few shards, the callers' hash tags fall on every one.
     with Cluster(shards=6) as cluster, Traders(cluster, PROGRAMS, cluster.cluster_mode_hosts[:1]) as traders:
-        await_routing(traders)
+        await_routing_by_id(traders)
+        await_routing_to_leaders(traders)
         cluster.kill(0)
         traders.await_trades()
         cluster.restart(0)
@@ -56,7 +73,7 @@ def test_clients_that_know_one_node_trade_through_its_death_and_a_rolling_restar
             os.kill(cluster.pids[node], signal.SIGTERM)
             cluster.restart(node)
             traders.await_trades()
-        await_routing(traders)
+        await_routing_to_leaders(traders)
 
 
 def test_redis_py_runs_pipelines_and_blocks(cluster):
