@@ -9,6 +9,7 @@ With the write second, it also overtook the redirected read.
 
 **The fix.** Any command of a connection may belong to the same pipeline, so the rule now covers the connection's whole life. It never has both a `MOVED` and a write without an ID, nor both a redirected read and any write.
 If the write comes first, nothing is redirected. If the `MOVED` comes first, the write is answered `OVERLOADED`, and the connection is closed so that a new one can take it.
+That refusal was [a bug of its own](bug-write-after-moved.md), and has been removed.
 
 **The tests.** `no_moved_follows_a_write_that_its_client_might_repeat` and `no_write_follows_a_moved_that_would_repeat_or_reorder_it`.
 

@@ -1,7 +1,7 @@
 # The cluster-mode port
 
 **Conclusion.** A second port looks like a Redis Cluster, but any node still serves any key, so routing is only a hint. A node names the shard map's preferred leaders, corrected by what it has seen itself, and sends no message to do so.
-`MOVED` goes only to a read or a command with an ID that arrived by itself, and ever more rarely. It [never shares a connection with a write that it could repeat](bug-moved-pipeline.md). A dead node is left out of `CLUSTER NODES`.
+`MOVED` goes only to a read or a command with an ID that arrived by itself, and [only from a node that is cut off](bug-write-after-moved.md). It [never shares a connection with a write that it could repeat](bug-moved-pipeline.md). A dead node is left out of `CLUSTER NODES`.
 
 **The problem.** On 40 machines the median trade took 13 network round trips, and a request reached the leader that it needed only by a further hop. A stock client also knew one address, and got "connection refused" when that node stopped.
 Cluster clients solve both, but they expect Redis's rules: one slot for each command, and `MOVED` for every misrouted one.
@@ -31,6 +31,8 @@ Writing the reply is the only cost. The first version formatted a node's entry f
 | 1,000, 16,384 | 4.1 MB | 17.6 ms | 3.7 ms |
 
 ## When to say MOVED
+
+This is the first design. [One bug](bug-moved-pipeline.md) and then [another](bug-write-after-moved.md) have since replaced it.
 
 Without any `MOVED`, ioredis and Lettuce would never again use a node that has restarted, since by default only an error makes them fetch a map. But each client does something hazardous with one, as their sources show.
 

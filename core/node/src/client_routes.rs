@@ -64,9 +64,9 @@ impl ClientRoutes {
         Some(Topology { map, me: self.me.clone(), leaders, exited })
     }
 
-    /// Names another node if the map prefers it and it has just answered as the leader, so that a
-    /// client is sent neither to a dead node nor to one that would send it back. A node that is cut
-    /// off also sends its own clients away, since nothing else would make them fetch a new map.
+    /// Names another node only if this one seems to be cut off, since nothing else would make its
+    /// clients fetch a new map. That ends their connections, so it is not done for a shard that is
+    /// down while most others answer.
     pub fn redirect(
         &self,
         slot: Slot,
@@ -75,14 +75,15 @@ impl ClientRoutes {
     ) -> Option<Redirect> {
         let map = self.map.as_ref()?;
         let shard = slot.shard(map.shards);
-        let preferred = map.groups[&shard].target[0].node();
-        let is_sure = match preferred == self.me.id {
-            true => coordinator.silence(shard, now) >= CUT_OFF_TIMEOUT,
-            false => coordinator.recent_leader(shard, LEADER_TTL, now) == Some(preferred),
-        };
-        let chosen = is_sure.then(|| self.choose(map, shard, coordinator, now));
+        let is_silent = |&shard: &GroupId| coordinator.silence(shard, now) >= CUT_OFF_TIMEOUT;
+        let answers =
+            |&shard: &GroupId| coordinator.recent_leader(shard, LEADER_TTL, now).is_some();
+        let shards = || (0..map.shards).map(GroupId);
+        let is_cut_off = is_silent(&shard)
+            && shards().filter(is_silent).count() > shards().filter(answers).count();
+        let chosen = is_cut_off.then(|| self.choose(map, shard, coordinator, now));
         let address = map.cluster_mode_address(chosen.filter(|&node| node != self.me.id)?)?;
-        Some(Redirect { address: address.to_owned(), map_version: map.version })
+        Some(Redirect { address: address.to_owned() })
     }
 
     /// Every shard gets a node, since clients refuse a map that has a gap. It is this one if no

@@ -43,7 +43,7 @@ pub enum Call {
     Locate(Blob),
     /// `CLUSTER SLOTS` and its kin. Wants [`Response::Topology`].
     Topology,
-    /// Does another node lead this slot? Wants [`Response::Redirect`].
+    /// Is the node cut off from this slot? Wants [`Response::Redirect`].
     Redirect(Slot),
     /// `TALLYPORT verb [argument ...]`, with the verb in lower case. The node gives the words
     /// their meaning. Wants [`Response::Admin`].

@@ -10,11 +10,11 @@ use tallyport_model::{
 };
 use tallyport_redis::{Call, CallId, Response, Session};
 
-/// A connection to node 1, which believes that node 2 leads every slot that it is asked about.
+/// A connection to node 1, which at first is cut off and sends every slot to node 2.
 struct Connection {
     session: Session,
     now: Instant,
-    map_version: u64,
+    is_cut_off: bool,
     /// How many requests have reached the node.
     requests: usize,
 }
@@ -22,7 +22,7 @@ struct Connection {
 impl Connection {
     fn new(is_cluster_mode: bool) -> Connection {
         let session = Session::new(1).in_cluster_mode(is_cluster_mode);
-        Connection { session, now: Instant(0), map_version: 1, requests: 0 }
+        Connection { session, now: Instant(0), is_cut_off: true, requests: 0 }
     }
 
     /// Sends lines in one write, a second after the last, and returns the requests that they become.
@@ -35,9 +35,9 @@ impl Connection {
     fn poll(&mut self) -> Vec<(CallId, Request)> {
         let mut requests = Vec::new();
         while let Some((id, call)) = self.session.poll(self.now) {
-            let redirect = Redirect { address: "[::1]:2".into(), map_version: self.map_version };
+            let redirect = self.is_cut_off.then(|| Redirect { address: "[::1]:2".into() });
             match call {
-                Call::Redirect(_) => self.session.respond(id, Response::Redirect(Some(redirect))),
+                Call::Redirect(_) => self.session.respond(id, Response::Redirect(redirect)),
                 Call::Topology => self.session.respond(id, Response::Topology(Some(topology()))),
                 Call::InfoFields => self.session.respond(id, Response::InfoFields(Vec::new())),
                 Call::Request(request) => requests.push((id, request)),
@@ -148,13 +148,16 @@ fn an_id_is_the_only_key_of_a_transaction_on_this_port_alone() {
 }
 
 #[test]
-fn moved_has_no_effect_and_grows_rarer_until_the_map_changes() {
+fn moved_has_no_effect_and_needs_a_node_that_stays_cut_off() {
     for command in ["GET foo", "TXN {foo}1 DEL a", "OUTCOME {foo}1"] {
         let mut connection = Connection::new(true);
-        assert_eq!(connection.moved(command, 100), [8, 24, 56]);
-        assert_eq!(connection.requests, 97);
-        connection.map_version += 1;
+        assert_eq!(connection.moved(command, 7), []);
+        connection.is_cut_off = false;
+        assert_eq!(connection.moved(command, 100), []);
+        connection.is_cut_off = true;
+        assert_eq!(connection.moved(command, 7), []);
         assert_eq!(connection.send(command), "-MOVED 12182 ::1:2");
+        assert_eq!(connection.requests, 114);
         assert_eq!(Connection::new(false).moved(command, 100), []);
     }
 }
@@ -208,13 +211,13 @@ fn no_moved_follows_a_write_that_its_client_might_repeat() {
 
 #[test]
 fn no_write_follows_a_moved_that_would_repeat_or_reorder_it() {
-    let after_read = PLAIN_WRITES.into_iter().chain(["TXN 1 DEL foo"]).map(|it| ("GET foo", it));
-    for (command, write) in after_read.chain(PLAIN_WRITES.map(|it| ("TXN foo DEL a", it))) {
-        let mut connection = Connection::new(true);
-        assert_eq!(connection.moved(command, 8), [8]);
-        let reply = connection.send(write);
-        assert!(reply.contains("-OVERLOADED"), "{write} after {command} got {reply}");
-        assert_eq!(connection.requests, 7);
-        assert!(connection.session.is_finished(), "only a new connection can take the write");
+    for command in ["GET foo", "TXN foo DEL a"] {
+        for write in PLAIN_WRITES.into_iter().chain(["TXN 1 DEL foo"]) {
+            let mut connection = Connection::new(true);
+            assert_eq!(connection.moved(command, 8), [8]);
+            assert!(connection.session.is_finished(), "only a new connection can take the write");
+            assert_eq!(connection.send(write), "", "{write} after {command}");
+            assert_eq!(connection.requests, 7);
+        }
     }
 }

@@ -209,7 +209,7 @@ impl Connections {
 impl Connection {
     fn process<'a>(&self, cluster: &'a Cluster) -> Option<&'a Process> {
         let process = cluster.machines[self.machine].process.as_ref();
-        // A session ends when it has refused a write because of an earlier `MOVED`.
+        // A session ends when it has answered `MOVED`.
         let is_open = !(self.was_moved && self.session.is_finished());
         process.filter(|process| is_open && process.clock.origin == self.clock_origin)
     }

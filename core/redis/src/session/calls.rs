@@ -34,12 +34,11 @@ impl Session {
                     };
                     self.respond(CallId(id), refusal);
                 }
-                Ok(Call::Request(request))
-                    if !self.redirects.admit(&request) || self.has_waited_too_long(id, now) =>
-                {
+                Ok(Call::Request(_)) if self.has_waited_too_long(id, now) => {
                     self.respond(CallId(id), Response::Answer(Answer::Overloaded));
                 }
                 Ok(Call::Request(request)) => {
+                    self.redirects.note_start(&request);
                     // With no input left, a lone request is all that there is to do.
                     self.needs_poll = self.is_pipelining()
                         || self.parser.backlog() > 0
@@ -54,7 +53,6 @@ impl Session {
         }
         self.needs_poll = false;
         self.limit_unauthenticated_input();
-        self.close_if_writes_are_ruled_out();
         None
     }
 

@@ -1,14 +1,14 @@
 //! When a connection to the cluster-mode port is answered `MOVED`.
 //!
-//! Any node serves any key, so `MOVED` is never needed. Its only purpose is to make a client with a
-//! stale map fetch a new one. It is decided before the command is compiled, so it has no effect.
+//! Any node serves any key, so a stale map costs only a hop and earns no `MOVED`. Its only purpose is
+//! to send a client away from a node that is cut off. It is decided before the command is compiled,
+//! so it has no effect.
 //!
 //! A client sends a redirected command again, after the commands that it had sent behind it, and
 //! some clients send its whole pipeline again. TCP may cut a pipeline anywhere and delay any part, so
-//! every other command of the connection may belong to that pipeline. Hence one connection never has
-//! both a `MOVED` and a write without an ID, nor both a redirected read and any write. Whichever
-//! comes first rules out the other. A write that is ruled out is refused, and the connection is then
-//! closed so that its client can send the write again on a new one.
+//! every other command of the connection may belong to that pipeline. Hence `MOVED` is a connection's
+//! last reply, and nothing behind it runs. It never follows a write without an ID, and a read that
+//! follows any write is not redirected.
 //!
 //! Only a read or a command with an ID is redirected, and only if it arrived by itself and depends on
 //! no block, `WATCH` or snapshot.
@@ -30,17 +30,16 @@ use crate::{
 
 /// The node is asked about at most one of a connection's commands in this time.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
-/// The first `MOVED` goes to this many-th misrouted sample. The count then doubles until the map
-/// changes, so that a client which cannot route some command is seldom troubled.
-const FIRST_THRESHOLD: Threshold = Threshold::new(8, 1);
-const MAX_THRESHOLD: usize = 8192;
+/// `MOVED` goes to this many-th sample in a row that finds the node cut off. If every node seems so,
+/// a client is therefore not sent round in circles.
+const THRESHOLD: Threshold = Threshold::new(8, 1);
 
 /// The kinds of write, in order of the harm that a redirect beside them can do.
 #[derive(Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Writes {
     #[default]
     Nothing,
-    /// It could overtake a redirected read.
+    /// A read before it, if sent again, would see it.
     WithId,
     /// It could also be repeated.
     WithoutId,
@@ -64,20 +63,15 @@ pub struct Redirects {
     pub is_read_fresh: bool,
     /// The worst that the connection has started.
     started: Writes,
-    /// Once it has been answered `MOVED`, the worst that it may start.
-    allowed: Option<Writes>,
-    has_refused_write: bool,
     /// The slot that the node has been asked about. No command runs until it answers.
     pub asked: Option<Slot>,
     next_sample: Instant,
-    /// How many samples were misrouted since the last `MOVED`, and how many earn the next.
-    misrouted: usize,
-    threshold: usize,
-    map_version: u64,
+    /// How many samples in a row have found the node cut off.
+    cut_off: usize,
 }
 
 impl Session {
-    /// Returns the next command's slot, if the node should be asked whether another node leads it.
+    /// Returns the next command's slot, if the node should be asked whether it is cut off from it.
     pub(super) fn sample_route(&mut self, now: Instant) -> Option<Slot> {
         if !std::mem::take(&mut self.redirects.is_read_fresh) || now < self.redirects.next_sample {
             return None;
@@ -90,15 +84,19 @@ impl Session {
     /// Takes the node's answer, and refuses the command if it is time to. Otherwise it runs as usual.
     pub(super) fn finish_sample(&mut self, response: Response) {
         let slot = self.redirects.asked.take().expect("a response follows a call");
-        let Response::Redirect(Some(Redirect { address, map_version })) = response else { return };
+        let Response::Redirect(Some(Redirect { address })) = response else {
+            self.redirects.cut_off = 0;
+            return;
+        };
+        self.redirects.cut_off += 1;
         // More input may have arrived since the node was asked.
         let Some((_, allowed)) = self.redirectable() else { return };
         if self.pipeline.unstarted().any(|request| Writes::of(request) > allowed)
-            || !self.redirects.count_misrouted(map_version)
+            || self.redirects.cut_off < THRESHOLD.get()
         {
             return;
         }
-        self.redirects.allowed = Some(self.redirects.allowed.map_or(allowed, |it| it.min(allowed)));
+        self.client.closing = true;
         coverage::reached("a command is answered MOVED");
         self.parser.consume();
         let (unsent, (host, port)) = (self.output().len(), host_and_port(&address));
@@ -108,14 +106,7 @@ impl Session {
         }
     }
 
-    /// Ends a connection that has been refused a write, once it is between commands and blocks.
-    pub(super) fn close_if_writes_are_ruled_out(&mut self) {
-        self.client.closing |= self.redirects.has_refused_write
-            && self.parser.backlog() == 0
-            && !self.client.block.is_in_use();
-    }
-
-    /// The next command's slot if it may be redirected, and the worst writes that are safe beside it.
+    /// The next command's slot if it may be redirected, and the worst writes that are safe before it.
     fn redirectable(&mut self) -> Option<(Slot, Writes)> {
         let client = &self.client;
         let is_bound_to_connection = client.block.is_in_use() || client.pin.is_some();
@@ -137,25 +128,8 @@ impl Session {
 }
 
 impl Redirects {
-    /// Notes a request that is about to start, and says whether it may.
-    pub fn admit(&mut self, request: &Request) -> bool {
-        let writes = Writes::of(request);
-        self.started = self.started.max(writes);
-        let is_ruled_out = self.allowed.is_some_and(|allowed| writes > allowed);
-        self.has_refused_write |= is_ruled_out;
-        !is_ruled_out
-    }
-
-    /// Counts a misrouted sample, and says whether it is to be answered `MOVED`.
-    fn count_misrouted(&mut self, map_version: u64) -> bool {
-        if std::mem::replace(&mut self.map_version, map_version) != map_version {
-            self.threshold = FIRST_THRESHOLD.get();
-        }
-        self.misrouted += 1;
-        let is_due = self.misrouted >= self.threshold;
-        if is_due {
-            (self.misrouted, self.threshold) = (0, MAX_THRESHOLD.min(2 * self.threshold));
-        }
-        is_due
+    /// Notes a request that is about to start.
+    pub fn note_start(&mut self, request: &Request) {
+        self.started = self.started.max(Writes::of(request));
     }
 }

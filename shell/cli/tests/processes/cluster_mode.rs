@@ -1,11 +1,12 @@
 //! The cluster-mode port, and the clients of this project that route by it.
 
+use rustix::process::Signal;
 use tallyport_client::{Client, SlotRange, Transaction};
 use tallyport_model::Slot;
 
 use crate::{
     harness::{Cluster, TIMEOUT, Traffic, eventually, fails, succeeds},
-    session::Session,
+    session::{Session, had_no_effect},
 };
 
 fn slots(cluster: &Cluster, node: usize) -> Vec<SlotRange> {
@@ -18,7 +19,7 @@ fn leader_of(ranges: &[SlotRange], key: &str) -> String {
 }
 
 #[test]
-fn the_port_names_the_leaders_serves_any_key_and_seldom_redirects() {
+fn the_port_names_the_leaders_serves_any_key_and_redirects_only_when_cut_off() {
     let mut cluster = Cluster::start_with(3, "--cluster-port");
     let hosts = [0, 1, 2].map(|node| cluster.cluster_mode_host(node));
     Session::open(cluster.host(0)).expect("CLUSTER SLOTS", "-ERR This instance has cluster");
@@ -33,13 +34,20 @@ fn the_port_names_the_leaders_serves_any_key_and_seldom_redirects() {
         (leader_of(&slots(&cluster, 0), "k") == hosts[leader]).then_some(leader)
     });
 
-    // Another node serves the key, and other slots with it, until it says where the key lives.
+    // Another node serves the key, and other slots with it, until it can reach nobody.
     let other = (leader + 1) % 3;
     let mut session = Session::open(&hosts[other]);
     Session::open(&hosts[other]).expect("MSET k 1 a 2 b 3 c 4", "OK");
-    let moved = eventually("MOVED", || Some(session.ask("GET k")).filter(|reply| reply != "1"));
-    assert!(moved.starts_with(&format!("-MOVED {} 127.0.0.1:", Slot::of(b"k").0)), "{moved}");
     session.expect("GET k", "1");
+    let rest = [leader, (leader + 2) % 3];
+    rest.iter().for_each(|&node| cluster.signal(node, Signal::STOP));
+    let is_served = |reply: &str| reply == "1" || had_no_effect(reply);
+    let moved = eventually("MOVED", || Some(session.send("GET k")).filter(|it| !is_served(it)));
+    assert!(moved.starts_with(&format!("-MOVED {} 127.0.0.1:", Slot::of(b"k").0)), "{moved}");
+    session.expect_end();
+    rest.iter().for_each(|&node| cluster.signal(node, Signal::CONT));
+    Session::open(cluster.host(other)).expect("GET k", "1");
+    let mut session = Session::open(&hosts[other]);
 
     // A node that has died leads nothing, and one that has come back leads again.
     let leads =

@@ -54,3 +54,14 @@ fn a_leader_that_is_cut_off_sends_its_clients_away_and_idle_nodes_name_its_succe
         assert_eq!(named_by(&run, other), [successor; 2]);
     }
 }
+
+#[test]
+fn no_node_of_a_healthy_cluster_sends_its_clients_away() {
+    let mut run = cluster(5);
+    run.pass(seconds(20)).unwrap();
+    for machine in 0..5 {
+        send_writes(&mut run, machine);
+        run.pass(seconds(1) / 2).unwrap();
+        assert!(!redirects(&run, machine), "machine {machine} would close a connection");
+    }
+}

@@ -45,6 +45,4 @@ impl Topology {
 pub struct Redirect {
     /// The address of that node's cluster-mode port.
     pub address: String,
-    /// The version of the map by which it was chosen.
-    pub map_version: u64,
 }
