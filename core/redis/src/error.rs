@@ -38,6 +38,11 @@ impl Error {
         format!("ERR wrong number of arguments for '{command}' command").into()
     }
 
+    pub fn string_too_long() -> Error {
+        let most = MAX_VALUE_BYTES >> 20;
+        format!("ERR string exceeds maximum allowed size: the limit is {most} MiB").into()
+    }
+
     /// `EXEC`'s reply when this error, perhaps in a known command, ends its block.
     pub fn aborting(self, command: Option<u32>) -> Error {
         let culprit = command.map(|number| format!(" because of command {number}"));

@@ -21,7 +21,6 @@ pub use self::{
 use crate::{
     error::{Error, NOT_FLOAT, NOT_INTEGER},
     glob::Pattern,
-    limits::MAX_VALUE_BYTES,
     resp::{Protocol, Replies},
 };
 
@@ -243,10 +242,7 @@ impl ReplyFormat {
             Reason::Overflow if matches!(self, ReplyFormat::FloatSum { .. }) => {
                 "ERR increment would produce NaN or Infinity".into()
             }
-            Reason::TooLong => {
-                let most = MAX_VALUE_BYTES >> 20;
-                format!("ERR string exceeds maximum allowed size: the limit is {most} MiB").into()
-            }
+            Reason::TooLong => Error::string_too_long(),
             Reason::Overflow => "ERR increment or decrement would overflow".into(),
             Reason::TooLarge => {
                 let most = MAX_RECEIPT_BYTES >> 10;

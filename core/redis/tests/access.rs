@@ -271,6 +271,13 @@ fn a_block_that_is_malformed_or_forbidden_in_part_leaves_its_id_unused() {
         "MULTI; TXID mine:1; EXPIRE mine:LONG 10",
         "MULTI; TXID mine:1; SPOP mine:LONG",
         "MULTI; TXID mine:1; RENAME mine:a mine:LONG",
+        "MULTI; TXID mine:1; SET mine:a 1 EX 9223372036854775",
+        "MULTI; TXID mine:1; PSETEX mine:a 9223372036854775807 1",
+        "MULTI; TXID mine:1; GETEX mine:a PX 9223372036854775807",
+        "MULTI; TXID mine:1; PEXPIRE mine:a 9223372036854775807",
+        "MULTI; TXID mine:1; SETRANGE mine:a 1048575 xy",
+        "MULTI; TXID mine:1; SETRANGE mine:a 9223372036854775807 x",
+        "MULTI; TXID mine:1; SETBIT mine:a 8388608 1",
     ] {
         let mut harness = Harness::with("~mine:* +@all");
         let replies = harness.say(&format!("{}; EXEC", commands.replace("LONG", &long)));

@@ -51,6 +51,9 @@ pub const COMMANDS: &[Command] = &[
         .doc("key", "Returns the Unix time in milliseconds at which a key expires."),
 ];
 
+/// A time far beyond any clock's reading. A lifetime must not overflow even if it counts from then.
+const LATEST_ORIGIN: UnixMillis = 1 << 48;
+
 /// A way to give a time.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Unit {
@@ -79,6 +82,10 @@ impl Unit {
 
     fn lifetime(self, command: &str, amount: i64, plan: &Plan) -> Result<Lifetime> {
         let millis = amount.checked_mul(self.millis).ok_or_else(|| invalid(command))?;
+        // The time is not known as a block is queued, and a later refusal would use up its ID.
+        if self.from_now && millis.checked_add(LATEST_ORIGIN).is_none() {
+            return Err(invalid(command));
+        }
         let at = millis.checked_add(self.origin(plan)?).ok_or_else(|| invalid(command))?;
         let is_over = if self.from_now { millis <= 0 } else { at <= plan.now()?[0] };
         Ok(if is_over { Lifetime::Over(at) } else { Lifetime::Until(at) })

@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     error::{Error, Limit, NOT_FLOAT, Result, SYNTAX},
-    limits::MAX_COMPARISONS,
+    limits::{MAX_COMPARISONS, MAX_VALUE_BYTES},
     plan::Plan,
     reply::{Lcs, ReplyFormat, outcome::BLOCK_POSITIONS},
     resp::{Arguments, integer, is},
@@ -223,9 +223,12 @@ fn append(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
 fn setrange(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let offset = match integer(&arguments[1])? {
         ..0 => return Err("ERR offset is out of range".into()),
-        offset => Some(offset.try_into().unwrap_or(u32::MAX)),
+        offset => offset.try_into().unwrap_or(u32::MAX),
     };
-    change(arguments, WriteOp::Splice { offset, text: arguments[2].into() }, plan)
+    if !arguments[2].is_empty() {
+        check_end(offset, arguments[2].len())?;
+    }
+    change(arguments, WriteOp::Splice { offset: Some(offset), text: arguments[2].into() }, plan)
 }
 
 fn incrbyfloat(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
@@ -245,6 +248,7 @@ fn setbit(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let offset = bit_offset(&arguments[1])?;
     match &arguments[2] {
         bit @ (b"0" | b"1") => {
+            check_end(offset / 8, 1)?;
             change(arguments, WriteOp::SetBit { offset, bit: bit == b"1" }, plan)
         }
         _ => Err("ERR bit is not an integer or out of range".into()),
@@ -281,6 +285,11 @@ fn lcs(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     }
     arguments.first(2).iter().try_for_each(|key| plan.ask(key, Op::Get { field: None }))?;
     Ok(ReplyFormat::Lcs(lcs))
+}
+
+/// Refuses an edit that no string has room for, before it can use up its block's ID.
+fn check_end(offset: u32, length: usize) -> Result {
+    if offset as usize + length > MAX_VALUE_BYTES { Err(Error::string_too_long()) } else { Ok(()) }
 }
 
 fn bit_offset(argument: &[u8]) -> Result<u32> {
