@@ -151,6 +151,22 @@ def test_no_pipeline_can_leave_a_block_open_on_a_pooled_connection(cluster):
         client.redis.pipeline().pipeline_execute_command("SNAPSHOT", "BEGIN")
 
 
+def test_the_example_shop_welcomes_and_stocks_once_although_a_try_is_fenced(cluster):
+    class Fencing(Client):
+        def run(self, transaction):
+            self.insist("OUTCOME", transaction.id)
+            return super().run(transaction)
+
+    example = runpy.run_path(f"{BUILT}/python/examples/shop.py")["Shop"]
+    fenced, shop = example(Fencing(cluster.hosts), "fenced"), example(Client(cluster.hosts), "fenced")
+    assert fenced.welcome("ann", 100, []).reason == fenced.open_drop("crown", 1).reason == "fenced"
+    assert shop.welcome("ann", 100, []).committed and shop.open_drop("crown", 1).committed
+    assert shop.welcome("bob", 100, []).committed and shop.claim_drop("bob", "crown", 25).committed
+    assert shop.welcome("ann", 100, []).reason == shop.open_drop("crown", 1).reason == "guard"
+    assert not shop.claim_drop("ann", "crown", 25).committed
+    assert shop.coins(["ann", "bob"]) == 200
+
+
 @pytest.mark.parametrize("price", [-1000, 0, 1.5, "7"])
 def test_the_example_shop_takes_only_a_positive_whole_price(cluster, price):
     shop = runpy.run_path(f"{BUILT}/python/examples/shop.py")["Shop"](Client(cluster.hosts), f"priced{price}")

@@ -28,6 +28,7 @@ def test_it_logs_in_over_tls_and_reports_a_wrong_password():
 
 def test_the_example_shop(cluster):
     assert node("examples/shop.js", *cluster.hosts) == [
+        "Ann is welcomed again: no, guard at clause 1",
         "Ann buys Bob's sword: done",
         "Ann buys it again: no, guard at clause 4",
         "Bob buys it back for -100: RangeError: -100 is not a price",

@@ -37,8 +37,12 @@ class Shop:
         return f"{self.realm}:listings:{{{seller}}}"
 
     def welcome(self, player: str, coins: int, items: list[str]) -> Outcome:
-        # An ID that names the event makes it happen once, even if this whole program runs again.
-        gift = Transaction(f"{{{player}}}{self.realm}:welcome").add(self.wallet(player), coins)
+        """The guard makes it happen once, even if this whole program runs again.
+
+        One fixed ID would not do: if OUTCOME fenced it, the gift could never be given.
+        """
+        welcomed = f"{self.realm}:welcomed:{{{player}}}"
+        gift = Transaction.near(welcomed).require(welcomed, "absent").set(welcomed, 1).add(self.wallet(player), coins)
         for item in items:
             gift = gift.hadd(self.inventory(player), item, 1)
         return self.client.run(gift)
@@ -82,8 +86,9 @@ class Shop:
         )
 
     def open_drop(self, item: str, stock: int) -> Outcome:
+        """The guard stocks it once, so that a repeat cannot put back what has been sold."""
         drop = f"{self.realm}:drop:{item}"
-        return self.client.run(Transaction(drop).hset(drop, "left", stock))
+        return self.client.run(Transaction.near(drop).require(drop, "absent").hset(drop, "left", stock))
 
     def claim_drop(self, buyer: str, item: str, price: int) -> Outcome:
         """One for each player. The outcome's value is the item's serial number."""

@@ -18,8 +18,9 @@ const inventory = (player: string) => `${realm}:inventory:{${player}}`;
 const [treasury, drop] = [`${realm}:treasury`, `${realm}:drop`];
 
 function welcome(player: string, item: string): Promise<Outcome> {
-  // An ID that names the event makes it happen once, even if this whole program runs again.
-  const gift = new Transaction(`{${player}}${realm}:welcome`);
+  // The guard makes it happen once. One fixed ID would not do: if OUTCOME fenced it, the gift would be lost.
+  const welcomed = `${realm}:welcomed:{${player}}`;
+  const gift = Transaction.near(welcomed).require(welcomed, "absent").set(welcomed, 1);
   return client.run(gift.add(wallet(player), 100).hadd(inventory(player), item, 1));
 }
 
@@ -54,6 +55,8 @@ function claimCrown(buyer: string): Promise<Outcome> {
 const crowd = Array.from({ length: 48 }, (_, number) => `player${number}`);
 const everyone = ["ann", "bob", ...crowd];
 await Promise.all(everyone.map((player) => welcome(player, player === "bob" ? "sword" : "stick")));
+const again = await welcome("ann", "stick");
+console.log(`Ann is welcomed again: ${again.committed ? "done" : `no, ${again.reason} at clause ${again.clause}`}`);
 
 for (const attempt of ["Ann buys Bob's sword", "Ann buys it again"]) {
   const outcome = await trade("ann", "bob", "sword", 30);
