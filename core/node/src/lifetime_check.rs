@@ -11,7 +11,7 @@ use tallyport_model::{
     placement::ShardMap,
     request::{Answer, Request, Ticket},
     step::{Lifetime, Op, Step, WriteOp},
-    wall_time::{self, DISPUTE, Witnesses},
+    wall_time::{self, CONTRADICTED, DISPUTE, Witnesses},
 };
 
 use crate::{Effect, router::Router};
@@ -140,7 +140,8 @@ impl LifetimeCheck {
             return Vec::new();
         }
         // A node whose own clock has leapt ahead still knows what time it has kept.
-        let kept = remembered.map(Timestamp).filter(|&it| it + DISPUTE < Timestamp(own));
+        let kept = remembered.map(Timestamp).filter(|&it| it != CONTRADICTED);
+        let kept = kept.filter(|&it| it + DISPUTE < Timestamp(own));
         let (theirs, now) = (kept.unwrap_or(Timestamp(own)), router.now());
         let is_behind = |it: &Held, time| it.dated + (now - it.since) + TOLERANCE < time;
         let confirmed = self.held.extract_if(.., |it| it.token <= token && !is_behind(it, theirs));

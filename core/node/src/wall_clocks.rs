@@ -109,7 +109,7 @@ impl WallClocks {
         self.witnesses.note_pause(router.clock.resumed());
         match message {
             wall_time::Message::Ask { token, askers } => {
-                let remembered = self.witnesses.remembered(now).map(|time| time.0);
+                let remembered = self.witnesses.memory_to_tell(now).map(|time| time.0);
                 let answer = wall_time::Message::Tell { token, askers, own: own.0, remembered };
                 router.send(Endpoint::Agent, from, Message::WallTime(answer));
             }

@@ -28,6 +28,8 @@ const SLACK: Duration = Duration::from_millis(10);
 const AGREEMENT: Duration = Duration::from_millis(500);
 /// Clocks that are further apart than this do not say what time it is.
 pub const DISPUTE: Duration = Duration::from_secs(2);
+/// What a node tells in place of a memory that has been contradicted.
+pub const CONTRADICTED: Timestamp = Timestamp(0);
 
 /// How one node reads another's wall clock.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -48,6 +50,7 @@ pub enum Message {
         /// The sender's own wall clock.
         own: u64,
         /// The same for the time that the sender has last seen clocks agree on, carried forward.
+        /// It may be [`CONTRADICTED`].
         remembered: Option<u64>,
     },
 }
@@ -130,7 +133,8 @@ pub struct Witnesses {
     /// The end of the node's last pause, across which that memory does not count. A pause cannot be
     /// told from a leap of the counter that drives both the wall clock and the monotonic one.
     resumed: Instant,
-    /// Another node remembers a different time, so one of the two monotonic clocks is wrong.
+    /// Another node has remembered a different time since clocks last agreed, so one of the two
+    /// monotonic clocks is wrong. That stays so although the other node forgets.
     is_contradicted: bool,
 }
 
@@ -149,6 +153,19 @@ impl Witnesses {
     pub fn remembered(&self, now: Instant) -> Option<Timestamp> {
         let unbroken = self.remembered.filter(|&(_, then)| then >= self.resumed);
         unbroken.map(|(time, then)| time + (now - then))
+    }
+
+    /// What to tell another node of that memory, which it may take for its own.
+    pub fn memory_to_tell(&self, now: Instant) -> Option<Timestamp> {
+        if self.is_contradicted { Some(CONTRADICTED) } else { self.remembered(now) }
+    }
+
+    /// Whether another node's memory cannot be true if this node's is. A pause may have been a leap,
+    /// so across one it is only known that at most so much time has passed.
+    fn contradicts(&self, theirs: Timestamp, now: Instant) -> bool {
+        let Some((time, then)) = self.remembered else { return theirs == CONTRADICTED };
+        let (least, most) = (self.remembered(now).unwrap_or(time), time + (now - then));
+        theirs + DISPUTE / 2 < least || most + DISPUTE / 2 < theirs
     }
 
     /// Notes that the node seemed to stand still until this instant.
@@ -172,12 +189,11 @@ impl Witnesses {
     /// `remembers` only if it has no memory of its own, since either monotonic clock may be wrong.
     pub fn remember(&mut self, own: Timestamp, remembers: Option<Timestamp>, now: Instant) {
         let agreed = self.majority(own, now).filter(|time| time.width() <= AGREEMENT);
-        let time = agreed.map(|it| it.earliest).or(self.remembered(now)).or(remembers);
-        self.remembered = time.map(|time| (time, now)).or(self.remembered);
         self.is_contradicted = agreed.is_none()
-            && time
-                .zip(remembers)
-                .is_some_and(|(ours, theirs)| distance(ours, theirs) > DISPUTE / 2);
+            && (self.is_contradicted || remembers.is_some_and(|it| self.contradicts(it, now)));
+        let theirs = if self.is_contradicted { None } else { remembers };
+        let time = agreed.map(|it| it.earliest).or(self.remembered(now)).or(theirs);
+        self.remembered = time.map(|time| (time, now)).or(self.remembered);
     }
 
     /// The wall time, given that this node's `own` clock shows this.
@@ -312,6 +328,49 @@ mod tests {
             witnesses.remember(own, Some(other), now);
             let interval = witnesses.agree(own, now);
             assert!(interval.earliest <= own.min(other) && own.max(other) <= interval.latest);
+        }
+    }
+
+    /// One node reads another's clock and memory, and says whether it still allows for the true time.
+    fn ask(asker: &mut Witnesses, clocks: [u64; 2], other: &Witnesses, passed: u64) -> bool {
+        let ([own, theirs], now) = (clocks.map(|it| time(it + passed)), after(passed));
+        let (node, own_when_asked) = (NodeId(1), own);
+        asker.add(Reading { node, time: theirs, asked: now, own_when_asked, answered: now }, own);
+        asker.remember(own, other.memory_to_tell(now), now);
+        let Interval { earliest, latest } = asker.agree(own, now);
+        (earliest..=latest).contains(&time(TRUE + passed))
+    }
+
+    /// Two nodes that last agreed on the time with others, each by its own clock.
+    fn pair(clocks: [u64; 2]) -> [Witnesses; 2] {
+        clocks.map(|clock| {
+            let mut witnesses = Witnesses::default();
+            hear(&mut witnesses, clock, &[clock], 0);
+            witnesses
+        })
+    }
+
+    #[test]
+    fn a_dispute_outlasts_a_restart_of_the_node_that_is_right() {
+        for wrong in WRONG {
+            let [right, mut other] = pair([TRUE, wrong]);
+            assert!(ask(&mut other, [wrong, TRUE], &right, 10));
+            let mut right = Witnesses::default();
+            assert!(ask(&mut other, [wrong, TRUE], &right, 20));
+            assert!(ask(&mut right, [TRUE, wrong], &other, 20));
+            assert!(ask(&mut other, [wrong, TRUE], &right, 21));
+            // It ends when the clock is put right.
+            ask(&mut right, [TRUE, TRUE], &other, 30);
+            assert!(is_true(hear(&mut right, TRUE, &[], 40), 40));
+        }
+    }
+
+    #[test]
+    fn a_node_that_was_paused_takes_only_a_memory_that_the_pause_can_explain() {
+        for (wrong, is_taken) in [(TRUE + 60, false), (TRUE - 200, false), (TRUE - 60, true)] {
+            let [mut paused, other] = pair([TRUE, wrong]);
+            paused.note_pause(after(100));
+            assert_eq!(ask(&mut paused, [TRUE, wrong], &other, 100), !is_taken);
         }
     }
 
