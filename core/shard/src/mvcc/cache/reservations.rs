@@ -3,6 +3,9 @@
 //! What a request has loaded cannot be evicted until it has run. So requests that load much take
 //! turns, first come first served, and together hold about half of the cache at most. One that is
 //! larger than that goes alone.
+//!
+//! In a long queue the oldest requests have nearly run out of time, and all that is loaded for them
+//! may be wasted. The newest then gets every other turn, so that some still finish.
 
 use std::collections::VecDeque;
 
@@ -15,11 +18,15 @@ use crate::ids::KeyId;
 const SMALL_BYTES: usize = 16 << 10;
 /// However small the cache, loads may take this much, and so may one hash before it must be shed.
 const LEAST_ALLOWANCE: usize = 4 << 20;
+/// A queue of more requests than this is long.
+const LONG_QUEUE: usize = 32;
 
 #[derive(Default)]
 pub struct Reservations {
     bytes: usize,
     waiting: VecDeque<Waiter>,
+    /// Whose turn it is in a long queue. A request that has ended takes no turn.
+    is_newest_next: bool,
 }
 
 struct Waiter {
@@ -53,6 +60,7 @@ impl Cache {
         }
         let bytes = if bytes > SMALL_BYTES { bytes } else { 0 };
         self.reservations.bytes += bytes;
+        self.reservations.is_newest_next ^= bytes > 0;
         bytes
     }
 
@@ -62,8 +70,11 @@ impl Cache {
 
     /// The request whose turn has come, if one's has.
     pub fn next_admitted(&mut self) -> Option<BlockedRequest> {
-        self.reservations.waiting.front().filter(|waiter| self.may_start(waiter))?;
-        self.reservations.waiting.pop_front().map(|waiter| waiter.blocked_request)
+        let Reservations { waiting, is_newest_next, .. } = &self.reservations;
+        let is_long = waiting.len() > LONG_QUEUE;
+        let place = if is_long && *is_newest_next { waiting.len() - 1 } else { 0 };
+        waiting.get(place).filter(|waiter| self.may_start(waiter))?;
+        self.reservations.waiting.remove(place).map(|waiter| waiter.blocked_request)
     }
 
     /// Whether loads of `bytes` may begin while others hold `held`.
@@ -84,5 +95,29 @@ impl Cache {
 
     fn allowance(&self) -> usize {
         (self.budget / 2).max(LEAST_ALLOWANCE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Tuning;
+
+    #[test]
+    fn the_newest_request_in_a_long_queue_gets_every_other_turn() {
+        let (mut cache, bytes) = (Cache::tuned(&Tuning::default()), 1 << 30);
+        cache.reserve(bytes, &[]);
+        for number in 0..36 {
+            assert!(!cache.admit(bytes, &[], BlockedRequest::PinnedRead(number)));
+        }
+        let mut order = Vec::new();
+        for _ in 0..7 {
+            assert!(cache.next_admitted().is_none());
+            cache.release(bytes);
+            let Some(BlockedRequest::PinnedRead(number)) = cache.next_admitted() else { panic!() };
+            cache.reserve(bytes, &[]);
+            order.push(number);
+        }
+        assert_eq!(order, [35, 0, 34, 1, 2, 3, 4]);
     }
 }
