@@ -59,9 +59,8 @@ impl Record {
     fn view(&self, node: NodeId) -> Option<PlacementView> {
         let map = self.map.clone().filter(|_| !self.declared_lost)?;
         let replica_assignment = |(group, replica)| {
-            let initial_voters = &map.groups[&group].initial_voters;
-            let initial_voters =
-                if initial_voters.contains(&replica) { initial_voters.clone() } else { Vec::new() };
+            let founded = Some(&map.groups[&group]).filter(|it| it.is_founded_by(replica));
+            let initial_voters = founded.map(|it| it.initial_voters.clone()).unwrap_or_default();
             ReplicaAssignment { group, replica, initial_voters }
         };
         Some(PlacementView {

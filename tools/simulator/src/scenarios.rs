@@ -6,6 +6,7 @@ mod full_disks;
 mod links;
 mod memory;
 mod moves;
+mod recoveries;
 mod slow_nodes;
 mod stalls;
 mod trial_reads;

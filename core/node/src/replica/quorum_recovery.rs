@@ -41,7 +41,7 @@ pub(super) struct Inspector {
 impl Replica {
     /// Makes this replica its group's only voter, if the map says so.
     pub(super) fn rebuild_if_chosen(&mut self) {
-        if let Some(rebuild) = self.assignment.rebuild.as_ref().filter(|it| it.source == self.id())
+        if let Some(rebuild) = self.assignment.pending_rebuild().filter(|it| it.source == self.id())
         {
             self.raft.force_sole_voter(rebuild.term);
         }

@@ -44,6 +44,10 @@ pub(super) fn repair(
     let mut needs = Vec::new();
     for (&group, assignment) in &map_store.draft().groups {
         let Some(state) = cluster_load.state(group) else { continue };
+        // A late report from before a recovery does not show that its source has taken over.
+        if assignment.rebuild.as_ref().is_some_and(|rebuild| state.leading.term < rebuild.term) {
+            continue;
+        }
         let must_be_replaced =
             |replica: &ReplicaId| must_be_replaced(cluster_load, group, state, *replica, tuning);
         needs.extend(

@@ -84,9 +84,8 @@ fn can_elect(survivors: &[&Survivor]) -> bool {
 
 /// Whether an earlier recovery has chosen a source that is about to lead.
 fn is_being_rebuilt(assignment: &Assignment, survivors: &[&Survivor]) -> bool {
-    assignment.rebuild.as_ref().is_some_and(|Rebuild { source, .. }| {
-        assignment.target == [*source]
-            && survivors.iter().any(|it| it.replica == *source && it.transactions.is_some())
+    assignment.pending_rebuild().is_some_and(|Rebuild { source, .. }| {
+        survivors.iter().any(|it| it.replica == *source && it.transactions.is_some())
     })
 }
 
