@@ -3,7 +3,8 @@
 //! It is rewritten after each sync of the log and before that write is acknowledged. It belongs in
 //! memory-backed storage, where that costs about a microsecond, and is never synced. So it outlives
 //! the process, and no copy or snapshot of the data directory includes it. It counts only for the
-//! boot of the machine, the node and the directory for which it was written.
+//! boot of the machine, the node and the directory for which it was written, though it can show that a
+//! copy in another directory is old.
 //!
 //! Losing the file is always safe: the node's replicas then ask their peers instead.
 
@@ -78,7 +79,10 @@ impl EvidenceFile {
             File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
         file.try_lock()?;
         let last = read(&file).filter(|(_, found)| *found == owner).map(|(last, _)| last);
-        let evidence = Evidence::weigh(last, sync_seq, random());
+        let mut evidence = Evidence::weigh(last, sync_seq, random());
+        if last.is_none_or(|last| last.evidence.id != evidence.id) {
+            evidence.is_rolled_back |= has_been_further(run_dir, &owner, sync_seq)?;
+        }
         let header = encode_header(LastSyncSeq { evidence, sync_seq });
         let contents = [header, checksummed(&codec::encode(&owner))].concat();
         file.write_all_at(&contents, 0)?;
@@ -107,6 +111,15 @@ pub fn default_run_dir() -> PathBuf {
 fn path_of(run_dir: &Path, dir: &Path, node: NodeId) -> PathBuf {
     let place = xxh3_64(dir.as_os_str().as_bytes());
     run_dir.join(format!("{:016x}-{place:016x}{EXTENSION}", node.0))
+}
+
+/// Whether this node has got beyond `sync_seq` in any directory, since the machine started. An old copy
+/// need not be put where its original was.
+fn has_been_further(run_dir: &Path, owner: &Owner, sync_seq: u64) -> io::Result<bool> {
+    let prefix = format!("{:016x}-", owner.node.0);
+    let paths = list(run_dir, |name| name.starts_with(&prefix) && name.ends_with(EXTENSION))?;
+    let mut marks = paths.iter().filter_map(|path| read(&File::open(path).ok()?));
+    Ok(marks.any(|(last, found)| found.boot == owner.boot && last.sync_seq > sync_seq))
 }
 
 /// Any user can make a directory of this name first, and could then forge evidence in it.

@@ -85,6 +85,17 @@ fn so_is_a_later_copy_that_is_tried_next() {
 }
 
 #[test]
+fn so_is_one_that_is_started_in_another_directory_unless_it_lacks_nothing() {
+    let [original, old, current, run_dir] = [(); 4].map(|()| scratch());
+    run(original.path(), run_dir.path());
+    copy(original.path(), old.path()).unwrap();
+    run(original.path(), run_dir.path());
+    copy(original.path(), current.path()).unwrap();
+    assert!(!run(current.path(), run_dir.path()).is_rolled_back);
+    assert!(run(old.path(), run_dir.path()).is_rolled_back);
+}
+
+#[test]
 fn a_file_that_the_disk_has_left_behind_does_not_vouch_for_it() {
     let (dir, machine, other_machine) = (scratch(), scratch(), scratch());
     let first = run(dir.path(), machine.path());
