@@ -171,8 +171,13 @@ impl Planner {
                 self.finish_moves(&report, now, out);
                 Duration::ZERO
             }
-            ReportResult::OldDisk { .. } => {
-                return out.send(node, Message::OldDisk { incarnation: report.incarnation });
+            ReportResult::OldDisk { is_duplicate } => {
+                let verdict = Message::OldDisk { incarnation: report.incarnation };
+                // Two processes have this name, and it may lead to the other.
+                if is_duplicate {
+                    out.send_to_address(&report.profile.peer, verdict.clone());
+                }
+                return out.send(node, verdict);
             }
             ReportResult::Ignored => Duration::ZERO,
             ReportResult::Accepted(report_kind) => {

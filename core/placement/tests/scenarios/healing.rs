@@ -7,7 +7,7 @@ use tallyport_model::{
     disk::DiskCondition,
     placement::{AdminRequest, Message},
 };
-use tallyport_placement::Stop;
+use tallyport_placement::{Effect, Stop};
 
 use crate::harness::{Harness, seconds, spread};
 
@@ -108,6 +108,28 @@ fn an_old_disk_is_found_out_even_by_a_later_planner() {
     assert_eq!(harness.nodes[node].stops, [Stop::OldDisk(None)]);
     harness.await_stable(seconds(30));
     assert_eq!(harness.nodes[local_map_stores[0]].stops, []);
+}
+
+#[test]
+fn an_old_copy_that_runs_beside_its_node_is_told_so_at_its_own_address() {
+    let mut harness = Harness::formed(3);
+    let planner = harness.leader_of(GroupId::MAP).unwrap();
+    let node = (planner + 1) % 3;
+    let Message::NodeReport(mut old) = harness.intercept_report(node) else { unreachable!() };
+    (old.incarnation, old.boot_sync_seq) = (!old.incarnation, 0);
+    (old.profile.peer, old.disk_damaged) = ("elsewhere:1".into(), true);
+    let is_verdict = |effect: Effect| {
+        matches!(effect, Effect::SendToAddress { address, message: Message::OldDisk { .. } }
+            if address == old.profile.peer)
+    };
+    // Only the second report shows that both are running.
+    for is_told in [false, true] {
+        harness.run(seconds(2));
+        harness.with_agent(planner, |agent, now| {
+            agent.receive(old.profile.id, Message::NodeReport(old.clone()), now);
+            assert_eq!(agent.effects().any(is_verdict), is_told);
+        });
+    }
 }
 
 #[test]
