@@ -105,4 +105,121 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [offering-overload](offering-overload.md) | Clients that resend and give up, traffic drawn from a seed, and why the old generator hid a collapse. |
 | [simulated-work](simulated-work.md) | Making work take time in the simulator, and checking that goodput holds. |
 | [cost-when-unused](cost-when-unused.md) | Counting instructions, to see what TLS, expiry, the console and snapshots cost a trade. |
-| [bugs](bugs.md) | Every bug that a test found: symptom, cause, fix and guard. |
+| [bugs](bugs.md) | The bugs that tests found up to `dffd4bf`: symptom, cause, fix and guard. |
+
+| bugs, one to a file | |
+|---|---|
+| [abandoned-learner](bug-abandoned-learner.md) | A node that had failed while it was being filled kept its half-made replica until the whole repair was over, so the repair could not use that node and might never end. |
+| [acked-hostage](bug-acked-hostage.md) | An acknowledged trade blocked its keys on a healthy shard, if its anchor lost its majority just after the reply. |
+| [archive-clock](bug-archive-clock.md) | An order may now name only a timestamp that some shard has reached, and a node drops any message whose timestamps are absurd. |
+| [archive-memory](bug-archive-memory.md) | `ARCHIVE` now checks rights first, and stops decoding an order that has too many parts. |
+| [backup-among-expiries](bug-backup-among-expiries.md) | The sweep of expired keys deleted large hashes while pins were being made, and now waits a moment for them. |
+| [backup-directory](bug-backup-directory.md) | The name of a backup's directory was never synced, and the draft of a failed first manifest made it count as not empty. |
+| [backup-large-record](bug-backup-large-record.md) | The buffer for a record of 17 MiB doubled past a small node's budget for clients, and is now made at the right size. |
+| [backup-never-ends](bug-backup-never-ends.md) | Deleting a large hash lost every pin that was being made on its shard, so such a write now waits a moment for them. |
+| [backup-older-disks](bug-backup-older-disks.md) | A backup went on after every node went back to older disks, so each checkpoint now waits until every shard has confirmed the seals that came with its data. |
+| [backup-run-twice](bug-backup-run-twice.md) | The slower of two runs wrote its unfinished manifest over the finished one, which compare-and-swap now prevents in directories too. |
+| [block-memory](bug-block-memory.md) | The steps of a command now share its key, and a block that outgrows the clients' memory is refused. |
+| [blocked-last-words](bug-blocked-last-words.md) | The error with which a node ends was written straight to standard error, and waited for ever on a full pipe. |
+| [blocked-log](bug-blocked-log.md) | The thread that accepts connections and acts on signals also wrote log lines, and waited for ever on a full pipe. |
+| [cached-password-guesses](bug-cached-password-guesses.md) | The cache of passwords answered a right guess at once, so a guesser could skip the slow hash by never waiting for the wrong ones. |
+| [called-off-move](bug-called-off-move.md) | A leader with an old map could carry out a move that the planner had called off, and the newcomer's node then deleted a voter's data, which lost acknowledged commits if one more disk failed. |
+| [clock-counter-leap](bug-clock-counter-leap.md) | A node believed its own wall clock if that had kept time with its monotonic clock, although one counter drives them both. |
+| [clock-erases-history](bug-clock-erases-history.md) | A page that was dated far ahead counted as old once the hybrid clock had leapt, and is now kept for a whole period from when that is noticed. |
+| [clock-expiry](bug-clock-expiry.md) | A fast leader expired keys early and a slow node gave them too short a life, and both now go by a majority of clocks. |
+| [clock-history-period](bug-clock-history-period.md) | Setting history's period moved its cutoff by the leader's own clock, and now moves it by the time that a majority of clocks have reached. |
+| [clock-near-until](bug-clock-near-until.md) | Two clocks that were up to two seconds apart counted as agreed, so a restore believed dates that were that much too late. |
+| [clock-outage-until](bug-clock-outage-until.md) | A participant dated its part of a commit by the hybrid clock, which stands still through an outage once a fast clock has put it ahead. |
+| [clock-paused-witness](bug-clock-paused-witness.md) | Two nodes whose memories of the time have differed now believe neither until clocks agree again, although one of them is paused or restarted. |
+| [clock-restore-until](bug-clock-restore-until.md) | `restore --until` stopped at a commit that a fast clock had dated, and now such dates are neither given nor believed. |
+| [clock-retention](bug-clock-retention.md) | Every use of wall time went by one node's clock, and now goes by a majority of several nodes' clocks. |
+| [clock-since-gap](bug-clock-since-gap.md) | The search for `--since` was sent past rightly dated commits by pages that a slow clock had dated, and no page is now dated earlier than it was written. |
+| [clock-since](bug-clock-since.md) | History began at a date from one node's clock, which never fell, and now begins at the agreed time. |
+| [clock-stopped-expiry](bug-clock-stopped-expiry.md) | A write that sets an expiry now waits until another node has confirmed the time, and is refused if its lifetime counts from too early. |
+| [colliding-fields](bug-colliding-fields.md) | A scan could not end among fields that share a place, so one `HSCAN` of colliding names loaded a whole hash of 300 MiB. |
+| [colliding-keys](bug-colliding-keys.md) | One `MGET` of 200,000 colliding keys ended the shard's leader, and then its successor. |
+| [colliding-names](bug-colliding-names.md) | Every hash table had the same public seed, so one command with 200,000 colliding names kept a worker busy until the watchdog ended the node. |
+| [console-without-cert](bug-console-without-cert.md) | With `--require-client-certs`, a password alone still read stored values through the HTTP port. |
+| [crash-after-recover](bug-crash-after-recover.md) | One crash after `tallyport recover` could leave the shard map's new group with no members, so that no node could join and every shard stayed at one copy. |
+| [crash-after-refounding](bug-crash-after-refounding.md) | One crash after `tallyport recover` could leave a group that it had founded anew with no members, so that it never had a leader again and a second recovery deleted its log. |
+| [damaged-last-write](bug-damaged-last-write.md) | This lead is ruled out: storage does take such damage for a tear after a power cut, but the replica then has no evidence, and waits for the peer that holds the commit. |
+| [damaged-source](bug-damaged-source.md) | With one node `WAITING` and one `DAMAGED`, adding nodes and decommissioning stopped the shards that the damaged node led, and `decommission` never returned. |
+| [damaged-while-refilled](bug-damaged-while-refilled.md) | A node whose new disk was damaged while it was being filled waited for a majority that its own unfinished learners denied it, so every shard stayed at two copies. |
+| [deleted-admin-returns](bug-deleted-admin-returns.md) | An edit of the users was applied to the newest table without asking whether its sender was still an admin there, so a revocation could be undone for good. |
+| [early-deletion](bug-early-deletion.md) | This lead is ruled out: files in quarantine go early only when a majority of every shard holds all that they held. |
+| [effect-before-cause](bug-effect-before-cause.md) | A new leader now waits for its clock to reach its predecessor's read-timestamp bound, where it used to leap there. |
+| [empty-node-damaged](bug-empty-node-damaged.md) | A node that had given up its last replica could refuse its own sound files at the next start, because a compaction had made its engine look as if it had lost a table. |
+| [fast-start-reorders](bug-fast-start-reorders.md) | A node's hybrid clock no longer starts at its own wall time, but follows its peers or the time that several clocks agree on. |
+| [feed-large-transaction](bug-feed-large-transaction.md) | A long line now uses base64 wherever that is shorter, and a transaction whose old values cannot fit in a reply is given without them. |
+| [feed-long-line](bug-feed-long-line.md) | A line that no reply could hold now shows each deleted hash as one change, as it always did a large one. |
+| [feed-older-disks](bug-feed-older-disks.md) | After every node went back to older disks, a consumer's cursor was still accepted, so cursors now carry a fingerprint of the leaders that sealed what they have seen. |
+| [fenced-auction](bug-fenced-auction.md) | Recipes that named their ID after the event could never be tried again once `OUTCOME` had fenced it. |
+| [first-password-returns](bug-first-password-returns.md) | A node with an empty disk let the first admin password queue edits of the users, and committed those that were still queued when it joined. |
+| [forgotten-commit](bug-forgotten-commit.md) | An acknowledged trade blocked its keys on a healthy anchor, if that shard changed leaders just as a participant lost its majority. |
+| [full-follower-wiped](bug-full-follower-wiped.md) | A follower on a full disk gave up its rows for a smaller snapshot and then had no room to fetch it, so its shard stopped when one more node failed. |
+| [guard-crowd](bug-guard-crowd.md) | In a long queue for memory, the newest request now gets every other turn. |
+| [guard-memory](bug-guard-memory.md) | A cache now lets go of a long string although requests pin its key. |
+| [head-never-reached](bug-head-never-reached.md) | A reply's `head` is now the newest commit and not the fastest clock, so `next` equals it once a consumer has caught up. |
+| [history-erased](bug-history-erased.md) | A record's size no longer depends on the cache, and nothing gives up history to make room for a record. |
+| [history-long-names](bug-history-long-names.md) | Pages were bounded by the size of their records, and are now bounded by the length of their lines too. |
+| [history-memory](bug-history-memory.md) | A coordinator now learns the size of a transaction's old values before it fetches them. |
+| [key-history-no-ops](bug-key-history-no-ops.md) | A page of a key's history now ends after a bounded number of fruitless reads, and a run of writes that change nothing is skipped in one step. |
+| [keys-memory](bug-keys-memory.md) | A long key scan now takes room among the large reads, and ends when its names would fill a reply. |
+| [killed-witness](bug-killed-witness.md) | A replica that was killed forgot how much was committed and so could not say `DIVERGED`, and it now saves its commit index with every write, and once more when its log falls quiet. |
+| [known-rollbacks](bug-known-rollbacks.md) | Two nodes logged that they had been rolled back and then voted on each other's word, so a replica that knows this is now no witness, and believes only disks that are known to be current. |
+| [large-packets](bug-large-packets.md) | Two nodes whose link carried small packets but not large ones refused all work for each other's shards, although a third node reached both. |
+| [last-timestamp](bug-last-timestamp.md) | A pin from a client is now refused unless some shard has reached its timestamp. |
+| [late-backlog](bug-late-backlog.md) | Writes that a paused node's closed window had kept in the client's kernel passed for new ones, and replaced values that had been acknowledged meanwhile. |
+| [late-lease](bug-late-lease.md) | A late request hid what a shard had granted since, and the check that it confused has been removed. |
+| [late-witness](bug-late-witness.md) | A replica that was sent a snapshot, or had been replaced, never saw the entries that contradicted its own, so a group now remembers where it went on from a trusted disk and tells such replicas. |
+| [late-write](bug-late-write.md) | A node that was resumed after a pause ran the writes that had waited for it, over newer values that had been acknowledged meanwhile. |
+| [lease-never-lapses](bug-lease-never-lapses.md) | Each new leader gave a lease its full five minutes again, so leaders now log what is left. |
+| [lost-anchor](bug-lost-anchor.md) | A transaction's keys on a healthy shard stayed blocked for the whole outage of its anchor, although its coordinator was running and had already answered the client. |
+| [moved-pipeline](bug-moved-pipeline.md) | A read in a pipeline that TCP had cut was answered `MOVED` although a write beside it ran, so a client that resends whole pipelines made that write twice. |
+| [no-descriptors](bug-no-descriptors.md) | Clients got three quarters of the limit on open files, whatever the rest of the node held, so the log could fail to open its next file. |
+| [original-never-told](bug-original-never-told.md) | The planner's verdict on an old copy was addressed by the node's ID, which could lead to the moved node instead, so it now goes to the copy's own address as well. |
+| [overflow-oracle](bug-overflow-oracle.md) | `TXN`'s `ADD` needed only the right to write, although whether it overflows tells what the counter holds. |
+| [parallel-commits](bug-parallel-commits.md) | A transaction that committed in one round could keep a healthy shard's keys blocked for a whole outage of another shard, so the protocol was removed. |
+| [partial-backup-late-commit](bug-partial-backup-late-commit.md) | A partial backup could hold a change without the commit on which it was built, and now fails instead of reporting success. |
+| [partial-backup-stuck](bug-partial-backup-stuck.md) | A backup of the healthy shards never ended, if one of them held a vote of a transaction that also touched a lost shard. |
+| [ping-storm](bug-ping-storm.md) | After a short outage of a limited network, idle nodes kept that network full for good with their pings, and shards with a majority refused work. |
+| [planned-reboot](bug-planned-reboot.md) | This bug is open: the shard waits for `trust-disk`, because every way to end the wait either admits an old disk that is refused today or makes an ordinary restart wait instead. |
+| [pooled-block](bug-pooled-block.md) | A pipeline of the Python client could put a connection back in mid-block, so that another thread's `GET` returned `QUEUED` as if it were the value. |
+| [pooled-snapshot](bug-pooled-snapshot.md) | The Python client let one thread pin a connection that another thread then read stale values from. |
+| [power-cut-bad-disk](bug-power-cut-bad-disk.md) | This bug is open: the two sound nodes wait for `trust-disk`, because they cannot be told from a pair in which one disk is old. |
+| [proved-old-witness](bug-proved-old-witness.md) | This bug is open: a node that a leader has proved old answers as if it had merely rebooted, so a second old disk that has also rebooted takes part on its word. |
+| [read-hostage](bug-read-hostage.md) | Reads between pipelined writes joined their transaction, so the loss of its anchor left read locks on healthy shards. |
+| [readable-data-files](bug-readable-data-files.md) | A node's files and a backup's were made with the usual mode, which lets anyone read them. |
+| [rebuilt-again](bug-rebuilt-again.md) | A survivor that was put back to a copy from before `tallyport recover` obeyed the recovery again and answered without later commits, so the instruction now lapses as soon as its group begins to grow. |
+| [recover-denies-recorded-commit](bug-recover-denies-recorded-commit.md) | The listing of `tallyport recover` could disagree with a commit that an anchor had recorded, so an operator who followed it would have made writes twice, or not at all. |
+| [refused-block-id](bug-refused-block-id.md) | A block with a malformed or forbidden `WATCH`, or with an overlong key in some commands, stored an abort under its ID, so the corrected block could never run under it. |
+| [resent-pipeline](bug-resent-pipeline.md) | Once batches were kept within a shard, a long pipeline of plain writes outlasted its client's timeout, so with no fault go-redis made each write up to four times. |
+| [restore-until-again](bug-restore-until-again.md) | A restore was named by a position that moved with every checkpoint, and is now named by its last transaction. |
+| [restored-beside](bug-restored-beside.md) | Two nodes that were started on old copies in other directories vouched for each other although neither machine had rebooted, so a machine now compares a disk with every mark that it has for that node. |
+| [restored-over](bug-restored-over.md) | raft-engine panicked at a gap between two log files, so the files are now checked to follow on from each other first, and a gap is reported as damage. |
+| [revoked-on-stalled-disk](bug-revoked-on-stalled-disk.md) | A node enforced new users only once it had saved them, and went on coordinating meanwhile. |
+| [revoked-without-seeds](bug-revoked-without-seeds.md) | Only the node that a client spoke to checked its rights, and that node learnt of a revocation only from the planner or its `--join`. |
+| [runbook-no-survivor](bug-runbook-no-survivor.md) | For a shard with no survivor, the runbook said to copy its keys from a backup, which duplicates items. |
+| [s3-late-manifest](bug-s3-late-manifest.md) | An upload that a gateway had held landed on top of the last manifest, so the manifest is now replaced only by compare-and-swap. |
+| [s3-leaked-leases](bug-s3-leaked-leases.md) | Each start that could not write its manifest left a lease under a new ID, so the ID is now stored first. |
+| [s3-outage](bug-s3-outage.md) | A failed upload ended the command within seconds, and is now tried again for as long as an outage of the cluster is waited out. |
+| [salvage-understates](bug-salvage-understates.md) | `tallyport salvage` counted losses only against the records that survived, and it now also reports the writes that are missing from the log's end, and any record that is lost from within it. |
+| [salvage-without-map](bug-salvage-without-map.md) | A quiet node had a single copy of its own record, without which `tallyport salvage` gave up, so the log now always holds spare copies. |
+| [shared-hostage](bug-shared-hostage.md) | Pipelined writes without IDs shared one transaction across shards, so the loss of its anchor blocked keys on healthy shards that had each been written alone. |
+| [shared-outage](bug-shared-outage.md) | A shared connection whose callers kept resending for a lost shard was taken to be overloaded, and then refused the commands for healthy shards too. |
+| [shop-negative-price](bug-shop-negative-price.md) | A listing at a negative price gave its buyer coins that were never in the game. |
+| [since-after-recovery](bug-since-after-recovery.md) | A start by time is no longer moved up to where history is whole, and a shard that was rebuilt notes when its history begins. |
+| [spinning-expiry](bug-spinning-expiry.md) | A worker could spin while a snapshot was beginning, if an overdue key's lock had a full queue. |
+| [spop-then-copy](bug-spop-then-copy.md) | A block that popped from a large set and then copied it duplicated one member and lost another, because its trial read and its transaction each made their own draw. |
+| [stalled-disk-hang](bug-stalled-disk-hang.md) | Measuring the disk takes the engine's lock, and both `INFO` and the main thread measured it for themselves. |
+| [stalled-disk-read](bug-stalled-disk-read.md) | RocksDB wrote to its own log file with its mutex held, and a worker's look into the engine's caches may need that mutex. |
+| [stranger-files](bug-stranger-files.md) | Connections that never logged in could hold so many descriptors that a secure node exited when its log needed a file. |
+| [stranger-memory](bug-stranger-memory.md) | What TLS holds now counts against the clients' memory, and unfinished handshakes have a bound in bytes. |
+| [trusted-twice](bug-trusted-twice.md) | No design can tell which of two such histories is the later, but whichever gives way is now kept and reported as `DIVERGED`. |
+| [undo-drops-expiry](bug-undo-drops-expiry.md) | `undo.py` made keys anew, without their expiry times. |
+| [undo-repeats-serial](bug-undo-repeats-serial.md) | `undo.py` wound back a counter of serial numbers as if it were a balance. |
+| [undo-rounded](bug-undo-rounded.md) | The feed printed amounts beyond 2^53 as JSON numbers, which jq and JavaScript round. |
+| [undo-strands-auction](bug-undo-strands-auction.md) | A reversed transaction keeps its outcome, so a recipe with a fixed ID answered `committed` and did nothing. |
+| [unknown-at-a-transfer](bug-unknown-at-a-transfer.md) | A request could be answered `UNKNOWN` with no fault, if the shard of its ID changed leaders just as its 2 seconds ran out. |
+| [unsent-withdrawal](bug-unsent-withdrawal.md) | A trade for a shard that was already lost blocked its keys on a healthy shard, if its coordinator paused past the deadline. |
+| [write-after-moved](bug-write-after-moved.md) | A connection that had been answered `MOVED` had its next write refused with `OVERLOADED`, although nothing was wrong with the cluster. |

@@ -1,0 +1,45 @@
+"""B is down while A and C acknowledge one key, and both are killed at once. C is put back to an older
+copy, and an operator trusts that disk, which may lose the key. When A returns it is the only node that
+has it, and should say DIVERGED. It saves its commit index only up to 250 ms after a commit
+(core/replication/src/write.rs, save_commit), so it takes the entry for an uncommitted one and lets it
+be overwritten. Knowing would take a second sync before every reply (journal/bug-killed-witness.md)."""
+
+import shutil
+import signal
+import time
+
+from power_cut_bad_disk import Machines
+from rig import CONTROL, eventually, failed, judge, require
+
+A, B, C = 0, 1, 2
+
+
+def check():
+    with Machines() as cluster:
+        cluster.write_sample()
+        cluster.stop(B, how=signal.SIGTERM)
+        eventually(20, cluster.stuck_shards, "with one node down")
+        time.sleep(12)  # Leaders have stopped changing.
+        cluster.processes[C].send_signal(signal.SIGSTOP)
+        time.sleep(0.05)
+        shutil.copytree(cluster.dir(C), cluster.root / "copy", ignore=lambda *_: ["BALLAST"])
+        cluster.processes[C].send_signal(signal.SIGCONT)
+        cluster.client(A).insist("SET", "last", 1)
+        time.sleep(1 if CONTROL else 0)
+        cluster.stop(A, C)
+
+        shutil.rmtree(cluster.dir(C))
+        shutil.copytree(cluster.root / "copy", cluster.dir(C))
+        cluster.start(B, C)
+        for _ in range(3):
+            time.sleep(3)
+            cluster.command("trust-disk", via=C)
+        eventually(20, lambda: cluster.stuck_shards(B), "after the trust")
+        cluster.start(A)
+        time.sleep(8)
+        reply, verdict = cluster.client(B)("GET", "last"), cluster.status(B).get("verdict", "")
+        is_kept = failed(reply) or reply is not None or "DIVERGED" in verdict
+        require(is_kept, f"the last acknowledged key is gone, and status says {verdict!r}")
+
+
+judge(check)
