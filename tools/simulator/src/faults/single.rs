@@ -165,8 +165,8 @@ impl Run {
     }
 
     /// A coordinator that has given any answer but `Unknown` knows how its attempts have ended. It is
-    /// still running, so they may block no key of a shard that has a majority. A client may have sent
-    /// the transaction again, and then the same must be true of each copy's coordinator.
+    /// still running, so they may block no key of a shard that has a majority. Other clients may have
+    /// sent the transaction again, or named its keys, and the same must then be true of their writes.
     fn check_keys_of(
         &mut self,
         transactions: Vec<(usize, Vec<Blob>)>,
@@ -176,18 +176,17 @@ impl Run {
         let shards = self.cluster.setup.shards;
         for (call, keys) in transactions {
             self.await_answer(call)?;
-            let calls = &self.cluster.history.calls;
-            let mut copies = calls[call..].iter().filter(|other| {
-                let is_write = matches!(other.request, Request::Write { .. });
-                is_write && other.steps().first().is_some_and(|step| step.key == keys[0])
-            });
-            if copies.all(|copy| {
-                copy.machine.is_some_and(|machine| machines.contains(&machine))
-                    && copy.answer().is_some_and(|answer| *answer != Answer::Unknown)
-            }) {
-                keys.into_iter()
-                    .filter(|key| serving.contains(&Slot::of(key).shard(shards)))
-                    .try_for_each(|key| self.check_served(key, machines))?;
+            for key in keys.into_iter().filter(|it| serving.contains(&Slot::of(it).shard(shards))) {
+                let mut writes = self.cluster.history.calls[call..].iter().filter(|other| {
+                    let is_write = matches!(other.request, Request::Write { .. });
+                    is_write && other.steps().iter().any(|step| step.key == key)
+                });
+                if writes.all(|write| {
+                    write.machine.is_some_and(|machine| machines.contains(&machine))
+                        && write.answer().is_some_and(|answer| *answer != Answer::Unknown)
+                }) {
+                    self.check_served(key, machines)?;
+                }
             }
         }
         Ok(())
