@@ -53,8 +53,8 @@ pub const MAX_UNAUTHENTICATED_BYTES: usize = 16 << 10;
 pub const MAX_IN_FLIGHT_BYTES: usize = 4 << 20;
 /// A pipeline has at most this many steps in a batch, and this many other requests in flight.
 pub const PIPELINE_WIDTH: Threshold = Threshold::new(1000, 9);
-/// When the oldest command has been served this many times in a row, with no failure, the commands
-/// behind them count as having been read no earlier than the first of those times.
+/// When the oldest command is served, those that lie more than this many requests behind it count as
+/// having been read no earlier than that.
 pub const PROMPT_RUN: usize = 128;
 /// With more commands than this queued, a connection that is not shared carries a bulk load. Each of
 /// its commands counts towards such a run, even if many are served at once.
@@ -62,6 +62,11 @@ pub const BULK_LOAD_DEPTH: usize = 1024;
 /// A session itself refuses a queued command that has waited this long. The node would refuse it too,
 /// but only one such command in each turn, which is too slow for a long queue to be answered in time.
 pub const MAX_QUEUE_WAIT: Duration = Duration::from_millis(2500);
+/// `LOCATE` and `TALLYPORT` have timeouts of their own, of less than a second. So they are refused
+/// if they have waited this long already.
+pub const MAX_CALL_WAIT: Duration = Duration::from_secs(2);
+/// So is a change to the users that has waited this long, since it needs time to be confirmed.
+pub const MAX_EDIT_WAIT: Duration = Duration::from_secs(1);
 /// With this many `ASYNC` commands unanswered, the next waits its turn.
 pub const MAX_ASYNC: usize = 16_384;
 /// The unit in which a connection is served. It is the most that is read at once, that is read ahead,

@@ -18,7 +18,7 @@ mod resume;
 #[cfg(test)]
 mod tests;
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use tallyport_model::{Instant, consistency::Consistency, request::Request, verify};
 
@@ -137,7 +137,11 @@ impl Session {
         if self.parser.is_starved() {
             self.arrivals.forget_reads();
         }
-        self.arrivals.note_read(bytes.len(), now);
+        if !self.is_waiting() && self.needs_input() {
+            self.overload.note_caught_up(now);
+            self.arrivals.note_caught_up(now);
+        }
+        self.arrivals.note_read(bytes, now);
         self.overload.note_read(bytes, !self.pipeline.is_empty(), now);
         self.redirects.is_read_fresh = self.client.is_cluster_mode && self.parser.backlog() == 0;
         self.parser.receive(bytes);
@@ -160,6 +164,16 @@ impl Session {
         self.needs_poll
     }
 
+    /// Whether it holds input that a poll may run.
+    pub fn has_input_to_run(&self) -> bool {
+        self.needs_poll && !self.needs_input()
+    }
+
+    /// Whether it can run no further command without more input.
+    fn needs_input(&self) -> bool {
+        self.parser.is_starved() || self.parser.backlog() == 0
+    }
+
     /// Bytes for the client. Send them even while a call is in flight: a client that has seen
     /// `QUEUED` is less likely to resend its block.
     pub fn output(&self) -> &[u8] {
@@ -178,6 +192,11 @@ impl Session {
     /// When the node read the command whose call [`Session::poll`] has just returned.
     pub fn read_at(&self) -> Instant {
         self.client.read_at
+    }
+
+    /// How much of its time that command has used.
+    pub fn waited(&self, now: Instant) -> Duration {
+        now - self.arrivals.begun(self.client.read_at)
     }
 
     /// The commands that are served by the call that [`Session::poll`] has just returned, each as the

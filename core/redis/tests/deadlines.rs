@@ -384,3 +384,70 @@ fn a_shared_connection_is_not_refused_for_writing_to_more_than_one_shard_in_a_ro
         harness.take_replies();
     }
 }
+
+#[test]
+fn a_command_far_behind_the_last_success_has_all_its_time_however_few_have_succeeded() {
+    let mut harness = Harness::new(&on_one_key(500));
+    (0..50).for_each(|_| assert_eq!(harness.answer(40, success), Some(0)));
+    for _ in 0..PROMPT_RUN {
+        assert!(harness.answer(0, |_| Answer::Overloaded).unwrap() < 2000);
+    }
+    assert_eq!(harness.answer(0, success), Some(2000));
+}
+
+#[test]
+fn a_success_now_and_then_does_not_keep_a_failing_queue_waiting() {
+    let mut harness = Harness::new(&on_one_key(1000));
+    harness.answer(0, |_| Answer::Unavailable);
+    while harness.answer(5, success).is_some() {
+        harness.answer(5, |_| Answer::Unavailable);
+        harness.take_replies();
+    }
+    assert!(harness.now <= 3000, "the last reply came at {}", harness.now);
+}
+
+#[test]
+fn the_waits_of_calls_that_are_not_requests_do_not_add_up() {
+    let unknown = "UNKNOWN send the same change again";
+    for (command, millis, response) in [
+        ("LOCATE k|", 100, Response::Location(None)),
+        ("TALLYPORT STATUS|", 700, Response::Admin(Ok("{}".into()))),
+        ("ACL DELUSER ann|", 700, Response::Refused(unknown.into())),
+    ] {
+        let mut harness = Harness::new(&(command.repeat(500) + "PING|"));
+        while let Some((id, _)) = harness.session.poll(harness.instant()) {
+            harness.now += millis;
+            harness.session.respond(id, response.clone());
+            harness.take_replies();
+        }
+        assert!(harness.session.output().ends_with(b"+PONG\r\n"), "{command}");
+        assert!(harness.now <= 3000, "{command}: the last reply came at {}", harness.now);
+    }
+}
+
+#[test]
+fn waits_do_not_add_up_for_input_that_large_commands_keep_in_the_socket() {
+    let pair = format!("GET lost\r\n*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$33000\r\n{:33000}\r\n", "");
+    let (mut harness, input) = (Harness::new(""), pair.repeat(40));
+    let (mut socket, mut in_flight) = (input.as_bytes().chunks(BUFFER_BYTES), harness.poll());
+    for _ in 0..1000 {
+        if let Some(bytes) = harness.session.wants_input().then(|| socket.next()).flatten() {
+            harness.session.receive(bytes, harness.instant());
+        } else if let Some((id, request, begun)) = in_flight.take() {
+            // Each read is for another lost shard, and waits for as long as it may.
+            let (answer, ready_at) = match request {
+                _ if begun + 2000 <= harness.now => (Answer::Overloaded, harness.now),
+                Request::Write { .. } => (success(&request), harness.now),
+                _ => (Answer::Unavailable, (begun + 2000).min(harness.now + 1700)),
+            };
+            harness.now = ready_at;
+            harness.session.respond(id, Response::Answer(answer));
+        }
+        in_flight = in_flight.or_else(|| harness.poll());
+        harness.take_replies();
+    }
+    assert!(socket.next().is_none() && !harness.session.is_waiting());
+    assert!(harness.now <= 3000, "the last reply came at {}", harness.now);
+    harness.send("DEL k|");
+    assert_eq!(harness.answer(0, success), Some(harness.now), "later input has all its time");
+}

@@ -106,24 +106,33 @@ impl Authenticator {
         self.store.update(users);
     }
 
-    /// Answers at once if the password is known, and otherwise from another thread.
+    /// Answers at once if the password is known, and otherwise from another thread. The time for that
+    /// runs from `since`.
     pub fn verify(
         &self,
         from: IpAddr,
         password: Password,
         hashes: Vec<String>,
+        since: Instant,
         answer: OnResponse,
     ) {
         match self.cache.lookup_for(from, &password, &hashes, Instant::now()) {
             Lookup::Hit(hash) => answer(Response::Verified(Some(hash))),
-            other => self.logins.push((password, hashes, other == Lookup::Miss), answer),
+            other => self.logins.push((password, hashes, other == Lookup::Miss), since, answer),
         }
     }
 
     /// Answers once the cluster has committed the edit, and it has been [confirmed](Self::confirm).
-    pub fn edit(&self, ticket: Ticket, edit: UserEdit, sender: Sender, answer: OnResponse) {
+    pub fn edit(
+        &self,
+        ticket: Ticket,
+        edit: UserEdit,
+        sender: Sender,
+        since: Instant,
+        answer: OnResponse,
+    ) {
         let (store, unconfirmed) = (self.store.clone(), self.unconfirmed.clone());
-        let deadline = Instant::now() + CONFIRMATION_TIMEOUT;
+        let deadline = since + CONFIRMATION_TIMEOUT;
         let on_commit = move |response| match response {
             Response::UsersEdited { .. } => {
                 let mut unconfirmed = unconfirmed.lock().expect("a panic stops the node");
@@ -132,7 +141,7 @@ impl Authenticator {
             }
             refusal => answer(refusal),
         };
-        self.edits.push((edit, sender), Box::new(on_commit));
+        self.edits.push((edit, sender), since, Box::new(on_commit));
     }
 
     /// Takes the agent's word on whether the edit with this ticket holds throughout the cluster.
@@ -159,7 +168,7 @@ impl Authenticator {
                 let hashes = self.policy().enabled(&name).map(|user| user.passwords.clone());
                 let (sender, response) = mpsc::channel();
                 let answer = Box::new(move |response| _ = sender.send(response));
-                self.verify(from, password, hashes.unwrap_or_default(), answer);
+                self.verify(from, password, hashes.unwrap_or_default(), Instant::now(), answer);
                 let Ok(Response::Verified(verified)) = response.recv() else {
                     return Err(Reply::text(503, "too many logins are waiting\n"));
                 };
@@ -204,10 +213,8 @@ impl<T: Send + 'static> JobQueue<T> {
         Ok(JobQueue(sender))
     }
 
-    fn push(&self, job: T, answer: OnResponse) {
-        if let Err(TrySendError::Full((_, _, answer))) =
-            self.0.try_send((job, Instant::now(), answer))
-        {
+    fn push(&self, job: T, since: Instant, answer: OnResponse) {
+        if let Err(TrySendError::Full((_, _, answer))) = self.0.try_send((job, since, answer)) {
             answer(Response::Refused(OVERLOADED.into()));
         }
     }

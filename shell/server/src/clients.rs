@@ -3,6 +3,7 @@
 //! A connection gets at most one read and one write in a turn, however much it has pipelined,
 //! and is not read at all while its replies go untaken. Connections are served in
 //! rotation, so no client delays another even when a turn has no time for all of them.
+//! What has been read must be answered in time, so reads are small while much is waiting; see [`rotation`].
 //! Large commands wait in their sockets until there is memory for them; see [`large_requests`].
 //! When a node's connections together hold nearly all of their memory, a block that would grow is
 //! refused. When they hold too much, those that hold most are closed.
@@ -16,10 +17,10 @@
 
 pub mod console_requests;
 mod large_requests;
+mod rotation;
 mod timing;
 
 use std::{
-    collections::VecDeque,
     io::ErrorKind,
     net::{IpAddr, SocketAddr},
     sync::{
@@ -38,6 +39,7 @@ use tallyport_model::{
 use tallyport_redis::{Call, CallId, LoadShedder, Policy, Response, Session, limits::BUFFER_BYTES};
 
 use self::large_requests::{Arriving, LargeRequests};
+use self::rotation::{Rotation, Visit};
 use self::timing::RequestTimes;
 use crate::{mail::NewClient, net::socket::Socket, observe::slowlog::SlowLog};
 
@@ -173,10 +175,8 @@ pub struct Clients {
     connections: Slab<Connection>,
     /// Connections to flush at the end of this turn.
     to_flush: Vec<usize>,
-    /// Connections that may have input to read or a call to make, with the next at the front.
-    rotation: VecDeque<usize>,
-    /// How many calls the one at the front has made since it got there.
-    burst_length: usize,
+    /// Connections that may have input to read or a call to make.
+    rotation: Rotation,
     /// Connections whose replies are being coalesced, and until when.
     coalescing: Vec<(Instant, usize)>,
     /// Releases of the snapshots of clients that have gone. There is at most one for each pin.
@@ -217,8 +217,7 @@ impl Clients {
             policy,
             connections: Slab::new(),
             to_flush: Vec::new(),
-            rotation: VecDeque::new(),
-            burst_length: 0,
+            rotation: Rotation::default(),
             coalescing: Vec::new(),
             pending_unpins: Vec::new(),
             awake_at: None,
@@ -323,11 +322,11 @@ impl Clients {
         if let Some(request) = self.pending_unpins.pop() {
             return Some((NOBODY, Call::Request(request)));
         }
-        let key = self.rotation.pop_front()?;
+        let visit = self.rotation.next_visit()?;
+        let key = visit.key;
         self.connections.get_mut(key)?.in_rotation = false;
         self.schedule_flush(key);
         self.read(key, scratch, now)?;
-        let burst_length = std::mem::take(&mut self.burst_length) + 1;
         let room = self.room_for_blocks();
         let connection = &mut self.connections[key];
         connection.session.set_shards(self.shards);
@@ -336,7 +335,7 @@ impl Clients {
         if let Some(refuses) = shedder
             && connection.session.shed_async(BURST, refuses) == BURST
         {
-            self.add_to_rotation(key);
+            self.go_on(visit, BURST);
             return None;
         }
         let polled = connection.session.poll(now);
@@ -356,13 +355,7 @@ impl Clients {
             self.charge_if_large(key, ticket);
         }
         if self.connections[key].session.needs_poll() {
-            self.connections[key].in_rotation = true;
-            if burst_length < BURST {
-                self.burst_length = burst_length;
-                self.rotation.push_front(key);
-            } else {
-                self.rotation.push_back(key);
-            }
+            self.go_on(visit, 1);
         }
         Some((ticket, call))
     }
@@ -379,6 +372,13 @@ impl Clients {
         }
     }
 
+    /// Keeps a connection in the rotation after a visit in which it dealt with so many commands.
+    fn go_on(&mut self, visit: Visit, commands: usize) {
+        let connection = &mut self.connections[visit.key];
+        connection.in_rotation = true;
+        self.rotation.put_back(visit, commands, connection.session.has_input_to_run());
+    }
+
     fn charge_if_large(&mut self, key: usize, ticket: Ticket) {
         let connection = &mut self.connections[key];
         if let bytes @ 1.. = connection.session.take_large_bytes() {
@@ -393,8 +393,15 @@ impl Clients {
         let connection = &mut self.connections[key];
         connection.has_stale_input |=
             now < connection.stale_until && connection.socket.is_readable();
+        let most = match self.rotation.reduced_read() {
+            // The end of stale input is judged by the size of the reads.
+            _ if connection.has_stale_input => BUFFER_BYTES,
+            Some(_) if connection.session.has_input_to_run() => return Some(()),
+            Some(bytes) if connection.arriving.is_none() => bytes,
+            _ => BUFFER_BYTES,
+        };
         if connection.may_read() && !std::mem::replace(&mut connection.was_read, true) {
-            match connection.socket.read(&mut scratch[..BUFFER_BYTES]) {
+            match connection.socket.read(&mut scratch[..most]) {
                 Ok(bytes) => {
                     // This is renewed only while the socket is backed up, so a busy one recovers.
                     if connection.has_stale_input
@@ -458,6 +465,11 @@ impl Clients {
     pub fn address_of(&self, ticket: Ticket) -> IpAddr {
         let address = self.connections.get(key_of(ticket)).and_then(|it| it.address);
         address.map_or(IpAddr::from([0; 4]), |address| address.ip())
+    }
+
+    /// How much of its time the command that has just made this call has used.
+    pub fn waited(&self, ticket: Ticket, now: Instant) -> Duration {
+        self.connections.get(key_of(ticket)).map_or(Duration::ZERO, |it| it.session.waited(now))
     }
 
     pub fn connection_count(&self) -> usize {
@@ -573,8 +585,9 @@ impl Clients {
     }
 
     fn add_to_rotation(&mut self, key: usize) {
-        if !std::mem::replace(&mut self.connections[key].in_rotation, true) {
-            self.rotation.push_back(key);
+        let connection = &mut self.connections[key];
+        if !std::mem::replace(&mut connection.in_rotation, true) {
+            self.rotation.push(key, connection.session.has_input_to_run());
         }
     }
 

@@ -6,14 +6,23 @@
 //! were still in the socket: while the client is not taking its replies, and while it lies far behind
 //! commands that are all being served promptly.
 //!
+//! Input that the node leaves in the socket waits too. If it was left there behind a request that took
+//! long and then failed, it counts as read that much earlier, or such waits would add up after all.
+//!
 //! The time of a read says nothing about input that waited while the node stood still. Its client may
 //! have given up long ago, so such input is *stale*, and changes nothing.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use tallyport_model::Instant;
 
-use crate::limits::PROMPT_RUN;
+use crate::limits::{BUFFER_BYTES, MAX_REQUEST_BYTES, PROMPT_RUN};
+
+/// A shorter wait for a failure is not charged to the input in the socket. And input that comes after
+/// a longer pause was not in the socket.
+const MOMENT: Duration = Duration::from_millis(100);
+/// About the most that can have been waiting in the buffers of a connection's two sockets.
+const SOCKET_BYTES: u64 = MAX_REQUEST_BYTES as u64;
 
 #[derive(Default)]
 pub struct Arrivals {
@@ -23,18 +32,53 @@ pub struct Arrivals {
     reads: VecDeque<(u64, Instant)>,
     /// No command's time runs from before this.
     floor: Instant,
-    /// How many times in a row the oldest command has been served, and when that run began.
-    run: usize,
-    run_began: Instant,
+    /// How many requests have been served as the oldest, or have failed, and that count at the last failure.
+    answered: usize,
+    last_failure: Option<usize>,
+    /// The count and the time of each recent success that has yet to move the floor.
+    successes: VecDeque<(usize, Instant)>,
+    /// When the node last read, or the oldest command was last served, or a wait was last charged.
+    progressed_at: Instant,
+    /// Whether a request has just failed while the node was leaving input in the socket.
+    has_held_up_input: bool,
+    /// The input before this offset has waited this long in the socket, behind requests that failed.
+    held_up: Option<(u64, Duration)>,
     /// The input before this offset is stale, and so are the commands that were read by this time.
     stale_bytes: u64,
     stale_until: Option<Instant>,
 }
 
 impl Arrivals {
-    pub fn note_read(&mut self, bytes: usize, now: Instant) {
-        self.received += bytes as u64;
-        self.reads.push_back((self.received, now));
+    pub fn note_read(&mut self, bytes: &[u8], now: Instant) {
+        self.charge_held_up_input(now);
+        let wait = self.held_up.map_or(Duration::ZERO, |(_, wait)| wait);
+        self.received += bytes.len() as u64;
+        self.reads
+            .push_back((self.received, Instant(now.0.saturating_sub(wait.as_nanos() as u64))));
+        let is_socket_empty = bytes.len() < BUFFER_BYTES && bytes.ends_with(b"\r\n");
+        self.held_up.take_if(|(end, _)| is_socket_empty || self.received >= *end);
+        self.progressed_at = now;
+    }
+
+    /// Input has come when all that was read before it has been answered.
+    pub fn note_caught_up(&mut self, now: Instant) {
+        self.successes.clear();
+        self.successes.shrink_to(4);
+        self.last_failure = None;
+        if now - self.progressed_at >= MOMENT && !self.has_held_up_input {
+            self.held_up = None;
+        }
+    }
+
+    /// Takes the time at which the failures since the last call came.
+    pub fn charge_held_up_input(&mut self, now: Instant) {
+        if !std::mem::take(&mut self.has_held_up_input) {
+            return;
+        }
+        let wait = now - std::mem::replace(&mut self.progressed_at, now).max(self.floor);
+        if wait >= MOMENT {
+            self.held_up.get_or_insert((self.received + SOCKET_BYTES, Duration::ZERO)).1 += wait;
+        }
     }
 
     /// No command ends in the input that is left, so it does not matter when that was read.
@@ -79,25 +123,41 @@ impl Arrivals {
         self.floor = now;
     }
 
-    /// The oldest `count` commands have been served. After a whole run of those, the commands that are still
-    /// waiting count as read when the run began. `is_far_ahead` says that the node holds more input
-    /// than it would have read by choice, in which case a single command makes a run.
+    /// The oldest `count` commands have been served. The commands that lie more than a run
+    /// behind them count as read now. `is_far_ahead` says that the node holds more input than it would
+    /// have read by choice, in which case all that are waiting do.
     pub fn note_served(&mut self, count: usize, is_far_ahead: bool, now: Instant) {
-        if self.run == 0 {
-            self.run_began = now;
+        self.progressed_at = now;
+        if is_far_ahead {
+            self.floor = self.floor.max(now);
+        } else {
+            self.successes.push_back((self.answered + 1, now));
         }
-        self.run += count;
-        if self.run >= PROMPT_RUN || is_far_ahead {
-            (self.floor, self.run) = (self.floor.max(self.run_began), 0);
-        }
+        self.note_answered(count);
     }
 
-    /// A request has failed for want of time or of a shard, so those behind it get no extra time.
-    pub fn note_failure(&mut self) {
-        self.run = 0;
+    /// A request has failed for want of time or of a shard. Successes between two failures give nobody
+    /// extra time unless they make a whole run, or a queue that mostly fails could wait without end.
+    /// `is_input_held` says that the node is leaving input in the socket.
+    pub fn note_failure(&mut self, is_input_held: bool) {
+        if let Some(last) = self.last_failure.filter(|last| self.answered - last < PROMPT_RUN) {
+            while self.successes.pop_back_if(|(count, _)| *count > last).is_some() {}
+        }
+        self.note_answered(1);
+        self.last_failure = Some(self.answered);
+        self.has_held_up_input |= is_input_held;
+    }
+
+    /// Moves the floor to the last success that is a whole run ahead of the oldest command.
+    fn note_answered(&mut self, count: usize) {
+        self.answered += count;
+        let is_a_run_ahead = |(count, _): &mut (usize, _)| *count + PROMPT_RUN <= self.answered;
+        while let Some((_, at)) = self.successes.pop_front_if(is_a_run_ahead) {
+            self.floor = self.floor.max(at);
+        }
     }
 
     pub fn memory(&self) -> usize {
-        self.reads.capacity() * size_of::<(u64, Instant)>()
+        (self.reads.capacity() + self.successes.capacity()) * size_of::<(u64, Instant)>()
     }
 }

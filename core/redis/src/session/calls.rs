@@ -14,7 +14,7 @@ use crate::{
     api::{Call, CallId, Caller, Moment, Response},
     client::{Awaited, read_modify_write::ReadModifyWrite},
     commands::async_requests,
-    limits::{BUFFER_BYTES, BULK_LOAD_DEPTH, PROMPT_RUN},
+    limits::{BUFFER_BYTES, BULK_LOAD_DEPTH, MAX_CALL_WAIT, MAX_EDIT_WAIT, PROMPT_RUN},
     reply::outcome::OVERLOADED,
 };
 
@@ -27,7 +27,7 @@ impl Session {
             // An `ASYNC` command was authorized as it was compiled, and the pipeline acts for no user.
             let is_authorized = matches!(id, Caller::Async(_) | Caller::Clock | Caller::Redirects);
             match if is_authorized { Ok(call) } else { self.client.authorize(call) } {
-                Ok(call) if self.arrivals.is_stale(self.client.read_at) && changes_state(&call) => {
+                Ok(call) if self.is_too_late_for(&call, now) => {
                     let refusal = match call {
                         Call::Request(_) => Response::Answer(Answer::Overloaded),
                         _ => Response::Refused(OVERLOADED.into()),
@@ -58,6 +58,7 @@ impl Session {
 
     fn note_progress(&mut self, now: Instant) {
         self.update_loading();
+        self.arrivals.charge_held_up_input(now);
         self.overload.advance(self.pipeline.served, self.parser.backlog() >= BUFFER_BYTES, now);
         let served = self.pipeline.served
             - std::mem::replace(&mut self.served_at_poll, self.pipeline.served);
@@ -123,9 +124,18 @@ impl Session {
         Some((Caller::Batch, Call::Request(self.pipeline.start_batch(&mut self.client)?)))
     }
 
+    fn is_too_late_for(&self, call: &Call, now: Instant) -> bool {
+        let has_no_time = match call {
+            Call::Locate(_) | Call::Admin { .. } => self.waited(now) >= MAX_CALL_WAIT,
+            Call::EditUsers(..) => self.waited(now) >= MAX_EDIT_WAIT,
+            _ => false,
+        };
+        has_no_time || self.arrivals.is_stale(self.client.read_at) && changes_state(call)
+    }
+
     fn has_waited_too_long(&self, caller: Caller, now: Instant) -> bool {
         matches!(caller, Caller::Batch | Caller::Queued(_))
-            && self.arrivals.begun(self.client.read_at) + self.overload.longest_wait() <= now
+            && self.waited(now) >= self.overload.longest_wait()
     }
 
     fn is_bulk_load(&self) -> bool {
@@ -160,7 +170,17 @@ impl Session {
     /// Answers a call that [`Session::poll`] has returned.
     pub fn respond(&mut self, id: CallId, response: Response) {
         use Answer::{Overloaded, Unavailable, Unknown};
-        let has_failed = matches!(response, Response::Answer(Overloaded | Unavailable | Unknown));
+        let has_failed = match &response {
+            Response::Answer(answer) => matches!(answer, Overloaded | Unavailable | Unknown),
+            Response::Refused(line) => {
+                ["OVERLOADED", "UNAVAILABLE", "UNKNOWN"].iter().any(|code| line.starts_with(code))
+            }
+            Response::Location(location) => location.as_ref().is_none_or(|it| it.leader.is_none()),
+            _ => false,
+        };
+        // An operator's command is answered even if it has waited in vain for other nodes.
+        let is_success = !has_failed && !matches!(response, Response::Admin(_));
+        let is_input_held = has_failed && !self.wants_input();
         let is_queued = matches!(id.0, Caller::Batch | Caller::Queued(_));
         let unqueued_failures = usize::from(!is_queued && lacks_shard(&response));
         let (unsent, client) = (self.client.replies.unsent().len(), &mut self.client);
@@ -179,9 +199,9 @@ impl Session {
             self.overload.note_unavailable(count);
         }
         if has_failed {
-            self.arrivals.note_failure();
+            self.arrivals.note_failure(is_input_held);
         }
-        self.has_served = !has_failed && (self.has_served || self.output().len() > unsent);
+        self.has_served = is_success && (self.has_served || self.output().len() > unsent);
         self.needs_poll = true;
     }
 

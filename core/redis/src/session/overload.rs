@@ -15,7 +15,7 @@ use crate::limits::{BUFFER_BYTES, MAX_QUEUE_WAIT};
 
 const INTERVAL: Duration = Duration::from_millis(50);
 /// An overload begins when the backlog has grown in this many intervals in a row, and ends when
-/// there has been no excess to refuse in as many.
+/// there has been no excess to refuse in as many, or when no backlog is left at all.
 const INTERVALS_TO_CHANGE: u32 = 6;
 /// In an overload, the pipeline holds what is served in this many intervals, or else the least.
 const INTERVALS_QUEUED: usize = 2;
@@ -45,6 +45,14 @@ pub struct Overload {
 }
 
 impl Overload {
+    /// Input has come when all that was read before it has been answered. Unless that input was waiting
+    /// in the socket, the connection has no backlog to cut, whatever it is about to send.
+    pub fn note_caught_up(&mut self, now: Instant) {
+        if self.is_overloaded && (!self.is_behind || now - self.interval_began > 2 * INTERVAL) {
+            self.excuse();
+        }
+    }
+
     /// `is_waiting` says whether any command was unanswered when these bytes were read.
     pub fn note_read(&mut self, bytes: &[u8], is_waiting: bool, now: Instant) {
         if !is_waiting && now - self.interval_began > 2 * INTERVAL {

@@ -180,6 +180,37 @@ fn refusals_end_with_the_overload() {
 }
 
 #[test]
+fn a_connection_that_has_caught_up_with_an_overload_has_no_burst_refused() {
+    let (mut session, mut started) = (Session::new(1), std::collections::VecDeque::new());
+    session.receive(b"CLIENT UNORDERED ON\r\n", NOW);
+    let mut refused = [0; 2];
+    for ms in 0..9000 {
+        let now = NOW + std::time::Duration::from_millis(ms);
+        let offered = match ms {
+            0..1000 => 20,
+            3000 | 6000 => 5000,
+            _ => 0,
+        };
+        session.receive("GET k\r\n".repeat(offered).as_bytes(), now);
+        for id in started.drain(..started.len().min(10)) {
+            let outputs = vec![tallyport_model::step::Output::Nil];
+            session.respond(
+                id,
+                Response::Answer(Answer::Snapshot { at: Default::default(), outputs }),
+            );
+        }
+        // As on a node, an idle session is not polled.
+        if session.needs_poll() {
+            started.extend(std::iter::from_fn(|| Some(session.poll(now)?.0)));
+        }
+        let replies = String::from_utf8_lossy(session.output());
+        refused[usize::from(ms >= 3000)] += replies.matches("OVERLOADED").count();
+        session.written(session.output().len());
+    }
+    assert!(refused[0] > 0 && refused[1] == 0, "{refused:?} were refused");
+}
+
+#[test]
 fn only_small_reads_overlap_widely() {
     assert_eq!((overlapping(10), overlapping(100 << 10)), (crate::limits::MAX_ASYNC, 41));
 }

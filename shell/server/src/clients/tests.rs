@@ -212,6 +212,35 @@ fn many_deep_pipelines_compile_less_far_ahead_and_nobody_is_closed() {
     }
 }
 
+#[test]
+fn what_is_read_is_soon_run_however_many_connections_send_bursts() {
+    let (mut node, mut clients) = (Node::new(usize::MAX), Vec::new());
+    for _ in 0..200 {
+        clients.push(node.connect());
+        node.turn(Instant(0));
+    }
+    for client in &mut clients {
+        client.write_all("ASYNC 1 GET k\r\n".repeat(2000).as_bytes()).unwrap();
+    }
+    // The clock counts calls, and a turn has time for a thousand.
+    let (mut calls, mut events) = (0, Events::with_capacity(256));
+    while calls < 200 * 2000 {
+        let limit = Duration::from_secs(if node.clients.is_busy() { 0 } else { 60 });
+        node.poll.poll(&mut events, Some(limit)).unwrap();
+        assert!(limit.is_zero() || !events.is_empty(), "a connection was forgotten");
+        events.iter().for_each(|event| node.clients.handle_event(event));
+        for _ in 0..1000 {
+            let Some((ticket, _)) = node.next_call(Instant(calls)) else { break };
+            let waited = calls - node.clients.connections[key_of(ticket)].session.read_at().0;
+            assert!(waited < 200_000, "a command was run {waited} calls after it was read");
+            let answer = Answer::Snapshot { at: Timestamp(1), outputs: vec![Output::Nil] };
+            node.clients.respond(ticket, Response::Answer(answer));
+            calls += 1;
+        }
+        node.clients.flush(Instant(calls));
+    }
+}
+
 const LARGE_VALUE: usize = 1 << 20;
 /// This leaves a budget for one large value at a time.
 const CLIENT_MEMORY: usize = LARGE_REQUESTS_DIVISOR * LARGE_VALUE;

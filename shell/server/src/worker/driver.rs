@@ -344,13 +344,15 @@ impl Driver {
                         self.clients.address_of(ticket),
                         password,
                         hashes,
+                        std::time::Instant::now() - self.clients.waited(ticket, now),
                         self.dispatcher.answer_later(ticket),
                     );
                     continue;
                 }
                 Call::EditUsers(edit, sender) => {
                     let answer = self.dispatcher.answer_later(ticket);
-                    self.dispatcher.node.authenticator.edit(ticket, edit, sender, answer);
+                    let since = std::time::Instant::now() - self.clients.waited(ticket, now);
+                    self.dispatcher.node.authenticator.edit(ticket, edit, sender, since, answer);
                     continue;
                 }
                 Call::Moment => {
