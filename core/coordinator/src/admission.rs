@@ -108,8 +108,8 @@ struct Limiter {
     reported: Instant,
     /// The usual time for which a permit is held.
     latency: Duration,
-    /// Whether requests have waited for its key's lock.
-    is_contended: bool,
+    /// When a request last waited for its key's lock, unless that contention is known to be over.
+    contended_at: Option<Instant>,
     /// Whether many requests have waited for its key at once.
     was_crowded: bool,
     /// Whether it is in `Admission::with_queues`.
@@ -209,7 +209,7 @@ impl Admission {
             queue,
             reported,
             latency: Duration::ZERO,
-            is_contended: false,
+            contended_at: None,
             was_crowded: false,
             is_listed: false,
         };
@@ -269,9 +269,9 @@ impl Admission {
 
     /// This many requests wait for a key in its shard. Returns how many wait in all, if it is news that
     /// there are many.
-    pub fn note_contention(&mut self, id: LimiterId, in_shard: u32) -> Option<usize> {
-        let Limiter { queue, was_crowded, is_contended, .. } = &mut self.limiters[id.0 as usize];
-        *is_contended = true;
+    pub fn note_contention(&mut self, id: LimiterId, in_shard: u32, now: Instant) -> Option<usize> {
+        let Limiter { queue, was_crowded, contended_at, .. } = &mut self.limiters[id.0 as usize];
+        *contended_at = Some(now);
         let waiting = in_shard as usize + queue.requests.len();
         (waiting >= NOTEWORTHY_QUEUE && !std::mem::replace(was_crowded, true)).then_some(waiting)
     }
@@ -417,8 +417,10 @@ impl Admission {
     }
 
     fn is_throttled(&self, id: LimiterId) -> bool {
-        let Limiter { resource, is_contended, .. } = &self.limiters[id.0 as usize];
-        self.is_slow && *is_contended && matches!(resource, Resource::Key { is_read: false, .. })
+        let Limiter { resource, contended_at, .. } = &self.limiters[id.0 as usize];
+        self.is_slow
+            && contended_at.is_some()
+            && matches!(resource, Resource::Key { is_read: false, .. })
     }
 
     pub fn acquire(&mut self, limiter: LimiterId, cost: usize) -> Permit {
@@ -429,6 +431,9 @@ impl Admission {
 
     /// A shard's worker or a key's lock has reported its pressure in the course of one request.
     pub fn adjust(&mut self, id: LimiterId, pressure: f32, tuning: &Tuning, now: Instant) {
+        // A report of contention comes before its pressure, so this request has met none.
+        let contended_at = &mut self.limiters[id.0 as usize].contended_at;
+        contended_at.take_if(|at| now - *at >= tuning.hot_key_ttl);
         let is_throttled = self.is_throttled(id);
         let window = &mut self.limiters[id.0 as usize].window;
         if is_throttled { window.shrink_to_minimum() } else { window.adjust(pressure, tuning, now) }
@@ -688,6 +693,21 @@ impl Admission {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_slow_node_throttles_a_key_only_while_its_writes_meet_contention() {
+        let (tuning, at) = (Tuning::default(), |seconds| Instant(0) + Duration::from_secs(seconds));
+        let mut admission = Admission::new(&tuning);
+        admission.set_slow(true);
+        let key = admission.note_key(b"stock", false, &tuning, at(0)).unwrap();
+        for second in 0..20 {
+            if second < 10 {
+                admission.note_contention(key, 40, at(second));
+            }
+            admission.adjust(key, 0.0, &tuning, at(second));
+            assert_eq!(admission.is_paced(key), second < 12, "after {second} s");
+        }
+    }
 
     #[test]
     fn an_overload_of_one_shard_refuses_no_burst_for_another() {

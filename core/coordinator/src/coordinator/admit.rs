@@ -278,7 +278,7 @@ impl Coordinator {
             coverage::reached("readers gather behind a stalled intent");
             self.admission.note_stalled_writer(id, now);
         }
-        let crowd = self.admission.note_contention(id, *waiting);
+        let crowd = self.admission.note_contention(id, *waiting, now);
         self.context.effects.extend(crowd.map(|it| Effect::Event(Event::hot_key(key, it))));
         if call.queued.is_none() && call.large.is_none() {
             if call.permits.iter().all(|permit| permit.limiter != id) {
