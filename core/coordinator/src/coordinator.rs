@@ -530,11 +530,6 @@ impl Coordinator {
         self.context.routes.silence(shard, now) >= self.context.tuning.outage_timeout()
     }
 
-    /// A leader that has proved slow is taken to be in another long turn, until it is in an outage.
-    fn is_only_busy(&self, shard: GroupId, now: Instant) -> bool {
-        self.context.routes.has_slow_leader(shard, now) && !self.is_in_outage(shard, now)
-    }
-
     fn outages(&self, now: Instant) -> Outages {
         let shards = self.context.routes.shards();
         let lost =
@@ -542,15 +537,9 @@ impl Coordinator {
         Outages { shards, lost }
     }
 
-    /// A shard that has only just been pinged is not to blame, since the call's time went elsewhere.
+    /// A shorter silence than an outage may be a long turn or an election, and shows no lost majority.
     fn error_for_giving_up_on(&self, shard: GroupId, now: Instant) -> Answer {
-        let has_just_been_pinged =
-            self.context.routes.silence(shard, now) < self.context.tuning.leader_timeout;
-        if has_just_been_pinged || self.is_only_busy(shard, now) {
-            Answer::Overloaded
-        } else {
-            Answer::Unavailable
-        }
+        if self.is_in_outage(shard, now) { Answer::Unavailable } else { Answer::Overloaded }
     }
 
     fn await_leader(&mut self, index: usize, shard: GroupId) {

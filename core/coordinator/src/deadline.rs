@@ -3,7 +3,9 @@
 //! Until the deadline a request may wait, retry and start attempts. At the deadline every wait ends,
 //! in the coordinator and in the shards alike, and the answer is that the request had no effect.
 //! What a shard had already run by then only has to be logged and reported, so its reply is awaited
-//! for a little longer. Only a fault can make that reply late, and the outcome unknown.
+//! for a little longer. Only a fault or a starved node can make that reply late, and the outcome unknown.
+
+use std::time::Duration;
 
 use tallyport_model::{Instant, TimeLeft};
 
@@ -24,6 +26,11 @@ impl Deadline {
     /// Ends every wait by `now`. A reply is still awaited for as long as before.
     pub fn cut_short(self, now: Instant) -> Deadline {
         Deadline { waits_end: self.waits_end.min(now), ..self }
+    }
+
+    /// Ends every wait so much sooner, which leaves that much longer for a reply.
+    pub fn sooner_by(self, time: Duration) -> Deadline {
+        self.cut_short(Instant(self.waits_end.0.saturating_sub(time.as_nanos() as u64)))
     }
 
     /// Whether it is too late to start anything, or to go on waiting for a turn.

@@ -25,6 +25,8 @@ const DEMAND_TTL: Duration = Duration::from_secs(10);
 /// long.
 const SLOW_LEADER_FACTOR: u32 = 3;
 const SLOW_LEADER_TTL: Duration = Duration::from_secs(5);
+/// A leader that takes this long to answer a ping has been in a long turn.
+const LATE_ANSWER: Duration = Duration::from_millis(100);
 /// Up to this many silent shards, about what one node leads, are pinged at the full pace.
 const FEW_SILENT: usize = 16;
 /// The most by which that pace is divided, since intents must be settled soon after a network heals.
@@ -58,6 +60,9 @@ struct Route {
     /// The leader that was last given up for its silence.
     suspect: Option<NodeId>,
     slow_until: Instant,
+    /// When its leader last answered late, and until when it is taken to be having long turns.
+    answered_late: Option<Instant>,
+    long_turns_until: Instant,
     /// Until when its disks are taken to be full.
     full_until: Instant,
     followers: Followers,
@@ -190,9 +195,9 @@ impl Routes {
         self.routes[usize::from(shard.0)].pinged.map_or(Duration::ZERO, |(first, _)| now - first)
     }
 
-    /// Whether its leader was lately given up and then answered, so that silence says little.
-    pub fn has_slow_leader(&self, shard: GroupId, now: Instant) -> bool {
-        now < self.routes[usize::from(shard.0)].slow_until
+    /// Whether its leader keeps answering late.
+    pub fn has_long_turns(&self, shard: GroupId, now: Instant) -> bool {
+        now < self.routes[usize::from(shard.0)].long_turns_until
     }
 
     /// Any reply shows that its sender led a moment ago. Only a leader ping's may change the route.
@@ -204,6 +209,13 @@ impl Routes {
         now: Instant,
     ) {
         let route = &mut self.routes[usize::from(shard.0)];
+        let is_late = route.pinged.is_some_and(|(first, _)| now - first >= LATE_ANSWER);
+        if is_late && route.leader.or(route.suspect) == Some(node) {
+            // One late answer may be the end of a stall, after which the leader is as quick as ever.
+            if route.answered_late.replace(now).is_some_and(|last| now - last < SLOW_LEADER_TTL) {
+                route.long_turns_until = now + SLOW_LEADER_TTL;
+            }
+        }
         if leader_ping_answered && route.leader != Some(node) {
             if route.suspect.take() == Some(node) {
                 route.slow_until = now + SLOW_LEADER_TTL;

@@ -8,6 +8,7 @@ use tallyport_model::{
     history::{Cursor, HistoryRequest, Partition, Position, Start},
     protocol::{ToCoordinator, ToShard},
     request::{Answer, Request, Ticket},
+    step::{Op, Step},
 };
 
 struct TwoShards;
@@ -89,6 +90,37 @@ fn answer_with_pongs_at(pongs: &[u64]) -> Option<Answer> {
 fn a_leader_with_long_turns_is_overloaded_and_not_unavailable() {
     assert_eq!(answer_with_pongs_at(&[0, 600, 1200]), Some(Answer::Overloaded));
     assert_eq!(answer_with_pongs_at(&[0]), Some(Answer::Unavailable));
+}
+
+#[test]
+fn a_first_long_turn_is_not_taken_for_a_lost_majority() {
+    let pongs: Vec<_> = (0..=1400).step_by(100).collect();
+    assert_eq!(answer_with_pongs_at(&pongs), Some(Answer::Overloaded));
+}
+
+/// Whether a write that has used 1.5 seconds is sent to a leader that has answered so many pings late.
+fn is_late_write_sent(late_answers: u64) -> bool {
+    let at = |millis| Instant(0) + Duration::from_millis(millis);
+    let mut clock = Clock::new(at(0), Timestamp(0));
+    let mut coordinator = Coordinator::new(1, Tuning::default());
+    coordinator.set_routes(Arc::new(TwoShards));
+    let leader = Address { node: NodeId(2), endpoint: Endpoint::Group(GroupId(1)) };
+    for second in 0..=2 {
+        clock.advance(at(1000 * second));
+        assert_eq!(coordinator.leader(GroupId(1), clock.now()), None);
+        clock.advance(at(1000 * second + if 2 - second < late_answers { 200 } else { 1 }));
+        coordinator.receive(leader, ToCoordinator::LeaderPong, Pressure(0), &mut clock);
+    }
+    let steps = vec![Step { key: "foo".into(), op: Op::Count, position: 1, answered: true }];
+    let request = Box::new(Request::Write { steps, idempotency_key: None });
+    let request = Request::Continuation { begun: at(700), is_pipelined: false, request };
+    coordinator.submit(Ticket(0), request, &mut clock);
+    coordinator.effects().any(|it| matches!(it, Effect::Send { message: ToShard::Decide(_), .. }))
+}
+
+#[test]
+fn a_leader_with_long_turns_is_sent_no_decide_that_it_would_answer_too_late() {
+    assert_eq!([0, 1, 2].map(is_late_write_sent), [true, true, false]);
 }
 
 #[test]

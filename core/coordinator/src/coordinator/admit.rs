@@ -186,14 +186,8 @@ impl Coordinator {
 
     /// The answer to a request for which this limiter has no room.
     fn refusal(&self, id: LimiterId, now: Instant) -> Answer {
-        let is_down =
-            |shard| outage(&self.context.routes, shard, self.context.tuning.leader_timeout, now);
         match self.admission.resource(id) {
-            Resource::Shard { shard, .. }
-                if is_down(shard).is_some() && !self.is_only_busy(shard, now) =>
-            {
-                Answer::Unavailable
-            }
+            Resource::Shard { shard, .. } => self.error_for_giving_up_on(shard, now),
             _ => Answer::Overloaded,
         }
     }

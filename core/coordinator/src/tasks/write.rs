@@ -174,6 +174,12 @@ impl Write {
             let progress = read.poll(deadline, has_permit, context, clock);
             return self.resolve_unproven_failure(progress, context);
         }
+        // A Decide takes several turns to answer. Where those are long, it must leave sooner.
+        let mut shards = self.shard_batches.batches.iter().map(|batch| batch.shard);
+        let deadline = match shards.any(|shard| context.routes.has_long_turns(shard, now)) {
+            true => deadline.sooner_by(context.tuning.deadline / 2),
+            false => deadline,
+        };
         let is_out_of_time = deadline.has_passed(now);
 
         // Prepare: send the Prepares that are due, or abandon an attempt whose Prepare was lost.
