@@ -7,12 +7,12 @@ After two seconds of overload, a connection had 97% of its later pipelines refus
 **The cause.** A session left its overload after six calm intervals in a row, but it counts intervals only when it is polled, and an idle session is not polled.
 Each later pipeline filled a read, which started the count again. Meanwhile the rate by which the pipeline is cut faded to nothing.
 
-**The fix.** An overload also [ends](../core/redis/src/session/overload.rs) when input arrives and all that came before it has been answered, unless that input was already waiting in the socket.
-Such a connection has no backlog to cut.
+**The fix.** An overload also [ends](../core/redis/src/session/overload.rs) when input arrives after a pause, and all that came before it has been answered.
+Without a pause, that makes the interval a calm one, so a loader that sends each pipeline as soon as the last is answered is served again after 0.3 seconds.
 
 **The test** is `a_connection_that_has_caught_up_with_an_overload_has_no_burst_refused`.
 
-**Wrong guesses.** Counting idle time as calm intervals would not help a loader that sends each pipeline as soon as the last has been refused.
+**Wrong guesses.** Ending the overload whenever the pipeline was empty ended true overloads too, and their callers then resent five times as much.
 The first version of the test polled the session every millisecond, and so passed without the fix.
 
-**The cost.** If a pipeline empties for a moment in a true overload, its backlog grows for 0.3 seconds before it is cut again.
+**The cost.** None is known. A loader that never pauses, and whose every pipeline takes over 50 ms even to refuse, still keeps an earlier overload going.

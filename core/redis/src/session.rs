@@ -194,7 +194,7 @@ impl Session {
         self.client.read_at
     }
 
-    /// How much of its time that command has used.
+    /// How much of its time the command of that call has used.
     pub fn waited(&self, now: Instant) -> Duration {
         now - self.arrivals.begun(self.client.read_at)
     }

@@ -15,7 +15,7 @@ use crate::limits::{BUFFER_BYTES, MAX_QUEUE_WAIT};
 
 const INTERVAL: Duration = Duration::from_millis(50);
 /// An overload begins when the backlog has grown in this many intervals in a row, and ends when
-/// there has been no excess to refuse in as many, or when no backlog is left at all.
+/// there has been no excess to refuse in as many, or when the connection has been idle.
 const INTERVALS_TO_CHANGE: u32 = 6;
 /// In an overload, the pipeline holds what is served in this many intervals, or else the least.
 const INTERVALS_QUEUED: usize = 2;
@@ -38,6 +38,8 @@ pub struct Overload {
     /// How many have failed in this interval for want of a shard.
     unavailable: usize,
     has_refused: bool,
+    /// Whether the connection has had no backlog at some moment of this interval.
+    has_caught_up: bool,
     stall_excused_until: Instant,
     /// The average that is dealt with in an interval, and the highest that this has been in the overload.
     rate: usize,
@@ -45,10 +47,12 @@ pub struct Overload {
 }
 
 impl Overload {
-    /// Input has come when all that was read before it has been answered. Unless that input was waiting
-    /// in the socket, the connection has no backlog to cut, whatever it is about to send.
+    /// Input has come when all that was read before it has been answered. After a pause, that ends an
+    /// overload. Otherwise it makes this interval a calm one, since even a true overload's short
+    /// pipeline is empty now and then.
     pub fn note_caught_up(&mut self, now: Instant) {
-        if self.is_overloaded && (!self.is_behind || now - self.interval_began > 2 * INTERVAL) {
+        self.has_caught_up |= !self.is_behind;
+        if self.is_overloaded && now - self.interval_began > 2 * INTERVAL {
             self.excuse();
         }
     }
@@ -111,12 +115,13 @@ impl Overload {
             self.stall_excused_until = now + MAX_QUEUE_WAIT;
         }
         let has_refused = std::mem::take(&mut self.has_refused);
+        let has_caught_up = std::mem::take(&mut self.has_caught_up);
         let is_backed_up = self.is_behind || has_unread_input;
         self.streak = if self.is_overloaded {
             self.best_rate = self.best_rate.max(self.rate);
             // A pipeline that is too short for its round trips would go on refusing at any load.
             let is_excessive = has_refused && offered > self.best_rate * 3 / 4;
-            if is_backed_up || is_excessive { 0 } else { self.streak + 1 }
+            if (is_backed_up || is_excessive) && !has_caught_up { 0 } else { self.streak + 1 }
         } else if !self.is_shared() {
             0
         } else if served == 0 {
