@@ -6,6 +6,9 @@
 //! seed's traffic, which must reach that pattern's floor. Open-loop clients then surge past it, or
 //! go on at 70% of it through a stall. The tuning is a real server's. Only the cores are slower, so
 //! that a few thousand requests a second are too many. Every answer is checked, as in any other run.
+//!
+//! A run that is too slow in any way breaks [`Promise::Goodput`]. That is reported only once the run
+//! has gone on to its end and has kept every other promise.
 
 mod clients;
 mod scenario;
@@ -28,7 +31,7 @@ use crate::{
     check,
     disk::{Disk, DiskProfile},
     network::Impairment,
-    promise::{Verdict, Violation, ensure},
+    promise::{Promise, Verdict, Violation, ensure},
     rng::{SeededRng, Time, millis, seconds},
     run::Run,
     setup::Setup,
@@ -127,23 +130,25 @@ impl OverloadRun {
         self.run.recover()?;
         self.run.commit_on_every_shard()?;
         let first_call = self.run.cluster.history.calls.len();
-        match self.scenario.disturbance {
-            Disturbance::Steady(rate) => self.hold_steady(rate)?,
-            Disturbance::Surge(factor, length) => self.surge(factor, length)?,
-            Disturbance::Pause | Disturbance::Death | Disturbance::Delay => self.stall()?,
-        }
+        let goodput = defer_shortfall(match self.scenario.disturbance {
+            Disturbance::Steady(rate) => self.hold_steady(rate),
+            Disturbance::Surge(factor, length) => self.surge(factor, length),
+            Disturbance::Pause | Disturbance::Death | Disturbance::Delay => self.stall(),
+        })?;
         self.clients.bystander_rate = 0.0;
         self.offer(Load::Closed(0), seconds(3))?;
         self.judge_answers(first_call)?;
+        let backlog = self.judge_backlog();
 
         self.run.cluster.network.impairments.clear();
         self.run.cluster.in_service().into_iter().for_each(|it| self.run.cluster.start(it));
         self.run.recover()?;
         self.run.await_cleanup()?;
-        check::check(&self.run.cluster.history)
+        check::check(&self.run.cluster.history)?;
+        goodput.and(backlog)
     }
 
-    /// Load alone evicts no node, leaves no outcome in doubt and starves nobody who resends.
+    /// Load alone evicts no node, and leaves no outcome in doubt.
     fn judge_answers(&self, first_call: usize) -> Verdict {
         let (cluster, disturbance) = (&self.run.cluster, self.scenario.disturbance);
         let mut events = cluster.events.iter().filter(|it| Some(it.1) != self.clients.avoided);
@@ -154,9 +159,14 @@ impl OverloadRun {
             let unknown = calls.iter().filter(|it| it.answer() == Some(&Answer::Unknown)).count();
             ensure!(unknown == 0, Answered, "with no fault, {unknown} requests got UNKNOWN");
         }
+        Ok(())
+    }
+
+    /// Nobody who resends is starved.
+    fn judge_backlog(&self) -> Verdict {
         let resenders = self.clients.all.iter().filter(|it| it.kind != Kind::Impatient);
         let unserved = resenders.filter(|it| it.served.is_none()).count();
-        ensure!(unserved == 0, Recovers, "{unserved} clients resent and were never served");
+        ensure!(unserved == 0, Goodput, "{unserved} clients resent and were never served");
         Ok(())
     }
 
@@ -214,7 +224,7 @@ impl OverloadRun {
         self.offer_before_trouble(calm)?;
         let surge = self.offer(Load::Open(capacity * factor), length)?;
         // Everything is measured before anything is judged, so that a failed seed shows all figures.
-        let recovery = self.await_recovery(calm, RECOVERY_AFTER_SURGE);
+        let recovery = defer_shortfall(self.await_recovery(calm, RECOVERY_AFTER_SURGE))?;
         let goodput = self.judge_goodput(&surge, capacity);
         let bystanders = self.judge_bystanders(&surge);
         let median = self.note_latencies(&surge);
@@ -312,7 +322,7 @@ impl OverloadRun {
             self.clients.arrived_in(&judged).iter().filter(|it| it.kind != Kind::Bystander);
         let prompt = *self.figures.prompt.insert(share_served_within(clients, PROMPT));
         let (has_recovered, percent) = (prompt >= PROMPT_SHARE_MIN, prompt * 100.0);
-        ensure!(has_recovered, Recovers, "after {limit:?}, {percent:.0}% are prompt");
+        ensure!(has_recovered, Goodput, "after {limit:?}, {percent:.0}% are prompt");
         Ok(())
     }
 
@@ -333,6 +343,14 @@ impl OverloadRun {
             );
         }
         Ok(whole)
+    }
+}
+
+/// Fails for any broken promise but goodput, whose verdict it returns to be judged later.
+fn defer_shortfall(verdict: Verdict) -> Result<Verdict, Violation> {
+    match verdict {
+        Err(violation) if violation.promise != Promise::Goodput => Err(violation),
+        goodput => Ok(goodput),
     }
 }
 

@@ -36,7 +36,7 @@ pub enum Promise {
     NoNeedlessUnknown,
     /// A running node answers every request within 3 seconds.
     Answered,
-    /// Offered too much, the cluster still serves most of what it could.
+    /// Offered too much, the cluster still serves most of what it could, and soon clears its backlog.
     Goodput,
     /// Once faults stop, the cluster becomes healthy, tidies up and its replicas agree.
     Recovers,
