@@ -88,7 +88,7 @@ The nine nodes lost a sixth of their rate, and the cause is not established. Tha
 ## What still fails, and why
 
 - **Some seeds are not prompt before any trouble.** Where packets take 3 ms, bundles and mixed transactions have a p99 above 100 ms at half of their capacity. That is the protocol's latency, and no admission control changes it. A seed's figures now show it as `prompt before`.
-- **Mixed transactions thrash on their locks.** Under a backlog they make three attempts for each commit. The longer grace above is the lead.
+- **Mixed transactions thrash on their locks.** Under a backlog they make three attempts for each commit. The longer grace above is the lead. It has since been [taken up](bug-wound-thrashing.md).
 - **Races.** A winner answers only the racers that are still queued, and the rest have been refused after 60 ms. With 240 coordinators even the least window admits more racers than one lock can serve.
 - **Two nodes do the work of three.** After a pause or a death, the leaders go to the two other nodes of the copyset. At 70% of capacity those are saturated, and the backlog shrinks only when the leaders return.
 - **Stuttering and then delay.** A node stays slow for about 8 s after it has recovered, and only a minority of a copyset may be called slow. So a second node's delay is not acted on until the first is cleared. That accounts for the sequence that [was unexplained](pressure.md#wrong-guesses).

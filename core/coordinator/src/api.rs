@@ -82,6 +82,9 @@ pub struct Tuning {
     pub fence_delay: Duration,
     /// How long a key counts as hot after a shard last said so.
     pub hot_key_ttl: Duration,
+    /// How long a wounded attempt that takes its locks in order may still wait for them. A deadlock
+    /// among such attempts lasts this long.
+    pub ordered_wound_grace: Duration,
     /// How often the shards are told that a pin is still wanted.
     pub pin_renewal_interval: Duration,
     /// How often the coordinator checks all of these timers.
@@ -130,6 +133,7 @@ impl Default for Tuning {
             majority_ttl: ms(5),
             fence_delay: ms(100),
             hot_key_ttl: ms(3000),
+            ordered_wound_grace: ms(50),
             pin_renewal_interval: ms(1000),
             sweep_interval: ms(10),
             max_nodes_for_remote_acks: 64,

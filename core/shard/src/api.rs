@@ -65,7 +65,7 @@ pub enum Effect {
 #[derive(Debug, Clone)]
 pub struct Tuning {
     /// How long a write waits for a lock before its coordinator is told, and before it wounds the
-    /// younger holders. Every deadlock lasts this long.
+    /// younger holders. Every deadlock lasts at least this long.
     pub wound_grace: Duration,
     /// For how long from its start a delegation takes new members.
     pub delegation_interval: Duration,

@@ -61,8 +61,9 @@ pub struct Write {
     pub retries: u16,
     /// Whether an attempt may have committed without our hearing of it.
     in_doubt: bool,
-    /// Whether an older transaction is waiting for this attempt's locks.
-    is_wounded: bool,
+    /// If an older transaction is waiting for this attempt's locks, the time from which the attempt
+    /// gives way rather than wait for any lock itself.
+    gives_way_at: Option<Instant>,
     /// Whether it has committed, and only its outputs are still to come.
     awaits_first_answer: bool,
     /// The ID of the last check of its guards between attempts.
@@ -127,7 +128,7 @@ impl Write {
             has_used_admission: false,
             retries: 0,
             in_doubt: false,
-            is_wounded: false,
+            gives_way_at: None,
             awaits_first_answer: false,
             guard_check: None,
             next_guard_check: now,
@@ -181,6 +182,10 @@ impl Write {
             false => deadline,
         };
         let is_out_of_time = deadline.has_passed(now);
+
+        if self.gives_way_at.is_some() {
+            self.yield_if_deadlock_is_possible(context, now);
+        }
 
         // Prepare: send the Prepares that are due, or abandon an attempt whose Prepare was lost.
         // Each phase below can lead to the next within one call.
@@ -341,7 +346,7 @@ impl Write {
         if self.shard_batches.batches.len() > 1 {
             self.ask_anchor_for_majority(context, now);
         }
-        (self.is_wounded, self.awaits_first_answer, self.guard_check) = (false, false, None);
+        (self.gives_way_at, self.awaits_first_answer, self.guard_check) = (None, false, None);
         self.phase = Phase::Preparing { txn_meta, above: attempt.start_ts, since: now };
         self.send_prepares(deadline, context, now);
     }
@@ -431,13 +436,15 @@ impl Write {
         self.handle_refusal(Refusal::Failed(error), context, now)
     }
 
-    /// An attempt that is waiting for a lock may be batch of a deadlock if it has been wounded, or if
+    /// An attempt that is waiting for a lock may be part of a deadlock if it has been wounded, or if
     /// it has taken its locks in another order than the rest. So it gives way.
     fn yield_if_deadlock_is_possible(&mut self, context: &mut TaskContext, now: Instant) {
         if self.shard_batches.batches.iter().all(|batch| !batch.is_waiting) {
             return;
         }
-        if self.is_wounded {
+        let waits_unordered =
+            self.shard_batches.batches.iter().any(|batch| batch.is_waiting && !batch.is_ordered);
+        if self.gives_way_at.is_some_and(|at| now >= at || waits_unordered) {
             coverage::reached("a wounded attempt gives way");
         } else if self.is_out_of_order(context) {
             coverage::reached("an attempt that locks out of order gives way");
@@ -516,7 +523,9 @@ impl Write {
             }
             (ToCoordinator::Wound { .. }, _) => {
                 // A shard wounds only an attempt to which it has granted its locks.
-                (self.is_wounded, batch.is_waiting) = (true, false);
+                batch.is_waiting = false;
+                let at = clock.now() + lock_order::grace_after_wound(batch, &context.tuning);
+                self.gives_way_at = Some(self.gives_way_at.map_or(at, |first| first.min(at)));
                 self.yield_if_deadlock_is_possible(context, clock.now());
                 return None;
             }

@@ -3,6 +3,8 @@
 //! Neither choice bears on safety. Wound-wait breaks any deadlock, and any shard can hold the
 //! transaction record. The choices keep hot keys locked for as short a time as possible.
 
+use std::time::Duration;
+
 use smallvec::SmallVec;
 use tallyport_model::{
     Instant, Threshold,
@@ -10,7 +12,7 @@ use tallyport_model::{
 };
 
 use super::{Write, weigh};
-use crate::{context::TaskContext, shard_batches::ShardBatch};
+use crate::{Tuning, context::TaskContext, shard_batches::ShardBatch};
 
 /// What keeping the receipt on the anchor saves, as if it were this many bytes of steps.
 const RECEIPT_WEIGHT: usize = 256;
@@ -80,6 +82,19 @@ impl Write {
         };
         let contended = contended.or_else(|| batches.iter().position(may_be_hot));
         contended.or_else(|| indexes.max_by_key(cost)).expect("a write has a batch")
+    }
+}
+
+/// For how long an attempt that was wounded on this batch may go on waiting for later ordered batches.
+///
+/// While a hot key has a queue, nearly every group that shares it is wounded, and nearly every group
+/// waits for its next key. If they all gave way, their retries would keep those queues long for ever.
+/// Locks that are taken in order deadlock only when coordinators disagree about the order, so such a
+/// wait is first given time to end. The holders of a delegated counter had that time before the wound.
+pub(super) fn grace_after_wound(batch: &ShardBatch, tuning: &Tuning) -> Duration {
+    match batch.is_ordered && !reads_back_counter(&batch.steps) {
+        true => tuning.ordered_wound_grace,
+        false => Duration::ZERO,
     }
 }
 

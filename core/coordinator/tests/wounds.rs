@@ -1,0 +1,77 @@
+//! When a wounded attempt that is waiting for a lock gives way.
+
+use std::{sync::Arc, time::Duration};
+
+use tallyport_coordinator::{Coordinator, Directory, Effect, Tuning};
+use tallyport_model::{
+    Address, Clock, Endpoint, GroupId, Instant, NodeId, Pressure, Timestamp,
+    protocol::{LockRank, ToCoordinator, ToShard, WriteResult},
+    request::{Request, Ticket},
+    step::{Op, Step},
+};
+
+/// One key on each shard.
+const KEYS: [&str; 2] = ["bar", "foo"];
+
+struct TwoShards;
+
+impl Directory for TwoShards {
+    fn shards(&self) -> u16 {
+        2
+    }
+
+    fn replicas(&self, shard: GroupId) -> Vec<NodeId> {
+        vec![NodeId(1 + u64::from(shard.0))]
+    }
+}
+
+fn hear(coordinator: &mut Coordinator, shard: u16, message: ToCoordinator, clock: &mut Clock) {
+    let (node, endpoint) = (NodeId(1 + u64::from(shard)), Endpoint::Group(GroupId(shard)));
+    coordinator.receive(Address { node, endpoint }, message, Pressure(0), clock);
+}
+
+/// An attempt holds its key on shard 0 and is wounded there, while it waits for its key on shard 1.
+/// Returns after how many milliseconds it gives way. The keys of these shards are known to be hot.
+fn gives_way_after(hot: &[u16]) -> Option<u64> {
+    let clock = &mut Clock::new(Instant(0), Timestamp(0));
+    let coordinator = &mut Coordinator::new(1, Tuning::default());
+    coordinator.set_routes(Arc::new(TwoShards));
+    for shard in 0..2 {
+        hear(coordinator, shard, ToCoordinator::LeaderPong, clock);
+    }
+    for &shard in hot {
+        let key = KEYS[usize::from(shard)].into();
+        hear(coordinator, shard, ToCoordinator::Hot { key, heat: 100, rank: LockRank(1) }, clock);
+    }
+    let op = Op::Set { field: None, value: "mine".into() };
+    let set = |key: &str| Step { key: key.into(), op: op.clone(), position: 0, answered: false };
+    let request = Request::Write { steps: KEYS.map(set).into(), idempotency_key: None };
+    coordinator.submit(Ticket(0), request, clock);
+    let attempt = coordinator.effects().find_map(|effect| match effect {
+        Effect::Send { message: ToShard::Prepare { txn_meta, .. }, .. } => Some(txn_meta.attempt),
+        _ => None,
+    })?;
+
+    let result = Ok(WriteResult { at: attempt.start_ts, outputs: Vec::new() });
+    hear(coordinator, 0, ToCoordinator::Prepared { attempt, result, edited_bytes: 0 }, clock);
+    hear(coordinator, 1, ToCoordinator::LeaderPong, clock);
+    let waiting = ToCoordinator::Waiting { request_id: attempt.into(), contended: None };
+    hear(coordinator, 1, waiting, clock);
+    hear(coordinator, 0, ToCoordinator::Wound { attempt }, clock);
+    (0..100).step_by(10).find(|&millis| {
+        clock.advance(Instant(0) + Duration::from_millis(millis));
+        coordinator.tick(clock);
+        let cancels = |it| matches!(it, Effect::Send { message: ToShard::CancelWait { .. }, .. });
+        coordinator.effects().any(cancels)
+    })
+}
+
+#[test]
+fn an_attempt_that_locks_in_order_gives_way_only_once_its_grace_has_ended() {
+    assert_eq!(gives_way_after(&[0, 1]), Some(50));
+}
+
+#[test]
+fn an_attempt_that_locks_in_no_order_gives_way_at_once() {
+    assert_eq!(gives_way_after(&[1]), Some(0));
+}
