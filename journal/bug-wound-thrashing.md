@@ -2,7 +2,7 @@
 
 Transactions on several hot keys aborted each other with no deadlock, so after a stall the cluster served fewer than it was offered and never recovered.
 
-**How it showed.** In overload seed 900000037, one node of three is delayed for a moment before its leaders leave. Afterwards about 980 mixed transactions a second are offered to a cluster that had served 2,100, and it commits about 750. Four attempts in five are aborted, and the backlog never stops growing.
+**How it showed.** In overload seed 900000037, one node of three is delayed, and the cluster stalls until that node's leaders have left. Afterwards about 980 mixed transactions a second are offered to a cluster that had served 2,100, and it commits about 750. Four attempts in five are aborted, and the backlog never stops growing.
 
 **The cause.** A wounded attempt gave way as soon as it waited for any lock. While a hot key has a queue, its sharers are let in as a group, and an older waiter wounds nearly all of them. They then wait for their next key, which has a queue too, and so they abort. Their retries keep both queues long. The trace showed these attempts taking their locks in one order, in which they cannot deadlock.
 

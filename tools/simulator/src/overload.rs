@@ -92,6 +92,8 @@ pub struct Figures {
     prompt_before: Option<f64>,
     /// The share of requests that were served promptly once the time to recover was up.
     prompt: Option<f64>,
+    /// How many clients were waiting as the time to recover began, and once it was up.
+    pub backlog: Option<(usize, usize)>,
 }
 
 pub struct OverloadRun {
@@ -315,7 +317,9 @@ impl OverloadRun {
 
     /// Offers a load for as long as recovery may take, and judges the second after.
     fn await_recovery(&mut self, load: Load, limit: Duration) -> Verdict {
+        let backlog = self.clients.waiting;
         self.offer(load, limit)?;
+        self.figures.backlog = Some((backlog, self.clients.waiting));
         let judged = self.offer(load, seconds(1))?;
         self.offer(load, PROMPT)?;
         let clients =
@@ -367,8 +371,44 @@ impl fmt::Display for Figures {
             ("p99", time(self.p99)),
             ("prompt before", percent(self.prompt_before)),
             ("prompt afterwards", percent(self.prompt)),
+            ("backlog", self.backlog.map(|(before, after)| format!("from {before} to {after}"))),
         ];
         let known = figures.into_iter().filter_map(|(name, it)| Some(format!("{name} {}", it?)));
         write!(f, "{}", known.collect::<Vec<_>>().join(", "))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyport_model::{
+        Timestamp,
+        request::{Outcome, Request},
+    };
+
+    use super::*;
+    use crate::steps::add;
+
+    /// The promise that is broken by a run whose nodes are too far apart to serve in time.
+    fn broken_promise(has_false_answer: bool) -> Option<Promise> {
+        let disturbance = Disturbance::Steady(100.0);
+        let scenario =
+            Scenario { disturbance, latency: millis(40), ..Scenario::of_seed(0, USUAL_SLOWDOWN) };
+        let mut overload = OverloadRun::new(scenario, 0, Trace::new(None));
+        if has_false_answer {
+            let (history, now) = (&mut overload.run.cluster.history, Time::default());
+            let steps = vec![add(&"lost".into(), None, 1)];
+            let write = Request::Write { steps, idempotency_key: None };
+            let call = history.send(write, now, Timestamp(0));
+            let (outputs, memo) = Default::default();
+            let outcome = Outcome::Committed { outputs, memo };
+            history.hear(call, Answer::Final(outcome), now);
+        }
+        overload.execute().err().map(|violation| violation.promise)
+    }
+
+    #[test]
+    fn a_shortfall_of_goodput_hides_no_false_answer() {
+        assert_eq!(broken_promise(false), Some(Promise::Goodput));
+        assert_eq!(broken_promise(true), Some(Promise::Durable));
     }
 }

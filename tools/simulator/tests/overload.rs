@@ -1,9 +1,10 @@
 //! The overload check, for every build. `simulate run --overload` runs as many more seeds as you like.
 //!
-//! These seeds were picked because they pass, so they only guard against regressions. Others fail, as
-//! `docs/known-bugs.md` says, and a plain range should replace these once none does.
+//! Most of these seeds were picked because they pass, so they only guard against regressions. Others
+//! fail, as `docs/known-bugs.md` says, and some of those are kept here as expected failures. A plain
+//! range should replace both kinds once no seed fails.
 
-use tallyport_simulator::{Scenario, USUAL_SLOWDOWN, simulate_overload};
+use tallyport_simulator::{Figures, Promise, Scenario, USUAL_SLOWDOWN, simulate_overload};
 
 fn check(seeds: &[u64]) {
     std::thread::scope(|scope| {
@@ -15,6 +16,18 @@ fn check(seeds: &[u64]) {
             });
         }
     });
+}
+
+/// The seed is expected to fall short of its goodput, and may pass. It must keep every other promise.
+fn expect_shortfall(seed: u64) -> Figures {
+    let scenario = Scenario::of_seed(seed, USUAL_SLOWDOWN);
+    let (report, figures) = simulate_overload(scenario, seed, None);
+    match report.verdict {
+        Ok(()) => println!("seed {seed} was expected to fail, but passes: {figures}"),
+        Err(it) if it.promise == Promise::Goodput => println!("seed {seed}, as expected: {it}"),
+        Err(it) => panic!("seed {seed}, {scenario}: {it}: {figures}"),
+    }
+    figures
 }
 
 /// These seeds have traffic on cold keys, with each short trouble in turn.
@@ -42,4 +55,19 @@ fn hot_keys_hold_however_many_coordinators_want_them() {
 #[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
 fn goodput_does_not_decline_in_a_surge_of_two_minutes() {
     check(&[41, 42]);
+}
+
+/// Its backlog once grew for ever. It is still expected to be a little short of prompt afterwards.
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+fn mixed_transactions_work_off_their_backlog() {
+    let figures = expect_shortfall(900_000_037);
+    assert!(figures.backlog.is_some_and(|(before, after)| after < before), "{figures}");
+}
+
+/// In a surge, 240 coordinators refuse nearly all the losers of races, and do not tell them so.
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+fn expected_failure_races_among_many_coordinators_keep_their_goodput() {
+    expect_shortfall(900_000_100);
 }
