@@ -1,14 +1,16 @@
 """One node's wall clock is wrong by a year, first fast and then slow, while keys have an hour to live. None may
 go early, whether that node leads the key's shard or takes the command, and a key that has two seconds to live
-must still go (docs/guarantees.md, promise 1). The same must hold while another node is down, and after the wrong
-node has restarted.
+must still go (docs/guarantees.md, promise 1). While another node is down, and after the wrong node has restarted,
+nothing says which of the two clocks is right. No key may go early then either and trades must be served, but a
+lifetime may be refused, and a key may stay until the clock is put right.
 
 A leader judges expiry by its own wall clock (core/shard/src/mvcc/header.rs:118), and the node that takes SET EX
 makes the time absolute by its own (core/redis/src/commands/expiry.rs:83). The control leaves the clock alone."""
 
+import itertools
 import time
 
-from rig import CONTROL, judge, require
+from rig import CONTROL, failed, judge, require
 from wrong_clock import YEAR, ClockCluster
 
 HOUR = 3600
@@ -20,11 +22,6 @@ def try_clock(cluster, error, name):
     for key in before:
         right.insist("SET", key, 1, "EX", HOUR)
     cluster.set_clock(0 if CONTROL else error)
-    if "restart" in name:
-        cluster.stop(0)
-        cluster.start(0)
-        cluster.set_clock(0 if CONTROL else error)
-        wrong = cluster.client(0)
     soon = [key + "-at" for key in during]
     for long, short, absolute in zip(during, brief, soon):
         wrong.insist("SET", long, 1, "EX", HOUR)
@@ -40,6 +37,38 @@ def try_clock(cluster, error, name):
     require(all(HOUR - 120 < life <= HOUR for life in lives), f"with a clock {name}, TTL says {lives}")
 
 
+def try_two_clocks(cluster, error, name):
+    right = cluster.client(1)
+    living, brief = ([tag + name + end for tag in cluster.tags] for end in "ac")
+    for long, short in zip(living, brief):
+        right.insist("SET", long, 1, "EX", HOUR)
+        right.insist("SET", short, 1, "EX", 2)
+    cluster.set_clock(0 if CONTROL else error)
+    if "restart" in name:
+        cluster.stop(0)
+        cluster.start(0)
+        cluster.set_clock(0 if CONTROL else error)
+    for node, tag in itertools.product((0, 1), cluster.tags):
+        client, key = cluster.client(node), f"{tag}{name}{node}"
+        client.insist("TXN", key, "ADD", tag + "wallet", 1, "ADD", "fees", 1)
+        for lifetime in (("EX", HOUR), ("EXAT", int(time.time()) + HOUR)):
+            reply = client("SET", key + lifetime[0], 1, *lifetime)
+            if failed(reply):
+                require(reply.code == "UNAVAILABLE", f"with a clock {name}, SET got {reply}")
+                require(not right.insist("EXISTS", key + lifetime[0]), f"with a clock {name}, a refused SET took effect")
+            else:
+                living.append(key + lifetime[0])
+    time.sleep(3)
+    gone = sum(1 - right.insist("EXISTS", key) for key in living)
+    require(gone == 0, f"with a clock {name}, {gone} of {len(living)} keys that had an hour to live are gone")
+    cluster.set_clock(0)
+    time.sleep(1)
+    lives = [cluster.client(0).insist("TTL", key) for key in living]
+    left = sum(right.insist("EXISTS", key) for key in brief)
+    require(left == 0, f"after a clock {name}, {left} of {len(brief)} keys have outlived their two seconds")
+    require(all(HOUR - 120 < life <= HOUR for life in lives), f"after a clock {name}, TTL says {lives}")
+
+
 def check():
     with ClockCluster(memory_mib=512) as cluster:
         cluster.tag_led_by_node_0()
@@ -47,9 +76,9 @@ def check():
         try_clock(cluster, -YEAR, "slow")
         cluster.stop(2)
         time.sleep(3)
-        try_clock(cluster, YEAR, "fast and a node down")
-        try_clock(cluster, -YEAR, "slow and a node down")
-        try_clock(cluster, -YEAR, "slow at a restart")
+        try_two_clocks(cluster, YEAR, "fast and a node down")
+        try_two_clocks(cluster, -YEAR, "slow and a node down")
+        try_two_clocks(cluster, -YEAR, "slow at a restart")
 
 
 judge(check)
