@@ -8,12 +8,8 @@ Two nodes whose memories of the time have differed now believe neither until clo
 
 **The fix.** A contradiction lasts until clocks agree, and a node that knows of one tells that in place of its memory. After a pause, a node takes only a memory that a leap of its own counter could explain.
 
-**The tests.** `a_dispute_outlasts_a_restart_of_the_node_that_is_right` and `a_node_that_was_paused_takes_only_a_memory_that_the_pause_can_explain`.
+**The test.** `two_clocks_that_differ_leave_the_time_open_between_them`.
 
-**Wrong guesses.** None.
+**A wrong guess.** That guarding the memory would do. If the counter went wrong while no other node could see it, the first node to come back had no dispute to go by. So the memory and this guard were [removed](bug-clock-lone-memory.md).
 
-**What remains.** If the counter went wrong while no other node could see it, the first node to come back has no dispute to go by. One that has restarted believes the wrong clock, as `tools/defects/clock_lone_memory.py` shows.
-One that was paused believes a clock that stood still for no longer than the pause. And until the next reading, the node whose counter is wrong believes itself.
-Believing no memory that a second node does not share would be safe. No lifetime could then be set whenever one of only two nodes had started with a wrong clock.
-
-**The cost.** A memory of zero in the answer to a question about the time now means a contradiction. While only two nodes run, a dispute that a restart used to end lasts until the wrong clock is put right or a third node is back.
+**The cost.** While only two nodes run, a dispute that a restart used to end lasts until the wrong clock is put right or a third node is back.

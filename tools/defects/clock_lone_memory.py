@@ -2,8 +2,7 @@
 No key may go early (docs/guarantees.md: nothing is deleted early because one node's wall clock is wrong).
 
 The node that starts has no memory of the time, and takes the other's (core/model/src/types/wall_time.rs). The two see
-just what they would if it had started with a slow clock, so the only safe course is to believe neither. Then no key
-would expire, and no lifetime could be set, whenever one of two nodes had started with a wrong clock.
+just what they would if it had started with a slow clock, so the only safe course is to believe neither.
 The control leaves the counter alone."""
 
 import time

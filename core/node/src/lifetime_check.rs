@@ -11,7 +11,7 @@ use tallyport_model::{
     placement::ShardMap,
     request::{Answer, Request, Ticket},
     step::{Lifetime, Op, Step, WriteOp},
-    wall_time::{self, CONTRADICTED, DISPUTE, Witnesses},
+    wall_time::{self, Witnesses},
 };
 
 use crate::{Effect, router::Router};
@@ -133,16 +133,13 @@ impl LifetimeCheck {
         message: wall_time::Message,
         router: &mut Router,
     ) -> Vec<(Ticket, Request)> {
-        let wall_time::Message::Tell { token, own, remembered, .. } = message else {
+        let wall_time::Message::Tell { token, own, .. } = message else {
             return Vec::new();
         };
         if token > self.last_token {
             return Vec::new();
         }
-        // A node whose own clock has leapt ahead still knows what time it has kept.
-        let kept = remembered.map(Timestamp).filter(|&it| it != CONTRADICTED);
-        let kept = kept.filter(|&it| it + DISPUTE < Timestamp(own));
-        let (theirs, now) = (kept.unwrap_or(Timestamp(own)), router.now());
+        let (theirs, now) = (Timestamp(own), router.now());
         let is_behind = |it: &Held, time| it.dated + (now - it.since) + TOLERANCE < time;
         let confirmed = self.held.extract_if(.., |it| it.token <= token && !is_behind(it, theirs));
         let confirmed = confirmed.map(|Held { ticket, request, begun, .. }| {

@@ -70,8 +70,7 @@ impl WallClocks {
         let is_alone = neighbours.is_empty() && strangers.is_empty();
         (self.neighbours, self.strangers) = (neighbours, strangers);
         if is_alone != self.witnesses.is_alone {
-            self.witnesses.note_pause(router.clock.resumed());
-            self.witnesses.remember(router.clock.own_wall(), None, router.now());
+            self.witnesses.note_time(router.clock.own_wall(), router.now());
             self.witnesses.is_alone = is_alone;
             self.publish(router);
         }
@@ -106,21 +105,18 @@ impl WallClocks {
 
     pub fn receive(&mut self, from: Address, message: wall_time::Message, router: &mut Router) {
         let (now, own) = (router.now(), router.clock.own_wall());
-        self.witnesses.note_pause(router.clock.resumed());
         match message {
             wall_time::Message::Ask { token, askers } => {
-                let remembered = self.witnesses.memory_to_tell(now).map(|time| time.0);
-                let answer = wall_time::Message::Tell { token, askers, own: own.0, remembered };
+                let answer = wall_time::Message::Tell { token, askers, own: own.0 };
                 router.send(Endpoint::Agent, from, Message::WallTime(answer));
             }
-            wall_time::Message::Tell { token, askers, own: theirs, remembered } => {
+            wall_time::Message::Tell { token, askers, own: theirs } => {
                 let asked = Instant(token.wrapping_sub(self.token_offset));
                 if asked <= now && now - asked <= MAX_ROUND_TRIP && from.node != router.node {
                     let (time, own_when_asked) = (Timestamp(theirs), Timestamp(askers));
                     let reading =
                         Reading { node: from.node, time, asked, own_when_asked, answered: now };
                     self.witnesses.add(reading, own);
-                    self.witnesses.remember(own, remembered.map(Timestamp), now);
                     self.publish(router);
                 }
             }

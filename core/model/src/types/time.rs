@@ -100,8 +100,6 @@ pub struct Clock {
     base: (Timestamp, Instant),
     /// This node's own wall clock when it was last told, and when that was.
     own_wall: (Timestamp, Instant),
-    /// When it was last told after a long gap.
-    resumed: Instant,
     witnesses: Witnesses,
     /// The wall time that they and this node agreed on at that instant.
     agreed_wall: Interval,
@@ -115,7 +113,7 @@ impl Clock {
         let witnesses = Witnesses::alone();
         let agreed_wall = witnesses.agree(wall, now);
         let (base, own_wall) = ((reading, now), (wall, now));
-        Clock { now, reading, base, own_wall, resumed: now, witnesses, agreed_wall }
+        Clock { now, reading, base, own_wall, witnesses, agreed_wall }
     }
 
     /// A clock that takes nothing from this node's wall clock, which may be fast. Other clocks would
@@ -134,17 +132,8 @@ impl Clock {
 
     /// Tells what this node's own wall clock shows. It may jump either way.
     pub fn set_wall(&mut self, now: Instant, wall: Timestamp) {
-        if now - self.own_wall.1 > MAX_AGE {
-            self.resumed = now;
-        }
-        self.witnesses.note_pause(self.resumed);
         self.own_wall = (wall, now);
         self.agreed_wall = self.witnesses.agree(wall, now);
-    }
-
-    /// The end of its last [pause](Witnesses::note_pause).
-    pub fn resumed(&self) -> Instant {
-        self.resumed
     }
 
     /// Tells what other nodes' wall clocks show.
@@ -304,7 +293,6 @@ mod tests {
         let (node, mut witnesses) = (crate::NodeId(1), Witnesses::default());
         let reading = Reading { node, time: wall, asked: now, own_when_asked: wall, answered: now };
         witnesses.add(reading, wall);
-        witnesses.remember(wall, None, now);
         let mut clock = Clock::new(now, wall);
         clock.set_witnesses(witnesses.clone());
         let is_safe = |clock: &Clock| clock.agreed_wall(now + leap).earliest <= wall + MAX_AGE;

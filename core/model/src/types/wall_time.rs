@@ -5,6 +5,9 @@
 //! its own among them. The result is an interval, as in Marzullo's algorithm. Its earliest end
 //! decides what is old, and its latest end dates what happens now, so doubt only keeps things longer.
 //!
+//! Nothing settles a dispute between two clocks but a third. A node's monotonic clock is no second
+//! opinion, since one counter drives it and the wall clock.
+//!
 //! This assumes that no two of those clocks are wrong within seconds of each other. A cluster of one
 //! node has no second opinion, and believes its own clock.
 
@@ -18,7 +21,7 @@ use crate::{Instant, NodeId, Timestamp, step::UnixMillis};
 pub const MAX_WITNESSES: usize = 4;
 /// An answer that took longer than this says too little about the time.
 pub const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
-/// An older reading no longer counts. Nor does a node trust its monotonic clock over a longer pause.
+/// An older reading no longer counts. Nor does anything grow old over a longer pause.
 pub(crate) const MAX_AGE: Duration = Duration::from_secs(2);
 /// A reading is carried forward by the monotonic clock, which may gain or lose this fraction.
 const DRIFT_DIVISOR: u32 = 10;
@@ -28,8 +31,6 @@ const SLACK: Duration = Duration::from_millis(10);
 const AGREEMENT: Duration = Duration::from_millis(500);
 /// Clocks that are further apart than this do not say what time it is.
 pub const DISPUTE: Duration = Duration::from_secs(2);
-/// What a node tells in place of a memory that has been contradicted.
-pub const CONTRADICTED: Timestamp = Timestamp(0);
 
 /// How one node reads another's wall clock.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -49,9 +50,6 @@ pub enum Message {
         askers: u64,
         /// The sender's own wall clock.
         own: u64,
-        /// The same for the time that the sender has last seen clocks agree on, carried forward.
-        /// It may be [`CONTRADICTED`].
-        remembered: Option<u64>,
     },
 }
 
@@ -128,14 +126,10 @@ pub struct Witnesses {
     /// The node is its cluster's only member.
     pub is_alone: bool,
     readings: Vec<Reading>,
-    /// The last time that clocks agreed on, and when. It settles a dispute between two.
-    remembered: Option<(Timestamp, Instant)>,
-    /// The end of the node's last pause, across which that memory does not count. A pause cannot be
-    /// told from a leap of the counter that drives both the wall clock and the monotonic one.
-    resumed: Instant,
-    /// Another node has remembered a different time since clocks last agreed, so one of the two
-    /// monotonic clocks is wrong. That stays so although the other node forgets.
-    is_contradicted: bool,
+    /// The newest reading followed a fresh one of the same clock, so others have had a round to answer.
+    has_waited: bool,
+    /// The last time that rested on a second clock, what this node's own showed then, and when.
+    last_known: Option<(Interval, Timestamp, Instant)>,
 }
 
 impl Witnesses {
@@ -149,72 +143,37 @@ impl Witnesses {
         self.readings.iter().filter(move |it| it.is_fresh(now, own)).map(|it| it.node)
     }
 
-    /// The last time that clocks agreed on, carried forward.
-    pub fn remembered(&self, now: Instant) -> Option<Timestamp> {
-        let unbroken = self.remembered.filter(|&(_, then)| then >= self.resumed);
-        unbroken.map(|(time, then)| time + (now - then))
-    }
-
-    /// What to tell another node of that memory, which it may take for its own.
-    pub fn memory_to_tell(&self, now: Instant) -> Option<Timestamp> {
-        if self.is_contradicted { Some(CONTRADICTED) } else { self.remembered(now) }
-    }
-
-    /// Whether another node's memory cannot be true if this node's is. A pause may have been a leap,
-    /// so across one it is only known that at most so much time has passed.
-    fn contradicts(&self, theirs: Timestamp, now: Instant) -> bool {
-        let Some((time, then)) = self.remembered else { return theirs == CONTRADICTED };
-        let (least, most) = (self.remembered(now).unwrap_or(time), time + (now - then));
-        theirs + DISPUTE / 2 < least || most + DISPUTE / 2 < theirs
-    }
-
-    /// Notes that the node seemed to stand still until this instant.
-    pub fn note_pause(&mut self, resumed: Instant) {
-        self.resumed = self.resumed.max(resumed);
-    }
-
     /// Notes a reading that has just come, while this node's `own` clock shows this.
     pub fn add(&mut self, reading: Reading, own: Timestamp) {
         let Reading { node, asked, answered: now, .. } = reading;
         if self.readings.iter().any(|it| it.node == node && it.asked >= asked) {
             return;
         }
+        let has_waited = self.fresh(own, now).any(|it| it == node);
+        self.has_waited = has_waited;
         self.readings.retain(|it| it.node != node && it.is_fresh(now, own));
         if self.readings.len() < MAX_WITNESSES {
             self.readings.push(reading);
         }
+        self.note_time(own, now);
     }
 
-    /// Remembers the time if the clocks agree on it. Otherwise it goes by what another node
-    /// `remembers` only if it has no memory of its own, since either monotonic clock may be wrong.
-    pub fn remember(&mut self, own: Timestamp, remembers: Option<Timestamp>, now: Instant) {
-        let agreed = self.majority(own, now).filter(|time| time.width() <= AGREEMENT);
-        self.is_contradicted = agreed.is_none()
-            && (self.is_contradicted || remembers.is_some_and(|it| self.contradicts(it, now)));
-        let theirs = if self.is_contradicted { None } else { remembers };
-        let time = agreed.map(|it| it.earliest).or(self.remembered(now)).or(theirs);
-        self.remembered = time.map(|time| (time, now)).or(self.remembered);
+    /// Notes what is known of the time, for when no second clock can be read.
+    pub fn note_time(&mut self, own: Timestamp, now: Instant) {
+        self.last_known = self.majority(own, now).map(|time| (time, own, now)).or(self.last_known);
     }
 
     /// The wall time, given that this node's `own` clock shows this.
     pub fn agree(&self, own: Timestamp, now: Instant) -> Interval {
-        let remembered = self.remembered(now).filter(|_| !self.is_contradicted);
-        let is_remembered =
-            |time, within| remembered.is_some_and(|it| distance(it, time) <= within);
-        match self.majority(own, now) {
-            // Only two clocks can be so far apart. The one that has kept time is right.
-            Some(time) if time.width() > DISPUTE => {
-                let kept = |it: &Interval| is_remembered(it.earliest, DISPUTE / 2);
-                self.clocks(own, now).find(kept).unwrap_or(time)
-            }
-            Some(time) => time,
-            None if is_remembered(own, AGREEMENT) => Interval::exactly(own),
-            None => {
-                // A memory that is not trusted can still make a date later.
-                let carried = self.remembered.map_or(own, |(time, then)| time + (now - then));
-                Interval { earliest: Timestamp(0), latest: own.max(carried) }
-            }
-        }
+        self.majority(own, now).unwrap_or_else(|| {
+            let Some((time, own_then, then)) = self.last_known else {
+                return Interval { earliest: Timestamp(0), latest: own };
+            };
+            // Only the latest end moves on by this node's clocks, so nothing more grows old.
+            let has_jumped = distance(own, own_then + (now - then)) > AGREEMENT;
+            let earliest = if has_jumped { Timestamp(0) } else { time.earliest };
+            Interval { earliest, latest: own.max(time.latest + (now - then)) }
+        })
     }
 
     fn clocks(&self, own: Timestamp, now: Instant) -> impl Iterator<Item = Interval> {
@@ -223,7 +182,8 @@ impl Witnesses {
     }
 
     /// From the time that a majority of the clocks have reached, to the one that a majority have not
-    /// passed. It is `None` if a second clock is needed and there is none.
+    /// passed. It is `None` if a second clock is needed and there is none, or if two are in dispute
+    /// and a third may be about to answer.
     fn majority(&self, own: Timestamp, now: Instant) -> Option<Interval> {
         let (mut earliest, mut latest) = ([own; MAX_WITNESSES + 1], [own; MAX_WITNESSES + 1]);
         let mut count = 0;
@@ -234,7 +194,8 @@ impl Witnesses {
         earliest[..count].sort_unstable();
         latest[..count].sort_unstable();
         let time = Interval { earliest: earliest[(count - 1) / 2], latest: latest[count / 2] };
-        (count > 1 || self.is_alone).then_some(time)
+        let is_premature = time.width() > DISPUTE && !self.has_waited;
+        ((count > 1 || self.is_alone) && !is_premature).then_some(time)
     }
 }
 
@@ -265,7 +226,6 @@ mod tests {
             let (node, own, time) = (NodeId(node), time(own + passed), time(other + passed));
             witnesses
                 .add(Reading { node, time, asked: now, own_when_asked: own, answered: now }, own);
-            witnesses.remember(own, None, now);
         }
         witnesses.agree(time(own + passed), now)
     }
@@ -287,24 +247,34 @@ mod tests {
         }
     }
 
+    /// Whichever of the two is right, and whatever this node has seen before.
     #[test]
-    fn of_two_clocks_the_one_that_has_kept_time_is_believed() {
+    fn two_clocks_that_differ_leave_the_time_open_between_them() {
         for (own, other) in WRONG.into_iter().flat_map(|it| [(it, TRUE), (TRUE, it)]) {
-            let mut witnesses = Witnesses::default();
-            hear(&mut witnesses, TRUE, &[TRUE, TRUE], 0);
-            for passed in [10, 1000] {
-                assert!(is_true(hear(&mut witnesses, own, &[other], passed), passed));
+            for agreed_before in [None, Some(own), Some(other)] {
+                let mut witnesses = Witnesses::default();
+                if let Some(clock) = agreed_before {
+                    hear(&mut witnesses, clock, &[clock, clock], 0);
+                }
+                hear(&mut witnesses, own, &[other], 9);
+                for passed in [10, 11] {
+                    let interval = hear(&mut witnesses, own, &[other], passed);
+                    assert!(Timestamp(0) < interval.earliest);
+                    assert!((interval.earliest..=interval.latest).contains(&time(TRUE + passed)));
+                    assert_eq!(interval.if_agreed(), None);
+                }
+                // It ends when the clock is put right.
+                assert!(is_true(hear(&mut witnesses, TRUE, &[TRUE], 12), 12));
             }
         }
     }
 
     #[test]
-    fn two_clocks_that_never_agreed_leave_the_time_open_between_them() {
-        for (own, other) in WRONG.into_iter().flat_map(|it| [(it, TRUE), (TRUE, it)]) {
-            let interval = hear(&mut Witnesses::default(), own, &[other], 0);
-            assert!(interval.earliest <= time(TRUE) && time(TRUE) <= interval.latest);
-            assert_eq!(interval.if_agreed(), None);
-        }
+    fn a_clock_that_has_jumped_waits_a_round_for_a_third_before_it_dates_anything() {
+        let mut witnesses = Witnesses::default();
+        hear(&mut witnesses, TRUE, &[TRUE, TRUE], 0);
+        assert_eq!(hear(&mut witnesses, TRUE + YEAR, &[TRUE], 1).earliest, Timestamp(0));
+        assert!(is_true(hear(&mut witnesses, TRUE + YEAR, &[TRUE, TRUE], 1), 1));
     }
 
     #[test]
@@ -316,70 +286,12 @@ mod tests {
     }
 
     #[test]
-    fn two_nodes_whose_monotonic_clocks_have_drifted_apart_believe_neither() {
-        for error in [-60, 60] {
-            let mut witnesses = Witnesses::default();
-            hear(&mut witnesses, TRUE, &[TRUE], 0);
-            let (own, other) = (time(TRUE + 100), time((TRUE + 100).saturating_add_signed(error)));
-            let (node, now) = (NodeId(1), after(100));
-            let reading =
-                Reading { node, time: other, asked: now, own_when_asked: own, answered: now };
-            witnesses.add(reading, own);
-            witnesses.remember(own, Some(other), now);
-            let interval = witnesses.agree(own, now);
-            assert!(interval.earliest <= own.min(other) && own.max(other) <= interval.latest);
-        }
-    }
-
-    /// One node reads another's clock and memory, and says whether it still allows for the true time.
-    fn ask(asker: &mut Witnesses, clocks: [u64; 2], other: &Witnesses, passed: u64) -> bool {
-        let ([own, theirs], now) = (clocks.map(|it| time(it + passed)), after(passed));
-        let (node, own_when_asked) = (NodeId(1), own);
-        asker.add(Reading { node, time: theirs, asked: now, own_when_asked, answered: now }, own);
-        asker.remember(own, other.memory_to_tell(now), now);
-        let Interval { earliest, latest } = asker.agree(own, now);
-        (earliest..=latest).contains(&time(TRUE + passed))
-    }
-
-    /// Two nodes that last agreed on the time with others, each by its own clock.
-    fn pair(clocks: [u64; 2]) -> [Witnesses; 2] {
-        clocks.map(|clock| {
-            let mut witnesses = Witnesses::default();
-            hear(&mut witnesses, clock, &[clock], 0);
-            witnesses
-        })
-    }
-
-    #[test]
-    fn a_dispute_outlasts_a_restart_of_the_node_that_is_right() {
-        for wrong in WRONG {
-            let [right, mut other] = pair([TRUE, wrong]);
-            assert!(ask(&mut other, [wrong, TRUE], &right, 10));
-            let mut right = Witnesses::default();
-            assert!(ask(&mut other, [wrong, TRUE], &right, 20));
-            assert!(ask(&mut right, [TRUE, wrong], &other, 20));
-            assert!(ask(&mut other, [wrong, TRUE], &right, 21));
-            // It ends when the clock is put right.
-            ask(&mut right, [TRUE, TRUE], &other, 30);
-            assert!(is_true(hear(&mut right, TRUE, &[], 40), 40));
-        }
-    }
-
-    #[test]
-    fn a_node_that_was_paused_takes_only_a_memory_that_the_pause_can_explain() {
-        for (wrong, is_taken) in [(TRUE + 60, false), (TRUE - 200, false), (TRUE - 60, true)] {
-            let [mut paused, other] = pair([TRUE, wrong]);
-            paused.note_pause(after(100));
-            assert_eq!(ask(&mut paused, [TRUE, wrong], &other, 100), !is_taken);
-        }
-    }
-
-    #[test]
     fn a_clock_that_nobody_confirms_makes_nothing_old() {
         let mut witnesses = Witnesses::default();
         assert_eq!(hear(&mut witnesses, TRUE, &[], 0).earliest, Timestamp(0));
         hear(&mut witnesses, TRUE, &[TRUE], 0);
-        assert!(is_true(hear(&mut witnesses, TRUE, &[], 10), 10));
+        let unconfirmed = Interval { earliest: time(TRUE), latest: time(TRUE + 10) };
+        assert_eq!(hear(&mut witnesses, TRUE, &[], 10), unconfirmed);
         assert_eq!(hear(&mut witnesses, TRUE + YEAR, &[], 10).earliest, Timestamp(0));
         assert_eq!(hear(&mut witnesses, TRUE - YEAR, &[], 10).latest, time(TRUE + 10));
     }

@@ -184,8 +184,28 @@ fn a_key_expires_on_time_although_its_leader_has_a_wrong_clock() {
         drill.pass(seconds(4));
         assert!(drill.has_key());
         drill.pass(millis(1300));
+        if is_third_down && error < 0 {
+            // Only one clock says that the time has come, until the third is back.
+            assert!(drill.has_key());
+            drill.run.cluster.start(2);
+            drill.pass(seconds(3));
+        }
         assert!(!drill.has_key());
     }
+}
+
+/// The two see just what they would if the first one's counter had run fast while it was alone.
+#[test]
+fn a_node_that_has_kept_running_is_not_believed_over_one_that_starts() {
+    let mut drill = Drill::new();
+    drill.set_until(drill.now() + 5000);
+    (1..3).for_each(|machine| drill.run.cluster.crash(machine));
+    drill.pass(seconds(10));
+    drill.run.cluster.next_wall_fault = -60;
+    drill.run.cluster.start(1);
+    drill.pass(seconds(5));
+    assert!(drill.has_key());
+    drill.trade(1);
 }
 
 #[test]
