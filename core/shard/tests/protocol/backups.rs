@@ -91,10 +91,11 @@ fn a_backup_does_not_believe_a_date_from_clocks_in_dispute() {
     let (now, own, mut witnesses) =
         (clock.now(), clock.own_wall(), wall_time::Witnesses::default());
     let (node, time) = (NodeId(2), own + Duration::from_secs(15));
-    witnesses.add(
-        wall_time::Reading { node, time, asked: now, own_when_asked: own, answered: now },
-        own,
-    );
+    // A dispute counts once the other node has answered twice.
+    for asked in [tallyport_model::Instant(now.0 - 1), now] {
+        let reading = wall_time::Reading { node, time, asked, own_when_asked: own, answered: now };
+        witnesses.add(reading, own);
+    }
     clock.set_witnesses(witnesses);
     assert_eq!(harness.run("SET b 2"), "ok");
     let changes = backup.changes(&mut harness).unwrap();
