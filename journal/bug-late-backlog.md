@@ -12,4 +12,4 @@ Writes that a paused node's closed window had kept in the client's kernel passed
 
 **Wrong guesses.** Closing such a connection is certain, but it can lose replies, and many clients then resend all that was unanswered. Waiting for the connection to fall quiet would never end for a busy one.
 
-**The cost.** Such a connection's writes are refused for about a second more. A backlog that takes longer than that to cross the network still looks like a write that the network has held back. No format changed.
+**The cost.** Such a connection's writes are refused for about a second more. A large backlog [can take longer than that](bug-late-slow-backlog.md). No format changed.

@@ -14,6 +14,8 @@
 //! After a [standstill](STANDSTILL), nobody knows how long the bytes in a socket have waited. They
 //! are given to the session as stale, until the socket has been found empty. If they may have filled
 //! its window, so are those that arrive in the next second, which the client had sent long before.
+//! A large backlog may take any time to arrive, so it is stale until the client has been quiet for a
+//! second. A client that is never quiet is hung up on, since its new input cannot be told from the old.
 
 pub mod console_requests;
 mod large_requests;
@@ -64,6 +66,11 @@ const STANDSTILL: Duration = Duration::from_secs(2);
 const SMALLEST_WINDOW_BYTES: usize = 8 << 10;
 /// The rest has arrived, or is keeping the socket busy, this long after the window has opened.
 const WINDOW_FLUSH: Duration = Duration::from_secs(1);
+/// This much stale input in one read is a large backlog.
+const LARGE_BACKLOG_BYTES: usize = 32 << 10;
+/// No more of a large backlog is read after this long. Every write since the standstill has been
+/// refused by then, so the client can safely send again what was not answered.
+const MAX_BACKLOG_TIME: Duration = Duration::from_secs(3);
 /// A ticket is a count of calls, then 8 bits for the worker, then these for the connection.
 const KEY_BITS: u32 = 24;
 
@@ -128,6 +135,8 @@ struct Connection {
     has_stale_input: bool,
     /// What arrives before this may have waited in the client's kernel, behind a closed window.
     stale_until: Instant,
+    /// When a large backlog began to be read, unless fresh input has followed it.
+    backlog_since: Option<Instant>,
     /// No more will be read, but the client may still be waiting for replies.
     ended: bool,
     /// Its part of [`Clients::buffered`].
@@ -143,6 +152,21 @@ impl Connection {
         self.session.wants_input()
             && !self.ended
             && self.arriving.as_ref().is_none_or(|arriving| arriving.may_read)
+    }
+
+    /// Decides from a read of so many bytes for how long input stays stale.
+    fn note_backlog(&mut self, bytes: usize, now: Instant) {
+        if bytes == 0 {
+            return;
+        }
+        if !self.has_stale_input {
+            self.backlog_since = None;
+        } else if bytes >= LARGE_BACKLOG_BYTES || self.backlog_since.is_some() {
+            self.stale_until = now + WINDOW_FLUSH;
+            self.ended |= now - *self.backlog_since.get_or_insert(now) >= MAX_BACKLOG_TIME;
+        } else if bytes >= SMALLEST_WINDOW_BYTES && self.stale_until <= now {
+            self.stale_until = now + WINDOW_FLUSH;
+        }
     }
 
     /// Keeps a sum of the connections' memory true for this one. A user's connection does not count
@@ -242,6 +266,7 @@ impl Clients {
             was_read: false,
             has_stale_input: false,
             stale_until: Instant(0),
+            backlog_since: None,
             ended: false,
             buffered: 0,
             arriving: None,
@@ -403,13 +428,7 @@ impl Clients {
         if connection.may_read() && !std::mem::replace(&mut connection.was_read, true) {
             match connection.socket.read(&mut scratch[..most]) {
                 Ok(bytes) => {
-                    // This is renewed only while the socket is backed up, so a busy one recovers.
-                    if connection.has_stale_input
-                        && connection.stale_until <= now
-                        && bytes.len() >= SMALLEST_WINDOW_BYTES
-                    {
-                        connection.stale_until = now + WINDOW_FLUSH;
-                    }
+                    connection.note_backlog(bytes.len(), now);
                     connection.session.receive(bytes, now);
                 }
                 Err(error) if error.kind() == ErrorKind::UnexpectedEof => connection.ended = true,

@@ -450,3 +450,35 @@ fn writes_that_a_closed_window_held_back_during_a_standstill_are_refused() {
     assert_eq!(send(&mut node, b"SET owner ann\r\n", woken + Duration::from_millis(100)), None);
     assert!(send(&mut node, b"SET owner bob\r\n", woken + Duration::from_millis(1500)).is_some());
 }
+
+#[test]
+fn a_large_backlog_is_refused_until_its_client_is_quiet_or_has_been_hung_up_on() {
+    // The times of the writes that follow the backlog, and whether the last of them is run.
+    for (times, is_run) in [(&[900, 1800, 2700, 3600][..], false), (&[900, 1800, 2900][..], true)] {
+        let mut node = Node::new(usize::MAX);
+        node.clients.note_time(Instant(0));
+        let mut client = node.connect();
+        let mut send = |node: &mut Node, commands: &[u8], now| {
+            client.write_all(commands).unwrap();
+            let mut events = Events::with_capacity(16);
+            while !events.iter().any(Event::is_readable) {
+                node.poll.poll(&mut events, None).unwrap();
+            }
+            node.clients.note_time(now);
+            events.iter().for_each(|event| node.clients.handle_event(event));
+            let call = node.next_call(now);
+            node.clients.flush(now);
+            call
+        };
+        let woken = Instant(0) + STANDSTILL;
+        assert_eq!(send(&mut node, b"PING\r\n", woken), None);
+        // How much of a large write one read returns is up to the kernel.
+        node.clients.connections[0].has_stale_input = true;
+        node.clients.connections[0].note_backlog(LARGE_BACKLOG_BYTES, woken);
+        for time in times {
+            let call = send(&mut node, b"SET owner ann\r\n", woken + Duration::from_millis(*time));
+            assert_eq!(call.is_some(), is_run && Some(time) == times.last(), "at {time} ms");
+        }
+        assert_eq!(node.clients.connection_count(), usize::from(is_run));
+    }
+}
