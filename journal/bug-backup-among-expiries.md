@@ -12,4 +12,4 @@ The sweep of expired keys deleted large hashes while pins were being made, and n
 
 **Wrong guesses.** The expiry itself cannot be held back, since a request that meets an overdue key expects it to be gone. Long strings are not affected, since they are loaded first while a pin is being made.
 
-**What it cost.** A key that nobody touches may be deleted up to 0.8 s later, and `DBSIZE` counts it meanwhile. A request that meets an overdue large hash still loses the pin, which is tried again.
+**What it cost.** A key that nobody touches may be deleted up to 0.8 s later, and `DBSIZE` counts it meanwhile. A request that meets an overdue large hash [now waits too](bug-backup-among-readers.md).

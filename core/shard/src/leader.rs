@@ -287,8 +287,8 @@ impl Leader {
             self.sweep_readers(now);
             self.answer_open_pins(clock);
             self.sweep_pins(now);
-            for attempt in std::mem::take(&mut self.pins.held_back) {
-                self.job_loaded(attempt, clock);
+            for request in std::mem::take(&mut self.pins.held_back) {
+                self.wake(request, clock);
             }
             self.delegated_sums.sweep(now, &self.tuning);
             self.txn_records.sweep(now, &self.tuning, &mut self.outbox);

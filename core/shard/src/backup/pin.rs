@@ -28,7 +28,10 @@ use crate::{
     Effect,
     context::{Caller, Context},
     ids::BatchId,
-    mvcc::{cache::Cache, header::Value},
+    mvcc::{
+        cache::{BlockedRequest, Cache},
+        header::Value,
+    },
     row_keys::{self, Space},
 };
 
@@ -49,8 +52,8 @@ pub const MAX_HOLD_BACK: Duration = Duration::from_millis(700);
 pub struct Pins {
     held: BTreeMap<PinId, PinEntry>,
     views_opened: u64,
-    /// The jobs that wait for the pins that are being made. Each sweep wakes them.
-    pub held_back: Vec<Attempt>,
+    /// The requests that wait for the pins that are being made. Each sweep wakes them.
+    pub held_back: Vec<BlockedRequest>,
 }
 
 struct PinEntry {

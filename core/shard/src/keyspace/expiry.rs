@@ -78,6 +78,11 @@ impl Leader {
                 self.outbox.expedite(self.outbox.open_batch());
                 return loads + 1;
             }
+            if self.cache.is_huge(id) && self.expiry_awaits_pins(clock) {
+                coverage::reached("a request that meets an overdue key waits for a pin");
+                self.pins.held_back.push(blocked_request);
+                return loads + 1;
+            }
             if self.cache.load(id, self.cache.part_to_delete(id), blocked_request, &mut self.outbox)
             {
                 loads += 1;
@@ -137,11 +142,15 @@ impl Leader {
         plan.finish(&mut self.cache);
     }
 
+    /// The deletion of a large hash cannot be undone, and would lose the pins that are being made.
+    fn expiry_awaits_pins(&self, clock: &Clock) -> bool {
+        let is_recent = |(opened, _)| clock.now() < opened + MAX_HOLD_BACK;
+        self.cache.held_since.is_some_and(is_recent) && !self.pins.await_expiry()
+    }
+
     /// Asks for the next page of the index, if it is due and the shard has time for it.
     pub(crate) fn poll_expiry_index(&mut self, clock: &Clock) {
-        // The deletion of a large hash cannot be undone, and would lose the pins that are being made.
-        let is_recent = |(opened, _)| clock.now() < opened + MAX_HOLD_BACK;
-        let awaits_pins = self.cache.held_since.is_some_and(is_recent) && !self.pins.await_expiry();
+        let awaits_pins = self.expiry_awaits_pins(clock);
         // Change records alone can fill a batch, which would then refuse every deletion.
         let is_busy = self.jobs.len() >= self.tuning.max_parked / 2
             || self.batch_is_full()

@@ -362,7 +362,7 @@ impl Leader {
         match evaluation {
             Ok(evaluation) if self.must_await_pins(&job, &evaluation, clock.now()) => {
                 coverage::reached("a write that cannot be undone waits for a pin");
-                self.pins.held_back.push(job.attempt);
+                self.pins.held_back.push(BlockedRequest::Job(job.attempt));
                 self.jobs.insert(job.attempt, Job { loads: 1, ..job });
             }
             Ok(evaluation) if !self.has_room_for(&evaluation) => {

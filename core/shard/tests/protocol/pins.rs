@@ -248,3 +248,28 @@ fn the_sweep_of_expired_keys_waits_for_a_pin_but_not_for_long() {
     assert!(harness.answer(pin) == WAITING && !has_hash(&mut harness));
     harness.kill_coordinator();
 }
+
+#[test]
+fn a_request_that_meets_an_overdue_large_hash_waits_for_a_pin_but_not_for_long() {
+    for (stall, meanwhile) in [(200, WAITING), (900, "nil")] {
+        let mut harness = Harness::tuned(|tuning| tuning.shard.huge = 2);
+        let soon = harness.shard('b').clock.wall() + 100;
+        let line = format!("SET b1.ann 1, SET b1.bob 2, SET b1.cy 3, EXPIRE b1 {soon}");
+        assert_eq!(harness.run(&line), "ok");
+        harness.pass(50);
+        harness.shard('b').stalls.engine = true;
+        assert_eq!(harness.run("ADD b 1"), "ok");
+        let pin = harness.send("PIN");
+        harness.pass(100);
+        let read = harness.send("GET b1.ann");
+        harness.pass(stall);
+        assert_eq!(harness.answer(read), meanwhile);
+        harness.shard('b').stalls.engine = false;
+        if meanwhile == WAITING {
+            assert_eq!(harness.wait(pin), "pinned");
+            assert_eq!(harness.wait(read), "nil");
+            assert_eq!(harness.run("PINNED GET b1.ann"), "1");
+        }
+        harness.kill_coordinator();
+    }
+}
