@@ -451,3 +451,29 @@ fn waits_do_not_add_up_for_input_that_large_commands_keep_in_the_socket() {
     harness.send("DEL k|");
     assert_eq!(harness.answer(0, success), Some(harness.now), "later input has all its time");
 }
+
+/// So few of these fit in the queue that none of them waits long, however long the whole takes.
+#[test]
+fn a_pipeline_of_large_scattered_writes_is_finished_before_its_client_would_repeat_it() {
+    let mut harness = Harness::new("");
+    harness.session.set_shards(16);
+    let mut unsent = (0..4000).map(|n| format!("APPEND {n} {}|", "v".repeat(12_000)));
+    loop {
+        while harness.session.wants_input()
+            && let Some(command) = unsent.next()
+        {
+            harness.send(&command);
+        }
+        let Some((id, request, _)) = harness.poll() else { break };
+        while harness.session.wants_input()
+            && let Some(command) = unsent.next()
+        {
+            harness.send(&command);
+            assert!(harness.poll().is_none());
+        }
+        harness.now += 1;
+        harness.session.respond(id, Response::Answer(success(&request)));
+        harness.take_replies();
+    }
+    assert!(unsent.next().is_none() && harness.now < 2000, "it took {} ms", harness.now);
+}

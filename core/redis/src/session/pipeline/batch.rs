@@ -39,7 +39,8 @@ use crate::{
 
 /// How many failing keys a connection remembers. The one that failed longest ago is forgotten first.
 const MAX_FAILING_KEYS: usize = 16;
-/// A long pipeline goes shard by shard until one of its commands has waited this long.
+/// A long pipeline goes shard by shard until one of its commands has waited this long, or until this
+/// long after it first filled the queue.
 const MAX_WAIT_APART: Duration = Duration::from_millis(500);
 /// This much input that cannot be queued yet may hold as many commands as a long pipeline.
 const LONG_BACKLOG_BYTES: usize = 16 * PROMPT_RUN;
@@ -51,6 +52,8 @@ pub struct Batching {
     /// therefore span shards by now.
     is_long: bool,
     may_span_shards: bool,
+    /// When it first filled the queue. The commands behind that wait unseen, in the socket.
+    filled_at: Option<Instant>,
     /// How many of the first plain commands are in flight, and whether as a transaction.
     in_flight: usize,
     is_write: bool,
@@ -85,6 +88,7 @@ impl Default for Batching {
             shards: 1,
             is_long: false,
             may_span_shards: false,
+            filled_at: None,
             in_flight: 0,
             is_write: false,
             read_width: 1,
@@ -112,14 +116,18 @@ impl Pipeline {
     /// connection that is falling behind would be refused for less than the cluster can take.
     pub fn note_length(&mut self, backlog: usize, is_falling_behind: bool, now: Instant) {
         let oldest = self.plain_entries().next().map(|entry| entry.source.read_at);
-        let (queued, batching) = (self.plain.len(), &mut self.batching);
+        let (queued, is_full, batching) = (self.plain.len(), self.is_full(), &mut self.batching);
         if queued == 0 && backlog == 0 {
-            (batching.is_long, batching.may_span_shards) = (false, false);
+            (batching.is_long, batching.may_span_shards, batching.filled_at) = (false, false, None);
         }
         batching.is_long |= queued > PROMPT_RUN || queued > 1 && backlog > LONG_BACKLOG_BYTES;
+        if batching.is_long && is_full {
+            batching.filled_at.get_or_insert(now);
+        }
+        let waiting_since = oldest.into_iter().chain(batching.filled_at).min();
         batching.may_span_shards |= queued > BULK_LOAD_DEPTH
             || queued > 1 && is_falling_behind
-            || batching.is_long && oldest.is_some_and(|read_at| read_at + MAX_WAIT_APART <= now);
+            || batching.is_long && waiting_since.is_some_and(|since| since + MAX_WAIT_APART <= now);
     }
 
     /// How many commands the batch in flight has.
