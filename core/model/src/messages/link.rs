@@ -38,7 +38,10 @@ pub enum Purpose {
         loses_large_packets: bool,
     },
     /// The sender still uses these relays, so the receiver should doubt the direct link.
-    Upkeep,
+    Upkeep {
+        /// As for an adoption, which the sender may never have sent.
+        loses_large_packets: bool,
+    },
 }
 
 /// The nodes that an envelope passes through. Its sender chooses them all, so it cannot loop.

@@ -219,6 +219,13 @@ impl LinkMonitor {
                     if let Purpose::Adoption { loses_large_packets } = purpose {
                         self.follow(from, return_path.clone(), loses_large_packets, now);
                     }
+                    // This node may have been the first to adopt a relay, for what looked like silence.
+                    if let Purpose::Upkeep { loses_large_packets } = purpose
+                        && let Some(Suspect { state: State::Relayed(relayed), .. }) =
+                            self.suspects.get_mut(&from)
+                    {
+                        relayed.loses_large_packets |= loses_large_packets;
+                    }
                 }
                 let message = Message::Pong { sent, padding };
                 self.effects.push(LinkEffect::Send { to: from, relays: return_path, message });
@@ -322,7 +329,8 @@ impl LinkMonitor {
             return Suspect { next_round: now, state: State::search(doubt, now) };
         }
         self.ping(peer, Vec::new(), Purpose::Trial, is_urgent, now);
-        self.ping(peer, relayed.relays.clone(), Purpose::Upkeep, is_urgent, now);
+        let purpose = Purpose::Upkeep { loses_large_packets: relayed.loses_large_packets };
+        self.ping(peer, relayed.relays.clone(), purpose, is_urgent, now);
         relayed.missed += 1;
         relayed.interval = (now - relayed.last_round).max(self.tuning.relayed_interval);
         relayed.last_round = now;

@@ -226,11 +226,38 @@ fn fifty_broken_links_are_relayed_around_although_fifty_other_peers_are_long_dea
 
 #[test]
 fn a_ping_that_only_tries_a_relay_starts_no_search_at_its_receiver() {
-    for (purpose, searches) in [(Purpose::Trial, false), (Purpose::Upkeep, true)] {
+    let upkeep = Purpose::Upkeep { loses_large_packets: false };
+    for (purpose, searches) in [(Purpose::Trial, false), (upkeep, true)] {
         let mut monitor = LinkMonitor::new(id(0), LinkTuning::default());
         monitor.set_map(map(3));
         let ping = Message::Ping { sent: 0, purpose, padding: Default::default() };
         monitor.receive(id(1), vec![id(2)], ping, Instant(0));
         assert_eq!(monitor.deadline().is_some(), searches);
+    }
+}
+
+#[test]
+fn a_node_learns_from_its_peers_upkeep_that_small_pongs_do_not_mend_their_link() {
+    for loses_large_packets in [false, true] {
+        let mut monitor = LinkMonitor::new(id(0), LinkTuning::default());
+        monitor.set_map(map(3));
+        let adoption = Purpose::Adoption { loses_large_packets: false };
+        for purpose in [adoption, Purpose::Upkeep { loses_large_packets }] {
+            let ping = Message::Ping { sent: 0, purpose, padding: Default::default() };
+            monitor.receive(id(1), vec![id(2)], ping, Instant(0));
+        }
+        for now in (1..500).map(|step| Instant(0) + STEP * step) {
+            monitor.tick(now);
+            for effect in monitor.effects().collect::<Vec<_>>() {
+                if let LinkEffect::Send {
+                    relays, message: Message::Ping { sent, padding, .. }, ..
+                } = effect
+                    && padding.is_empty()
+                {
+                    monitor.receive(id(1), relays, Message::Pong { sent, padding }, now);
+                }
+            }
+        }
+        assert_eq!(monitor.deadline().is_some(), loses_large_packets);
     }
 }
