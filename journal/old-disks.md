@@ -120,7 +120,7 @@ A reader who had not written the design attacked it on real processes. Four atta
 | Trust one old copy twice, beside a different replica each time. | The second trust could draw the lower term, so the first history could prevail over the later one. | Neither side of the second trust knows anything of the first. | The term also grows with wall time, which is the only thing that can order the two. A wrong clock, or two trusts within four seconds, leaves the order to chance. |
 
 Two more attacks stopped shards. A node that was found old fell silent, so a rebooted replica of its shard waited for it, while it waited for that shard's majority. And snapshots of every
-node, restored at their old addresses, proved each other old and all waited. An old node now keeps its replicas open until it is replaced. Those that are proved old only answer questions.
+node, restored at their old addresses, proved each other old and all waited. An old node now keeps its replicas open until it is replaced. Those that were proved old still answered questions, [which proved unsafe](bug-proved-old-witness.md).
 That first let the original of a moved node keep its name while both ran, and in one run of four a peer sent it the requests for 4 of 12 shards. So the planner closes it if it hears from both.
 
 Two limits remain, and both need `trust-disk`.

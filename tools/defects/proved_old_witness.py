@@ -2,9 +2,9 @@
 still leads, proves that, and B logs that its files are old. C is then put back too, and A returns.
 Reads may be refused, but none may miss those keys: "A replica that knows that it was rolled back
 vouches for no other disk" (docs/guarantees.md).
-Only the machine's own finding makes a replica call itself rolled back
-(core/replication/src/group/startup.rs). One that a leader or the planner has proved old answers as if
-it had merely rebooted (core/replication/src/disk_verification.rs), so C takes part on B's word."""
+Only the machine's own finding made a replica call itself rolled back
+(core/replication/src/group/startup.rs). One that a leader or the planner had proved old answered as if
+it had merely rebooted (core/replication/src/disk_verification.rs), so C took part on B's word."""
 
 import shutil
 import signal

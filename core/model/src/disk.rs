@@ -506,7 +506,8 @@ pub enum Stop {
     /// `tallyport recover` has declared this node lost: exit with an error, and erase nothing.
     DeclaredLost,
     /// The disk is old, as this replica or else the cluster has found: discard the evidence for it,
-    /// and start again in a [`worse`](DiskCondition::worse) condition.
+    /// and start again in a [`worse`](DiskCondition::worse) condition, as a disk that is known to be
+    /// [rolled back](Evidence::is_rolled_back).
     OldDisk(Option<GroupId>),
     /// The disk has met this damage and takes no more writes: start again in a worse condition.
     Damaged(String),
@@ -535,7 +536,7 @@ pub struct Evidence {
     /// Random. It stays the same from one start to the next only if the disk is as the last process
     /// left it, so a replica whose record names it has forgotten nothing.
     pub id: u64,
-    /// The disk has been found older than the machine remembered it.
+    /// The disk has been found older than the machine remembered it, or the cluster has proved it old.
     pub is_rolled_back: bool,
 }
 

@@ -166,7 +166,7 @@ impl Planner {
         }
         let quiet_period = match self.liveness.record_report(&report, now) {
             // Its files already wait to be replaced, and it needs the present map for that. Telling it
-            // again would close its replicas, whose answers one that has rebooted may need.
+            // again would close its replicas, which may be the last copies of their shards.
             ReportResult::OldDisk { is_duplicate: false } if report.disk_damaged => {
                 self.finish_moves(&report, now, out);
                 Duration::ZERO

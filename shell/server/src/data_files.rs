@@ -36,6 +36,8 @@ pub struct DataFiles {
     run_dir: PathBuf,
     workers: u16,
     condition: DiskCondition,
+    /// The files have been proved old, which every replica must know when it starts again.
+    is_old: bool,
     is_separating: bool,
     cluster: Option<ClusterId>,
     replacements: Vec<Instant>,
@@ -49,6 +51,7 @@ impl DataFiles {
             run_dir: config.run_dir.clone().unwrap_or_else(storage::default_run_dir),
             workers: config.threads,
             condition,
+            is_old: false,
             is_separating: false,
             cluster,
             replacements,
@@ -77,7 +80,8 @@ impl DataFiles {
             }
             result => {
                 let context = || format!("cannot use --dir {}", self.dir.display());
-                let (disk, recovered) = result.with_context(context)?;
+                let (disk, mut recovered) = result.with_context(context)?;
+                recovered.evidence.is_rolled_back |= self.is_old;
                 if let Some(error) = disk.evidence_error().filter(|_| !is_unusable) {
                     tracing::warn!(
                         "cannot use --run-dir {}: {error}. After a restart, each replica will wait \
@@ -111,6 +115,7 @@ impl DataFiles {
     pub fn prepare_restart(&mut self, stop: Stop) -> Result<bool> {
         let dir = self.dir.display();
         self.is_separating = stop == Stop::Separated;
+        self.is_old |= matches!(stop, Stop::OldDisk(_));
         match stop {
             Stop::Drained => return Ok(false),
             Stop::Removed => {
@@ -194,7 +199,7 @@ impl DataFiles {
             self.dir.display()
         );
         self.replacements.push(Instant::now());
-        (self.condition, self.cluster) = Default::default();
+        (self.condition, self.is_old, self.cluster) = Default::default();
         Ok(())
     }
 }
@@ -214,4 +219,50 @@ pub fn delete_quarantined(dir: &Path, cluster: ClusterId) {
         Err(error) => tracing::warn!("cannot delete the files that were set aside: {error}"),
     };
     _ = std::thread::Builder::new().name("quarantine".into()).spawn(delete);
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyport_model::{GroupId, disk::DiskRequest};
+
+    use super::*;
+
+    /// Whether files that have been used open as rolled back, after their node has stopped in this way.
+    fn is_rolled_back_after(stop: Stop) -> bool {
+        let root = std::env::temp_dir().join(format!("tallyport-files-{}", std::process::id()));
+        _ = fs::remove_dir_all(&root);
+        let mut files = DataFiles {
+            dir: root.join("data"),
+            run_dir: root.join("run"),
+            workers: 1,
+            condition: DiskCondition::Sound,
+            is_old: false,
+            is_separating: false,
+            cluster: None,
+            replacements: Vec::new(),
+        };
+        let (sender, events) = std::sync::mpsc::channel();
+        let deliver = || {
+            let sender = sender.clone();
+            move |_, batch: Vec<DiskEvent>| batch.into_iter().for_each(|it| _ = sender.send(it))
+        };
+        let (disk, _) = files.open(SALVAGE_MEMORY, deliver).unwrap();
+        disk.submit([DiskRequest::SaveNode { save: 1, record: "a map".into() }]);
+        while !matches!(events.recv().unwrap(), DiskEvent::NodeSaved { .. }) {}
+        drop(disk);
+
+        assert!(files.prepare_restart(stop).unwrap());
+        let (disk, recovered) = files.open(SALVAGE_MEMORY, deliver).unwrap();
+        drop(disk);
+        assert_eq!(recovered.condition, DiskCondition::Damaged);
+        _ = fs::remove_dir_all(root);
+        recovered.evidence.is_rolled_back
+    }
+
+    #[test]
+    fn files_that_are_proved_old_open_again_as_rolled_back_and_damaged_ones_do_not() {
+        assert!(is_rolled_back_after(Stop::OldDisk(Some(GroupId(0)))));
+        assert!(is_rolled_back_after(Stop::OldDisk(None)));
+        assert!(!is_rolled_back_after(Stop::Damaged("a bad checksum".into())));
+    }
 }

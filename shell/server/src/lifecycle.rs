@@ -10,7 +10,10 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use tallyport_model::{NodeId, disk::DiskEvent};
+use tallyport_model::{
+    NodeId,
+    disk::{DiskCondition, DiskEvent},
+};
 use tallyport_node::{self as node, Input, Stop, Worker};
 use tallyport_placement::Identity;
 
@@ -112,7 +115,7 @@ pub fn run_once(
              --join leads to a member that has not moved, or to all the members at their new \
              addresses; if only some were moved or copied, start each with --new-cluster NAME"
         );
-    } else if recovered.evidence.is_rolled_back {
+    } else if recovered.evidence.is_rolled_back && recovered.condition == DiskCondition::Sound {
         tracing::warn!(
             "these files have been replaced by an older copy since this machine started"
         );

@@ -108,6 +108,7 @@ impl Cluster {
                 in_service: index < setup.nodes,
                 disk_spoiled: false,
                 condition: DiskCondition::Sound,
+                is_proved_old: false,
                 unused: None,
                 relocating: None,
                 address: index,
@@ -639,9 +640,9 @@ impl Cluster {
         match stop {
             Stop::OldDisk(_) => {
                 machine.disk.last_marks.remove(&machine.node);
-                machine.condition = worse;
+                (machine.condition, machine.is_proved_old) = (worse, true);
             }
-            Stop::Damaged(_) => machine.condition = worse,
+            Stop::Damaged(_) => (machine.condition, machine.is_proved_old) = (worse, false),
             // Nothing is ever taken out of quarantine here, so a node that goes too soon loses data.
             Stop::Replaceable(cluster) => {
                 self.erase(index);

@@ -40,6 +40,8 @@ pub struct Machine {
     pub disk_spoiled: bool,
     /// What the running process, or the one that is about to start again, knows of its files.
     pub condition: DiskCondition,
+    /// If that condition is not sound: whether that is because the files were proved old.
+    pub is_proved_old: bool,
     /// The node's own name and files, while it runs on a temporary disk because they are unusable.
     pub unused: Option<(NodeId, Contents)>,
     /// The node's own name, while it runs under another because its files have a new address.
@@ -154,7 +156,9 @@ impl Machine {
             self.unused = Some((self.node, std::mem::take(&mut self.disk.contents)));
             self.node = new_name();
         }
-        let recovered = Recovered { condition: self.condition, ..self.disk.recover(self.node) };
+        let mut recovered = Recovered { condition: self.condition, ..self.disk.recover(self.node) };
+        recovered.evidence.is_rolled_back |=
+            self.is_proved_old && self.condition != DiskCondition::Sound;
         if tallyport_placement::has_moved(recovered.node.as_deref(), &peer_address(self.address)) {
             self.relocating = Some(std::mem::replace(&mut self.node, new_name()));
         }

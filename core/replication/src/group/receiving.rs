@@ -9,8 +9,7 @@ use tallyport_model::{
 
 use super::Group;
 use crate::{
-    disk_verification::{self, DiskStatus},
-    divergence, log,
+    disk_verification, divergence, log,
     wire::{self, addressed},
 };
 
@@ -23,12 +22,6 @@ impl Group {
             return coverage::reached("replication: message fenced off");
         }
         if self.disk_status.is_stopped() {
-            // A replica that has rebooted waits for every other's answer, even an old disk's.
-            if let (DiskStatus::Old, Body::RecoveryRequest { nonce, claim }) =
-                (&self.disk_status, message.body)
-            {
-                self.on_recovery_request(message.from, nonce, claim);
-            }
             return;
         }
         self.wants_turn = true;

@@ -155,11 +155,14 @@ impl Group {
         recovery.end_silence(&mut self.ctx);
     }
 
-    /// Stops for good, because the disk has forgotten entries that it had accepted.
+    /// Stops for good, because the disk has forgotten entries that it had accepted. That is recorded,
+    /// since the next start may meet no leader that can prove it.
     pub(super) fn stop_as_old(&mut self) {
         coverage::reached("replication: old disk proved");
         self.step_down();
-        self.disk_status = DiskStatus::Old;
+        (self.disk_status, self.is_rolled_back) = (DiskStatus::Old, true);
+        self.writer.mark_record_stale();
+        self.write(Discard::Nothing);
         self.ctx.effects.push(Effect::OldDisk);
     }
 
@@ -209,7 +212,7 @@ impl Group {
         let knows_voters = self.knows_voters();
         let membership = knows_voters.then(|| Box::new(self.ctx.membership.clone()));
         // What this replica has yet to apply may be its own promotion.
-        let electable = !self.disk_status.is_stopped() && (self.is_electable() || !knows_voters);
+        let electable = self.is_electable() || !knows_voters;
         let credibility = match self.disk_status.credibility() {
             Credibility::Unverified if self.is_rolled_back => Credibility::RolledBack,
             credibility => credibility,

@@ -499,3 +499,32 @@ fn a_copy_that_is_trusted_twice_loses_neither_history_unnoticed_whatever_the_clo
         harness.within(5000, |harness| (0..3).any(|node| has_diverged(harness, node)));
     }
 }
+
+#[test]
+fn a_replica_that_is_proved_old_vouches_for_no_second_old_disk() {
+    for reboots in [false, true] {
+        let mut harness = Harness::new();
+        harness.write(5);
+        harness.run(200);
+        let [first, second] = [2, 0].map(|node| harness.nodes[node].disk.clone());
+        harness.kill(1);
+        harness.write(5);
+        harness.run(200);
+        harness.restore(2, first);
+        harness.within(1000, |harness| harness.nodes[2].found_old);
+        harness.run(100);
+        let right = harness.nodes[0].disk.clone();
+        harness.lose_messages();
+        harness.restore(0, second);
+        harness.restart(1);
+        if reboots {
+            harness.reboot(2);
+        }
+        harness.run(10_000);
+        assert_eq!(harness.group(0).participation(), Participation::Waiting);
+
+        harness.restore(0, right);
+        harness.group(0).trust_disk();
+        harness.write(1);
+    }
+}
