@@ -279,17 +279,26 @@ fn a_sole_voter_that_has_moved_waits_though_its_learner_answers() {
 }
 
 #[test]
-fn a_replica_that_is_proved_old_still_answers_one_that_has_rebooted() {
-    let mut harness = Harness::new();
-    harness.run(20);
-    let copy = harness.nodes[2].disk.clone();
-    harness.write(5);
-    harness.run(200);
-    harness.restore(2, copy);
-    harness.within(1000, |harness| harness.nodes[2].found_old);
-    harness.reboot(1);
-    harness.within(5000, |harness| harness.report(1).verified);
-    harness.write(1);
+fn a_replica_that_reboots_beside_one_that_is_proved_old_waits_for_the_right_disk_or_an_operator() {
+    for is_trusted in [false, true] {
+        let mut harness = Harness::new();
+        harness.run(20);
+        let copy = harness.nodes[2].disk.clone();
+        harness.write(5);
+        harness.run(200);
+        let right = harness.nodes[2].disk.clone();
+        harness.restore(2, copy);
+        harness.within(1000, |harness| harness.nodes[2].found_old);
+        harness.reboot(1);
+        harness.within(5000, |harness| harness.group(1).participation() == Participation::Waiting);
+        if is_trusted {
+            harness.group(1).trust_disk();
+        } else {
+            harness.restore(2, right);
+        }
+        harness.within(5000, |harness| harness.report(1).verified);
+        harness.write(1);
+    }
 }
 
 #[test]
