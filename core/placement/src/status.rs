@@ -206,7 +206,10 @@ fn count_replicas(response: &Option<(NodeReport, Bytes)>, participation: Partici
 fn note_disks(responses: &Responses, status: &mut Status) {
     // The map may still have the address from which a node has moved.
     let nodes_with = |participation| {
-        responses.values().filter_map(move |response| {
+        // A disk that is known to be old or damaged is the last that an operator should trust.
+        let mut responses: Vec<_> = responses.values().collect();
+        responses.sort_by_key(|it| it.as_ref().is_some_and(|(report, _)| report.disk_damaged));
+        responses.into_iter().filter_map(move |response| {
             let count = count_replicas(response, participation);
             Some((response.as_ref()?.0.profile.client.as_str(), count)).filter(|_| count > 0)
         })
