@@ -170,7 +170,7 @@ fn the_only_node_serves_after_a_reboot_on_its_operators_word_which_a_flag_can_gi
 }
 
 #[test]
-fn a_disk_that_is_known_to_be_old_still_answers_a_node_that_has_rebooted() {
+fn a_node_that_reboots_beside_a_disk_that_is_known_to_be_old_loses_nothing_once_it_is_trusted() {
     let mut nodes = Nodes::form(5, "before");
     nodes.stop(&[4], Signal::KILL);
     nodes.copy(4, 5);
@@ -187,6 +187,14 @@ fn a_disk_that_is_known_to_be_old_still_answers_a_node_that_has_rebooted() {
     nodes.start(&[4]);
     sleep(Duration::from_secs(4));
     nodes.start(&[0]);
+    // Whether it must wait depends on which groups the two nodes share.
+    let advice = format!("`tallyport trust-disk --host {}`", nodes.host(0));
+    let status = nodes.await_status(0, "health or advice", |status| {
+        status["healthy"] == true || status["verdict"].as_str().unwrap().contains(&advice)
+    });
+    if status["healthy"] != true {
+        nodes.trust_disk(0);
+    }
     nodes.expect(1, "after");
     nodes.await_healthy(1, &[0, 1, 2, 3, 4]);
 }
