@@ -186,7 +186,14 @@ impl Coordinator {
 
     /// The answer to a request for which this limiter has no room.
     fn refusal(&self, id: LimiterId, now: Instant) -> Answer {
+        let routes = &self.context.routes;
+        // A silent shard whose queue is full is taken to be lost, unless its leader is known to be busy.
+        let is_down = |shard| {
+            outage(routes, shard, self.context.tuning.leader_timeout, now).is_some()
+                && !routes.has_long_turns(shard, now)
+        };
         match self.admission.resource(id) {
+            Resource::Shard { shard, .. } if is_down(shard) => Answer::Unavailable,
             Resource::Shard { shard, .. } => self.error_for_giving_up_on(shard, now),
             _ => Answer::Overloaded,
         }
