@@ -114,6 +114,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [archive-clock](bug-archive-clock.md) | An order may now name only a timestamp that some shard has reached, and a node drops any message whose timestamps are absurd. |
 | [archive-memory](bug-archive-memory.md) | `ARCHIVE` now checks rights first, and stops decoding an order that has too many parts. |
 | [backup-among-expiries](bug-backup-among-expiries.md) | The sweep of expired keys deleted large hashes while pins were being made, and now waits a moment for them. |
+| [backup-among-readers](bug-backup-among-readers.md) | A request that met an overdue large hash deleted it while pins were being made, and now waits a moment for them. |
 | [backup-directory](bug-backup-directory.md) | The name of a backup's directory was never synced, and the draft of a failed first manifest made it count as not empty. |
 | [backup-large-record](bug-backup-large-record.md) | The buffer for a record of 17 MiB doubled past a small node's budget for clients, and is now made at the right size. |
 | [backup-never-ends](bug-backup-never-ends.md) | Deleting a large hash lost every pin that was being made on its shard, so such a write now waits a moment for them. |
@@ -136,6 +137,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [clock-retention](bug-clock-retention.md) | Every use of wall time went by one node's clock, and now goes by a majority of several nodes' clocks. |
 | [clock-since-gap](bug-clock-since-gap.md) | The search for `--since` was sent past rightly dated commits by pages that a slow clock had dated, and no page is now dated earlier than it was written. |
 | [clock-since](bug-clock-since.md) | History began at a date from one node's clock, which never fell, and now begins at the agreed time. |
+| [clock-small-leap](bug-clock-small-leap.md) | This bug is open: a leap of a node's time counter by under two seconds can expire a key that much early. |
 | [clock-stopped-expiry](bug-clock-stopped-expiry.md) | A write that sets an expiry now waits until another node has confirmed the time, and is refused if its lifetime counts from too early. |
 | [colliding-fields](bug-colliding-fields.md) | A scan could not end among fields that share a place, so one `HSCAN` of colliding names loaded a whole hash of 300 MiB. |
 | [colliding-keys](bug-colliding-keys.md) | One `MGET` of 200,000 colliding keys ended the shard's leader, and then its successor. |
@@ -146,7 +148,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [damaged-last-write](bug-damaged-last-write.md) | This lead is ruled out: storage does take such damage for a tear after a power cut, but the replica then has no evidence, and waits for the peer that holds the commit. |
 | [damaged-source](bug-damaged-source.md) | With one node `WAITING` and one `DAMAGED`, adding nodes and decommissioning stopped the shards that the damaged node led, and `decommission` never returned. |
 | [damaged-while-refilled](bug-damaged-while-refilled.md) | A node whose new disk was damaged while it was being filled waited for a majority that its own unfinished learners denied it, so every shard stayed at two copies. |
-| [deep-pipelines](bug-deep-pipelines.md) | A connection that got fewer than 256 commits in two seconds had its whole pipeline refused, although its commands were succeeding. |
+| [deep-pipelines](bug-deep-pipelines.md) | This bug is open: a connection that gets fewer than 256 commits in two seconds has its whole pipeline refused, although its commands are succeeding. |
 | [deleted-admin-returns](bug-deleted-admin-returns.md) | An edit of the users was applied to the newest table without asking whether its sender was still an admin there, so a revocation could be undone for good. |
 | [early-deletion](bug-early-deletion.md) | This lead is ruled out: files in quarantine go early only when a majority of every shard holds all that they held. |
 | [effect-before-cause](bug-effect-before-cause.md) | A new leader now waits for its clock to reach its predecessor's read-timestamp bound, where it used to leap there. |
@@ -154,6 +156,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [fast-start-reorders](bug-fast-start-reorders.md) | A node's hybrid clock no longer starts at its own wall time, but follows its peers or the time that several clocks agree on. |
 | [feed-large-transaction](bug-feed-large-transaction.md) | A long line now uses base64 wherever that is shorter, and a transaction whose old values cannot fit in a reply is given without them. |
 | [feed-long-line](bug-feed-long-line.md) | A line that no reply could hold now shows each deleted hash as one change, as it always did a large one. |
+| [feed-long-values](bug-feed-long-values.md) | This bug is open: on nodes with less than about 512 MiB, one legal block can make a line that no consumer gets past. |
 | [feed-older-disks](bug-feed-older-disks.md) | After every node went back to older disks, a consumer's cursor was still accepted, so cursors now carry a fingerprint of the leaders that sealed what they have seen. |
 | [fenced-auction](bug-fenced-auction.md) | Recipes that named their ID after the event could never be tried again once `OUTCOME` had fenced it. |
 | [first-password-returns](bug-first-password-returns.md) | A node with an empty disk let the first admin password queue edits of the users, and committed those that were still queued when it joined. |
@@ -161,12 +164,14 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [full-follower-wiped](bug-full-follower-wiped.md) | A follower on a full disk gave up its rows for a smaller snapshot and then had no room to fetch it, so its shard stopped when one more node failed. |
 | [guard-crowd](bug-guard-crowd.md) | In a long queue for memory, the newest request now gets every other turn. |
 | [guard-memory](bug-guard-memory.md) | A cache now lets go of a long string although requests pin its key. |
+| [half-mended-link](bug-half-mended-link.md) | A node that had adopted a relay for mere silence was never told what its peer had found, so small pongs brought it back to the bad link. |
 | [head-never-reached](bug-head-never-reached.md) | A reply's `head` is now the newest commit and not the fastest clock, so `next` equals it once a consumer has caught up. |
 | [history-erased](bug-history-erased.md) | A record's size no longer depends on the cache, and nothing gives up history to make room for a record. |
 | [history-long-names](bug-history-long-names.md) | Pages were bounded by the size of their records, and are now bounded by the length of their lines too. |
 | [history-memory](bug-history-memory.md) | A coordinator now learns the size of a transaction's old values before it fetches them. |
 | [key-history-no-ops](bug-key-history-no-ops.md) | A page of a key's history now ends after a bounded number of fruitless reads, and a run of writes that change nothing is skipped in one step. |
 | [keys-memory](bug-keys-memory.md) | A long key scan now takes room among the large reads, and ends when its names would fill a reply. |
+| [killed-at-once](bug-killed-at-once.md) | This bug is open: after `trust-disk` on an old disk, commits from the last quarter of a second before their only holder was killed are overwritten with no `DIVERGED`. |
 | [killed-witness](bug-killed-witness.md) | A replica that was killed forgot how much was committed and so could not say `DIVERGED`, and it now saves its commit index with every write, and once more when its log falls quiet. |
 | [known-rollbacks](bug-known-rollbacks.md) | Two nodes logged that they had been rolled back and then voted on each other's word, so a replica that knows this is now no witness, and believes only disks that are known to be current. |
 | [large-between-waits](bug-large-between-waits.md) | Waits for lost shards added up along a pipeline, to 8 seconds, when large commands kept the rest of it in the socket. |
@@ -175,11 +180,15 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [late-backlog](bug-late-backlog.md) | Writes that a paused node's closed window had kept in the client's kernel passed for new ones, and replaced values that had been acknowledged meanwhile. |
 | [late-bursts](bug-late-bursts.md) | When 3,000 connections each sent a burst, the node read them all at once, and answered the last 14 seconds later. |
 | [late-lease](bug-late-lease.md) | A late request hid what a shard had granted since, and the check that it confused has been removed. |
+| [late-on-the-wire](bug-late-on-the-wire.md) | This bug is open: a write without an ID that is held up between its client and the node can replace a newer value long afterwards. |
+| [late-slow-backlog](bug-late-slow-backlog.md) | Only the first second of a backlog was taken for stale, so over a slow link an abandoned write still replaced a newer value. |
 | [late-witness](bug-late-witness.md) | A replica that was sent a snapshot, or had been replaced, never saw the entries that contradicted its own, so a group now remembers where it went on from a trusted disk and tells such replicas. |
 | [late-write](bug-late-write.md) | A node that was resumed after a pause ran the writes that had waited for it, over newer values that had been acknowledged meanwhile. |
 | [lease-never-lapses](bug-lease-never-lapses.md) | Each new leader gave a lease its full five minutes again, so leaders now log what is left. |
+| [long-hostage](bug-long-hostage.md) | This bug is open: a long or backlogged pipeline of plain writes shares transactions across shards, so a lost shard can block its keys on healthy ones. |
 | [lost-anchor](bug-lost-anchor.md) | A transaction's keys on a healthy shard stayed blocked for the whole outage of its anchor, although its coordinator was running and had already answered the client. |
 | [moved-pipeline](bug-moved-pipeline.md) | A read in a pipeline that TCP had cut was answered `MOVED` although a write beside it ran, so a client that resends whole pipelines made that write twice. |
+| [newer-map-returns](bug-newer-map-returns.md) | This bug is open: after `trust-disk` on two old disks, a third node that returns with a newer shard map keeps any user from being revoked. |
 | [no-descriptors](bug-no-descriptors.md) | Clients got three quarters of the limit on open files, whatever the rest of the node held, so the log could fail to open its next file. |
 | [original-never-told](bug-original-never-told.md) | The planner's verdict on an old copy was addressed by the node's ID, which could lead to the moved node instead, so it now goes to the copy's own address as well. |
 | [overflow-oracle](bug-overflow-oracle.md) | `TXN`'s `ADD` needed only the right to write, although whether it overflows tells what the counter holds. |
@@ -193,12 +202,13 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [pooled-block](bug-pooled-block.md) | A pipeline of the Python client could put a connection back in mid-block, so that another thread's `GET` returned `QUEUED` as if it were the value. |
 | [pooled-snapshot](bug-pooled-snapshot.md) | The Python client let one thread pin a connection that another thread then read stale values from. |
 | [power-cut-bad-disk](bug-power-cut-bad-disk.md) | This bug is open: the two sound nodes wait for `trust-disk`, because they cannot be told from a pair in which one disk is old. |
-| [proved-old-witness](bug-proved-old-witness.md) | This bug is open: a node that a leader has proved old answers as if it had merely rebooted, so a second old disk that has also rebooted takes part on its word. |
+| [proved-old-witness](bug-proved-old-witness.md) | A node that a leader had proved old answered as if it had merely rebooted, so a second old disk took part on its word; the proof now counts as a known rollback. |
 | [read-hostage](bug-read-hostage.md) | Reads between pipelined writes joined their transaction, so the loss of its anchor left read locks on healthy shards. |
 | [readable-data-files](bug-readable-data-files.md) | A node's files and a backup's were made with the usual mode, which lets anyone read them. |
 | [rebuilt-again](bug-rebuilt-again.md) | A survivor that was put back to a copy from before `tallyport recover` obeyed the recovery again and answered without later commits, so the instruction now lapses as soon as its group begins to grow. |
 | [recover-denies-recorded-commit](bug-recover-denies-recorded-commit.md) | The listing of `tallyport recover` could disagree with a commit that an anchor had recorded, so an operator who followed it would have made writes twice, or not at all. |
 | [refused-block-id](bug-refused-block-id.md) | A block with a malformed or forbidden `WATCH`, or with an overlong key in some commands, stored an abort under its ID, so the corrected block could never run under it. |
+| [resent-large-pipeline](bug-resent-large-pipeline.md) | A pipeline that filled its queue with fewer than 1,024 commands went shard by shard to its end, so its client timed out and its writes were repeated. |
 | [resent-pipeline](bug-resent-pipeline.md) | Once batches were kept within a shard, a long pipeline of plain writes outlasted its client's timeout, so with no fault go-redis made each write up to four times. |
 | [restore-until-again](bug-restore-until-again.md) | A restore was named by a position that moved with every checkpoint, and is now named by its last transaction. |
 | [restored-beside](bug-restored-beside.md) | Two nodes that were started on old copies in other directories vouched for each other although neither machine had rebooted, so a machine now compares a disk with every mark that it has for that node. |
@@ -217,6 +227,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [since-after-recovery](bug-since-after-recovery.md) | A start by time is no longer moved up to where history is whole, and a shard that was rebuilt notes when its history begins. |
 | [spinning-expiry](bug-spinning-expiry.md) | A worker could spin while a snapshot was beginning, if an overdue key's lock had a full queue. |
 | [spop-then-copy](bug-spop-then-copy.md) | A block that popped from a large set and then copied it duplicated one member and lost another, because its trial read and its transaction each made their own draw. |
+| [stale-for-good](bug-stale-for-good.md) | A connection whose socket never emptied stayed stale for as long as it lasted, and is now closed after 3 seconds. |
 | [stalled-disk-hang](bug-stalled-disk-hang.md) | Measuring the disk takes the engine's lock, and both `INFO` and the main thread measured it for themselves. |
 | [stalled-disk-read](bug-stalled-disk-read.md) | RocksDB wrote to its own log file with its mutex held, and a worker's look into the engine's caches may need that mutex. |
 | [stranger-files](bug-stranger-files.md) | Connections that never logged in could hold so many descriptors that a secure node exited when its log needed a file. |

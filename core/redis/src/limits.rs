@@ -53,8 +53,8 @@ pub const MAX_UNAUTHENTICATED_BYTES: usize = 16 << 10;
 pub const MAX_IN_FLIGHT_BYTES: usize = 4 << 20;
 /// A pipeline has at most this many steps in a batch, and this many other requests in flight.
 pub const PIPELINE_WIDTH: Threshold = Threshold::new(1000, 9);
-/// When the oldest command is served, those that lie more than this many requests behind it count as
-/// having been read no earlier than that.
+/// When the oldest command has been served this many times in a row, with no failure, the commands
+/// behind them count as having been read no earlier than the first of those times.
 pub const PROMPT_RUN: usize = 128;
 /// With more commands than this queued, a connection that is not shared carries a bulk load. Each of
 /// its commands counts towards such a run, even if many are served at once.

@@ -32,11 +32,9 @@ pub struct Arrivals {
     reads: VecDeque<(u64, Instant)>,
     /// No command's time runs from before this.
     floor: Instant,
-    /// How many requests have been served as the oldest, or have failed, and that count at the last failure.
-    answered: usize,
-    last_failure: Option<usize>,
-    /// The count and the time of each recent success that has yet to move the floor.
-    successes: VecDeque<(usize, Instant)>,
+    /// How many times in a row the oldest command has been served, and when that run began.
+    run: usize,
+    run_began: Instant,
     /// When the node last read, or the oldest command was last served, or a wait was last charged.
     progressed_at: Instant,
     /// Whether a request has just failed while the node was leaving input in the socket.
@@ -62,9 +60,6 @@ impl Arrivals {
 
     /// Input has come when all that was read before it has been answered.
     pub fn note_caught_up(&mut self, now: Instant) {
-        self.successes.clear();
-        self.successes.shrink_to(4);
-        self.last_failure = None;
         if now - self.progressed_at >= MOMENT && !self.has_held_up_input {
             self.held_up = None;
         }
@@ -123,41 +118,28 @@ impl Arrivals {
         self.floor = now;
     }
 
-    /// The oldest `count` commands have been served. The commands that lie more than a run
-    /// behind them count as read now. `is_far_ahead` says that the node holds more input than it would
-    /// have read by choice, in which case all that are waiting do.
+    /// The oldest `count` commands have been served. After a whole run of those, the commands that are still
+    /// waiting count as read when the run began. `is_far_ahead` says that the node holds more input
+    /// than it would have read by choice, in which case a single command makes a run.
     pub fn note_served(&mut self, count: usize, is_far_ahead: bool, now: Instant) {
         self.progressed_at = now;
-        if is_far_ahead {
-            self.floor = self.floor.max(now);
-        } else {
-            self.successes.push_back((self.answered + 1, now));
+        if self.run == 0 {
+            self.run_began = now;
         }
-        self.note_answered(count);
+        self.run += count;
+        if self.run >= PROMPT_RUN || is_far_ahead {
+            (self.floor, self.run) = (self.floor.max(self.run_began), 0);
+        }
     }
 
-    /// A request has failed for want of time or of a shard. Successes between two failures give nobody
-    /// extra time unless they make a whole run, or a queue that mostly fails could wait without end.
+    /// A request has failed for want of time or of a shard, so those behind it get no extra time.
     /// `is_input_held` says that the node is leaving input in the socket.
     pub fn note_failure(&mut self, is_input_held: bool) {
-        if let Some(last) = self.last_failure.filter(|last| self.answered - last < PROMPT_RUN) {
-            while self.successes.pop_back_if(|(count, _)| *count > last).is_some() {}
-        }
-        self.note_answered(1);
-        self.last_failure = Some(self.answered);
+        self.run = 0;
         self.has_held_up_input |= is_input_held;
     }
 
-    /// Moves the floor to the last success that is a whole run ahead of the oldest command.
-    fn note_answered(&mut self, count: usize) {
-        self.answered += count;
-        let is_a_run_ahead = |(count, _): &mut (usize, _)| *count + PROMPT_RUN <= self.answered;
-        while let Some((_, at)) = self.successes.pop_front_if(is_a_run_ahead) {
-            self.floor = self.floor.max(at);
-        }
-    }
-
     pub fn memory(&self) -> usize {
-        (self.reads.capacity() + self.successes.capacity()) * size_of::<(u64, Instant)>()
+        self.reads.capacity() * size_of::<(u64, Instant)>()
     }
 }
