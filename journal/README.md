@@ -177,6 +177,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [large-between-waits](bug-large-between-waits.md) | Waits for lost shards added up along a pipeline, to 8 seconds, when large commands kept the rest of it in the socket. |
 | [large-packets](bug-large-packets.md) | Two nodes whose link carried small packets but not large ones refused all work for each other's shards, although a third node reached both. |
 | [last-timestamp](bug-last-timestamp.md) | A pin from a client is now refused unless some shard has reached its timestamp. |
+| [crowded-backlog](bug-crowded-backlog.md) | In a crowd, a resumed node came back to an abandoned pipeline too late to know that its end was stale, and ran it. |
 | [late-backlog](bug-late-backlog.md) | Writes that a paused node's closed window had kept in the client's kernel passed for new ones, and replaced values that had been acknowledged meanwhile. |
 | [late-bursts](bug-late-bursts.md) | When 3,000 connections each sent a burst, the node read them all at once, and answered the last 14 seconds later. |
 | [late-lease](bug-late-lease.md) | A late request hid what a shard had granted since, and the check that it confused has been removed. |

@@ -322,6 +322,10 @@ impl Clients {
         let key = event.token().0;
         let Some(connection) = self.connections.get_mut(key) else { return };
         connection.socket.handle_event(event);
+        // In a crowd, input may be read long after its event, and even the event may be late.
+        let may_be_backlog = self.awake_at.is_some_and(|now| now < connection.stale_until)
+            || connection.backlog_since.is_some() && self.rotation.reduced_read().is_some();
+        connection.has_stale_input |= event.is_readable() && may_be_backlog;
         // The end of the input does not show that a client has gone, since it may still be reading.
         // One that has gone resets the connection at the first reply, and nothing more is run for it.
         if event.is_error() || event.is_write_closed() {

@@ -452,6 +452,36 @@ fn writes_that_a_closed_window_held_back_during_a_standstill_are_refused() {
 }
 
 #[test]
+fn so_are_those_whose_connection_waits_long_for_its_turn() {
+    let mut node = Node::new(usize::MAX);
+    node.clients.note_time(Instant(0));
+    let mut client = node.connect();
+    let mut events = Events::with_capacity(16);
+    let woken = Instant(0) + STANDSTILL;
+    let backlog = format!("SET other {}\r\n", "v".repeat(10_000));
+    let write = "SET owner ann\r\n";
+    for (commands, arrived, served) in [(&*backlog, 0, 0), (write, 100, 1500), (write, 2900, 2900)]
+    {
+        // The last event is itself late, behind those of a crowd that has since been closed.
+        if arrived == 2900 {
+            node.clients.connections[0].backlog_since = Some(woken);
+            (100..200).for_each(|key| node.clients.rotation.push(key, true));
+        }
+        client.write_all(commands.as_bytes()).unwrap();
+        events.clear();
+        while !events.iter().any(Event::is_readable) {
+            node.poll.poll(&mut events, None).unwrap();
+        }
+        node.clients.note_time(woken + Duration::from_millis(arrived));
+        events.iter().for_each(|event| node.clients.handle_event(event));
+        let now = woken + Duration::from_millis(served);
+        node.clients.note_time(now);
+        assert_eq!(node.next_call(now), None);
+        node.clients.flush(now);
+    }
+}
+
+#[test]
 fn a_large_backlog_is_refused_until_its_client_is_quiet_or_has_been_hung_up_on() {
     // The times of the writes that follow the backlog, and whether the last of them is run.
     for (times, is_run) in [(&[900, 1800, 2700, 3600][..], false), (&[900, 1800, 2900][..], true)] {
