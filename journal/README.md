@@ -200,6 +200,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [parallel-commits](bug-parallel-commits.md) | A transaction that committed in one round could keep a healthy shard's keys blocked for a whole outage of another shard, so the protocol was removed. |
 | [partial-backup-late-commit](bug-partial-backup-late-commit.md) | A partial backup could hold a change without the commit on which it was built, and now fails instead of reporting success. |
 | [partial-backup-stuck](bug-partial-backup-stuck.md) | A backup of the healthy shards never ended, if one of them held a vote of a transaction that also touched a lost shard. |
+| [paused-bursts](bug-paused-bursts.md) | This bug is open: after a standstill a node reads every connection's burst at once, and answers some up to 15 seconds later. |
 | [ping-storm](bug-ping-storm.md) | After a short outage of a limited network, idle nodes kept that network full for good with their pings, and shards with a majority refused work. |
 | [pipelined-locate](bug-pipelined-locate.md) | Sixty pipelined `LOCATE`s took 6 seconds during an outage, because only requests to the coordinator had their command's deadline. |
 | [planned-reboot](bug-planned-reboot.md) | This bug is open: the shard waits for `trust-disk`, because every way to end the wait either admits an old disk that is refused today or makes an ordinary restart wait instead. |
@@ -212,7 +213,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [rebuilt-again](bug-rebuilt-again.md) | A survivor that was put back to a copy from before `tallyport recover` obeyed the recovery again and answered without later commits, so the instruction now lapses as soon as its group begins to grow. |
 | [recover-denies-recorded-commit](bug-recover-denies-recorded-commit.md) | The listing of `tallyport recover` could disagree with a commit that an anchor had recorded, so an operator who followed it would have made writes twice, or not at all. |
 | [refused-block-id](bug-refused-block-id.md) | A block with a malformed or forbidden `WATCH`, or with an overlong key in some commands, stored an abort under its ID, so the corrected block could never run under it. |
-| [resent-after-hang-up](bug-resent-after-hang-up.md) | This bug is open: a node that hangs up on a long pipeline after a standstill makes its client send the whole of it again, with the writes that had committed. |
+| [resent-after-hang-up](bug-resent-after-hang-up.md) | A node that hung up on a long pipeline after a standstill made its client send the whole of it again, with the writes that had committed. |
 | [resent-large-pipeline](bug-resent-large-pipeline.md) | A pipeline that filled its queue with fewer than 1,024 commands went shard by shard to its end, so its client timed out and its writes were repeated. |
 | [resent-pipeline](bug-resent-pipeline.md) | Once batches were kept within a shard, a long pipeline of plain writes outlasted its client's timeout, so with no fault go-redis made each write up to four times. |
 | [restore-until-again](bug-restore-until-again.md) | A restore was named by a position that moved with every checkpoint, and is now named by its last transaction. |
@@ -232,7 +233,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [since-after-recovery](bug-since-after-recovery.md) | A start by time is no longer moved up to where history is whole, and a shard that was rebuilt notes when its history begins. |
 | [spinning-expiry](bug-spinning-expiry.md) | A worker could spin while a snapshot was beginning, if an overdue key's lock had a full queue. |
 | [spop-then-copy](bug-spop-then-copy.md) | A block that popped from a large set and then copied it duplicated one member and lost another, because its trial read and its transaction each made their own draw. |
-| [stale-for-good](bug-stale-for-good.md) | A connection whose socket never emptied stayed stale for as long as it lasted, and is now closed after 3 seconds. |
+| [stale-for-good](bug-stale-for-good.md) | A connection whose socket never emptied stayed stale for as long as it lasted, and is now closed after 3 seconds or served again after 16 MiB. |
 | [stalled-disk-hang](bug-stalled-disk-hang.md) | Measuring the disk takes the engine's lock, and both `INFO` and the main thread measured it for themselves. |
 | [stalled-disk-read](bug-stalled-disk-read.md) | RocksDB wrote to its own log file with its mutex held, and a worker's look into the engine's caches may need that mutex. |
 | [stranger-files](bug-stranger-files.md) | Connections that never logged in could hold so many descriptors that a secure node exited when its log needed a file. |

@@ -7,7 +7,7 @@ Only the first second of a backlog was taken for stale, so over a slow link an a
 **The cause.** [The earlier fix](bug-late-backlog.md) allowed the rest of a backlog one second to arrive.
 
 **The fix.** Once a read of stale input returns 32 KiB or more, input is stale until the client has sent nothing for a second. If that has not happened after 3 seconds, the node answers what it has read and closes the connection.
-Every write since the standstill has been refused by then, so a client that sends again what was not answered repeats nothing. One that [sends its whole pipeline again](bug-resent-after-hang-up.md) does.
+Every write since the standstill has been refused by then, so a client that sends again what was not answered repeats nothing. One that [would send its whole pipeline again](bug-resent-after-hang-up.md) is no longer hung up on.
 
 **The test.** `a_large_backlog_is_refused_until_its_client_is_quiet_or_has_been_hung_up_on`.
 
