@@ -6,6 +6,9 @@
 //! boot of the machine, the node and the directory for which it was written, though it can show that a
 //! copy in another directory is old.
 //!
+//! A directory that runs as a member of a cluster supersedes the others that have run as the same
+//! member on this machine. Their files then say that they are rolled back.
+//!
 //! Losing the file is always safe: the node's replicas then ask their peers instead.
 
 use std::{
@@ -16,12 +19,13 @@ use std::{
         fs::{DirBuilderExt, FileExt, MetadataExt},
     },
     path::{Path, PathBuf},
+    sync::Once,
     time::Duration,
 };
 
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
-    NodeId, codec,
+    ClusterId, NodeId, codec,
     disk::{Evidence, LastSyncSeq},
 };
 use xxhash_rust::xxh3::xxh3_64;
@@ -36,24 +40,28 @@ const EXTENSION: &str = ".mark";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// The numbers by which Linux knows tmpfs and ramfs.
 const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
-/// The file begins with the [`LastSyncSeq`] and its checksum. What follows never changes.
+/// The file begins with the [`LastSyncSeq`] and its checksum. The [`Owner`] follows.
 const HEADER_BYTES: usize = 32;
 /// How long a file is kept after its last use although its node's directory cannot be found. That
 /// may be on a volume which is not mounted at the moment, or in another container.
 const ORPHAN_TTL: Duration = Duration::from_secs(3600);
 
 /// The boot, the node and the directory for which a file was written.
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Owner {
     boot: String,
     node: NodeId,
     dir: PathBuf,
+    /// The cluster in which the directory last ran as that node, since the machine started.
+    cluster: Option<ClusterId>,
 }
 
 pub(crate) struct EvidenceFile {
     /// Locked, so that two processes never share it and no other node removes it.
     file: File,
     path: PathBuf,
+    owner: Owner,
+    superseding: Once,
     pub evidence: Evidence,
 }
 
@@ -66,7 +74,7 @@ impl EvidenceFile {
         sync_seq: u64,
     ) -> io::Result<EvidenceFile> {
         let boot = fs::read_to_string(BOOT_ID)?;
-        let owner = Owner { boot, node, dir: fs::canonicalize(dir)? };
+        let mut owner = Owner { boot, node, dir: fs::canonicalize(dir)?, cluster: None };
         create_private(run_dir)?;
         if fs::canonicalize(run_dir)?.starts_with(&owner.dir) {
             return Err(io::Error::other("it is inside --dir, so a copy of that would include it"));
@@ -78,7 +86,9 @@ impl EvidenceFile {
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
         file.try_lock()?;
-        let last = read(&file).filter(|(_, found)| *found == owner).map(|(last, _)| last);
+        let own = read(&file).filter(|(_, it)| Owner { cluster: None, ..it.clone() } == owner);
+        owner.cluster = own.as_ref().and_then(|(_, found)| found.cluster);
+        let last = own.map(|(last, _)| last);
         let mut evidence = Evidence::weigh(last, sync_seq, random());
         if last.is_none_or(|last| last.evidence.id != evidence.id) {
             evidence.is_rolled_back |= has_been_further(run_dir, &owner, sync_seq)?;
@@ -88,7 +98,40 @@ impl EvidenceFile {
         file.write_all_at(&contents, 0)?;
         file.set_len(contents.len() as u64)?;
         remove_orphans(run_dir);
-        Ok(EvidenceFile { file, path, evidence })
+        Ok(EvidenceFile { file, path, owner, superseding: Once::new(), evidence })
+    }
+
+    /// The directory is about to run as its node in `cluster`. Only the first call does anything.
+    pub fn supersede_others(&self, cluster: ClusterId) -> io::Result<()> {
+        let mut result = Ok(());
+        self.superseding.call_once(|| {
+            let owner = Owner { cluster: Some(cluster), ..self.owner.clone() };
+            // A file that did not name its cluster could not be superseded in its turn.
+            let named = self.write_owner(&owner).or_else(|_| self.remove());
+            result = named.and(self.roll_back_others(&owner));
+        });
+        result
+    }
+
+    fn write_owner(&self, owner: &Owner) -> io::Result<()> {
+        let bytes = checksummed(&codec::encode(owner));
+        self.file.write_all_at(&bytes, HEADER_BYTES as u64)?;
+        self.file.set_len((HEADER_BYTES + bytes.len()) as u64)
+    }
+
+    /// The marks are not compared, since two directories count their writes apart once they have parted.
+    fn roll_back_others(&self, owner: &Owner) -> io::Result<()> {
+        let run_dir = self.path.parent().expect("the file is in the run directory");
+        for (path, last, found) in marks_of(run_dir, owner)? {
+            if path != self.path && found.cluster == owner.cluster {
+                let evidence = Evidence { id: random(), is_rolled_back: true };
+                let header = encode_header(LastSyncSeq { evidence, ..last });
+                let file = File::options().write(true).open(&path);
+                file.and_then(|file| file.write_all_at(&header, 0))
+                    .or_else(|_| if_found(fs::remove_file(&path)).map(drop))?;
+            }
+        }
+        Ok(())
     }
 
     /// The log has synced the write with this number. A file that fell behind would certify a copy
@@ -116,10 +159,18 @@ fn path_of(run_dir: &Path, dir: &Path, node: NodeId) -> PathBuf {
 /// Whether this node has got beyond `sync_seq` in any directory, since the machine started. An old copy
 /// need not be put where its original was.
 fn has_been_further(run_dir: &Path, owner: &Owner, sync_seq: u64) -> io::Result<bool> {
+    Ok(marks_of(run_dir, owner)?.iter().any(|(_, last, _)| last.sync_seq > sync_seq))
+}
+
+/// The files of this node in any directory, since the machine started.
+fn marks_of(run_dir: &Path, owner: &Owner) -> io::Result<Vec<(PathBuf, LastSyncSeq, Owner)>> {
     let prefix = format!("{:016x}-", owner.node.0);
     let paths = list(run_dir, |name| name.starts_with(&prefix) && name.ends_with(EXTENSION))?;
-    let mut marks = paths.iter().filter_map(|path| read(&File::open(path).ok()?));
-    Ok(marks.any(|(last, found)| found.boot == owner.boot && last.sync_seq > sync_seq))
+    let marks = paths.into_iter().filter_map(|path| {
+        let (last, found) = read(&File::open(&path).ok()?)?;
+        (found.boot == owner.boot).then_some((path, last, found))
+    });
+    Ok(marks.collect())
 }
 
 /// Any user can make a directory of this name first, and could then forge evidence in it.

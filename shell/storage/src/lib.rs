@@ -47,7 +47,7 @@ use std::{
 
 use crossbeam_channel::{Sender, unbounded};
 use tallyport_model::{
-    GroupId, NodeId, ReplicaId,
+    ClusterId, GroupId, NodeId, ReplicaId,
     disk::{DiskCompletion, DiskEvent, DiskOp, DiskRequest, DiskUsage, Recovered},
     rows::{Query, Row},
 };
@@ -296,6 +296,12 @@ impl Disk {
     /// Why no evidence is kept for this disk, if none is. Every start must then ask the other nodes.
     pub fn evidence_error(&self) -> Option<&std::io::Error> {
         self.shared.evidence.as_ref().err()
+    }
+
+    /// Tells the machine that this disk is about to run as its node in `cluster`, so that any other
+    /// directory which has done so is known to be rolled back. Only the first call does anything.
+    pub fn supersede_others(&self, cluster: ClusterId) -> std::io::Result<()> {
+        self.shared.evidence.as_ref().map_or(Ok(()), |file| file.supersede_others(cluster))
     }
 
     /// Makes the machine forget this disk, which is old, or will not be used again.

@@ -14,7 +14,10 @@ use std::{
 
 use mio::Events;
 use tallyport_model::{
-    Envelope, HashMap, Instant, NodeId, disk::DiskRequest, placement::ShardMap, request::Ticket,
+    ClusterId, Envelope, HashMap, Instant, NodeId,
+    disk::{DiskRequest, Stop},
+    placement::ShardMap,
+    request::Ticket,
 };
 use tallyport_node::{Effect, Input, IntakeBudget, Worker};
 use tallyport_redis::{Call, LoadShedder, Location, Moment, Response};
@@ -412,6 +415,7 @@ impl Dispatcher {
                 self.send_to_worker(worker, Mail::Input(Input::WorkerMessage(message)))
             }
             Effect::Map(map) => {
+                self.supersede_other_directories(map.cluster);
                 self.node.events.set_map(map.clone());
                 self.update_addresses(map);
             }
@@ -421,6 +425,17 @@ impl Dispatcher {
             Effect::DeleteQuarantined(id) => self.node.acceptor.send(Notice::DeleteQuarantined(id)),
             Effect::Delivered(_) => unreachable!("no echo was asked for"),
             Effect::Stop(stop) => self.node.acceptor.send(Notice::Stop(stop)),
+        }
+    }
+
+    /// Files that run under a temporary name may yet turn out to be a copy, and supersede nothing.
+    fn supersede_other_directories(&self, cluster: ClusterId) {
+        let disk = &self.node.disk;
+        if self.node.address_book.node == disk.node()
+            && let Err(error) = disk.supersede_others(cluster)
+        {
+            let reason = format!("cannot update its evidence in --run-dir: {error}");
+            self.node.acceptor.send(Notice::Stop(Stop::Failed(reason)));
         }
     }
 

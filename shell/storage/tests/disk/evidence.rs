@@ -7,7 +7,10 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use tallyport_model::disk::{Discard, Evidence};
+use tallyport_model::{
+    ClusterId,
+    disk::{Discard, Evidence},
+};
 use tallyport_storage::Config;
 
 use crate::harness::{Harness, config, copy, listing};
@@ -93,6 +96,41 @@ fn so_is_one_that_is_started_in_another_directory_unless_it_lacks_nothing() {
     copy(original.path(), current.path()).unwrap();
     assert!(!run(current.path(), run_dir.path()).is_rolled_back);
     assert!(run(old.path(), run_dir.path()).is_rolled_back);
+}
+
+/// Like `run`, as a member of this cluster.
+fn run_in(cluster: u64, dir: &Path, run_dir: &Path) -> Evidence {
+    let mut harness = open(dir, run_dir);
+    harness.disk.supersede_others(ClusterId(cluster)).unwrap();
+    harness.append(1, Discard::Nothing, vec![]);
+    harness.recovered.evidence
+}
+
+#[test]
+fn an_original_is_rolled_back_once_its_copy_has_run_in_the_same_cluster() {
+    // The original may have made more writes than the copy ever does.
+    for later_writes in [0, 5] {
+        let [original, moved, run_dir] = [(); 3].map(|()| scratch());
+        let first = run_in(1, original.path(), run_dir.path());
+        copy(original.path(), moved.path()).unwrap();
+        (0..later_writes).for_each(|_| _ = run(original.path(), run_dir.path()));
+        let second = run_in(1, moved.path(), run_dir.path());
+        assert_eq!(run_in(1, moved.path(), run_dir.path()), second);
+        for _start in 0..2 {
+            let evidence = run_in(1, original.path(), run_dir.path());
+            assert!(evidence.id != first.id && evidence.is_rolled_back);
+        }
+    }
+}
+
+#[test]
+fn an_original_and_its_copy_in_another_cluster_both_keep_their_evidence() {
+    let [original, staging, run_dir] = [(); 3].map(|()| scratch());
+    let first = run_in(1, original.path(), run_dir.path());
+    copy(original.path(), staging.path()).unwrap();
+    let second = run_in(2, staging.path(), run_dir.path());
+    assert_eq!(run_in(1, original.path(), run_dir.path()), first);
+    assert_eq!(run_in(2, staging.path(), run_dir.path()), second);
 }
 
 #[test]
