@@ -194,7 +194,9 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [moved-pipeline](bug-moved-pipeline.md) | A read in a pipeline that TCP had cut was answered `MOVED` although a write beside it ran, so a client that resends whole pipelines made that write twice. |
 | [newer-map-returns](bug-newer-map-returns.md) | This bug is open: after `trust-disk` on two old disks, a third node that returns with a newer shard map keeps any user from being revoked. |
 | [no-descriptors](bug-no-descriptors.md) | Clients got three quarters of the limit on open files, whatever the rest of the node held, so the log could fail to open its next file. |
+| [old-machines-return](bug-old-machines-return.md) | This bug is open: if two nodes move together to other machines, their leftovers can start again on the old ones and miss acknowledged writes. |
 | [original-never-told](bug-original-never-told.md) | The planner's verdict on an old copy was addressed by the node's ID, which could lead to the moved node instead, so it now goes to the copy's own address as well. |
+| [originals-return](bug-originals-return.md) | Two nodes that had moved to new directories missed acknowledged keys when they were started on the old ones, so a directory that runs as a node now marks that node's other directories on the machine as rolled back. |
 | [overflow-oracle](bug-overflow-oracle.md) | `TXN`'s `ADD` needed only the right to write, although whether it overflows tells what the counter holds. |
 | [overload-never-ends](bug-overload-never-ends.md) | After two seconds of overload, a connection had 97% of its later pipelines refused, for good. |
 | [parallel-commits](bug-parallel-commits.md) | A transaction that committed in one round could keep a healthy shard's keys blocked for a whole outage of another shard, so the protocol was removed. |

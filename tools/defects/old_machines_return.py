@@ -1,0 +1,56 @@
+"""Nodes B and C are moved together to other machines, and the cluster then acknowledges 200 keys. All three
+nodes stop, and B and C are started on their old machines, which have not rebooted, from the files that were left
+there. Reads may be refused, but none may miss those keys. The old machines have seen nothing of the move, so
+this passes for a plain restart with A dead. The control starts the new directories."""
+
+import shutil
+import signal
+import time
+
+from power_cut_bad_disk import Machines
+from rig import CONTROL, eventually, failed, judge, require
+
+A, B, C = 0, 1, 2
+
+
+class Moving(Machines):
+    moved = set()
+
+    def peer_port(self, node):
+        return super().peer_port(node) + 5 * (node in self.moved)
+
+    def flags(self, node):
+        flags = super().flags(node)
+        flags["--run-dir"] += ".new" * (node in self.moved)
+        return flags
+
+    def dir(self, node):
+        return self.root / f"node{node}{'.new' * (node in self.moved)}"
+
+
+def check():
+    with Moving() as cluster:
+        cluster.settle()
+        cluster.stop(B, C, how=signal.SIGTERM)
+        for node in (B, C):
+            shutil.copytree(cluster.dir(node), f"{cluster.dir(node)}.new")
+            cluster.moved.add(node)
+        cluster.start(B, C)
+        time.sleep(6)
+        eventually(30, cluster.unhealthy, "after the move")
+        keys = [f"later:{n}" for n in range(200)]
+        cluster.client(B).insist("MSET", *[word for key in keys for word in (key, 1)])
+
+        cluster.stop(A, B, C)
+        if not CONTROL:
+            cluster.moved.clear()
+        cluster.start(B, C)
+        for _ in range(5):
+            time.sleep(2)
+            reply = cluster.client(B)("MGET", *keys)
+            missing = 0 if failed(reply) else reply.count(None)
+            require(not missing, f"a read missed {missing} of 200 acknowledged keys")
+        require(not (CONTROL and failed(reply)), "the current directories do not serve")
+
+
+judge(check)
