@@ -221,7 +221,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [resent-after-hang-up](bug-resent-after-hang-up.md) | A node that hung up on a long pipeline after a standstill made its client send the whole of it again, with the writes that had committed. |
 | [resent-large-pipeline](bug-resent-large-pipeline.md) | A pipeline that filled its queue with fewer than 1,024 commands went shard by shard to its end, so its client timed out and its writes were repeated. |
 | [resent-pipeline](bug-resent-pipeline.md) | Once batches were kept within a shard, a long pipeline of plain writes outlasted its client's timeout, so with no fault go-redis made each write up to four times. |
-| [resent-whole-lines](bug-resent-whole-lines.md) | This bug is open: a node that has stood still hangs up on a long pipeline that arrives in whole commands, so its client can repeat writes that had committed. |
+| [resent-whole-lines](bug-resent-whole-lines.md) | A client that wrote its pipeline fifty commands at a time passed for a shared connection, was hung up on, and repeated its writes. |
 | [restore-until-again](bug-restore-until-again.md) | A restore was named by a position that moved with every checkpoint, and is now named by its last transaction. |
 | [restored-beside](bug-restored-beside.md) | Two nodes that were started on old copies in other directories vouched for each other although neither machine had rebooted, so a machine now compares a disk with every mark that it has for that node. |
 | [restored-over](bug-restored-over.md) | raft-engine panicked at a gap between two log files, so the files are now checked to follow on from each other first, and a gap is reported as damage. |
@@ -240,7 +240,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [spinning-expiry](bug-spinning-expiry.md) | A worker could spin while a snapshot was beginning, if an overdue key's lock had a full queue. |
 | [spop-then-copy](bug-spop-then-copy.md) | A block that popped from a large set and then copied it duplicated one member and lost another, because its trial read and its transaction each made their own draw. |
 | [stale-for-good](bug-stale-for-good.md) | A connection whose socket never emptied stayed stale for as long as it lasted, and is now closed after 3 seconds or served again after 16 MiB. |
-| [stale-for-minutes](bug-stale-for-minutes.md) | This bug is open: after a node has stood still, a busy connection whose commands span several segments has its writes refused until it has sent 16 MiB. |
+| [stale-for-minutes](bug-stale-for-minutes.md) | This bug is open: after a node has stood still, a busy connection that has written without an ID has its writes refused until it has sent 16 MiB. |
 | [stalled-disk-hang](bug-stalled-disk-hang.md) | Measuring the disk takes the engine's lock, and both `INFO` and the main thread measured it for themselves. |
 | [stalled-disk-read](bug-stalled-disk-read.md) | RocksDB wrote to its own log file with its mutex held, and a worker's look into the engine's caches may need that mutex. |
 | [stranger-files](bug-stranger-files.md) | Connections that never logged in could hold so many descriptors that a secure node exited when its log needed a file. |

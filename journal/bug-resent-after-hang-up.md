@@ -6,10 +6,10 @@ A node that hung up on a long pipeline after a standstill made its client send t
 
 **The cause.** [The fix for slow backlogs](bug-late-slow-backlog.md) closed any connection that was not quiet 3 seconds after a standstill. But a client that is still sending has read no reply, and repeats all of its pipeline.
 
-**The fix.** A node hangs up only if most of its reads since the standstill have ended a line, as those of a shared connection do and those that TCP cuts from a long pipeline do not. Any other connection has its writes refused until it is quiet, or has sent 16 MiB, which is more than its sockets could have held. That is a judgment and no proof: a long pipeline whose segments all happen to end lines is still hung up on, and its client then does what it would if the node were killed.
+**The fix.** A node hangs up only on a connection that has never started a write without an ID, since all that such a client may send again is harmless. Any other has its writes refused until it is quiet for a second, or has sent 16 MiB, which is more than its sockets hold by default.
 
-**The test.** `a_client_in_the_middle_of_a_long_pipeline_is_not_hung_up_on_nor_refused_for_good`.
+**The test.** `a_client_that_has_written_without_an_id_is_not_hung_up_on_nor_refused_for_good`.
 
-**Wrong guesses.** Never hanging up would refuse the writes of a busy shared connection for minutes, since it is never quiet and sends 16 MiB only slowly.
+**Wrong guesses.** The first fix told a long pipeline from a shared connection by whether its reads ended lines. [Some pipelines' reads do](bug-resent-whole-lines.md).
 
-**The cost.** The rest of such a pipeline is refused, up to 16 MiB of it. No format changed.
+**The cost.** A connection that writes without IDs and is never quiet can have [all its writes refused for minutes](bug-stale-for-minutes.md). No format changed.

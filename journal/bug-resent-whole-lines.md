@@ -1,9 +1,15 @@
-# A pipeline that arrives in whole commands is still hung up on
+# A pipeline that was sent in whole lines was still hung up on
 
-This bug is open: a node that has stood still hangs up on a long pipeline that arrives in whole commands, so its client can repeat writes that had committed.
+A client that wrote its pipeline fifty commands at a time passed for a shared connection, was hung up on, and repeated its writes.
 
-**How it shows.** A client writes 10,000 `INCR`s fifty at a time, reads no reply until it has sent them all, and sends them again if its connection breaks. Its node is paused for three seconds. 1,000 keys were counted twice. It held at `dffd4bf`. `tools/defects/resent_whole_lines.py` is its test, and is expected to fail.
+**How it showed.** In `tools/defects/resent_whole_lines.py`, 1,000 of 10,000 `INCR`s were counted twice after a pause of three seconds.
 
-**The cause.** A connection whose reads mostly end lines [is taken for a shared one](bug-resent-after-hang-up.md), and closed 3 seconds after a standstill. But so do the reads of any client that is slower than its link.
+**The cause.** The node guessed from the ends of its reads whether a client would send everything again.
 
-**What can be done.** No fix has been tried. A node that never hung up would cause no repeats, but would refuse a busy shared connection's writes [for minutes](bug-stale-for-minutes.md). Writes with IDs are not repeated.
+**The fix.** It no longer guesses, and [never hangs up on a connection that has written without an ID](bug-resent-after-hang-up.md).
+
+**The test.** `a_client_that_has_written_without_an_id_is_not_hung_up_on_nor_refused_for_good`.
+
+**Wrong guesses.** The guess itself was one.
+
+**The cost.** It is that of the entry above.

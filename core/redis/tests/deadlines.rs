@@ -387,7 +387,7 @@ fn a_shared_connection_is_not_refused_for_writing_to_more_than_one_shard_in_a_ro
 
 /// An expected failure: journal/bug-deep-pipelines.md says why its fix was undone.
 #[test]
-#[should_panic(expected = "assertion")]
+#[should_panic(expected = "right: Some(2000)")]
 fn a_command_far_behind_the_last_success_has_all_its_time_however_few_have_succeeded() {
     let mut harness = Harness::new(&on_one_key(500));
     (0..50).for_each(|_| assert_eq!(harness.answer(40, success), Some(0)));

@@ -16,8 +16,8 @@
 //! its window, so are those that arrive in the next second, which the client had sent long before.
 //! A large backlog may take any time to arrive, so it is stale until the client has been quiet for a
 //! second. The new input of a client that is never quiet cannot be told from the old, until more has come
-//! than the sockets could have held. If its commands come one by one it is hung up on instead. One that
-//! is in the middle of a long pipeline is not, since it would send all of that again.
+//! than the sockets could have held. It is hung up on instead, unless it has made a write without an ID,
+//! which it might then send again.
 
 pub mod console_requests;
 mod large_requests;
@@ -70,8 +70,7 @@ const SMALLEST_WINDOW_BYTES: usize = 8 << 10;
 const WINDOW_FLUSH: Duration = Duration::from_secs(1);
 /// This much stale input in one read is a large backlog.
 const LARGE_BACKLOG_BYTES: usize = 32 << 10;
-/// A client whose commands come one by one is read no more after this long. Every write since the
-/// standstill has been refused by then, so it can safely send again what was not answered.
+/// A client that can safely send everything again is read no more after this long.
 const MAX_BACKLOG_TIME: Duration = Duration::from_secs(3);
 /// This is more than the buffers of a connection's two sockets hold, with Linux's default limits.
 const MAX_BACKLOG_BYTES: usize = 16 << 20;
@@ -141,9 +140,8 @@ struct Connection {
     stale_until: Instant,
     /// When a large backlog began to be read, unless fresh input has followed it.
     backlog_since: Option<Instant>,
-    /// How much of it has been read, and how many more of those reads ended a line than did not.
+    /// How much of it has been read.
     backlog_bytes: usize,
-    whole_reads: i64,
     /// No more will be read, but the client may still be waiting for replies.
     ended: bool,
     /// Its part of [`Clients::buffered`].
@@ -161,21 +159,19 @@ impl Connection {
             && self.arriving.as_ref().is_none_or(|arriving| arriving.may_read)
     }
 
-    /// Decides from a read of so many bytes for how long input stays stale. A read `is_whole` if it
-    /// ends a line, as few do that TCP has cut from a long pipeline.
-    fn note_backlog(&mut self, bytes: usize, is_whole: bool, now: Instant) {
+    /// Decides from a read of so many bytes for how long input stays stale.
+    fn note_backlog(&mut self, bytes: usize, now: Instant) {
         if bytes == 0 {
             return;
         }
         if !self.has_stale_input || self.backlog_bytes >= MAX_BACKLOG_BYTES {
-            (self.backlog_since, self.backlog_bytes, self.whole_reads) = (None, 0, 0);
+            (self.backlog_since, self.backlog_bytes) = (None, 0);
             (self.has_stale_input, self.stale_until) = (false, self.stale_until.min(now));
         } else if bytes >= LARGE_BACKLOG_BYTES || self.backlog_since.is_some() {
             self.stale_until = now + WINDOW_FLUSH;
             self.backlog_bytes += bytes;
-            self.whole_reads += if is_whole { 1 } else { -1 };
             let has_lasted = now - *self.backlog_since.get_or_insert(now) >= MAX_BACKLOG_TIME;
-            self.ended |= has_lasted && self.whole_reads > 0;
+            self.ended |= has_lasted && !self.session.has_written_without_id();
         } else if bytes >= SMALLEST_WINDOW_BYTES && self.stale_until <= now {
             self.stale_until = now + WINDOW_FLUSH;
         }
@@ -280,7 +276,6 @@ impl Clients {
             stale_until: Instant(0),
             backlog_since: None,
             backlog_bytes: 0,
-            whole_reads: 0,
             ended: false,
             buffered: 0,
             arriving: None,
@@ -447,7 +442,7 @@ impl Clients {
         if connection.may_read() && !std::mem::replace(&mut connection.was_read, true) {
             match connection.socket.read(&mut scratch[..most]) {
                 Ok(bytes) => {
-                    connection.note_backlog(bytes.len(), bytes.ends_with(b"\r\n"), now);
+                    connection.note_backlog(bytes.len(), now);
                     connection.session.receive(bytes, now);
                 }
                 Err(error) if error.kind() == ErrorKind::UnexpectedEof => connection.ended = true,

@@ -504,7 +504,7 @@ fn a_large_backlog_is_refused_until_its_client_is_quiet_or_has_been_hung_up_on()
         assert_eq!(send(&mut node, b"PING\r\n", woken), None);
         // How much of a large write one read returns is up to the kernel.
         node.clients.connections[0].has_stale_input = true;
-        node.clients.connections[0].note_backlog(LARGE_BACKLOG_BYTES, false, woken);
+        node.clients.connections[0].note_backlog(LARGE_BACKLOG_BYTES, woken);
         for time in times {
             let call = send(&mut node, b"SET owner ann\r\n", woken + Duration::from_millis(*time));
             assert_eq!(call.is_some(), is_run && Some(time) == times.last(), "at {time} ms");
@@ -514,16 +514,18 @@ fn a_large_backlog_is_refused_until_its_client_is_quiet_or_has_been_hung_up_on()
 }
 
 #[test]
-fn a_client_in_the_middle_of_a_long_pipeline_is_not_hung_up_on_nor_refused_for_good() {
+fn a_client_that_has_written_without_an_id_is_not_hung_up_on_nor_refused_for_good() {
     let mut node = Node::new(usize::MAX);
     let _client = node.connect();
     let connection = &mut node.clients.connections[0];
+    connection.session.receive(b"INCR coins\r\n", Instant(0));
+    assert!(connection.session.poll(Instant(0)).is_some());
     connection.has_stale_input = true;
     for read in 0..MAX_BACKLOG_BYTES / LARGE_BACKLOG_BYTES {
         let now = Instant(0) + Duration::from_millis(250 * read as u64);
-        connection.note_backlog(LARGE_BACKLOG_BYTES, read % 5 == 4, now);
+        connection.note_backlog(LARGE_BACKLOG_BYTES, now);
         assert!(connection.has_stale_input && !connection.ended, "at read {read}");
     }
-    connection.note_backlog(LARGE_BACKLOG_BYTES, false, connection.stale_until);
+    connection.note_backlog(LARGE_BACKLOG_BYTES, connection.stale_until);
     assert!(!connection.has_stale_input && !connection.ended);
 }
