@@ -2,6 +2,8 @@
 
 In a crowd, a resumed node came back to an abandoned pipeline too late to know that its end was stale, and ran it.
 
+The sizes, times and hang-ups of this entry, and their tests, have since been replaced by [one rule](bug-late-huge-backlog.md).
+
 **How it showed.** In `tools/defects/crowded_backlog.py`, 3,000 connections send reads to a paused node beside ten abandoned pipelines. All ten replaced values that had been acknowledged meanwhile.
 
 **The cause.** The rest of [a backlog](bug-late-backlog.md) was stale only if it was read within a second. A connection in a crowd waits longer than that for its turn, and its window stays closed meanwhile.

@@ -1,9 +1,13 @@
-# A short second pause lets the end of a backlog run
+# A short second pause let the end of a backlog run
 
-This bug is open: if a node stands still for one to two seconds while a stale backlog is arriving, it takes the rest for new.
+A node that stood still for one to two seconds while a stale backlog was arriving took that time for its client's silence, and the rest for new.
 
-**How it shows.** In `tools/defects/late_after_stutter.py`, a resumed node is paused again for a second and a half, and an abandoned write replaces a value that was acknowledged over ten seconds before. The script is expected to fail.
+**How it showed.** In `tools/defects/late_after_stutter.py`, a resumed node is paused again for a second and a half, and an abandoned write replaced a value that was acknowledged over ten seconds before.
 
-**The cause.** [A large backlog is stale](bug-late-slow-backlog.md) until a second after the last read of it. A second in which the node read nothing counts as one in which the client sent nothing, and only a pause of two seconds is a new standstill.
+**The cause.** A large backlog was stale until a second after the last read of it.
 
-**What can be done.** No fix has been tried. The backlog should end only when the socket is found empty after that second.
+**The fix.** Silence is [counted in looks at the socket](bug-late-huge-backlog.md), and a pause of any length is only one look. That entry has the cost.
+
+**The test** is `a_second_in_which_the_node_stood_still_again_is_not_a_quiet_one`.
+
+**Wrong guesses.** One look after a second is not enough, since the pause may come between taking the time and reading the socket.

@@ -2,6 +2,8 @@
 
 Writes that a paused node's closed window had kept in the client's kernel passed for new ones, and replaced values that had been acknowledged meanwhile.
 
+The sizes, times and hang-ups of this entry, and their tests, have since been replaced by [one rule](bug-late-huge-backlog.md).
+
 **How it showed.** A client sent 2,000 `SET`s to a paused node, gave up without hanging up, and wrote the last key through another node. The resumed node refused 1,730 and ran the rest. `tools/defects/late_backlog.py` shows it.
 
 **The cause.** [Input was stale](bug-late-write.md) only until its socket was first found empty. A socket holds one window, and the rest follows a round trip later.

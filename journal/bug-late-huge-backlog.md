@@ -1,9 +1,28 @@
-# The end of a backlog of over 16 MiB passes for new
+# The end of a backlog of over 16 MiB passed for new
 
-This bug is open: whatever follows the first 16 MiB of a paused node's backlog is taken for new, so an abandoned write without an ID can replace a newer value.
+A paused node judged by counts of bytes and seconds where a backlog ended, and now waits for evidence that its client has nothing left to send.
 
-**How it shows.** A client whose kernel has a send buffer of 32 MiB abandons a pipeline of 20 MB. Its last write replaced a value that had been acknowledged five seconds before the node resumed. It fails at `dffd4bf` too, and held at `2a34a60`. `tools/defects/late_huge_backlog.py` is its test, and is expected to fail.
+**How it showed.** A client whose kernel has a send buffer of 32 MiB abandoned a pipeline of 20 MB. Its last write replaced a value that had been acknowledged five seconds before the node resumed. `tools/defects/late_huge_backlog.py` shows it.
 
-**The cause.** [A backlog now ends after 16 MiB](bug-resent-after-hang-up.md), which is more than two sockets hold only with Linux's default limits.
+**The cause.** Five patches had left four thresholds and a hang-up. A backlog ended after a second if its reads were small, and after 16 MiB in any case. But it can have any size, and come at any speed.
 
-**What can be done.** No fix has been tried. The node cannot know the size of its client's buffers. A higher limit would cover more of them, and would refuse a stream for longer.
+**The fix** replaces them all with [one rule](../shell/server/src/clients/backlog.rs). After a standstill, a connection's input is stale until one of three things shows that its client's kernel has had nothing left to send.
+
+- What had gathered in the socket was less than a quarter of its window, as the kernel reports it. Then nothing was held back.
+- The input ends with a whole command, and five looks in a row, a quarter of a second apart, find the socket empty. The node withholds the last byte of its last reply meanwhile, so a client that waits for its replies is quiet whether it meant to be or not.
+- Eight commands, or groups of them, have arrived in a row just as a client writes them: each emptied the socket, left the window open, and ended with a short segment at the end of a command. TCP sends a backlog in full segments, or up to the edge of the window.
+
+A stale write without an ID is refused, with an error that says how to get out. One with an ID is run. It was never promised to land soon or not at all: it has one outcome, and a client that gives up on it can fence it with `OUTCOME`. No connection is hung up on.
+
+**The tests** are those of `backlog.rs`, above all `no_amount_of_input_ends_a_backlog_that_tcp_has_cut`, and those that follow `writes_that_a_closed_window_held_back_during_a_standstill_are_refused`. `a_write_with_an_id_is_never_stale_since_its_client_can_fence_it` covers IDs.
+
+**Wrong guesses.**
+
+- A higher limit only moves the bug.
+- Reads that end with a command are no evidence by themselves. If a command's length divides the segment or the window, every read of a backlog does.
+- Withholding all replies would make a few more clients quiet, but would delay the reads and the trades of a connection that is never quiet.
+
+**The cost.** A connection that had a quarter of a window waiting gets one reply up to a second and a quarter late, or has about eight more writes refused. One that gives none of the evidence [is refused until it does](bug-stale-for-good.md).
+An abandoned write with an ID that nobody has fenced now lands when the node resumes. No format changed.
+
+**What no node can see.** A proxy or a program that keeps abandoned commands in a queue of its own, and later writes them one by one, is sending them anew. That is [the wait before the socket](bug-late-on-the-wire.md).

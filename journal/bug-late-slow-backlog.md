@@ -2,6 +2,8 @@
 
 Only the first second of a backlog was taken for stale, so over a slow link an abandoned write still replaced a newer value.
 
+The sizes, times and hang-ups of this entry, and their tests, have since been replaced by [one rule](bug-late-huge-backlog.md).
+
 **How it showed.** In `tools/defects/late_slow_backlog.py`, a client on a link of 1 Mbit/s sends 400 KB to a paused node, gives up, and writes its last key through another node. The resumed node put the old value back.
 
 **The cause.** [The earlier fix](bug-late-backlog.md) allowed the rest of a backlog one second to arrive.

@@ -1,9 +1,11 @@
-# A small window hides a large backlog
+# A small window hid a large backlog
 
-This bug is open: if a paused node's sockets hold less than 32 KiB, an abandoned write without an ID that comes over a slow link can replace a newer value.
+If a paused node's sockets held less than 32 KiB, an abandoned write without an ID that came over a slow link could replace a newer value.
 
-**How it shows.** With a default of 32,768 in `tcp_rmem`, a client on a link of 1 Mbit/s abandons a pipeline of 400 KB. Its last write replaced a value that had been acknowledged five seconds before the node resumed. It fails at `dffd4bf` too. `tools/defects/late_small_window.py` is its test, and is expected to fail.
+**How it showed.** In `tools/defects/late_small_window.py`, `tcp_rmem` has a default of 32,768, and a client on a link of 1 Mbit/s abandons a pipeline of 400 KB. Its last write replaced a newer value.
 
-**The cause.** A backlog is [stale until its client is quiet](bug-late-slow-backlog.md) only if one read has 32 KiB, and no read of such a socket has. Any other backlog is stale for a second.
+**The cause.** A backlog was stale until its client was quiet only if one read had 32 KiB. Any other was stale for a second.
 
-**What can be done.** No fix has been tried. Adding up the stale reads, rather than judging each alone, should cure it.
+**The fix.** All that has gathered is [compared with the socket's own window](bug-late-huge-backlog.md). That entry has the cost and the wrong guesses.
+
+**The tests** are `what_gathered_ends_a_backlog_only_if_it_left_the_window_open` and `writes_that_a_closed_window_held_back_during_a_standstill_are_refused`.

@@ -10,7 +10,7 @@ A shard's GC threshold did refuse most late Decides, but only once a later write
 **The fix** has a part for each side of the coordinator.
 
 - A worker that has not run for 2 seconds takes all that its clients have sent for *stale*, until it finds each socket empty. So it does for a connection that may have waited as long to be accepted.
-  A session refuses the stale commands that would change anything, with `OVERLOADED`. Reads are served.
+  A session refuses the stale commands that would change anything, with `OVERLOADED`. Reads are served, and [so are writes with IDs](bug-late-huge-backlog.md) by now.
 - An anchor refuses a Decide whose attempt is 4 seconds old by its own hybrid clock. That covers every place where the message can wait: the sender's unfinished turn, a link, a mailbox, or the sockets of a paused leader.
   The refusal is logged like any other, so a coordinator that is still waiting simply tries again. A worker that finds in mid-turn that it has stood still moves its time on, so that no overdue request starts a young attempt.
 

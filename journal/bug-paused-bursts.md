@@ -1,9 +1,11 @@
-# Bursts that arrive during a pause are answered late
+# Bursts that arrived during a pause were answered late
 
-This bug is open: after a standstill a node reads every connection's burst at once, and answers some up to 15 seconds later.
+After a standstill a node read every connection's burst at once, and answered some up to 15 seconds later.
 
-**How it shows.** Three thousand connections each send a burst to a paused node. `tools/defects/paused_bursts.py` is its test, and is expected to fail.
+**How it showed.** In `tools/defects/paused_bursts.py`, three thousand connections each send a burst to a paused node.
 
-**The cause.** [Reads are small while much is waiting](bug-late-bursts.md), but stale input is exempt, because [the end of a backlog](bug-late-slow-backlog.md) is judged by the size of the reads.
+**The cause.** [Reads are small while much is waiting](bug-late-bursts.md), but stale input was exempt, because the end of a backlog was judged by the size of single reads.
 
-**What can be done.** No fix has been tried. The backlog could be judged by the sum of the reads instead.
+**The fix.** It is now [judged by all that is read until the socket is empty](bug-late-huge-backlog.md), so the exemption is gone. That entry has the cost and the wrong guesses.
+
+**The test** is `stale_input_is_read_no_faster_than_any_other_in_a_crowd`.

@@ -2,6 +2,8 @@
 
 A node that hung up on a long pipeline after a standstill made its client send the whole of it again, with the writes that had committed.
 
+The sizes, times and hang-ups of this entry, and their tests, have since been replaced by [one rule](bug-late-huge-backlog.md).
+
 **How it showed.** In `tools/defects/resent_after_hang_up.py`, a client on a link of 1 Mbit/s pipelines 10,000 `INCR`s, and its node is paused for three seconds. About 1,000 keys were counted twice, and so they were with redis-py 8.2.1, which reported no error.
 
 **The cause.** [The fix for slow backlogs](bug-late-slow-backlog.md) closed any connection that was not quiet 3 seconds after a standstill. But a client that is still sending has read no reply, and repeats all of its pipeline.

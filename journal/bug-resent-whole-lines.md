@@ -2,6 +2,8 @@
 
 A client that wrote its pipeline fifty commands at a time passed for a shared connection, was hung up on, and repeated its writes.
 
+The sizes, times and hang-ups of this entry, and their tests, have since been replaced by [one rule](bug-late-huge-backlog.md).
+
 **How it showed.** In `tools/defects/resent_whole_lines.py`, 1,000 of 10,000 `INCR`s were counted twice after a pause of three seconds.
 
 **The cause.** The node guessed from the ends of its reads whether a client would send everything again.

@@ -1,9 +1,18 @@
-# A pause made a node refuse a stream of writes for good
+# A pause makes a node refuse a stream of writes until it stops
 
-A connection whose socket never emptied stayed stale for as long as it lasted, and is now closed after 3 seconds or served again after 16 MiB.
+This bug is open: after a node has stood still, a connection that streams writes without IDs, and never waits, has them refused until it is idle for a moment or connects again.
 
-**How it showed.** In `tools/defects/stale_for_good.py`, a client streams writes as fast as its node takes them. Ten seconds after a pause of three, the healthy node still refused every one.
+**How it shows.** In `tools/defects/stale_for_good.py`, a client streams writes as fast as its node takes them. Ten seconds after a pause of three, the healthy node still refuses every one. The script is expected to fail.
+The same goes for any client that is never quiet, does not wait for its last reply, and sends only in pieces of over a quarter of a window, which is at first 16 KiB.
 
-**The cause.** [Input was stale](bug-late-write.md) until its socket was found empty, which a stream never allows.
+**The cause.** Input is stale until there is [evidence that its backlog has ended](bug-late-huge-backlog.md), and such a stream gives none.
 
-**The fix, its test and its cost** are those of [the backlog that arrived slowly](bug-late-slow-backlog.md).
+**Why no design has both.** Suppose that a node runs some write of the stream, which ends at byte N. Take a second client, which wrote the same N bytes while the node was paused, gave up, and set that key through another node.
+Both kernels have more to send at every moment up to byte N, so both send the same segments at the same times, and both clients may take the same replies. The node must therefore run the abandoned write too, over the newer value. Nothing tells it how much a client can hold.
+
+**What was tried.**
+
+- Ending a backlog after 16 MiB made this script pass, and [ran the end of a longer one](bug-late-huge-backlog.md). Any other number does the same.
+- Hanging up makes a client connect again, but [some then send their whole pipeline again](bug-resent-after-hang-up.md), with the writes that had committed.
+
+Both give wrong answers, while a refusal has no effect, and says how to get out. Writes with IDs are not refused.

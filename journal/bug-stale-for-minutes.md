@@ -1,9 +1,11 @@
-# A busy connection that writes without IDs is refused for minutes
+# A busy connection that wrote without IDs was refused for minutes
 
-This bug is open: after a node has stood still, a busy connection that has written without an ID has its writes refused until it has sent 16 MiB.
+After a node had stood still, a connection that was never quiet for a second had its writes refused until it had sent 16 MiB.
 
-**How it shows.** A connection carries two writes of 20 KB a second over a link of 1 Mbit/s, and its node is paused for three seconds. Fifteen seconds later all were still refused, and at that rate 16 MiB take seven minutes. It held at `dffd4bf`, which [ran the abandoned writes](bug-late-slow-backlog.md) instead. `tools/defects/stale_for_minutes.py` is its test, and is expected to fail.
+**How it showed.** In `tools/defects/stale_for_minutes.py`, a connection carries two writes of 20 KB a second over a link of 1 Mbit/s, and its node is paused for three seconds. Fifteen seconds later all were still refused.
 
-**The cause.** Its new input cannot be told from its backlog, and it [must not be hung up on](bug-resent-after-hang-up.md). It takes a standstill of two seconds in which 32 KiB of its input gathers.
+**The cause.** Silence and size were the only signs that a backlog had ended.
 
-**What can be done.** Its writes that have IDs could be let through, which has not been tried. A client can connect again, or be quiet for a second. Hanging up [makes other clients repeat writes](bug-resent-whole-lines.md), which is worse.
+**The fix.** Commands that [arrive just as they were written](bug-late-huge-backlog.md) end it too, and writes with IDs are never refused. That entry has the cost and the wrong guesses.
+
+**The tests** are `commands_that_arrive_as_they_were_written_end_a_backlog` and `a_busy_client_is_neither_hung_up_on_nor_refused_for_long`.

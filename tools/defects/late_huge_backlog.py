@@ -1,7 +1,7 @@
 """As in late_backlog.py, a client sends a pipeline to a paused node, gives up without hanging up, and sets its
 last key to a newer value through another node. But its machine is tuned for large buffers, and its kernel has
 taken all 20 MB. When the node is resumed, the acknowledged value must stay.
-A node takes whatever follows 16 MiB of a backlog for new (shell/server/src/clients.rs). The control sends 10 MB."""
+A node took whatever followed 16 MiB of a backlog for new (shell/server/src/clients.rs). The control sends 10 MB."""
 
 import signal
 import subprocess

@@ -1,7 +1,7 @@
 """As in late_slow_backlog.py, a client on a link of 1 Mbit/s abandons a pipeline to a paused node, and sets its
 last key to a newer value through another node. But the node's sockets hold less than 32 KiB. When the node is
 resumed, the acknowledged value must stay.
-Only a read of 32 KiB makes a backlog large, and any other is stale for just a second (shell/server/src/clients.rs).
+Only a read of 32 KiB made a backlog large, and any other was stale for just a second (shell/server/src/clients.rs).
 The control's sockets are of the usual size."""
 
 import signal

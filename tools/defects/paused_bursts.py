@@ -1,6 +1,6 @@
 """As in late_bursts.py, three thousand connections each send a burst, but the node is paused meanwhile. Once
 it runs again, it must answer every request within 3 seconds of reading it (docs/guarantees.md).
-Stale input is exempt from the small reads (`Clients::read` in shell/server/src/clients.rs), so the node reads
+Stale input was exempt from the small reads (`Clients::read` in shell/server/src/clients.rs), so the node read
 all of it at once. The control has thirty connections."""
 
 import signal

@@ -149,9 +149,19 @@ impl Session {
     }
 
     /// Says that the input so far may have waited for a long time, because the node has stood still.
-    /// Those of its commands that would change anything, and have yet to start, are refused.
+    /// Those of its commands that would change anything, have no ID and have yet to start are refused.
     pub fn mark_input_stale(&mut self, now: Instant) {
         self.arrivals.mark_stale(now);
+    }
+
+    /// Whether it has taken up all of its input, which ends with a whole command.
+    pub fn is_between_commands(&self) -> bool {
+        self.parser.backlog() == 0
+    }
+
+    /// Where in the input the next command begins, unless that command has arrived in full.
+    pub fn next_command_at(&self) -> Option<u64> {
+        self.needs_input().then(|| self.arrivals.received() - self.parser.backlog() as u64)
     }
 
     /// Whether the connection acts as some user. Until it does, it is allowed very little memory.

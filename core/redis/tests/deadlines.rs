@@ -266,7 +266,6 @@ fn input_that_waited_while_the_node_stood_still_changes_nothing() {
     for (before, after) in [
         ("SET k 1|SET k 2|INCR n|", ""),
         ("SET k 1 EX 5|", ""),
-        ("TXN 1 DEL k|", ""),
         ("MULTI|DEL k|EXEC|", ""),
         ("ASYNC 1 DEL k|", ""),
         ("ACL DELUSER ann|", ""),
@@ -282,6 +281,20 @@ fn input_that_waited_while_the_node_stood_still_changes_nothing() {
         harness.now = 2;
         harness.send("DEL k|");
         assert_eq!(harness.answer(1, success), Some(2), "{before}");
+    }
+}
+
+#[test]
+fn a_write_with_an_id_is_never_stale_since_its_client_can_fence_it() {
+    for commands in
+        ["TXN 1 DEL k|", "MULTI|TXID 1|DEL k|EXEC|", "ASYNC 1 TXN 1 DEL k|", "OUTCOME 1|"]
+    {
+        let mut harness = Harness::new(&format!("DEL k|{commands}"));
+        harness.session.mark_input_stale(harness.instant());
+        let (_, request, _) = harness.poll().unwrap();
+        assert!(!matches!(request, Request::Write { idempotency_key: None, .. }), "{commands}");
+        assert!(harness.poll().is_none(), "{commands}");
+        assert!(harness.session.output().starts_with(b"-OVERLOADED"), "{commands}");
     }
 }
 

@@ -12,13 +12,9 @@
 //! packets. How its commands are ordered, batched and timed is up to its [`Session`].
 //!
 //! After a [standstill](STANDSTILL), nobody knows how long the bytes in a socket have waited. They
-//! are given to the session as stale, until the socket has been found empty. If they may have filled
-//! its window, so are those that arrive in the next second, which the client had sent long before.
-//! A large backlog may take any time to arrive, so it is stale until the client has been quiet for a
-//! second. The new input of a client that is never quiet cannot be told from the old, until more has come
-//! than the sockets could have held. It is hung up on instead, unless it has made a write without an ID,
-//! which it might then send again.
+//! are given to the session as stale, and so is all that follows until the [`backlog`] has ended.
 
+mod backlog;
 pub mod console_requests;
 mod large_requests;
 mod rotation;
@@ -42,6 +38,7 @@ use tallyport_model::{
 };
 use tallyport_redis::{Call, CallId, LoadShedder, Policy, Response, Session, limits::BUFFER_BYTES};
 
+use self::backlog::{Backlog, LOOK_INTERVAL};
 use self::large_requests::{Arriving, LargeRequests};
 use self::rotation::{Rotation, Visit};
 use self::timing::RequestTimes;
@@ -64,16 +61,6 @@ const UNAUTHENTICATED_DIVISOR: usize = 16;
 /// A thread that has not looked at its sockets for this long has stood still. One that is idle looks
 /// at least twice as often.
 const STANDSTILL: Duration = Duration::from_secs(2);
-/// This much stale input may have filled the socket's window, and kept more of it with the client.
-const SMALLEST_WINDOW_BYTES: usize = 8 << 10;
-/// The rest has arrived, or is keeping the socket busy, this long after the window has opened.
-const WINDOW_FLUSH: Duration = Duration::from_secs(1);
-/// This much stale input in one read is a large backlog.
-const LARGE_BACKLOG_BYTES: usize = 32 << 10;
-/// A client that can safely send everything again is read no more after this long.
-const MAX_BACKLOG_TIME: Duration = Duration::from_secs(3);
-/// This is more than the buffers of a connection's two sockets hold, with Linux's default limits.
-const MAX_BACKLOG_BYTES: usize = 16 << 20;
 /// A ticket is a count of calls, then 8 bits for the worker, then these for the connection.
 const KEY_BITS: u32 = 24;
 
@@ -134,14 +121,12 @@ struct Connection {
     in_rotation: bool,
     /// Whether it has been read in this turn.
     was_read: bool,
-    /// Whether its socket may still hold input that waited during a standstill.
-    has_stale_input: bool,
-    /// What arrives before this may have waited in the client's kernel, behind a closed window.
-    stale_until: Instant,
-    /// When a large backlog began to be read, unless fresh input has followed it.
-    backlog_since: Option<Instant>,
-    /// How much of it has been read.
-    backlog_bytes: usize,
+    /// The value of `Clients::awake_at` at its last read, and what its socket had received before that.
+    last_read: (Option<Instant>, u64),
+    /// Set while its input may have waited during a standstill.
+    backlog: Option<Backlog>,
+    /// Whether its socket has left some output untaken, all of which must be offered again.
+    is_backed_up: bool,
     /// No more will be read, but the client may still be waiting for replies.
     ended: bool,
     /// Its part of [`Clients::buffered`].
@@ -159,22 +144,16 @@ impl Connection {
             && self.arriving.as_ref().is_none_or(|arriving| arriving.may_read)
     }
 
-    /// Decides from a read of so many bytes for how long input stays stale.
-    fn note_backlog(&mut self, bytes: usize, now: Instant) {
-        if bytes == 0 {
-            return;
+    /// Ends the backlog if there is evidence for that. Otherwise says whether to withhold the last
+    /// byte of the output, so that a client which is waiting for it stays quiet.
+    fn review_backlog(&mut self) -> bool {
+        let Connection { socket, session, backlog, .. } = self;
+        if backlog.is_none() || socket.is_readable() {
+            return false;
         }
-        if !self.has_stale_input || self.backlog_bytes >= MAX_BACKLOG_BYTES {
-            (self.backlog_since, self.backlog_bytes) = (None, 0);
-            (self.has_stale_input, self.stale_until) = (false, self.stale_until.min(now));
-        } else if bytes >= LARGE_BACKLOG_BYTES || self.backlog_since.is_some() {
-            self.stale_until = now + WINDOW_FLUSH;
-            self.backlog_bytes += bytes;
-            let has_lasted = now - *self.backlog_since.get_or_insert(now) >= MAX_BACKLOG_TIME;
-            self.ended |= has_lasted && !self.session.has_written_without_id();
-        } else if bytes >= SMALLEST_WINDOW_BYTES && self.stale_until <= now {
-            self.stale_until = now + WINDOW_FLUSH;
-        }
+        backlog.take_if(|it| it.has_ended(socket.received(), session, || socket.inflow()));
+        let is_all_answered = session.is_between_commands() && !session.is_waiting();
+        backlog.is_some() && is_all_answered && !self.ended && !self.is_backed_up
     }
 
     /// Keeps a sum of the connections' memory true for this one. A user's connection does not count
@@ -219,6 +198,8 @@ pub struct Clients {
     pipelining: usize,
     /// When the worker last showed that it was running.
     awake_at: Option<Instant>,
+    /// When next to look at the sockets that have backlogs, if any may have.
+    look_at: Option<Instant>,
     calls: u64,
     evicted: u64,
     buffered: usize,
@@ -253,6 +234,7 @@ impl Clients {
             coalescing: Vec::new(),
             pending_unpins: Vec::new(),
             awake_at: None,
+            look_at: None,
             calls: 0,
             evicted: 0,
             buffered: 0,
@@ -272,10 +254,9 @@ impl Clients {
             to_flush: false,
             in_rotation: false,
             was_read: false,
-            has_stale_input: false,
-            stale_until: Instant(0),
-            backlog_since: None,
-            backlog_bytes: 0,
+            last_read: (None, 0),
+            backlog: None,
+            is_backed_up: false,
             ended: false,
             buffered: 0,
             arriving: None,
@@ -285,29 +266,48 @@ impl Clients {
         if self.closing || socket.register(&self.registry, Token(key)).is_err() {
             self.close(key);
         } else if not_before.elapsed() >= STANDSTILL {
-            self.drain_stale_input(key);
+            self.begin_backlog(key, 0);
         }
     }
 
     /// Takes the time, which must be read afresh before any connection is served.
     pub fn note_time(&mut self, now: Instant) {
-        if self.awake_at.replace(now).is_none_or(|before| now - before < STANDSTILL) {
-            return;
+        let before = self.awake_at.replace(now);
+        if before.is_some_and(|before| now - before >= STANDSTILL) {
+            for key in 0..self.connections.capacity() {
+                let Some(connection) = self.connections.get_mut(key) else { continue };
+                connection.session.mark_input_stale(now);
+                // A read since the time was last taken may have come after the standstill.
+                let (awake_at, earlier) = connection.last_read;
+                let received = connection.socket.received();
+                self.begin_backlog(key, if awake_at == before { earlier } else { received });
+            }
         }
-        for key in 0..self.connections.capacity() {
-            let Some(connection) = self.connections.get_mut(key) else { continue };
-            connection.session.mark_input_stale(now);
-            connection.backlog_bytes = 0;
-            self.drain_stale_input(key);
+        if self.look_at.take_if(|at| *at <= now).is_some() {
+            self.look_at_backlogs(now);
         }
     }
 
-    fn drain_stale_input(&mut self, key: usize) {
+    /// `received` is what the socket had received before the standstill.
+    fn begin_backlog(&mut self, key: usize, received: u64) {
         let connection = &mut self.connections[key];
-        connection.has_stale_input = true;
+        connection.backlog = Some(Backlog::new(received, connection.backlog.is_none()));
         // The event that says so may not have been collected yet.
         connection.socket.presume_readable();
+        self.look_at.get_or_insert(Instant(0));
         self.add_to_rotation(key);
+    }
+
+    fn look_at_backlogs(&mut self, now: Instant) {
+        for key in 0..self.connections.capacity() {
+            if let Some(Connection { socket, backlog: Some(backlog), .. }) =
+                self.connections.get_mut(key)
+            {
+                backlog.note_look(socket.received(), socket.has_input());
+                self.look_at = Some(now + LOOK_INTERVAL);
+                self.schedule_flush(key);
+            }
+        }
     }
 
     /// Applies a policy to every connection, and closes those whose users have been revoked.
@@ -332,10 +332,6 @@ impl Clients {
         let key = event.token().0;
         let Some(connection) = self.connections.get_mut(key) else { return };
         connection.socket.handle_event(event);
-        // In a crowd, input may be read long after its event, and even the event may be late.
-        let may_be_backlog = self.awake_at.is_some_and(|now| now < connection.stale_until)
-            || connection.backlog_since.is_some() && self.rotation.reduced_read().is_some();
-        connection.has_stale_input |= event.is_readable() && may_be_backlog;
         // The end of the input does not show that a client has gone, since it may still be reading.
         // One that has gone resets the connection at the first reply, and nothing more is run for it.
         if event.is_error() || event.is_write_closed() {
@@ -430,30 +426,23 @@ impl Clients {
     /// nothing if it had to be closed.
     fn read(&mut self, key: usize, scratch: &mut [u8], now: Instant) -> Option<()> {
         let connection = &mut self.connections[key];
-        connection.has_stale_input |=
-            now < connection.stale_until && connection.socket.is_readable();
         let most = match self.rotation.reduced_read() {
-            // The end of stale input is judged by the size of the reads.
-            _ if connection.has_stale_input => BUFFER_BYTES,
             Some(_) if connection.session.has_input_to_run() => return Some(()),
             Some(bytes) if connection.arriving.is_none() => bytes,
             _ => BUFFER_BYTES,
         };
         if connection.may_read() && !std::mem::replace(&mut connection.was_read, true) {
+            connection.last_read = (self.awake_at, connection.socket.received());
             match connection.socket.read(&mut scratch[..most]) {
-                Ok(bytes) => {
-                    connection.note_backlog(bytes.len(), now);
-                    connection.session.receive(bytes, now);
-                }
+                Ok(bytes) => connection.session.receive(bytes, now),
                 Err(error) if error.kind() == ErrorKind::UnexpectedEof => connection.ended = true,
                 Err(_) => {
                     self.close(key);
                     return None;
                 }
             }
-            if connection.has_stale_input {
+            if connection.backlog.is_some() {
                 connection.session.mark_input_stale(now);
-                connection.has_stale_input = connection.socket.is_readable();
             }
         }
         Some(())
@@ -514,9 +503,10 @@ impl Clients {
         !self.to_flush.is_empty() || self.may_have_calls()
     }
 
-    /// When some replies will have waited for long enough, or a large command will have waited.
+    /// When some replies or a large command will have waited for long enough, or a look is due.
     pub fn deadline(&self) -> Option<Instant> {
-        self.coalescing.iter().map(|&(until, _)| until).chain(self.large_requests.recheck_at).min()
+        let others = [self.large_requests.recheck_at, self.look_at].into_iter().flatten();
+        self.coalescing.iter().map(|&(until, _)| until).chain(others).min()
     }
 
     /// Reads no more, and closes each connection once the commands that were read from it have been
@@ -534,12 +524,15 @@ impl Clients {
 
     fn flush_one(&mut self, key: usize, now: Instant) {
         let Some(connection) = self.connections.get_mut(key) else { return };
+        let withheld = usize::from(connection.review_backlog());
         let Connection { socket, session, .. } = connection;
         let coalesces = connection.calls.len() >= BURST
             && now < connection.write_at
             && (1..BUFFER_BYTES).contains(&session.output().len());
         if !coalesces {
-            let Ok(written) = socket.write(session.output()) else { return self.close(key) };
+            let offered = &session.output()[..session.output().len().saturating_sub(withheld)];
+            let Ok(written) = socket.write(offered) else { return self.close(key) };
+            connection.is_backed_up = written < offered.len();
             session.written(written);
             if written > 0 {
                 connection.write_at = now + COALESCE_DELAY;

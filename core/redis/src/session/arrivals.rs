@@ -10,7 +10,7 @@
 //! long and then failed, it counts as read that much earlier, or such waits would add up after all.
 //!
 //! The time of a read says nothing about input that waited while the node stood still. Its client may
-//! have given up long ago, so such input is *stale*, and changes nothing.
+//! have given up long ago, so such input is *stale*, and changes nothing without an ID.
 
 use std::{collections::VecDeque, time::Duration};
 

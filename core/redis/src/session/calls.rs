@@ -14,6 +14,7 @@ use crate::{
     api::{Call, CallId, Caller, Moment, Response},
     client::{Awaited, read_modify_write::ReadModifyWrite},
     commands::async_requests,
+    error::STALE,
     limits::{BUFFER_BYTES, BULK_LOAD_DEPTH, MAX_CALL_WAIT, MAX_EDIT_WAIT, PROMPT_RUN},
     reply::outcome::OVERLOADED,
 };
@@ -27,12 +28,11 @@ impl Session {
             // An `ASYNC` command was authorized as it was compiled, and the pipeline acts for no user.
             let is_authorized = matches!(id, Caller::Async(_) | Caller::Clock | Caller::Redirects);
             match if is_authorized { Ok(call) } else { self.client.authorize(call) } {
+                Ok(call) if self.arrivals.is_stale(self.client.read_at) && must_be_fresh(&call) => {
+                    self.respond(CallId(id), Response::Refused(STALE.into()));
+                }
                 Ok(call) if self.is_too_late_for(&call, now) => {
-                    let refusal = match call {
-                        Call::Request(_) => Response::Answer(Answer::Overloaded),
-                        _ => Response::Refused(OVERLOADED.into()),
-                    };
-                    self.respond(CallId(id), refusal);
+                    self.respond(CallId(id), Response::Refused(OVERLOADED.into()));
                 }
                 Ok(Call::Request(_)) if self.has_waited_too_long(id, now) => {
                     self.respond(CallId(id), Response::Answer(Answer::Overloaded));
@@ -125,12 +125,11 @@ impl Session {
     }
 
     fn is_too_late_for(&self, call: &Call, now: Instant) -> bool {
-        let has_no_time = match call {
+        match call {
             Call::Locate(_) | Call::Admin { .. } => self.waited(now) >= MAX_CALL_WAIT,
             Call::EditUsers(..) => self.waited(now) >= MAX_EDIT_WAIT,
             _ => false,
-        };
-        has_no_time || self.arrivals.is_stale(self.client.read_at) && changes_state(call)
+        }
     }
 
     fn has_waited_too_long(&self, caller: Caller, now: Instant) -> bool {
@@ -256,15 +255,14 @@ impl Session {
     }
 }
 
-/// Whether a call may change something that outlasts its connection.
-fn changes_state(call: &Call) -> bool {
+/// Whether a call may change something that outlasts its connection, and has no ID by which a client
+/// that has given up on it could fence it.
+fn must_be_fresh(call: &Call) -> bool {
     match call {
         Call::Request(Request::History(it)) => matches!(**it, HistoryRequest::Configure(_)),
         Call::Request(request) => matches!(
             request,
-            Request::Write { .. }
-                | Request::Abort { .. }
-                | Request::Outcome { .. }
+            Request::Write { idempotency_key: None, .. }
                 | Request::Control { .. }
                 | Request::ForCluster(..)
         ),

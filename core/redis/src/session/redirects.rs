@@ -71,11 +71,6 @@ pub struct Redirects {
 }
 
 impl Session {
-    /// Whether it has started a write that would be repeated if its client sent everything again.
-    pub fn has_written_without_id(&self) -> bool {
-        self.redirects.started == Writes::WithoutId
-    }
-
     /// Returns the next command's slot, if the node should be asked whether it is cut off from it.
     pub(super) fn sample_route(&mut self, now: Instant) -> Option<Slot> {
         if !std::mem::take(&mut self.redirects.is_read_fresh) || now < self.redirects.next_sample {

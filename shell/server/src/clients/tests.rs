@@ -426,106 +426,129 @@ fn strangers_that_send_nothing_are_closed_when_they_fill_the_clients_memory() {
     assert!(node.clients.connection_count() <= 20);
 }
 
+/// A connection whose node has just stood still.
+struct Resumed {
+    node: Node,
+    client: TcpStream,
+    now: Instant,
+    sent: u64,
+}
+
+impl Resumed {
+    /// The client has sent enough to fill the window, and the node has refused that.
+    fn with_backlog() -> Resumed {
+        let mut node = Node::new(usize::MAX);
+        node.clients.note_time(Instant(0));
+        let client = node.connect();
+        client.set_nodelay(true).unwrap();
+        let mut resumed = Resumed { node, client, now: Instant(0) + STANDSTILL, sent: 0 };
+        let write = format!("SET other {}\r\n", "v".repeat(1000));
+        let socket = &resumed.node.clients.connections[0].socket;
+        // The window grows as it is filled.
+        while resumed.sent < socket.inflow().window / 3 {
+            resumed.client.write_all(write.as_bytes()).unwrap();
+            resumed.sent += write.len() as u64;
+            while (socket.peek_length() as u64) < resumed.sent {
+                std::thread::yield_now();
+            }
+        }
+        assert!(!resumed.runs(""));
+        resumed
+    }
+
+    /// Sends commands, and says whether the node runs any. It reads only once all have arrived.
+    fn runs(&mut self, commands: &str) -> bool {
+        self.client.write_all(commands.as_bytes()).unwrap();
+        self.sent += commands.len() as u64;
+        while self.node.clients.connections[0].socket.peek_length() < commands.len() {
+            std::thread::yield_now();
+        }
+        self.node.clients.note_time(self.now);
+        let mut is_run = false;
+        while self.node.clients.connections[0].socket.received() < self.sent
+            || self.node.clients.is_busy()
+        {
+            is_run |= !self.node.turn(self.now).is_empty();
+        }
+        is_run
+    }
+
+    /// The node runs for so many steps of so many milliseconds.
+    fn wait(&mut self, steps: usize, millis: u64) {
+        for _ in 0..steps {
+            self.now = self.now + Duration::from_millis(millis);
+            self.node.clients.note_time(self.now);
+            self.node.clients.flush(self.now);
+        }
+    }
+}
+
 #[test]
 fn writes_that_a_closed_window_held_back_during_a_standstill_are_refused() {
-    let mut node = Node::new(usize::MAX);
-    node.clients.note_time(Instant(0));
-    let mut client = node.connect();
-    let mut events = Events::with_capacity(16);
-    let mut send = |node: &mut Node, commands: &[u8], now| {
-        client.write_all(commands).unwrap();
-        events.clear();
-        while !events.iter().any(Event::is_readable) {
-            node.poll.poll(&mut events, None).unwrap();
-        }
-        node.clients.note_time(now);
-        events.iter().for_each(|event| node.clients.handle_event(event));
-        let call = node.next_call(now);
-        node.clients.flush(now);
-        call
-    };
-    let woken = Instant(0) + STANDSTILL;
-    let backlog = format!("SET other {}\r\n", "v".repeat(10_000));
-    assert_eq!(send(&mut node, backlog.as_bytes(), woken), None);
-    assert_eq!(send(&mut node, b"SET owner ann\r\n", woken + Duration::from_millis(100)), None);
-    assert!(send(&mut node, b"SET owner bob\r\n", woken + Duration::from_millis(1500)).is_some());
+    let mut resumed = Resumed::with_backlog();
+    for _ in 0..6 {
+        resumed.wait(9, 100);
+        assert!(!resumed.runs("SET owner ann\r\n"));
+    }
+    resumed.wait(15, 100);
+    assert!(resumed.runs("SET owner bob\r\n"));
 }
 
 #[test]
 fn so_are_those_whose_connection_waits_long_for_its_turn() {
-    let mut node = Node::new(usize::MAX);
-    node.clients.note_time(Instant(0));
-    let mut client = node.connect();
-    let mut events = Events::with_capacity(16);
-    let woken = Instant(0) + STANDSTILL;
-    let backlog = format!("SET other {}\r\n", "v".repeat(10_000));
-    let write = "SET owner ann\r\n";
-    for (commands, arrived, served) in [(&*backlog, 0, 0), (write, 100, 1500), (write, 2900, 2900)]
-    {
-        // The last event is itself late, behind those of a crowd that has since been closed.
-        if arrived == 2900 {
-            node.clients.connections[0].backlog_since = Some(woken);
-            (100..200).for_each(|key| node.clients.rotation.push(key, true));
-        }
-        client.write_all(commands.as_bytes()).unwrap();
-        events.clear();
-        while !events.iter().any(Event::is_readable) {
-            node.poll.poll(&mut events, None).unwrap();
-        }
-        node.clients.note_time(woken + Duration::from_millis(arrived));
-        events.iter().for_each(|event| node.clients.handle_event(event));
-        let now = woken + Duration::from_millis(served);
-        node.clients.note_time(now);
-        assert_eq!(node.next_call(now), None);
-        node.clients.flush(now);
+    let mut resumed = Resumed::with_backlog();
+    resumed.client.write_all(b"SET owner ann\r\n").unwrap();
+    while !resumed.node.clients.connections[0].socket.has_input() {
+        std::thread::yield_now();
+    }
+    // Not even its event is collected.
+    resumed.wait(100, 100);
+    resumed.sent += 15;
+    assert!(!resumed.runs(""));
+    assert!(!resumed.runs("SET owner ann\r\n"));
+}
+
+#[test]
+fn a_second_in_which_the_node_stood_still_again_is_not_a_quiet_one() {
+    for millis in [1500, 5000] {
+        let mut resumed = Resumed::with_backlog();
+        resumed.wait(1, millis);
+        assert!(!resumed.runs(""));
+        assert!(!resumed.runs("SET owner ann\r\n"), "after {millis} ms");
     }
 }
 
 #[test]
-fn a_large_backlog_is_refused_until_its_client_is_quiet_or_has_been_hung_up_on() {
-    // The times of the writes that follow the backlog, and whether the last of them is run.
-    for (times, is_run) in [(&[900, 1800, 2700, 3600][..], false), (&[900, 1800, 2900][..], true)] {
-        let mut node = Node::new(usize::MAX);
-        node.clients.note_time(Instant(0));
-        let mut client = node.connect();
-        let mut send = |node: &mut Node, commands: &[u8], now| {
-            client.write_all(commands).unwrap();
-            let mut events = Events::with_capacity(16);
-            while !events.iter().any(Event::is_readable) {
-                node.poll.poll(&mut events, None).unwrap();
-            }
-            node.clients.note_time(now);
-            events.iter().for_each(|event| node.clients.handle_event(event));
-            let call = node.next_call(now);
-            node.clients.flush(now);
-            call
-        };
-        let woken = Instant(0) + STANDSTILL;
-        assert_eq!(send(&mut node, b"PING\r\n", woken), None);
-        // How much of a large write one read returns is up to the kernel.
-        node.clients.connections[0].has_stale_input = true;
-        node.clients.connections[0].note_backlog(LARGE_BACKLOG_BYTES, woken);
-        for time in times {
-            let call = send(&mut node, b"SET owner ann\r\n", woken + Duration::from_millis(*time));
-            assert_eq!(call.is_some(), is_run && Some(time) == times.last(), "at {time} ms");
-        }
-        assert_eq!(node.clients.connection_count(), usize::from(is_run));
-    }
+fn a_client_that_waits_for_its_replies_gets_the_last_when_its_backlog_has_ended() {
+    let mut resumed = Resumed::with_backlog();
+    resumed.wait(9, 100);
+    assert_eq!(resumed.node.clients.connections[0].session.output(), b"\n");
+    assert!(resumed.node.clients.deadline().is_some());
+    resumed.wait(6, 100);
+    assert_eq!(resumed.node.clients.connections[0].session.output(), b"");
+    assert!(resumed.runs("SET owner bob\r\n"));
 }
 
 #[test]
-fn a_client_that_has_written_without_an_id_is_not_hung_up_on_nor_refused_for_good() {
-    let mut node = Node::new(usize::MAX);
-    let _client = node.connect();
-    let connection = &mut node.clients.connections[0];
-    connection.session.receive(b"INCR coins\r\n", Instant(0));
-    assert!(connection.session.poll(Instant(0)).is_some());
-    connection.has_stale_input = true;
-    for read in 0..MAX_BACKLOG_BYTES / LARGE_BACKLOG_BYTES {
-        let now = Instant(0) + Duration::from_millis(250 * read as u64);
-        connection.note_backlog(LARGE_BACKLOG_BYTES, now);
-        assert!(connection.has_stale_input && !connection.ended, "at read {read}");
+fn a_busy_client_is_neither_hung_up_on_nor_refused_for_long() {
+    let mut resumed = Resumed::with_backlog();
+    let mut is_run = |_| {
+        resumed.wait(5, 100);
+        resumed.runs("SET owner bob\r\n")
+    };
+    assert_eq!((0..100).position(&mut is_run), Some(8));
+}
+
+#[test]
+fn stale_input_is_read_no_faster_than_any_other_in_a_crowd() {
+    let mut resumed = Resumed::with_backlog();
+    let (node, commands) = (&mut resumed.node, "PING\r\n".repeat(1000));
+    resumed.client.write_all(commands.as_bytes()).unwrap();
+    node.clients.note_time(resumed.now + STANDSTILL);
+    while node.clients.connections[0].socket.peek_length() < commands.len() {
+        std::thread::yield_now();
     }
-    connection.note_backlog(LARGE_BACKLOG_BYTES, connection.stale_until);
-    assert!(!connection.has_stale_input && !connection.ended);
+    (100..3000).for_each(|key| node.clients.rotation.push(key, true));
+    node.clients.read(0, &mut node.scratch, resumed.now + STANDSTILL);
+    assert!(node.clients.connections[0].socket.received() - resumed.sent < 1000);
 }

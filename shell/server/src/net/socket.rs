@@ -14,6 +14,18 @@ const HANDSHAKE_READ: usize = 4 << 10;
 /// About what a tunnel's keys and its smallest buffers take.
 const TLS_STATE_BYTES: usize = 12 << 10;
 
+/// How input reaches a socket, in bytes.
+#[derive(Clone, Copy)]
+pub struct Inflow {
+    /// The size of the other end's full segments.
+    pub segment: u64,
+    /// The window that it is offered while the socket is empty.
+    pub window: u64,
+}
+
+/// What is supposed where the kernel does not say.
+const LEAST_INFLOW: Inflow = Inflow { segment: 1, window: 4 << 10 };
+
 /// A TCP stream, its TLS state if any, and what edge-triggered events have said of its readiness.
 pub struct Socket {
     stream: TcpStream,
@@ -22,6 +34,7 @@ pub struct Socket {
     writable: bool,
     /// The end of the stream raises no event of its own if it arrives together with data.
     hung_up: bool,
+    received: u64,
 }
 
 impl Socket {
@@ -29,7 +42,14 @@ impl Socket {
     pub fn new(stream: TcpStream) -> Socket {
         // This fails only on a broken connection, which the first read reports.
         _ = stream.set_nodelay(true);
-        Socket { stream, tunnel: None, readable: false, writable: false, hung_up: false }
+        Socket {
+            stream,
+            tunnel: None,
+            readable: false,
+            writable: false,
+            hung_up: false,
+            received: 0,
+        }
     }
 
     /// Encrypts a new socket, if there is a tunnel.
@@ -58,10 +78,9 @@ impl Socket {
         let _ = bytes;
     }
 
-    /// The kernel's totals of the packets with data that it has sent. They wrap around.
     #[cfg(target_os = "linux")]
     #[expect(unsafe_code, reason = "the socket libraries do not offer TCP_INFO")]
-    pub fn packets_sent(&self) -> Option<PacketCount> {
+    fn tcp_info(&self) -> Option<libc::tcp_info> {
         let socket = std::os::fd::AsRawFd::as_raw_fd(&self.stream);
         let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
         // SAFETY: the structure holds only integers, and the kernel writes at most `length` bytes.
@@ -70,13 +89,45 @@ impl Socket {
             let out = (&raw mut info).cast();
             (libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, out, &mut length), info)
         };
-        let (sent, retransmitted) = (info.tcpi_data_segs_out, info.tcpi_total_retrans);
-        (status == 0).then_some(PacketCount { sent, retransmitted })
+        (status == 0).then_some(info)
+    }
+
+    /// The kernel's totals of the packets with data that it has sent. They wrap around.
+    #[cfg(target_os = "linux")]
+    pub fn packets_sent(&self) -> Option<PacketCount> {
+        let info = self.tcp_info()?;
+        Some(PacketCount { sent: info.tcpi_data_segs_out, retransmitted: info.tcpi_total_retrans })
     }
 
     #[cfg(not(target_os = "linux"))]
     pub fn packets_sent(&self) -> Option<PacketCount> {
         None
+    }
+
+    /// What the kernel knows of the input. Only Linux says.
+    pub fn inflow(&self) -> Inflow {
+        #[cfg(target_os = "linux")]
+        if let Some(info) = self.tcp_info() {
+            let (segment, window) = (info.tcpi_rcv_mss.max(1), info.tcpi_rcv_ssthresh);
+            return Inflow { segment: segment.into(), window: window.into() };
+        }
+        LEAST_INFLOW
+    }
+
+    /// How many bytes have been read from the kernel, before any decryption.
+    pub fn received(&self) -> u64 {
+        self.received
+    }
+
+    /// Whether there is anything to read, even if its event has yet to be collected.
+    pub fn has_input(&self) -> bool {
+        self.is_readable() || self.stream.peek(&mut [0]).is_ok()
+    }
+
+    /// How many bytes the kernel holds.
+    #[cfg(test)]
+    pub fn peek_length(&self) -> usize {
+        self.stream.peek(&mut vec![0; 1 << 20]).unwrap_or(0)
     }
 
     pub fn peer_address(&self) -> Option<std::net::SocketAddr> {
@@ -137,6 +188,7 @@ impl Socket {
                 Err(io::Error::new(ErrorKind::UnexpectedEof, "closed by the other end"))
             }
             Ok(count) => {
+                self.received += count as u64;
                 // A short read has emptied the kernel's buffer, and more data will raise an event.
                 self.readable = count == scratch.len() || self.hung_up;
                 if let Some(tunnel) = &mut self.tunnel {

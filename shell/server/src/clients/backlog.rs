@@ -1,0 +1,147 @@
+//! Whether a connection's input may still be what its client sent while the node stood still.
+//!
+//! A socket holds one window. Any amount more may have waited behind that, in the client's kernel, and
+//! may take any time to arrive. So no count of bytes or of seconds ends a backlog. It ends only on
+//! evidence that the client's kernel has had nothing left to send, of which there are three kinds.
+//!
+//! - All that had gathered in the socket was far less than its window, so nothing was held back.
+//! - The input ends with a whole command, and the socket has stayed empty for a second. A client that
+//!   waits for its replies is made to show this, since the end of its last reply is withheld meanwhile.
+//! - Commands keep arriving just as they were written. TCP cuts a backlog into full segments, or where
+//!   the window ends, with no regard for its commands.
+
+use std::time::Duration;
+
+use tallyport_redis::Session;
+
+use crate::net::socket::Inflow;
+
+/// How often a socket that has a backlog is looked at, to see whether it is still empty.
+pub(super) const LOOK_INTERVAL: Duration = Duration::from_millis(250);
+/// So many looks span a second. They are counted, and not timed, since the node may stand still again.
+const QUIET_LOOKS: u8 = 5;
+/// One arrival may pass for a whole write by chance, so this many in a row must.
+const WHOLE_WRITES: u8 = 8;
+
+/// An *arrival* is what is read between two moments at which the socket is empty.
+#[derive(Default)]
+pub(super) struct Backlog {
+    /// How many bytes the socket had received when the present arrival began.
+    received: u64,
+    /// Whether that arrival is what gathered during the standstill, with no backlog before it.
+    is_first: bool,
+    /// Where in the input the next command began, after the last arrival.
+    next_command_at: Option<u64>,
+    whole_writes: u8,
+    quiet_looks: u8,
+}
+
+impl Backlog {
+    /// `received` is the socket's count from before the standstill.
+    pub fn new(received: u64, is_first: bool) -> Backlog {
+        Backlog { received, is_first, ..Backlog::default() }
+    }
+
+    /// Takes a look at the socket, which has received so many bytes in all.
+    pub fn note_look(&mut self, received: u64, has_input: bool) {
+        let is_quiet = received == self.received && !has_input;
+        self.quiet_looks = if is_quiet { self.quiet_looks.saturating_add(1) } else { 0 };
+    }
+
+    /// Says whether the backlog has ended. The socket is empty, and has received so many bytes in all.
+    pub fn has_ended(
+        &mut self,
+        received: u64,
+        session: &Session,
+        inflow: impl FnOnce() -> Inflow,
+    ) -> bool {
+        let bytes = received - std::mem::replace(&mut self.received, received);
+        let is_first = std::mem::take(&mut self.is_first);
+        if bytes == 0 {
+            return is_first || self.quiet_looks >= QUIET_LOOKS && session.is_between_commands();
+        }
+        let Inflow { segment, window } = inflow();
+        // The kernel gives only the most that it offers, so this leaves a wide margin.
+        let had_room = bytes < window / 4;
+        let before = std::mem::replace(&mut self.next_command_at, session.next_command_at());
+        let is_within_command = before.is_some() && before == self.next_command_at;
+        if had_room && !bytes.is_multiple_of(segment) && session.is_between_commands() {
+            self.whole_writes += 1;
+        } else if !is_within_command {
+            self.whole_writes = 0;
+        }
+        self.quiet_looks = 0;
+        is_first && had_room || self.whole_writes >= WHOLE_WRITES
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyport_model::Instant;
+
+    use super::*;
+
+    const INFLOW: Inflow = Inflow { segment: 1400, window: 64_000 };
+
+    /// Commands of so many bytes each.
+    fn commands(bytes: usize, count: usize) -> Vec<u8> {
+        format!("SET k {}\r\n", "v".repeat(bytes - 8)).repeat(count).into_bytes()
+    }
+
+    /// After which of these arrivals, counted from 1, a backlog ends.
+    fn end<'a>(is_first: bool, arrivals: impl IntoIterator<Item = &'a [u8]>) -> Option<usize> {
+        let (mut backlog, mut session) = (Backlog::new(0, is_first), Session::new(1));
+        let mut received = 0;
+        let place = arrivals.into_iter().position(|bytes| {
+            session.receive(bytes, Instant(0));
+            session.mark_input_stale(Instant(0));
+            while session.needs_poll() {
+                assert_eq!(session.poll(Instant(0)), None);
+                session.written(session.output().len());
+            }
+            received += bytes.len() as u64;
+            backlog.has_ended(received, &session, || INFLOW)
+        });
+        place.map(|place| place + 1)
+    }
+
+    #[test]
+    fn what_gathered_ends_a_backlog_only_if_it_left_the_window_open() {
+        assert_eq!(end(true, [&[][..]]), Some(1));
+        assert_eq!(end(true, [&commands(100, 150)[..]]), Some(1));
+        assert_eq!(end(true, [&commands(100, 300)[..], &commands(100, 1), &[]]), None);
+    }
+
+    #[test]
+    fn no_amount_of_input_ends_a_backlog_that_tcp_has_cut() {
+        // Each segment, or each window, may even happen to end with a command.
+        for (command, arrival, total) in
+            [(1000, 65_536, 20 << 20), (140, 1400, 1 << 20), (128, 32_768, 1 << 20)]
+        {
+            let input = commands(command, total / command);
+            assert_eq!(end(false, input.chunks(arrival)), None, "{command} and {arrival}");
+        }
+        // Nor do the short segments add up that end with a command now and then.
+        assert_eq!(end(false, commands(130, 10_000).chunks(1000)), None);
+    }
+
+    #[test]
+    fn commands_that_arrive_as_they_were_written_end_a_backlog() {
+        for bytes in [30, 2000, 20_036] {
+            let command = commands(bytes, 1);
+            let arrivals = command.chunks(1400).cycle().take(1000);
+            assert_eq!(end(false, arrivals), Some(8 * bytes.div_ceil(1400)));
+        }
+    }
+
+    #[test]
+    fn silence_in_the_middle_of_a_command_is_a_lost_segment() {
+        for (input, is_over) in [("PING\r\n", true), ("PING\r\nPI", false)] {
+            let (mut backlog, mut session) = (Backlog::new(0, false), Session::new(1));
+            session.receive(input.as_bytes(), Instant(0));
+            session.poll(Instant(0));
+            (0..100).for_each(|_| backlog.note_look(0, false));
+            assert_eq!(backlog.has_ended(0, &session, || INFLOW), is_over);
+        }
+    }
+}
