@@ -6,7 +6,7 @@ A connection that had been answered `MOVED` had its next write refused with `OVE
 
 **The cause.** It was the fix for [a repeated write](bug-moved-pipeline.md). Any write behind a redirected command may belong to its pipeline, so it must not run. But healthy nodes sent `MOVED` merely to freshen maps, and stock clients hand `OVERLOADED` to their callers.
 
-**The fix.** A stale map no longer earns a `MOVED`. Only a node that is cut off sends one, which it judges by more shards being silent than answering. The `MOVED` is the connection's last reply, so no connection is left that cannot write once the node is back.
+**The fix.** A stale map no longer earns a `MOVED`. Only a node that is cut off sends one, which it judges by more shards being silent than answering. The connection is [soon closed](bug-overtaken-redirect.md), so no connection is left that cannot write once the node is back.
 The refusal of writes and the doubling of the threshold are gone.
 
 **The tests.** `no_node_of_a_healthy_cluster_sends_its_clients_away`, and `no_write_follows_a_moved_that_would_repeat_or_reorder_it`.
@@ -19,4 +19,4 @@ The refusal of writes and the doubling of the threshold are gone.
 - One silent shard is no reason to close a connection, whose other callers are being served.
 
 **The cost.** With their default settings, those three clients do not fetch a map when a node comes back or a leader moves, so they pay a hop until something else makes them. A periodic refresh cures that.
-Commands that are on their way to a cut-off node when it says `MOVED` lose their connection. No format changed.
+Commands that are on their way to a cut-off node when it says `MOVED` are refused. No format changed.

@@ -215,6 +215,12 @@ fn no_write_follows_a_moved_that_would_repeat_or_reorder_it() {
         for write in PLAIN_WRITES.into_iter().chain(["TXN 1 DEL foo"]) {
             let mut connection = Connection::new(true);
             assert_eq!(connection.moved(command, 8), [8]);
+            // A write that got no reply would be sent again, perhaps before the redirected command.
+            let replies = connection.send(write);
+            assert!(replies.contains("-UNAVAILABLE"), "{write} after {command}: {replies}");
+            assert!(!replies.contains("MOVED") && !connection.session.is_finished());
+            connection.now = connection.now + Duration::from_millis(1100);
+            assert!(connection.poll().is_empty());
             assert!(connection.session.is_finished(), "only a new connection can take the write");
             assert_eq!(connection.send(write), "", "{write} after {command}");
             assert_eq!(connection.requests, 7);

@@ -198,7 +198,7 @@ pub struct Clients {
     pipelining: usize,
     /// When the worker last showed that it was running.
     awake_at: Option<Instant>,
-    /// When next to look at the sockets that have backlogs, if any may have.
+    /// When next to look at the connections that have backlogs or are redirected, if there may be any.
     look_at: Option<Instant>,
     calls: u64,
     evicted: u64,
@@ -284,7 +284,7 @@ impl Clients {
             }
         }
         if self.look_at.take_if(|at| *at <= now).is_some() {
-            self.look_at_backlogs(now);
+            self.look(now);
         }
     }
 
@@ -298,15 +298,20 @@ impl Clients {
         self.add_to_rotation(key);
     }
 
-    fn look_at_backlogs(&mut self, now: Instant) {
+    fn look(&mut self, now: Instant) {
         for key in 0..self.connections.capacity() {
-            if let Some(Connection { socket, backlog: Some(backlog), .. }) =
-                self.connections.get_mut(key)
-            {
+            let Some(connection) = self.connections.get_mut(key) else { continue };
+            let Connection { socket, session, backlog, .. } = connection;
+            if let Some(backlog) = backlog {
                 backlog.note_look(socket.received(), socket.has_input());
-                self.look_at = Some(now + LOOK_INTERVAL);
-                self.schedule_flush(key);
+            } else if !session.is_redirected() {
+                continue;
             }
+            if session.is_redirected() {
+                self.add_to_rotation(key);
+            }
+            self.schedule_flush(key);
+            self.look_at = Some(now + LOOK_INTERVAL);
         }
     }
 
@@ -463,6 +468,9 @@ impl Clients {
             return;
         };
         connection.session.respond(id, response);
+        if connection.session.is_redirected() {
+            self.look_at.get_or_insert(Instant(0));
+        }
         self.add_to_rotation(key);
         self.schedule_flush(key);
     }

@@ -140,7 +140,7 @@ impl Actor {
         let may_move = self.is_cluster_mode && commands.len() == 1;
         let answer = match answer {
             Answer::Nonsense(line) if may_move && line.starts_with("MOVED ") => {
-                // The node would refuse this connection's next write without an ID, and close it.
+                // The node would refuse this connection's next request, and close it.
                 self.connection = None;
                 Answer::Refused(line)
             }

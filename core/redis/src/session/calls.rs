@@ -14,20 +14,24 @@ use crate::{
     api::{Call, CallId, Caller, Moment, Response},
     client::{Awaited, read_modify_write::ReadModifyWrite},
     commands::async_requests,
-    error::STALE,
+    error::{REDIRECTED, STALE},
     limits::{BUFFER_BYTES, BULK_LOAD_DEPTH, MAX_CALL_WAIT, MAX_EDIT_WAIT, PROMPT_RUN},
     reply::outcome::OVERLOADED,
 };
 
 impl Session {
     /// Runs commands until one needs the node. After each `receive`, `respond` and `written`, call it
-    /// until it returns nothing. The session has no timers, so it need not be called otherwise.
+    /// until it returns nothing. It need not be called otherwise, unless [`Session::is_redirected`].
     pub fn poll(&mut self, now: Instant) -> Option<(CallId, Call)> {
         self.note_progress(now);
+        self.client.closing |= self.redirects.closes_at.is_some_and(|at| at <= now);
         while let Some((id, call)) = self.next_call(now) {
             // An `ASYNC` command was authorized as it was compiled, and the pipeline acts for no user.
             let is_authorized = matches!(id, Caller::Async(_) | Caller::Clock | Caller::Redirects);
             match if is_authorized { Ok(call) } else { self.client.authorize(call) } {
+                Ok(Call::Request(_)) if self.is_redirected() => {
+                    self.respond(CallId(id), Response::Refused(REDIRECTED.into()));
+                }
                 Ok(call) if self.arrivals.is_stale(self.client.read_at) && must_be_fresh(&call) => {
                     self.respond(CallId(id), Response::Refused(STALE.into()));
                 }

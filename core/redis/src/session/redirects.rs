@@ -6,9 +6,10 @@
 //!
 //! A client sends a redirected command again, after the commands that it had sent behind it, and
 //! some clients send its whole pipeline again. TCP may cut a pipeline anywhere and delay any part, so
-//! every other command of the connection may belong to that pipeline. Hence `MOVED` is a connection's
-//! last reply, and nothing behind it runs. It never follows a write without an ID, and a read that
-//! follows any write is not redirected.
+//! every other command of the connection may belong to that pipeline. Hence nothing runs behind a
+//! `MOVED`, which never follows a write without an ID, and a read that follows any write is not
+//! redirected. What is on its way behind it is refused, and only then is the connection closed. A
+//! client would take a command that got no reply for lost, and might send that again first.
 //!
 //! Only a read or a command with an ID is redirected, and only if it arrived by itself and depends on
 //! no block, `WATCH` or snapshot.
@@ -33,6 +34,9 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 /// `MOVED` goes to this many-th sample in a row that finds the node cut off. If every node seems so,
 /// a client is therefore not sent round in circles.
 const THRESHOLD: Threshold = Threshold::new(8, 1);
+
+/// A connection is closed this long after its `MOVED`.
+const LINGER: Duration = Duration::from_secs(2);
 
 /// The kinds of write, in order of the harm that a redirect beside them can do.
 #[derive(Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -68,9 +72,16 @@ pub struct Redirects {
     next_sample: Instant,
     /// How many samples in a row have found the node cut off.
     cut_off: usize,
+    /// When the connection ends, if it has been answered `MOVED`.
+    pub closes_at: Option<Instant>,
 }
 
 impl Session {
+    /// Whether it has answered `MOVED`. It then ends at some later poll, so poll it now and then.
+    pub fn is_redirected(&self) -> bool {
+        self.redirects.closes_at.is_some()
+    }
+
     /// Returns the next command's slot, if the node should be asked whether it is cut off from it.
     pub(super) fn sample_route(&mut self, now: Instant) -> Option<Slot> {
         if !std::mem::take(&mut self.redirects.is_read_fresh) || now < self.redirects.next_sample {
@@ -96,7 +107,7 @@ impl Session {
         {
             return;
         }
-        self.client.closing = true;
+        self.redirects.closes_at = Some(self.redirects.next_sample + LINGER);
         coverage::reached("a command is answered MOVED");
         self.parser.consume();
         let (unsent, (host, port)) = (self.output().len(), host_and_port(&address));
@@ -110,7 +121,8 @@ impl Session {
     fn redirectable(&mut self) -> Option<(Slot, Writes)> {
         let client = &self.client;
         let is_bound_to_connection = client.block.is_in_use() || client.pin.is_some();
-        let is_blocked = client.awaited.is_some() || client.async_requests.len() > 0;
+        let is_blocked =
+            client.awaited.is_some() || client.async_requests.len() > 0 || self.is_redirected();
         if is_bound_to_connection || is_blocked || !self.is_logged_in() || !self.may_run() {
             return None;
         }
