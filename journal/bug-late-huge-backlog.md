@@ -8,7 +8,7 @@ A paused node judged by counts of bytes and seconds where a backlog ended, and n
 
 **The fix** replaces them all with [one rule](../shell/server/src/clients/backlog.rs). After a standstill, a connection's input is stale until one of three things shows that its client's kernel has had nothing left to send.
 
-- What had gathered in the socket was less than a quarter of its window, as the kernel reports it. Then nothing was held back.
+- What had gathered in the socket was less than a quarter of the window that the kernel gave the connection at first. Then nothing was held back.
 - The input ends with a whole command, and five looks in a row, a quarter of a second apart, find the socket empty. The node withholds the last byte of its last reply meanwhile, so a client that waits for its replies is quiet whether it meant to be or not.
 - Eight commands, or groups of them, have arrived in a row just as a client writes them: each emptied the socket, left the window open, and ended with a short segment at the end of a command. TCP sends a backlog in full segments, or up to the edge of the window.
 
@@ -20,6 +20,7 @@ A stale write without an ID is refused, with an error that says how to get out. 
 
 - A higher limit only moves the bug.
 - Reads that end with a command are no evidence by themselves. If a command's length divides the segment or the window, every read of a backlog does.
+- The window that the kernel reports after the read is not the one that was filled, since a burst can raise it fortyfold. `tools/defects/aligned_backlogs.py` found that.
 - Withholding all replies would make a few more clients quiet, but would delay the reads and the trades of a connection that is never quiet.
 
 **The cost.** A connection that had a quarter of a window waiting gets one reply up to a second and a quarter late, or has about eight more writes refused. One that gives none of the evidence [is refused until it does](bug-stale-for-good.md).

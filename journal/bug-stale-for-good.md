@@ -3,7 +3,7 @@
 This bug is open: after a node has stood still, a connection that streams writes without IDs, and never waits, has them refused until it is idle for a moment or connects again.
 
 **How it shows.** In `tools/defects/stale_for_good.py`, a client streams writes as fast as its node takes them. Ten seconds after a pause of three, the healthy node still refuses every one. The script is expected to fail.
-The same goes for any client that is never quiet, does not wait for its last reply, and sends only in pieces of over a quarter of a window, which is at first 16 KiB.
+The same goes for any client that is never quiet, does not wait for its last reply, and sends only in pieces of over a quarter of its first window, which is usually 16 KiB.
 
 **The cause.** Input is stale until there is [evidence that its backlog has ended](bug-late-huge-backlog.md), and such a stream gives none.
 

@@ -263,6 +263,7 @@ impl Clients {
             is_pipelining: false,
         });
         let socket = &mut self.connections[key].socket;
+        socket.inflow();
         if self.closing || socket.register(&self.registry, Token(key)).is_err() {
             self.close(key);
         } else if not_before.elapsed() >= STANDSTILL {

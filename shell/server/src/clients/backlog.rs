@@ -61,7 +61,7 @@ impl Backlog {
             return is_first || self.quiet_looks >= QUIET_LOOKS && session.is_between_commands();
         }
         let Inflow { segment, window } = inflow();
-        // The kernel gives only the most that it offers, so this leaves a wide margin.
+        // A sender may stop short of the window's end, and may take half a window for its segment.
         let had_room = bytes < window / 4;
         let before = std::mem::replace(&mut self.next_command_at, session.next_command_at());
         let is_within_command = before.is_some() && before == self.next_command_at;

@@ -443,8 +443,7 @@ impl Resumed {
         client.set_nodelay(true).unwrap();
         let mut resumed = Resumed { node, client, now: Instant(0) + STANDSTILL, sent: 0 };
         let write = format!("SET other {}\r\n", "v".repeat(1000));
-        let socket = &resumed.node.clients.connections[0].socket;
-        // The window grows as it is filled.
+        let socket = &mut resumed.node.clients.connections[0].socket;
         while resumed.sent < socket.inflow().window / 3 {
             resumed.client.write_all(write.as_bytes()).unwrap();
             resumed.sent += write.len() as u64;
@@ -537,6 +536,15 @@ fn a_busy_client_is_neither_hung_up_on_nor_refused_for_long() {
         resumed.runs("SET owner bob\r\n")
     };
     assert_eq!((0..100).position(&mut is_run), Some(8));
+}
+
+#[test]
+fn a_window_that_a_backlog_has_raised_is_not_taken_for_the_one_that_it_filled() {
+    let mut resumed = Resumed::with_backlog();
+    let write = format!("SET other {}\r\n", "v".repeat(1000));
+    for _ in 0..100 {
+        assert!(!resumed.runs(&write.repeat(20)));
+    }
 }
 
 #[test]

@@ -19,12 +19,14 @@ const TLS_STATE_BYTES: usize = 12 << 10;
 pub struct Inflow {
     /// The size of the other end's full segments.
     pub segment: u64,
-    /// The window that it is offered while the socket is empty.
+    /// The least window that it has been known to be offered while the socket is empty.
     pub window: u64,
 }
 
-/// What is supposed where the kernel does not say.
-const LEAST_INFLOW: Inflow = Inflow { segment: 1, window: 4 << 10 };
+/// No larger window can be offered to a new connection.
+const MAX_FIRST_WINDOW: u64 = 64 << 10;
+/// This is supposed where the kernel does not say.
+const SMALL_WINDOW: u64 = 4 << 10;
 
 /// A TCP stream, its TLS state if any, and what edge-triggered events have said of its readiness.
 pub struct Socket {
@@ -35,6 +37,7 @@ pub struct Socket {
     /// The end of the stream raises no event of its own if it arrives together with data.
     hung_up: bool,
     received: u64,
+    least_window: u64,
 }
 
 impl Socket {
@@ -49,6 +52,7 @@ impl Socket {
             writable: false,
             hung_up: false,
             received: 0,
+            least_window: MAX_FIRST_WINDOW,
         }
     }
 
@@ -104,14 +108,15 @@ impl Socket {
         None
     }
 
-    /// What the kernel knows of the input. Only Linux says.
-    pub fn inflow(&self) -> Inflow {
+    /// What the kernel knows of the input. Only Linux says. It tells the most that it would offer, which
+    /// a burst raises at once, so ask first when the socket is new.
+    pub fn inflow(&mut self) -> Inflow {
         #[cfg(target_os = "linux")]
         if let Some(info) = self.tcp_info() {
-            let (segment, window) = (info.tcpi_rcv_mss.max(1), info.tcpi_rcv_ssthresh);
-            return Inflow { segment: segment.into(), window: window.into() };
+            self.least_window = self.least_window.min(info.tcpi_rcv_ssthresh.into());
+            return Inflow { segment: info.tcpi_rcv_mss.max(1).into(), window: self.least_window };
         }
-        LEAST_INFLOW
+        Inflow { segment: 1, window: self.least_window.min(SMALL_WINDOW) }
     }
 
     /// How many bytes have been read from the kernel, before any decryption.
