@@ -9,7 +9,12 @@ This bug is open: a connection that gets fewer than 256 commits in two seconds h
 **The fix that was undone.** The session remembered its last 128 answers, and a command's time ran from the last success that was 128 or more requests ahead of it. The script then passed.
 But four of the simulator's first 2,000 seeds got a reply 3.0 to 3.5 seconds after the node had read its command. A refusal has no effect and can be sent again, while a late reply breaks a promise, so the fix was undone.
 
-**What is left to try.** Commands that cannot be answered in time should stay in the socket, so that the node has not read them.
+**The second fix that failed** left the commands in the socket. A session read 2 KiB at a time, and nothing while 64 commands with IDs were waiting for their keys, unless its connection was known to be shared. The script passed, but two worse things followed, on three nodes that shared four cores.
+
+- Thirty-two pipelines of one `INCR` and 499 such transactions took 12 seconds instead of 2. go-redis gives a pipeline 3 seconds, and then [sends it all again](bug-resent-pipeline.md), so the `INCR` would be repeated. A node cannot make an exception for a write that it has not read.
+- A connection is [known to be shared](shared-connection-overload.md) by how its bytes arrive, which cannot be seen while they are left in the socket. One that opened with 300 transactions and then sent 4,000 a second was never found to be overloaded. After 7 seconds its replies came 7 seconds late instead of 0.2, and 76 had committed within a second instead of 1,201.
+
+So the extra time must come from the bound of 3 seconds, or from not looking at the input. Either way a pipeline that is now answered within its client's timeout would outlast it. A refusal has no effect, so it stays.
 
 **The tests.** `a_command_far_behind_the_last_success_has_all_its_time_however_few_have_succeeded` is an expected failure, as is the script. `a_success_now_and_then_does_not_keep_a_failing_queue_waiting` guards the limit.
 
