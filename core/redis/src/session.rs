@@ -77,6 +77,7 @@ pub struct Session {
     is_client_stalled: bool,
     /// The bytes of the commands that were run since the output was last written.
     run_bytes: usize,
+    has_refused_stale_input: bool,
 }
 
 impl Session {
@@ -100,6 +101,7 @@ impl Session {
             is_loading: false,
             is_client_stalled: false,
             run_bytes: 0,
+            has_refused_stale_input: false,
         }
     }
 
@@ -152,6 +154,11 @@ impl Session {
     /// Those of its commands that would change anything, have no ID and have yet to start are refused.
     pub fn mark_input_stale(&mut self, now: Instant) {
         self.arrivals.mark_stale(now);
+    }
+
+    /// Whether that has ever refused one of its commands.
+    pub fn has_refused_stale_input(&self) -> bool {
+        self.has_refused_stale_input
     }
 
     /// Whether it has taken up all of its input, which ends with a whole command.

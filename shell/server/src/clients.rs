@@ -144,16 +144,17 @@ impl Connection {
             && self.arriving.as_ref().is_none_or(|arriving| arriving.may_read)
     }
 
-    /// Ends the backlog if there is evidence for that. Otherwise says whether to withhold the last
-    /// byte of the output, so that a client which is waiting for it stays quiet.
-    fn review_backlog(&mut self) -> bool {
+    /// Ends the backlog if there is evidence for that. Otherwise says how much of the output to withhold.
+    fn review_backlog(&mut self) -> usize {
         let Connection { socket, session, backlog, .. } = self;
-        if backlog.is_none() || socket.is_readable() {
-            return false;
+        backlog.take_if(|backlog| {
+            !socket.is_readable()
+                && backlog.has_ended(socket.received(), session, || socket.inflow())
+        });
+        match backlog {
+            Some(backlog) if !self.ended && !self.is_backed_up => backlog.withheld_bytes(session),
+            _ => 0,
         }
-        backlog.take_if(|it| it.has_ended(socket.received(), session, || socket.inflow()));
-        let is_all_answered = session.is_between_commands() && !session.is_waiting();
-        backlog.is_some() && is_all_answered && !self.ended && !self.is_backed_up
     }
 
     /// Keeps a sum of the connections' memory true for this one. A user's connection does not count
@@ -533,7 +534,7 @@ impl Clients {
 
     fn flush_one(&mut self, key: usize, now: Instant) {
         let Some(connection) = self.connections.get_mut(key) else { return };
-        let withheld = usize::from(connection.review_backlog());
+        let withheld = connection.review_backlog();
         let Connection { socket, session, .. } = connection;
         let coalesces = connection.calls.len() >= BURST
             && now < connection.write_at

@@ -33,6 +33,7 @@ impl Session {
                     self.respond(CallId(id), Response::Refused(REDIRECTED.into()));
                 }
                 Ok(call) if self.arrivals.is_stale(self.client.read_at) && must_be_fresh(&call) => {
+                    self.has_refused_stale_input = true;
                     self.respond(CallId(id), Response::Refused(STALE.into()));
                 }
                 Ok(call) if self.is_too_late_for(&call, now) => {

@@ -5,14 +5,14 @@
 //! evidence that the client's kernel has had nothing left to send, of which there are three kinds.
 //!
 //! - All that had gathered in the socket was far less than its window, so nothing was held back.
-//! - The input ends with a whole command, and the socket has stayed empty for a second. A client that
-//!   waits for its replies is made to show this, since the end of its last reply is withheld meanwhile.
+//! - The input ends with a whole command, and the socket has stayed empty for a second. A client whose
+//!   callers wait for their replies is made to show this, since those are withheld meanwhile.
 //! - Commands keep arriving just as they were written. TCP cuts a backlog into full segments, or where
 //!   the window ends, with no regard for its commands.
 
 use std::time::Duration;
 
-use tallyport_redis::Session;
+use tallyport_redis::{Session, limits::BUFFER_BYTES};
 
 use crate::net::socket::Inflow;
 
@@ -20,6 +20,8 @@ use crate::net::socket::Inflow;
 pub(super) const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 /// So many looks span a second. They are counted, and not timed, since the node may stand still again.
 const QUIET_LOOKS: u8 = 5;
+/// All replies may be withheld for so many looks after a standstill, which leaves them in time.
+const WITHHOLDING_LOOKS: u8 = 8;
 /// One arrival may pass for a whole write by chance, so this many in a row must.
 const WHOLE_WRITES: u8 = 8;
 
@@ -33,6 +35,7 @@ pub(super) struct Backlog {
     /// Where in the input the next command began, after the last arrival.
     next_command_at: Option<u64>,
     whole_writes: u8,
+    looks: u8,
     quiet_looks: u8,
 }
 
@@ -44,8 +47,22 @@ impl Backlog {
 
     /// Takes a look at the socket, which has received so many bytes in all.
     pub fn note_look(&mut self, received: u64, has_input: bool) {
+        self.looks = self.looks.saturating_add(1);
         let is_quiet = received == self.received && !has_input;
         self.quiet_looks = if is_quiet { self.quiet_looks.saturating_add(1) } else { 0 };
+    }
+
+    /// How much of its output to keep from a client that is being refused, so that it falls quiet. At
+    /// first that is all. Later it is the last byte, which delays nothing if the client goes on sending.
+    pub fn withheld_bytes(&self, session: &Session) -> usize {
+        let bytes = session.output().len();
+        if !session.has_refused_stale_input() {
+            0
+        } else if self.looks < WITHHOLDING_LOOKS && bytes < BUFFER_BYTES {
+            bytes
+        } else {
+            usize::from(session.is_between_commands() && !session.is_waiting())
+        }
     }
 
     /// Says whether the backlog has ended. The socket is empty, and has received so many bytes in all.
@@ -132,6 +149,14 @@ mod tests {
             let arrivals = command.chunks(1400).cycle().take(1000);
             assert_eq!(end(false, arrivals), Some(8 * bytes.div_ceil(1400)));
         }
+    }
+
+    /// An expected failure: journal/bug-stale-for-good.md says why these are refused.
+    #[test]
+    #[should_panic(expected = "it never ended")]
+    fn so_do_those_that_are_as_long_as_a_segment_or_much_of_a_window() {
+        let ends = |bytes| end(false, commands(bytes, 100).chunks(bytes)).is_some();
+        assert!(ends(1400) && ends(20_036), "it never ended");
     }
 
     #[test]

@@ -518,24 +518,33 @@ fn a_second_in_which_the_node_stood_still_again_is_not_a_quiet_one() {
 }
 
 #[test]
-fn a_client_that_waits_for_its_replies_gets_the_last_when_its_backlog_has_ended() {
-    let mut resumed = Resumed::with_backlog();
-    resumed.wait(9, 100);
-    assert_eq!(resumed.node.clients.connections[0].session.output(), b"\n");
-    assert!(resumed.node.clients.deadline().is_some());
-    resumed.wait(6, 100);
-    assert_eq!(resumed.node.clients.connections[0].session.output(), b"");
-    assert!(resumed.runs("SET owner bob\r\n"));
+fn callers_that_wait_for_their_replies_get_them_when_their_backlog_has_ended() {
+    for writes in [0, 3] {
+        let mut resumed = Resumed::with_backlog();
+        let unsent = |resumed: &Resumed| resumed.node.clients.connections[0].session.output().len();
+        for _ in 0..writes {
+            resumed.wait(9, 100);
+            assert!(!resumed.runs("SET owner ann\r\n"));
+        }
+        resumed.wait(9, 100);
+        assert!(if writes == 0 { unsent(&resumed) > 1000 } else { unsent(&resumed) == 1 });
+        assert!(resumed.node.clients.deadline().is_some());
+        resumed.wait(6, 100);
+        assert_eq!(unsent(&resumed), 0);
+        assert!(resumed.runs("SET owner bob\r\n"));
+    }
 }
 
 #[test]
 fn a_busy_client_is_neither_hung_up_on_nor_refused_for_long() {
-    let mut resumed = Resumed::with_backlog();
-    let mut is_run = |_| {
-        resumed.wait(5, 100);
-        resumed.runs("SET owner bob\r\n")
-    };
-    assert_eq!((0..100).position(&mut is_run), Some(8));
+    for bytes in [3, 800, 2000] {
+        let mut resumed = Resumed::with_backlog();
+        let mut is_run = |_| {
+            resumed.wait(5, 100);
+            resumed.runs(&format!("SET owner {}\r\n", "b".repeat(bytes)))
+        };
+        assert_eq!((0..100).position(&mut is_run), Some(8), "with values of {bytes} bytes");
+    }
 }
 
 #[test]

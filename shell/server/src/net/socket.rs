@@ -28,6 +28,14 @@ const MAX_FIRST_WINDOW: u64 = 64 << 10;
 /// This is supposed where the kernel does not say.
 const SMALL_WINDOW: u64 = 4 << 10;
 
+/// The size of the other end's full segments, from the kernel's estimate of it and the size of our own.
+/// Any two writes of one length become the estimate. So it is believed only if it is about what the two
+/// ends agreed, or what is left of an Ethernet frame in a tunnel that only the other end has noticed.
+#[cfg(target_os = "linux")]
+fn full_segment(estimate: u32, own: u32) -> u32 {
+    if estimate >= own - own / 8 || (1200..=1460).contains(&estimate) { estimate } else { own }
+}
+
 /// A TCP stream, its TLS state if any, and what edge-triggered events have said of its readiness.
 pub struct Socket {
     stream: TcpStream,
@@ -114,7 +122,8 @@ impl Socket {
         #[cfg(target_os = "linux")]
         if let Some(info) = self.tcp_info() {
             self.least_window = self.least_window.min(info.tcpi_rcv_ssthresh.into());
-            return Inflow { segment: info.tcpi_rcv_mss.max(1).into(), window: self.least_window };
+            let segment = full_segment(info.tcpi_rcv_mss, info.tcpi_snd_mss);
+            return Inflow { segment: segment.max(1).into(), window: self.least_window };
         }
         Inflow { segment: 1, window: self.least_window.min(SMALL_WINDOW) }
     }
