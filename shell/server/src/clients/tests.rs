@@ -549,11 +549,15 @@ fn a_busy_client_is_neither_hung_up_on_nor_refused_for_long() {
 
 #[test]
 fn a_window_that_a_backlog_has_raised_is_not_taken_for_the_one_that_it_filled() {
-    let mut resumed = Resumed::with_backlog();
-    let write = format!("SET other {}\r\n", "v".repeat(1000));
-    for _ in 0..100 {
-        assert!(!resumed.runs(&write.repeat(20)));
+    let mut node = Node::new(usize::MAX);
+    let mut client = node.connect();
+    let first = node.clients.connections[0].socket.inflow().window;
+    let sender = spawn(move || client.write_all(&b"\r\n".repeat(1 << 20)).map(|()| client));
+    while node.clients.connections[0].socket.received() < 2 << 20 {
+        node.turn(Instant(0));
     }
+    assert!(node.clients.connections[0].socket.inflow().window <= first);
+    sender.join().unwrap().unwrap();
 }
 
 #[test]
