@@ -16,7 +16,7 @@ use tallyport_model::{
     Blob, Clock, Slot, Threshold, Timestamp,
     codec::Malformed,
     coverage,
-    protocol::{Attempt, WriteResult},
+    protocol::{Attempt, Refusal, WriteResult},
     rows::Row,
     step::{Op, Output, Step, UnixMillis},
 };
@@ -26,7 +26,7 @@ use crate::{
     backup::pin::MAX_HOLD_BACK,
     eval::plan::{Evaluation, Limits, Plan},
     history::Origin,
-    locks::{LockId, LockRequest},
+    locks::{LockId, LockRequest, Mode},
     mvcc::{cache::BlockedRequest, header},
     row_keys::{self, Space},
     txn::records::{EXPIRY_INCARNATION, Record},
@@ -94,6 +94,20 @@ impl Leader {
             }
         }
         loads
+    }
+
+    /// Why a job that could have its locks must not run, if one of its keys is still overdue. The
+    /// deletion is refused if an intent on the key is stuck or the key's queue is full, and a write
+    /// that shared the key meanwhile would be deleted with it.
+    #[inline]
+    pub(crate) fn refusal_for_overdue_key(&self, plan: &Plan, clock: &Clock) -> Option<Refusal> {
+        if !self.cache.expiry_index.may_have_rows() {
+            return None;
+        }
+        let id = plan.keys().find(|&id| self.cache[id].meta.is_overdue(clock))?;
+        let lock = self.locks.get(&LockId::whole(id));
+        let is_stuck = lock.is_some_and(|lock| lock.has_stuck_holder(Mode::Exclusive));
+        Some(if is_stuck { Refusal::Blocked } else { Refusal::Busy })
     }
 
     fn start_expiry(&mut self, key: Blob, clock: &mut Clock) {

@@ -349,6 +349,11 @@ impl Leader {
             Ok(Some(conflict)) => return self.wait(job, conflict, clock),
             Err(refusal) => return self.refuse(job, refusal, clock),
         }
+        if !matches!(job.task, Task::Expire)
+            && let Some(refusal) = self.refusal_for_overdue_key(&job.plan, clock)
+        {
+            return self.refuse(job, refusal, clock);
+        }
 
         // Evaluate it, and log the result if there is room. Any number of jobs may wake at once.
         if self.batch_is_full() {

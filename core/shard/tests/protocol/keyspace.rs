@@ -46,6 +46,28 @@ fn a_key_is_gone_once_its_time_has_passed_though_no_sweep_has_found_it() {
 }
 
 #[test]
+fn no_write_shares_an_overdue_key_with_an_intent_that_is_stuck() {
+    for (held, late, read) in [
+        ("SET d.x 1", "SET d.y 5", "GET d.y"),
+        ("ADD d 1", "ADD d 5", "GET d"),
+        ("IF d GE 1", "IF d GE 1, SET e 5", "GET e"),
+    ] {
+        let mut harness = Harness::new();
+        let soon = harness.shard('d').clock.wall() + 500;
+        let name = held.split(' ').nth(1).expect("it names a key");
+        assert_eq!(harness.run(&format!("SET {name} 7, EXPIRE d {soon}")), "ok");
+        harness.prepare(&format!("ADD a 1, {held}"));
+        harness.kill_coordinator();
+        harness.delay(Push);
+        harness.pass(5000);
+        assert_eq!(harness.run(late), "Unavailable", "{late}");
+        harness.allow(Push);
+        harness.pass(500);
+        assert_eq!(harness.run(read), "nil");
+    }
+}
+
+#[test]
 fn the_count_of_keys_follows_creations_and_deletions_and_leaves_out_receipts() {
     let mut harness = Harness::new();
     for (line, count) in [("ID d9, SET d 1, SET d1.x 1", 5), ("DEL d, DEL e", 4), ("DEL d1.x", 3)] {
