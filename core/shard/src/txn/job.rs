@@ -203,7 +203,10 @@ impl Leader {
         let attempt = request_id.to_attempt();
         if let Some((Record { result: Err(refusal), .. }, batch)) = self.txn_records.record(attempt)
         {
-            let result = Err(refusal.clone());
+            let result = match refusal {
+                Refusal::Settled(stored) => Ok(Some((**stored).clone())),
+                refusal => Err(refusal.clone()),
+            };
             let message = ToCoordinator::OutcomeFinalized { request_id, result };
             return self.outbox.send_after(batch, Effect::Reply { to: requester.from, message });
         }
@@ -426,6 +429,9 @@ impl Leader {
                 let stamp = self.stamp(clock);
                 self.store_receipt(attempt, &plan, &receipt, None, stamp, clock);
                 plan.finish(&mut self.cache);
+                // Without a record, a second copy could be refused, which would say "no effect".
+                let record = Record::refused(&Refusal::Settled(Box::new(receipt.clone())));
+                self.txn_records.decide(attempt, record, &mut self.outbox);
                 ToCoordinator::OutcomeFinalized {
                     request_id: attempt.into(),
                     result: Ok(Some(receipt)),

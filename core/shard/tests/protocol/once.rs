@@ -261,6 +261,27 @@ fn an_outcome_whose_fences_were_all_refused_has_had_no_effect_and_says_so() {
 }
 
 #[test]
+fn a_fence_that_was_stored_is_not_said_to_have_had_no_effect_by_a_busy_successor() {
+    let mut harness = Harness::new();
+    harness.delay(StoreOutcome);
+    let outcome = harness.send("OUTCOME b7");
+    while harness.sent(StoreOutcome) == 0 {
+        harness.pass(1);
+    }
+    // The fence is stored, and its reply is lost with the leader.
+    harness.delay(Other);
+    harness.allow(StoreOutcome);
+    harness.intercept(Other);
+    harness.fail_over('b');
+    while harness.answer(outcome) == WAITING {
+        harness.delay(StoreOutcome);
+        harness.pass(50);
+        harness.intercept(StoreOutcome).iter().for_each(|fence| harness.refuse_as_busy(fence));
+    }
+    assert_eq!([harness.answer(outcome), harness.run("PEEK b7")], ["aborted: Fenced"; 2]);
+}
+
+#[test]
 fn a_refused_fence_that_comes_again_after_its_record_is_gone_stores_nothing() {
     let mut harness = forgetful_harness();
     let (_, fences) = refuse_fences(&mut harness);
