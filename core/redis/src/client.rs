@@ -8,6 +8,7 @@ use tallyport_model::{
     Blob, Instant,
     control::{ControlRequest, Pin},
     request::{Outcome, Request},
+    step::Op,
 };
 
 use crate::{
@@ -22,6 +23,8 @@ use crate::{
     reply::{ReplyFormat, outcome},
     resp::{Protocol, Replies},
 };
+
+const ONLY_READS: &str = "ERR only keys can be read inside a snapshot; send SNAPSHOT END first";
 
 #[derive(Default)]
 pub struct Client {
@@ -182,6 +185,12 @@ impl Client {
         }
     }
 
+    /// Refuses a write inside a snapshot before it reads. One that found nothing to do there would
+    /// make no request for [`Client::authorize`] to refuse.
+    pub fn require_no_snapshot(&self) -> Result {
+        if self.pin.is_some() { Err(ONLY_READS.into()) } else { Ok(()) }
+    }
+
     pub fn ok(&mut self) -> Result {
         self.replies.ok();
         Ok(())
@@ -210,6 +219,13 @@ fn confine(request: Request, pin: Pin) -> Result<Request> {
         Request::Read(steps) => Ok(Request::ReadPinned(pin, steps)),
         Request::KeyScan(scope) => Ok(Request::KeyScanPinned(pin, scope)),
         Request::Control { control: ControlRequest::Retain(None), .. } => Ok(request),
-        _ => Err("ERR only keys can be read inside a snapshot; send SNAPSHOT END first".into()),
+        // A block that has read first only asks that its keys be unchanged, and in a snapshot they are.
+        Request::Write { steps, idempotency_key: None }
+            if steps.iter().any(|step| matches!(step.op, Op::Unchanged { .. }))
+                && !steps.iter().any(|step| step.op.writes() || step.is_condition()) =>
+        {
+            Ok(Request::ReadPinned(pin, steps))
+        }
+        _ => Err(ONLY_READS.into()),
     }
 }

@@ -31,6 +31,8 @@ pub struct Block {
     pub watch_failed: bool,
     /// That `WATCH` was malformed or forbidden, so the block must not use up an ID.
     pub watch_was_invalid: bool,
+    /// One of its commands is a write, even if that turns out to have nothing to do.
+    pub has_write: bool,
     /// The watches, and then the commands.
     pub plan: Plan,
     pub reply_formats: Vec<ReplyFormat>,

@@ -86,6 +86,9 @@ fn exec(client: &mut Client, _: Arguments) -> Result {
     if block.is_invalid() {
         return Err("EXECABORT Transaction discarded because of previous errors.".into());
     }
+    if block.has_write {
+        client.require_no_snapshot()?;
+    }
     if !block.deferred.is_empty() && !block.watch_failed {
         return client.start_read_modify_write(block);
     }

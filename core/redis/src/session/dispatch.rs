@@ -136,6 +136,9 @@ fn run(client: &mut Client, command: &Command, words: Arguments) -> Result {
             Run::Read(compile) | Run::Write(compile) | Run::Constant(compile),
         ) => {
             client.access.screen(command.keys.among(arguments))?;
+            if matches!(command.run, Run::Write(_)) {
+                client.require_no_snapshot()?;
+            }
             client.start_read_modify_write(Block::of_one(compile, arguments))
         }
         (result, _) => result,
@@ -154,6 +157,7 @@ fn dispatch(client: &mut Client, command: &Command, arguments: Arguments) -> Res
             client
                 .block
                 .queue(command.name, compile, arguments, || command.normalize(arguments))?;
+            client.block.has_write |= matches!(command.run, Run::Write(_));
             if client.block_allowance.is_some_and(|most| client.block.memory() > most) {
                 client.block.shed();
                 return Err(Limit::Memory.into());
