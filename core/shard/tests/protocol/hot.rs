@@ -211,6 +211,7 @@ fn a_write_that_will_hold_nothing_does_not_pass_an_expiry() {
         [WAITING, "ok", "ok"]
     );
     assert_eq!(harness.run("GET b"), "1");
+    assert_eq!(harness.sent(Decide), 3, "it has waited its turn, and was never refused");
 }
 
 /// For a second and a half, `b` is wanted 1,000 times a second and `c` a tenth as often.
