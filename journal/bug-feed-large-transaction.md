@@ -17,4 +17,4 @@ If they do not, the line shows them as omitted. They stay on disk, so a node wit
 
 **The cost.** A record of more than 32 KiB that has old values can take one more round. The format between nodes changed.
 
-**What remains.** A transaction's new values and names must still fit in a reply. A request has at most 8 MiB, but one that edits many long strings can make more. Deleting many hashes [no longer does](bug-feed-long-line.md).
+A line whose new values are too long for a reply is [streamed](bug-feed-long-values.md). So is one that [deletes many hashes](bug-feed-long-line.md), without their fields.

@@ -14,4 +14,4 @@ A line that no reply could hold now shows each deleted hash as one change, as it
 
 **What it cost.** A record takes a byte more. The formats on disk and between nodes changed, and that of backups did not.
 
-**What remains.** New values cannot be left out, and a node with very little memory accepts more of them than it can put in a reply. `tools/defects/feed_long_values.py` shows that.
+New values cannot be left out, so a line that has many is [streamed](bug-feed-long-values.md).

@@ -173,6 +173,15 @@ impl Transaction {
         self.keys.iter().map(of_key).sum::<usize>() / 3 * 4
     }
 
+    /// About how much memory its changes take.
+    pub fn memory(&self) -> usize {
+        let of_key = |KeyChanges { key, changes, .. }: &KeyChanges| {
+            let changes = changes.iter().map(|change| size_of::<Change>() + change.bytes());
+            size_of::<KeyChanges>() + key.len() + changes.sum::<usize>()
+        };
+        self.keys.iter().map(of_key).sum()
+    }
+
     /// Leaves out the old values, and returns whether there were any.
     fn omit_old_values(&mut self) -> bool {
         let mut has_omitted = false;

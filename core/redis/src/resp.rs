@@ -7,4 +7,4 @@ mod replies;
 
 pub use arguments::{Arguments, KeptArguments, Size, integer, is, natural};
 pub use parser::{Frame, Parser};
-pub use replies::{Protocol, Replies};
+pub use replies::{Protocol, Replies, Source};

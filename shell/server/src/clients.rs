@@ -6,7 +6,8 @@
 //! What has been read must be answered in time, so reads are small while much is waiting; see [`rotation`].
 //! Large commands wait in their sockets until there is memory for them; see [`large_requests`].
 //! When a node's connections together hold nearly all of their memory, a block that would grow is
-//! refused. When they hold too much, those that hold most are closed.
+//! refused. When they hold too much, those that hold most are closed. One page of history may
+//! exceed that; see [`large_pages`].
 //!
 //! A connection with many requests in flight is written only now and then, so that its replies share
 //! packets. How its commands are ordered, batched and timed is up to its [`Session`].
@@ -16,6 +17,7 @@
 
 mod backlog;
 pub mod console_requests;
+mod large_pages;
 mod large_requests;
 mod rotation;
 mod timing;
@@ -25,7 +27,7 @@ use std::{
     net::{IpAddr, SocketAddr},
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -93,12 +95,14 @@ pub struct ClientLoad {
     pub connections: Vec<AtomicUsize>,
     pub buffered: AtomicUsize,
     max_buffered: usize,
+    has_large_page: AtomicBool,
 }
 
 impl ClientLoad {
     pub fn new(workers: u16, max_buffered: usize) -> ClientLoad {
         let connections = (0..workers).map(|_| AtomicUsize::new(0)).collect();
-        ClientLoad { connections, buffered: AtomicUsize::new(0), max_buffered }
+        let (buffered, has_large_page) = Default::default();
+        ClientLoad { connections, buffered, max_buffered, has_large_page }
     }
 
     pub fn total_connections(&self) -> usize {
@@ -131,6 +135,8 @@ struct Connection {
     ended: bool,
     /// Its part of [`Clients::buffered`].
     buffered: usize,
+    /// Whether it holds the node's one large page, which is no part of that.
+    has_large_page: bool,
     /// Set while a large command is arriving.
     arriving: Option<Arriving>,
     /// Whether it is counted in [`Clients::pipelining`].
@@ -164,7 +170,8 @@ impl Connection {
             true => 0,
             false => size_of::<Connection>() + self.socket.tls_state_bytes(),
         };
-        let bytes = own + self.session.buffered_bytes() + self.socket.buffered_bytes();
+        let spared = if self.has_large_page { self.session.stream_bytes() } else { 0 };
+        let bytes = own + self.session.buffered_bytes() + self.socket.buffered_bytes() - spared;
         *sum = *sum + bytes - std::mem::replace(&mut self.buffered, bytes);
     }
 
@@ -194,6 +201,8 @@ pub struct Clients {
     /// Releases of the snapshots of clients that have gone. There is at most one for each pin.
     pending_unpins: Vec<Request>,
     large_requests: LargeRequests,
+    /// The connection that holds the node's one large page, if it is here, and since which turn.
+    large_page: Option<(usize, Option<Instant>)>,
     /// The memory for commands that are compiled ahead, and how many connections are sharing it.
     pipeline_budget: usize,
     pipelining: usize,
@@ -222,6 +231,7 @@ impl Clients {
         Clients {
             times: RequestTimes::new(slow_log, worker.into()),
             large_requests: LargeRequests::new(large_budget),
+            large_page: None,
             pipeline_budget: load.max_buffered / PIPELINES_DIVISOR / load.connections.len(),
             pipelining: 0,
             shards: Slot::COUNT,
@@ -260,6 +270,7 @@ impl Clients {
             is_backed_up: false,
             ended: false,
             buffered: 0,
+            has_large_page: false,
             arriving: None,
             is_pipelining: false,
         });
@@ -459,18 +470,17 @@ impl Clients {
     pub fn respond(&mut self, ticket: Ticket, response: Response) {
         self.large_requests.release(ticket);
         let key = key_of(ticket);
-        let caller = self
-            .connections
-            .get_mut(key)
-            .and_then(|connection| Some((connection.calls.remove(&ticket)?, connection)));
-        let Some((id, connection)) = caller else {
+        let call = self.connections.get_mut(key).and_then(|it| it.calls.remove(&ticket));
+        let Some(id) = call else {
             if let Response::Answer(Answer::Pinned(pin)) = response {
                 self.pending_unpins.push(Request::Unpin(pin));
             }
             return;
         };
-        connection.session.respond(id, response);
-        if connection.session.is_redirected() {
+        let response = self.admit_page(key, response);
+        let session = &mut self.connections[key].session;
+        session.respond(id, response);
+        if session.is_redirected() {
             self.look_at.get_or_insert(Instant(0));
         }
         self.add_to_rotation(key);
@@ -489,6 +499,7 @@ impl Clients {
         let mut to_flush = std::mem::take(&mut self.to_flush);
         to_flush.drain(..).for_each(|key| self.flush_one(key, now));
         self.to_flush = to_flush;
+        self.check_large_page(now);
         self.keep_within_budget();
         self.admit_large_requests(now);
     }
@@ -539,11 +550,14 @@ impl Clients {
         let coalesces = connection.calls.len() >= BURST
             && now < connection.write_at
             && (1..BUFFER_BYTES).contains(&session.output().len());
+        // If the socket takes all of a stream that is ready, no event will ask for the rest.
+        let mut may_write = false;
         if !coalesces {
             let offered = &session.output()[..session.output().len().saturating_sub(withheld)];
             let Ok(written) = socket.write(offered) else { return self.close(key) };
             connection.is_backed_up = written < offered.len();
             session.written(written);
+            may_write = !connection.is_backed_up && session.output().len() > withheld;
             if written > 0 {
                 connection.write_at = now + COALESCE_DELAY;
             }
@@ -567,7 +581,7 @@ impl Clients {
         }
         connection.update_buffered(&mut self.buffered);
         (connection.to_flush, connection.was_read) = (false, false);
-        if has_more || may_read {
+        if has_more || may_read || may_write {
             self.add_to_rotation(key);
         }
     }
@@ -635,6 +649,9 @@ impl Clients {
 
     fn close(&mut self, key: usize) {
         self.large_requests.dequeue(key, &mut self.connections[key].arriving);
+        if self.connections[key].has_large_page {
+            self.release_large_page();
+        }
         let Connection { session, buffered, is_pipelining, .. } = self.connections.remove(key);
         self.pipelining -= usize::from(is_pipelining);
         self.pending_unpins.extend(session.close());

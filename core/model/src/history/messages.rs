@@ -64,6 +64,19 @@ pub enum HistoryAnswer {
     Interrupted,
 }
 
+impl HistoryAnswer {
+    /// About how much memory its transactions take.
+    pub fn memory(&self) -> usize {
+        match self {
+            HistoryAnswer::Changes(FeedPage { transactions, .. })
+            | HistoryAnswer::Key(transactions, ..) => {
+                transactions.iter().map(Transaction::memory).sum()
+            }
+            _ => 0,
+        }
+    }
+}
+
 /// Whole transactions, in commit order. There may be none, even though more are to come.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct FeedPage {

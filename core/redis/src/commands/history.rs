@@ -128,17 +128,18 @@ pub fn reply(client: &mut Client, period: Option<u32>, answer: Answer) -> Result
             client.replies.ok();
         }
         (HistoryAnswer::Status(status), _) => reply_with_status(client, status),
-        (HistoryAnswer::Changes(page), _) => {
+        (HistoryAnswer::Changes(mut page), _) => {
+            let transactions = std::mem::take(&mut page.transactions);
             client.replies.array(3);
             client.replies.bulk(page.next.to_text());
-            reply_with_transactions(client, &page.transactions, |it| page.cursor_after(it));
+            reply_with_transactions(client, transactions, |it| page.cursor_after(it));
             let head = Cursor { not_before: page.next.not_before, ..page.cursor_after(page.head) };
             client.replies.bulk(head.to_text());
         }
         (HistoryAnswer::Key(transactions, next, (cluster, pasts)), _) => {
             client.replies.array(2);
             client.replies.bulk_or_nil(next.map(|next| next.to_text()));
-            reply_with_transactions(client, &transactions, |it| pasts.cursor_after(cluster, it));
+            reply_with_transactions(client, transactions, |it| pasts.cursor_after(cluster, it));
         }
     }
     Ok(())
@@ -159,16 +160,24 @@ fn reply_with_status(client: &mut Client, status: HistoryStatus) {
 
 fn reply_with_transactions(
     client: &mut Client,
-    transactions: &[Transaction],
+    transactions: Vec<Transaction>,
     cursor_after: impl Fn(Position) -> Cursor,
 ) {
     let may_read = |key: &[u8]| client.access.may_read(key);
-    let lines: Vec<_> = transactions
-        .iter()
-        .filter_map(|it| json::line(it, cursor_after(it.position), may_read))
-        .collect();
+    let line = |it: Transaction| {
+        let cursor = cursor_after(it.position);
+        json::Line::new(it, cursor, may_read)
+    };
+    let lines: Vec<_> = transactions.into_iter().filter_map(line).collect();
+    client.replies.array(lines.len());
+    if lines.iter().map(|line| line.expected_bytes).sum::<usize>() > json::LONG_LINE_BYTES {
+        let bytes = lines.iter().map(|line| line.transaction.memory()).sum();
+        return client
+            .replies
+            .stream(Box::new(json::Lines(lines.into(), json::Piece::Head)), bytes);
+    }
+    let lines: Vec<_> = lines.iter().map(json::Line::to_vec).collect();
     // A buffer that grew by doubling could be too large for the node to keep the connection open.
     client.replies.reserve(lines.iter().map(|line| line.len() + 16).sum::<usize>() + 128);
-    client.replies.array(lines.len());
     lines.iter().for_each(|line| client.replies.bulk(line));
 }

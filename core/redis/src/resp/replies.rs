@@ -1,6 +1,12 @@
 //! Writes replies in the connection's version of RESP, and holds them until they are sent.
 
-use crate::{error::Error, limits::IDLE_BUFFER_BYTES};
+use crate::{
+    error::Error,
+    limits::{BUFFER_BYTES, IDLE_BUFFER_BYTES},
+};
+
+/// About how much of a stream is written ahead of the client.
+const STREAM_BYTES: usize = 8 * BUFFER_BYTES;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Protocol {
@@ -14,16 +20,64 @@ pub struct Replies {
     pub protocol: Protocol,
     buffer: Vec<u8>,
     sent: usize,
+    /// What must be sent before the buffer.
+    stream: Option<Box<Stream>>,
+}
+
+/// A part of a reply that is too long to be written at once.
+pub trait Source: Send {
+    /// Appends its next few bytes, unless it has ended.
+    fn write_next(&mut self, output: &mut Vec<u8>) -> bool;
+}
+
+struct Stream {
+    /// It always fills the output, so no further command runs.
+    ready: Vec<u8>,
+    source: Box<dyn Source>,
+    source_bytes: usize,
 }
 
 impl Replies {
+    /// What can be sent now. More may follow when it has been.
     pub fn unsent(&self) -> &[u8] {
-        &self.buffer[self.sent..]
+        &self.stream.as_ref().map_or(&self.buffer, |stream| &stream.ready)[self.sent..]
+    }
+
+    /// Adds what a source of so many bytes will write, as fast as it is sent.
+    pub fn stream(&mut self, source: Box<dyn Source>, source_bytes: usize) {
+        assert!(self.stream.is_none(), "a command ran in the middle of a stream");
+        let ready = std::mem::take(&mut self.buffer);
+        self.stream = Some(Box::new(Stream { ready, source, source_bytes }));
+        self.refill();
+    }
+
+    fn refill(&mut self) {
+        let Some(stream) = &mut self.stream else { return };
+        if stream.ready.len() - self.sent >= BUFFER_BYTES {
+            return;
+        }
+        stream.ready.drain(..std::mem::take(&mut self.sent));
+        while stream.ready.len() < STREAM_BYTES {
+            if !stream.source.write_next(&mut stream.ready) {
+                stream.ready.append(&mut self.buffer);
+                self.buffer = std::mem::take(&mut stream.ready);
+                self.stream = None;
+                return;
+            }
+        }
+    }
+
+    /// The part of its memory that a stream holds.
+    pub fn stream_bytes(&self) -> usize {
+        self.stream.as_ref().map_or(0, |stream| stream.ready.capacity() + stream.source_bytes)
     }
 
     pub fn mark_sent(&mut self, count: usize) {
         assert!(count <= self.unsent().len(), "more was sent than was there");
         self.sent += count;
+        if self.stream.is_some() {
+            return self.refill();
+        }
         if self.sent >= self.unsent().len() {
             self.buffer.drain(..self.sent);
             self.sent = 0;
@@ -43,7 +97,7 @@ impl Replies {
     }
 
     pub fn memory(&self) -> usize {
-        self.buffer.capacity()
+        self.buffer.capacity() + self.stream_bytes()
     }
 
     pub fn reserve(&mut self, bytes: usize) {

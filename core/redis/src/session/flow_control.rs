@@ -78,6 +78,11 @@ impl Session {
         self.parser.memory() + self.arrivals.memory() + replies.memory() + commands
     }
 
+    /// The part of that which is held for a page of history, until the client has taken its lines.
+    pub fn stream_bytes(&self) -> usize {
+        self.client.replies.stream_bytes()
+    }
+
     /// If a large command is arriving: how many of its bytes are here, and at least how many are not.
     pub fn large_command(&self) -> Option<(usize, usize)> {
         self.parser.large_command().filter(|_| self.pipeline.is_empty() && self.is_logged_in())

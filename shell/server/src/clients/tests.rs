@@ -573,3 +573,73 @@ fn stale_input_is_read_no_faster_than_any_other_in_a_crowd() {
     node.clients.read(0, &mut node.scratch, resumed.now + STANDSTILL);
     assert!(node.clients.connections[0].socket.received() - resumed.sent < 1000);
 }
+
+/// A page of the feed with one transaction, which wrote 40 strings of 1 MiB and gave each a lifetime.
+fn large_page() -> Response {
+    use tallyport_model::{Blob, ClusterId, history::*};
+    let after = Some(Blob::new(&vec![b'x'; 1 << 20]));
+    let write = |number: i64| {
+        let edit = Edit::Replace { before: OldValue::Absent, after: after.clone() };
+        let changes = vec![Change { target: Target::Key, edit }];
+        KeyChanges { key: number.into(), changes, expiry: Some((None, Some(7))), previous: 0 }
+    };
+    let (position, keys) = (Position::default(), (10..50).map(write).collect());
+    let transactions = vec![Transaction { position, time: 0, receipt: None, keys }];
+    let next = Cursor::new(ClusterId(1), position);
+    let page = FeedPage { transactions, next, head: position, pasts: Fingerprints::default() };
+    Response::Answer(Answer::History(Box::new(HistoryAnswer::Changes(page))))
+}
+
+impl Node {
+    /// Has a new client ask for the feed and then ping, and gives it a large page if there is room.
+    fn ask_for_large_page(&mut self, now: Instant) -> TcpStream {
+        let mut client = self.connect();
+        client.write_all(b"CHANGES\r\nPING\r\n").unwrap();
+        client.shutdown(Shutdown::Write).unwrap();
+        let ticket = std::iter::repeat_with(|| self.turn(now)).flatten().next().unwrap();
+        self.clients.respond(ticket, large_page());
+        self.turn(now);
+        client
+    }
+
+    fn replies_to(&mut self, mut client: TcpStream, others: usize) -> String {
+        let reader = spawn(move || std::io::read_to_string(&mut client).unwrap_or_default());
+        self.serve_until_only(others);
+        reader.join().unwrap()
+    }
+}
+
+#[test]
+fn a_line_of_the_feed_is_sent_whole_although_it_exceeds_the_memory_for_clients() {
+    let mut node = Node::new(32 << 20);
+    for _ in 0..2 {
+        let client = node.ask_for_large_page(Instant(0));
+        let replies = node.replies_to(client, 0);
+        let parts: Vec<_> = replies.split("\r\n").collect();
+        let ["*3", _, _, "*1", length, line, _, _, "+PONG", ""] = parts[..] else {
+            panic!("{} bytes came", replies.len())
+        };
+        assert_eq!(length, format!("${}", line.len()));
+        let line: serde_json::Value = serde_json::from_str(line).unwrap();
+        assert_eq!(line["changes"][39]["after"].as_str().unwrap().len(), 1 << 20);
+        assert_eq!(line["expiries"][39]["key"], "49");
+    }
+    assert_eq!(node.clients.load.buffered.load(Relaxed), 0);
+}
+
+#[test]
+fn a_node_holds_one_large_page_at_a_time_and_not_for_a_client_that_has_stalled() {
+    let mut node = Node::new(32 << 20);
+    let _stalled = node.ask_for_large_page(Instant(0));
+    let refused = node.ask_for_large_page(Instant(0));
+    assert!(node.replies_to(refused, 1).starts_with("-OVERLOADED"));
+    // The sockets may yet take a little more.
+    let mut now = Instant(0);
+    for _ in 0..40 {
+        now = now + large_pages::READER_TIMEOUT;
+        node.turn(now);
+    }
+    assert_eq!(node.clients.connection_count(), 0);
+    let next = node.ask_for_large_page(now);
+    assert!(node.replies_to(next, 0).len() > 40 << 20);
+}

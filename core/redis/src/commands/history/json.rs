@@ -1,6 +1,9 @@
 //! A transaction as one line of JSON. docs/history.md describes the format.
 //!
-//! It is written directly, because a worker does this for every transaction of a feed.
+//! It is written directly, because a worker does this for every transaction of a feed. Nothing bounds
+//! the length of a line, so it is written in pieces, none of which has more than one change.
+
+use std::collections::VecDeque;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use tallyport_model::{
@@ -8,10 +11,12 @@ use tallyport_model::{
     step::UnixMillis,
 };
 
+use crate::resp::Source;
+
 /// A value of this size is written in base64 if it has many control characters.
 const LONG_BYTES: usize = 1024;
 /// In a longer line, so is any value that escaping would make longer than base64 does.
-const LONG_LINE_BYTES: usize = 2 << 20;
+pub const LONG_LINE_BYTES: usize = 2 << 20;
 /// JavaScript and jq round a number that is larger, so such an amount is written as a string.
 const MAX_EXACT: u128 = 1 << 53;
 
@@ -21,31 +26,130 @@ pub fn line(
     cursor: Cursor,
     may_read: impl Fn(&[u8]) -> bool,
 ) -> Option<Vec<u8>> {
-    let id = transaction.receipt.as_ref().map(|(id, _)| &**id);
-    let mut keys: Vec<_> = transaction.keys.iter().filter(|it| may_read(&it.key)).collect();
-    // A line is then the same whichever of its shards was asked first.
-    keys.sort_unstable_by_key(|it| &it.key);
-    if !transaction.is_visible() || keys.is_empty() && !transaction.keys.is_empty() {
-        return None;
+    Line::new(transaction.clone(), cursor, may_read).map(|line| line.to_vec())
+}
+
+/// The part of a transaction that a user may see.
+pub struct Line {
+    pub transaction: Transaction,
+    cursor: Cursor,
+    is_redacted: bool,
+    /// About how long the whole transaction is.
+    pub expected_bytes: usize,
+}
+
+/// A piece of a line. The numbers are the places of a key and of one of its changes.
+#[derive(Clone, Copy)]
+pub enum Piece {
+    Head,
+    Change { key: usize, change: usize, is_first: bool },
+    Expiry { key: usize, is_first: bool },
+    Tail,
+}
+
+impl Line {
+    pub fn new(
+        mut transaction: Transaction,
+        cursor: Cursor,
+        may_read: impl Fn(&[u8]) -> bool,
+    ) -> Option<Line> {
+        let (is_visible, expected_bytes) = (transaction.is_visible(), transaction.text_bytes());
+        let (count, keys) = (transaction.keys.len(), &mut transaction.keys);
+        keys.retain(|it| may_read(&it.key));
+        // A line is then the same whichever of its shards was asked first.
+        keys.sort_unstable_by(|a, b| a.key.cmp(&b.key));
+        let is_redacted = keys.len() < count;
+        let is_shown = is_visible && !(is_redacted && keys.is_empty());
+        is_shown.then_some(Line { transaction, cursor, is_redacted, expected_bytes })
     }
-    let expected = transaction.text_bytes();
-    let mut json = Json(Vec::with_capacity(expected + 512), expected > LONG_LINE_BYTES);
-    json.raw(r#"{"id":"#).text(id);
-    json.raw(r#","time":""#).raw(&time(transaction.time));
-    json.raw(r#"","cursor":""#).raw(&cursor.to_text());
-    json.raw(r#"","changes":["#);
-    for key in &keys {
-        key.changes.iter().for_each(|change| json.change(&key.key, change));
+
+    pub fn to_vec(&self) -> Vec<u8> {
+        let mut text = Vec::with_capacity(self.expected_bytes + 512);
+        let mut next = Some(Piece::Head);
+        while let Some(piece) = next {
+            next = self.write(piece, &mut text);
+        }
+        text
     }
-    if keys.iter().any(|key| key.expiry.is_some()) {
-        json.raw(r#"],"expiries":["#);
-        for (key, (before, after)) in keys.iter().filter_map(|it| Some((&it.key, it.expiry?))) {
-            json.begin_entry(key).raw(r#","before":"#).number(before);
-            json.raw(r#","after":"#).number(after).raw("}");
+
+    /// Its exact length, which is found without holding it.
+    pub fn length(&self) -> usize {
+        let (mut text, mut length, mut next) = (Vec::new(), 0, Some(Piece::Head));
+        while let Some(piece) = next {
+            next = self.write(piece, &mut text);
+            length += text.drain(..).len();
+        }
+        length
+    }
+
+    /// Appends a piece, and returns the next.
+    pub fn write(&self, piece: Piece, text: &mut Vec<u8>) -> Option<Piece> {
+        let Transaction { receipt, keys, .. } = &self.transaction;
+        let mut json = Json(text, self.expected_bytes > LONG_LINE_BYTES);
+        match piece {
+            Piece::Head => {
+                json.raw(r#"{"id":"#).text(receipt.as_ref().map(|(id, _)| &**id));
+                json.raw(r#","time":""#).raw(&time(self.transaction.time));
+                json.raw(r#"","cursor":""#).raw(&self.cursor.to_text());
+                json.raw(r#"","changes":["#);
+                Some(self.change_from(0, true))
+            }
+            Piece::Change { key, change, is_first } => {
+                json.raw(if is_first { "" } else { "," });
+                json.change(&keys[key].key, &keys[key].changes[change]);
+                Some(match change + 1 < keys[key].changes.len() {
+                    true => Piece::Change { key, change: change + 1, is_first: false },
+                    false => self.change_from(key + 1, false),
+                })
+            }
+            Piece::Expiry { key, is_first } => {
+                let (before, after) = keys[key].expiry.unwrap_or_default();
+                json.raw(if is_first { r#"],"expiries":["# } else { "," });
+                json.begin_entry(&keys[key].key).raw(r#","before":"#).number(before);
+                json.raw(r#","after":"#).number(after).raw("}");
+                Some(self.expiry_from(key + 1, false))
+            }
+            Piece::Tail => {
+                json.raw(if self.is_redacted { r#"],"redacted":true}"# } else { "]}" });
+                None
+            }
         }
     }
-    json.raw(if keys.len() < transaction.keys.len() { r#"],"redacted":true}"# } else { "]}" });
-    Some(json.0)
+
+    fn change_from(&self, first: usize, is_first: bool) -> Piece {
+        let keys = &self.transaction.keys;
+        match (first..keys.len()).find(|&key| !keys[key].changes.is_empty()) {
+            Some(key) => Piece::Change { key, change: 0, is_first },
+            None => self.expiry_from(0, true),
+        }
+    }
+
+    fn expiry_from(&self, first: usize, is_first: bool) -> Piece {
+        let keys = &self.transaction.keys;
+        let found = (first..keys.len()).find(|&key| keys[key].expiry.is_some());
+        found.map_or(Piece::Tail, |key| Piece::Expiry { key, is_first })
+    }
+}
+
+/// Lines as the bulk strings of a reply, and the piece of the first that comes next.
+pub struct Lines(pub VecDeque<Line>, pub Piece);
+
+impl Source for Lines {
+    fn write_next(&mut self, output: &mut Vec<u8>) -> bool {
+        let Lines(lines, piece) = self;
+        let Some(line) = lines.front() else { return false };
+        if let Piece::Head = piece {
+            output.extend(format!("${}\r\n", line.length()).bytes());
+        }
+        *piece = line.write(*piece, output).unwrap_or_else(|| {
+            output.extend(b"\r\n");
+            Piece::Head
+        });
+        if let Piece::Head = piece {
+            lines.pop_front();
+        }
+        true
+    }
 }
 
 /// A time in RFC 3339, always with milliseconds.
@@ -69,9 +173,9 @@ fn is_shorter_in_base64(bytes: &[u8]) -> bool {
 }
 
 /// The text so far, and whether it is a long line.
-struct Json(Vec<u8>, bool);
+struct Json<'a>(&'a mut Vec<u8>, bool);
 
-impl Json {
+impl Json<'_> {
     fn change(&mut self, key: &[u8], Change { target, edit }: &Change) {
         self.begin_entry(key);
         if let Target::Member(_) = target {
@@ -98,14 +202,13 @@ impl Json {
         self.raw("}");
     }
 
-    /// Opens the next object of an array, with the key that it is about.
-    fn begin_entry(&mut self, key: &[u8]) -> &mut Json {
-        let separator = if self.0.ends_with(b"[") { "" } else { "," };
-        self.raw(separator).raw(r#"{"key":"#).text(Some(key))
+    /// Opens an object, with the key that it is about.
+    fn begin_entry(&mut self, key: &[u8]) -> &mut Self {
+        self.raw(r#"{"key":"#).text(Some(key))
     }
 
     /// A string if the bytes are text, and otherwise `{"base64":"..."}`.
-    fn text(&mut self, bytes: Option<&[u8]>) -> &mut Json {
+    fn text(&mut self, bytes: Option<&[u8]>) -> &mut Self {
         let Some(mut rest) = bytes else { return self.raw("null") };
         if !is_text(rest) || self.1 && is_shorter_in_base64(rest) {
             return self.raw(r#"{"base64":""#).raw(&BASE64_STANDARD.encode(rest)).raw(r#""}"#);
@@ -127,12 +230,12 @@ impl Json {
         self.raw("\"")
     }
 
-    fn number(&mut self, number: Option<impl itoa::Integer>) -> &mut Json {
+    fn number(&mut self, number: Option<impl itoa::Integer>) -> &mut Self {
         let mut digits = itoa::Buffer::new();
         self.raw(number.map_or("null", |number| digits.format(number)))
     }
 
-    fn raw(&mut self, text: &str) -> &mut Json {
+    fn raw(&mut self, text: &str) -> &mut Self {
         self.0.extend_from_slice(text.as_bytes());
         self
     }
