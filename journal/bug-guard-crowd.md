@@ -12,6 +12,6 @@ In a long queue for memory, the newest request now gets every other turn.
 
 **Wrong guesses.** It looked as if a request's strings were shed before it could run. They are kept for as long as it loads.
 
-**What remains.** The crowd commits only an eighth to a fifth as often as the few. The node still goes beyond its memory, as `tools/defects/guard_memory.py` shows.
+**What remains.** The crowd commits only an eighth to a fifth as often as the few.
 
 **The cost.** The oldest requests in a long queue wait up to twice as long.

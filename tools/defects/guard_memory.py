@@ -2,7 +2,7 @@
 each. They may be refused, but `--memory` is "the bound on resident memory" (docs/configuration.md), and a container
 that has the 10% more which that page asks for would be killed.
 
-The cache no longer keeps the strings of waiting requests, and the cause of what is left is not established.
+The cache kept the strings of waiting requests, and each thread that read them kept free memory of its own.
 The control has twenty clients."""
 
 from pathlib import Path

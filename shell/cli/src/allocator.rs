@@ -1,14 +1,76 @@
 //! The memory allocator, and when it gives free pages back to the system.
+//!
+//! Both allocators give each thread an arena, whose free pages no other arena can use. Dozens of threads
+//! read long strings, so each arena would keep several, and together they would fill a small node.
+
+use std::{
+    alloc::{GlobalAlloc, Layout},
+    ffi::{c_int, c_uint},
+    sync::atomic::{AtomicI32, Ordering::Relaxed},
+};
 
 use bytesize::ByteSize;
+use tikv_jemalloc_sys::{MALLOCX_ALIGN, MALLOCX_ARENA, MALLOCX_ZERO};
+use tikv_jemallocator::Jemalloc;
 
+/// Allocations of this size or more share one arena. They are too few to contend for it.
+const LARGE_BYTES: usize = 128 << 10;
+/// The C library, which serves RocksDB, gets an arena for each so much memory.
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+const MEMORY_PER_ARENA: ByteSize = ByteSize::mib(256);
 /// A node with this much memory can spare some for huge pages, and for keeping free pages longer.
 const AMPLE_MEMORY: ByteSize = ByteSize::gib(1);
 const AMPLE_DECAY_MS: isize = 10_000;
 
 /// For Rust alone. In place of `malloc` too, it deadlocks at start with a library that wraps the clock.
 #[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+static ALLOCATOR: Allocator = Allocator;
+/// The flag that names the arena for large allocations, or 0 while there is none.
+static LARGE_ARENA: AtomicI32 = AtomicI32::new(0);
+
+struct Allocator;
+
+fn flags_for_large(layout: Layout) -> c_int {
+    LARGE_ARENA.load(Relaxed) | MALLOCX_ALIGN(layout.align())
+}
+
+// SAFETY: every block comes from jemalloc with its layout's size and alignment, and jemalloc frees or
+// resizes a block whichever arena it is in.
+#[expect(unsafe_code, reason = "an allocator cannot be written without it")]
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        match layout.size() {
+            ..LARGE_BYTES => unsafe { Jemalloc.alloc(layout) },
+            size => unsafe { tikv_jemalloc_sys::mallocx(size, flags_for_large(layout)).cast() },
+        }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        match layout.size() {
+            ..LARGE_BYTES => unsafe { Jemalloc.alloc_zeroed(layout) },
+            size => unsafe {
+                tikv_jemalloc_sys::mallocx(size, flags_for_large(layout) | MALLOCX_ZERO).cast()
+            },
+        }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        match size {
+            ..LARGE_BYTES => unsafe { Jemalloc.realloc(block, layout, size) },
+            _ => unsafe {
+                tikv_jemalloc_sys::rallocx(block.cast(), size, flags_for_large(layout)).cast()
+            },
+        }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        unsafe { Jemalloc.dealloc(block, layout) }
+    }
+}
 
 /// jemalloc reads this: it asks for huge pages, and free pages go back within a second.
 #[expect(unsafe_code, reason = "nothing else defines this symbol, and it is a C string")]
@@ -17,11 +79,35 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 static OPTIONS: &[u8; 79] =
     b"background_thread:true,max_background_threads:1,dirty_decay_ms:1000,thp:always\0";
 
-/// Call this before starting threads. A worker's time goes mostly on memory that is not in the
-/// processor's caches, and with small pages each such miss also walks the page tables. Giving pages
-/// back splits huge ones, and interrupts every core that the process is running on.
-#[expect(unsafe_code, reason = "the allocators' safe wrappers lack these calls")]
+/// Call this before starting threads.
 pub fn fit_to(memory: ByteSize) {
+    choose_pages(memory);
+    share_arenas(memory);
+}
+
+#[expect(unsafe_code, reason = "the allocators' safe wrappers lack these calls")]
+#[cfg_attr(not(all(target_os = "linux", target_env = "gnu")), expect(unused_variables))]
+fn share_arenas(memory: ByteSize) {
+    let (create, none) = (c"arenas.create", std::ptr::null_mut());
+    let (mut arena, mut size): (c_uint, _) = (0, size_of::<c_uint>());
+    let value = (&raw mut arena).cast();
+    // SAFETY: the name is a C string, and this control gives one `unsigned`.
+    if unsafe { tikv_jemalloc_sys::mallctl(create.as_ptr(), value, &mut size, none, 0) } == 0 {
+        LARGE_ARENA.store(MALLOCX_ARENA(arena as usize), Relaxed);
+    }
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    {
+        let arenas = (memory.as_u64() / MEMORY_PER_ARENA.as_u64()).clamp(1, 1024);
+        // SAFETY: this only sets a number, and no other thread is allocating yet.
+        unsafe { libc::mallopt(libc::M_ARENA_MAX, arenas as c_int) };
+    }
+}
+
+/// A worker's time goes mostly on memory that is not in the processor's caches, and with small pages
+/// each such miss also walks the page tables. Giving pages back splits huge ones, and interrupts every
+/// core that the process is running on.
+#[expect(unsafe_code, reason = "the allocators' safe wrappers lack these calls")]
+fn choose_pages(memory: ByteSize) {
     if memory < AMPLE_MEMORY {
         #[cfg(target_os = "linux")]
         let _ = rustix::thread::disable_transparent_huge_pages(true);
@@ -45,4 +131,54 @@ pub fn release() {
     unsafe {
         libc::malloc_trim(0)
     };
+}
+
+#[cfg(all(test, target_os = "linux", target_env = "gnu"))]
+#[expect(unsafe_code, reason = "only the allocators know where a block is")]
+mod tests {
+    use std::{env, process::Command, thread};
+
+    use super::*;
+
+    const NAME: &str =
+        "allocator::tests::one_thread_reuses_the_long_strings_that_another_has_freed";
+
+    fn arena_of(block: &[u8]) -> c_uint {
+        let (mut arena, mut size, mut block) = (0, size_of::<c_uint>(), block.as_ptr());
+        let (name, asked) = (c"arenas.lookup".as_ptr(), (&raw mut block).cast());
+        let found = (&raw mut arena).cast();
+        // SAFETY: this control takes a pointer to a live block, and gives one `unsigned`.
+        let error = unsafe { tikv_jemalloc_sys::mallctl(name, found, &mut size, asked, 8) };
+        assert_eq!(error, 0);
+        arena
+    }
+
+    #[test]
+    fn one_thread_reuses_the_long_strings_that_another_has_freed() {
+        // The allocators are set up for a whole process, so the test needs one of its own.
+        if env::var_os("TALLYPORT_TEST_ALONE").is_none() {
+            let mut alone = Command::new(env::current_exe().unwrap());
+            alone.args([NAME, "--exact"]).env("TALLYPORT_TEST_ALONE", "1");
+            let report = String::from_utf8(alone.output().unwrap().stdout).unwrap();
+            return assert!(report.contains("1 passed"), "{report}");
+        }
+        fit_to(ByteSize::mib(256));
+        let barrier = std::sync::Barrier::new(16);
+        let read = || {
+            let mut grown = vec![1; 8];
+            grown.resize(1 << 20, 1);
+            let arenas = [vec![0; 1 << 20], vec![1; 1 << 20], grown].map(|it| arena_of(&it));
+            // SAFETY: the block is never used. Each arena but the first has heaps of 64 MiB.
+            let (block, end) = unsafe { (libc::malloc(4096) as usize, libc::sbrk(0) as usize) };
+            barrier.wait();
+            (arenas, (block > end).then_some(block >> 26))
+        };
+        let places = thread::scope(|scope| {
+            [(); 16].map(|()| scope.spawn(read)).map(|it| it.join().unwrap())
+        });
+        assert!(places.iter().all(|(arenas, _)| *arenas == [places[0].0[0]; 3]), "{places:?}");
+        // The test's own thread had its arena before the limit was set.
+        let heaps: std::collections::BTreeSet<_> = places.iter().map(|(_, heap)| heap).collect();
+        assert!(heaps.len() <= 2, "{places:?}");
+    }
 }
