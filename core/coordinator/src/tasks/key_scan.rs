@@ -6,7 +6,7 @@
 use tallyport_model::{
     Clock, GroupId,
     control::{ControlRequest, Pin},
-    key_scan::{KeyScan, Scope},
+    key_scan::{FEW_NAMES, KeyScan, MAX_NAME_BYTES, Scope},
     protocol::{RequestId, ToCoordinator, ToShard},
     request::Answer,
 };
@@ -14,10 +14,6 @@ use tallyport_model::{
 use crate::{
     admission::Resource, context::TaskContext, deadline::Deadline, progress::Progress, routes::Sent,
 };
-
-/// So few names are no larger than a small read's reply.
-const FEW_NAMES: u32 = 32;
-const MAX_NAME_BYTES: usize = 4 << 10;
 
 pub struct KeyScanTask {
     asked: Scope,

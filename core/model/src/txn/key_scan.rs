@@ -35,6 +35,15 @@ impl Cursor {
     }
 }
 
+/// Keys that share a cursor come together, and names can be made to collide. So a scan gives up on a
+/// cursor whose keys take more room than the names that it asked for could. Asking for more than this
+/// many makes no further room.
+pub const CROWDED_COUNT: u32 = 2048;
+/// So few names are no larger than a small read's reply, and any scan has room for them.
+pub const FEW_NAMES: u32 = 32;
+/// The room that a scan makes for each name.
+pub const MAX_NAME_BYTES: usize = 4 << 10;
+
 /// What a key scan asks for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Scope {
@@ -57,7 +66,7 @@ pub struct KeyScan {
     /// For a count, how many keys exist besides those named.
     pub others: u64,
     /// Where to go on, unless this was the end. If it is where the scan began, too many keys share
-    /// that cursor for them to be named.
+    /// that cursor for them to be named by a scan of this count.
     pub next: Option<Cursor>,
 }
 

@@ -5,7 +5,7 @@
 
 use tallyport_model::{
     Blob, Slot,
-    key_scan::{Cursor, Scope},
+    key_scan::{CROWDED_COUNT, Cursor, Scope},
     step::{Kind, Op, Output, ReadOp},
 };
 
@@ -84,6 +84,10 @@ pub fn slice(kind: Kind, arguments: Arguments, plan: &mut Plan) -> Result<ReplyF
 /// The keys that may exist from `from` on, after the steps so far, and where to go on.
 fn candidates(from: Cursor, count: u32, plan: &mut Plan) -> Result<(Vec<Blob>, Option<Cursor>)> {
     let mut key_scan = plan.key_scan(Scope::Names { from, count })?;
+    // A scan for many keys has room for more at one cursor, and takes its turn among the large reads.
+    if key_scan.next == Some(from) && count < CROWDED_COUNT {
+        key_scan = plan.key_scan(Scope::Names { from, count: CROWDED_COUNT })?;
+    }
     if key_scan.next == Some(from) {
         let next = from.0 + 1;
         return Err(format!("ERR too many keys share this cursor: skip them from {next}").into());

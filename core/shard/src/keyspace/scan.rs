@@ -10,7 +10,7 @@ use tallyport_model::{
     codec::Malformed,
     control::{ControlResponse, Pin},
     coverage,
-    key_scan::{Cursor, KeyScan, Scope},
+    key_scan::{CROWDED_COUNT, Cursor, FEW_NAMES, KeyScan, MAX_NAME_BYTES, Scope},
     protocol::ToCoordinator,
     rows::{Query, Range, Row},
 };
@@ -29,9 +29,7 @@ use crate::{
 const MAX_SCANS: usize = 256;
 /// A scan that asks for more keys than this gets this many.
 const MAX_NAMES: Threshold = Threshold::new(2048, 5);
-/// Keys that share a cursor come together. Names can be made to collide, so a scan gives up on a
-/// cursor whose keys take more than this, counting each as so much longer than its name.
-const MAX_CURSOR_BYTES: usize = 8 << 20;
+/// Among keys that share a cursor, each counts as so much longer than its name.
 const NAME_OVERHEAD: usize = 64;
 
 /// The scans that are waiting for the engine.
@@ -45,6 +43,8 @@ struct Scan {
     pin: Option<Pin>,
     start: Cursor,
     count: usize,
+    /// What the keys that share its first cursor may take. Its coordinator has room for no more.
+    room: usize,
     /// How many more rows each load asks for, among keys that share a cursor.
     extra_rows: usize,
     found: Vec<(Cursor, Blob)>,
@@ -133,19 +133,18 @@ impl Scans {
             let (cursor, key) = row_keys::parse_head(&row.name)?;
             scan.found.push((cursor, key.into()));
         }
+        let shared = scan.found.iter().filter(|(cursor, _)| *cursor == scan.start);
+        if shared.map(|(_, name)| name.len() + NAME_OVERHEAD).sum::<usize>() > scan.room {
+            let key_scan = KeyScan { next: Some(scan.start), ..KeyScan::default() };
+            outbox.send_confirmed(BatchId::NONE, reply(scan.caller, key_scan));
+            return Ok(());
+        }
         // More keys may share the last row's cursor, so the scan is whole only below that.
         let mut next = None;
         if let Some(last) = rows.last().filter(|_| Range::is_full(scan.limit(), &rows)) {
             next = Some(row_keys::parse_head(&last.name)?.0);
             if next == Some(scan.start) {
                 coverage::reached("a scan's keys all share a cursor");
-                let shared = scan.found.iter().filter(|(cursor, _)| *cursor == scan.start);
-                let bytes: usize = shared.map(|(_, name)| name.len() + NAME_OVERHEAD).sum();
-                if bytes > MAX_CURSOR_BYTES {
-                    let key_scan = KeyScan { next, ..KeyScan::default() };
-                    outbox.send_confirmed(BatchId::NONE, reply(scan.caller, key_scan));
-                    return Ok(());
-                }
                 // Each load is as long as all before it, so that there are few of them.
                 scan.extra_rows = scan.found.len().min(MAX_NAMES.get());
                 let view = scan.pin.and_then(|pin| pins.frozen(pin)).map(|frozen| frozen.view);
@@ -188,8 +187,9 @@ impl Scan {
         count: u32,
         found: Vec<(Cursor, Blob)>,
     ) -> Scan {
+        let room = count.clamp(FEW_NAMES, CROWDED_COUNT) as usize * MAX_NAME_BYTES;
         let count = (count as usize).clamp(1, MAX_NAMES.get());
-        Scan { caller, pin, start, count, extra_rows: 0, found }
+        Scan { caller, pin, start, count, room, extra_rows: 0, found }
     }
 
     /// One more than is wanted, to learn where to go on.

@@ -118,9 +118,22 @@ fn a_scan_gives_up_on_keys_that_were_made_to_share_a_cursor() {
         let steps = (batch * 10_000..(batch + 1) * 10_000).map(set).collect();
         let ticket = harness.submit(Request::Write { steps, idempotency_key: None });
         assert!(matches!(harness.wait_for_answer(ticket), Answer::Final(_)));
+        if batch == 0 {
+            // A scan for a few has taken no room for so many, whether or not the engine has them.
+            for _ in 0..2 {
+                let few = key_scan(&mut harness, Scope::Names { from, count: 10 });
+                assert_eq!((few.names.len(), few.next), (0, Some(from)));
+                let many = key_scan(&mut harness, Scope::Names { from, count: 2048 });
+                assert_eq!(many.names.len(), 10_000);
+                harness.pass(50);
+                harness.fail_over('d');
+            }
+        }
     }
     harness.pass(50);
     harness.fail_over('d');
-    let page = key_scan(&mut harness, Scope::Names { from, count: 10 });
-    assert_eq!((page.names.len(), page.next), (0, Some(from)));
+    for count in [10, 2048, 10_000] {
+        let page = key_scan(&mut harness, Scope::Names { from, count });
+        assert_eq!((page.names.len(), page.next), (0, Some(from)));
+    }
 }
