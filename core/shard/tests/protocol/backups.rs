@@ -286,6 +286,10 @@ fn the_snapshots_of_clients_cannot_block_a_backup() {
 /// Renews a lease of a second, and returns whether the shard has these seals.
 fn confirms(harness: &mut Harness, backup: u64, seals: &mut Seals) -> bool {
     let lease = Lease { backup, epochs_from: seals.earliest(), seconds: 1, ..Lease::default() };
+    confirms_with(harness, lease, seals)
+}
+
+fn confirms_with(harness: &mut Harness, lease: Lease, seals: &mut Seals) -> bool {
     let ControlResponse::Leased(grant) = ask(harness, ControlRequest::Lease(lease)) else {
         panic!("no lease")
     };
@@ -319,10 +323,16 @@ fn a_late_request_for_a_lease_does_not_keep_its_backup_from_resuming() {
     let (mut harness, mut seals) = (Harness::new(), Seals::default());
     harness.submit(Request::History(Box::new(HistoryRequest::Configure(3600))));
     let late = ControlRequest::Lease(Lease { backup: 1, seconds: 5, ..Lease::default() });
-    (0..3).for_each(|_| assert!(confirms(&mut harness, 1, &mut seals)));
+    // The backup moves on, so the late request is for less than the shard has granted since.
+    let mut renew = |harness: &mut Harness| {
+        let at = seals.earliest();
+        let lease = Lease { backup: 1, keep_after: at, epochs_from: at, seconds: 1 };
+        confirms_with(harness, lease, &mut seals)
+    };
+    (0..3).for_each(|_| assert!(renew(&mut harness)));
     harness.pass(3000);
     ask(&mut harness, late);
-    assert!(confirms(&mut harness, 1, &mut seals));
+    assert!(renew(&mut harness));
     harness.submit(Request::History(Box::new(HistoryRequest::Configure(0))));
 }
 
