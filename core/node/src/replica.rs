@@ -17,7 +17,7 @@ use tallyport_model::{
     coverage,
     disk::{DiskCompletion, DiskCondition},
     placement::{Assignment, LeaderStatus, Participation, StallCause},
-    protocol::{Confirmation, ToCoordinator, ToShard},
+    protocol::{Attempt, Confirmation, ToCoordinator, ToShard},
     replication, verify,
 };
 use tallyport_replication::{Effect as RaftEffect, Group, Report as RaftReport};
@@ -104,6 +104,10 @@ impl Replica {
     /// Whether it leads a shard or is about to, and so needs a share of the memory.
     pub fn has_cache(&self) -> bool {
         self.leads_shard() || self.warm_up.is_some() || self.leader_state.is_waiting()
+    }
+
+    pub fn is_loading_for(&self, attempt: Attempt) -> bool {
+        self.leader_state.leader().is_some_and(|leader| leader.is_loading_for(attempt))
     }
 
     fn leads_shard(&self) -> bool {

@@ -188,7 +188,9 @@ impl Worker {
     pub fn end_turn(&mut self, began: Instant, ended: Instant) {
         self.catch_up_clock(ended);
         self.pressure_meter.end_turn(began, ended);
-        self.ctx.step_limiter.end_turn(began, ended);
+        self.ctx.step_limiter.end_turn(began, ended, |id| {
+            self.replica_set.iter().any(|replica| replica.is_loading_for(id.to_attempt()))
+        });
     }
 
     /// What the driver must now do, in order.

@@ -6,6 +6,9 @@
 //! a turn, and after a turn that they made long, it takes none for a while. Those that it does not
 //! take are refused as busy before anything is spent on them, and their coordinators try again.
 //!
+//! A huge write loads its keys over many turns before it runs. No other is taken meanwhile, since
+//! they would finish loading together and run back to back, or even in one turn.
+//!
 //! A read counts as a large write if it would fill a turn alone. One that is not taken is dropped,
 //! since its coordinator sends it again and keeps what the other shards have answered.
 
@@ -39,6 +42,8 @@ pub(crate) struct StepLimiter {
     /// The steps that were taken at that instant, which is to say in that turn.
     steps: usize,
     paused_until: Instant,
+    /// The last request that had more steps than a turn takes, for as long as it is loading.
+    huge: Option<RequestId>,
 }
 
 impl StepLimiter {
@@ -63,17 +68,29 @@ impl StepLimiter {
         }
         let taken = if self.last.is_some_and(|(_, at)| at == now) { self.steps } else { 0 };
         let is_under_way = self.last.is_some_and(|(last, _)| last == id);
-        let is_admitted = is_under_way || now >= self.paused_until && taken < STEPS_PER_TURN;
+        let is_huge = steps > STEPS_PER_TURN;
+        let has_room = taken < STEPS_PER_TURN && !(is_huge && self.huge.is_some_and(|it| it != id));
+        let is_admitted = is_under_way || now >= self.paused_until && has_room;
         if is_admitted {
             (self.last, self.steps) = (Some((id, now)), taken + steps);
         }
         is_admitted
     }
 
-    pub fn end_turn(&mut self, began: Instant, ended: Instant) {
+    /// `is_loading` says whether a write is still waiting for its keys on one of the worker's shards.
+    pub fn end_turn(
+        &mut self,
+        began: Instant,
+        ended: Instant,
+        is_loading: impl FnOnce(RequestId) -> bool,
+    ) {
         let length = ended - began;
         let is_recent = |(_, at)| began - at < BLAME_TTL;
-        if length >= LONG_TURN && self.steps >= MANY_STEPS && self.last.is_some_and(is_recent) {
+        let last = self.last.filter(|&last| is_recent(last));
+        let may_be_cause = self.huge.is_some() || self.steps >= MANY_STEPS && last.is_some();
+        let newest = last.filter(|_| self.steps > STEPS_PER_TURN).map(|(id, _)| id);
+        self.huge = self.huge.or(newest).filter(|&id| is_loading(id));
+        if length >= LONG_TURN && may_be_cause {
             self.paused_until = self.paused_until.max(ended + MAX_PAUSE.min(length * PAUSE_FACTOR));
         }
     }
@@ -103,8 +120,21 @@ mod tests {
         let messages = [(1, 20_000), (2, 300), (1, 20_000), (3, 8)];
         let taken = messages.map(|(number, steps)| limiter.admit(request(number), steps, at(10)));
         assert_eq!(taken, [true, false, true, true]);
-        limiter.end_turn(at(10), at(30));
+        limiter.end_turn(at(10), at(30), |_| false);
         assert!(limiter.admit(request(4), 300, at(30)));
+    }
+
+    #[test]
+    fn a_huge_write_goes_alone_and_is_followed_by_a_pause_however_long_it_loads() {
+        let mut limiter = StepLimiter::default();
+        assert!(limiter.admit(request(1), 120_000, at(0)));
+        limiter.end_turn(at(0), at(30), |id| id == request(1));
+        assert!(!limiter.admit(request(2), 120_000, at(30)));
+        assert!(limiter.admit(request(3), 1000, at(30)));
+        limiter.end_turn(at(30), at(40), |id| id == request(1));
+        limiter.end_turn(at(700), at(900), |_| false);
+        assert!(!limiter.admit(request(2), 120_000, at(1299)));
+        assert!(limiter.admit(request(2), 120_000, at(1300)));
     }
 
     #[test]
@@ -125,12 +155,12 @@ mod tests {
     fn a_long_turn_pauses_large_writes_only_if_they_may_have_caused_it() {
         let mut limiter = StepLimiter::default();
         assert!(limiter.admit(request(1), 20_000, at(0)));
-        limiter.end_turn(at(0), at(200));
+        limiter.end_turn(at(0), at(200), |_| false);
         assert!(!limiter.admit(request(2), 300, at(599)));
         assert!(limiter.admit(request(3), 8, at(599)) && limiter.admit(request(4), 300, at(600)));
-        limiter.end_turn(at(600), at(900));
+        limiter.end_turn(at(600), at(900), |_| false);
         assert!(limiter.admit(request(5), 20_000, at(900)));
-        limiter.end_turn(at(2000), at(2300));
+        limiter.end_turn(at(2000), at(2300), |_| false);
         assert!(limiter.admit(request(6), 300, at(2300)));
     }
 }

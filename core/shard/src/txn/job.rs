@@ -296,6 +296,11 @@ impl Leader {
         }
     }
 
+    /// Whether this attempt is waiting here for its keys or for a later turn, and has yet to run.
+    pub fn is_loading_for(&self, attempt: Attempt) -> bool {
+        self.jobs.get(&attempt).is_some_and(|job| job.loads > 0)
+    }
+
     /// Takes a job as far as it can go: to its end, or back among the parked.
     fn advance(&mut self, mut job: Job, clock: &mut Clock) {
         let _activity = job.enter(&self.cache);
