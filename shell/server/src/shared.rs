@@ -108,6 +108,7 @@ impl Shared {
     }
 
     /// Tells the workers how the disk's space is used, unless that is as they were `last` told.
+    #[expect(clippy::disallowed_methods, reason = "only the meter may call this")]
     pub fn publish_disk_usage(&self, last: &mut Option<Arc<DiskUsage>>) {
         let usage = Arc::new(self.disk.space_usage());
         if last.replace(usage.clone()).as_ref() != Some(&usage) {

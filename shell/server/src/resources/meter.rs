@@ -6,6 +6,8 @@
 //! The engine and the log keep their files open, and have more as the data grows. So clients get only
 //! the descriptors that are left, and idle ones are closed when the rest of the node needs theirs.
 
+#![expect(clippy::disallowed_methods, reason = "this is the thread that may wait for the disk")]
+
 use std::{
     sync::mpsc::{Receiver, RecvTimeoutError},
     time::Duration,
