@@ -17,3 +17,5 @@ A client that takes nothing for 5 seconds is charged after all, so it cannot kee
 At first only a page of over a quarter of the clients' memory took turns, but eight smaller ones then had their connections closed.
 
 **The cost.** A long line is encoded twice, since its length must be sent first. Consumers of one node take turns at large pages, so one on a slow link delays the others. No format changed.
+
+**What remains.** Many consumers of one such line still [take a small node beyond its memory](bug-feed-crowd-memory.md).
