@@ -44,8 +44,8 @@ The bounds are tested by `a_node_pings_no_more_for_having_hundreds_of_silent_pee
 **Wrong guesses.** Bounding the link monitor, the dials and the questions was not enough, and the switch stayed full. Counting the bytes of each kind of message then showed the tests of bandwidth.
 An earlier limit of eight searches at once would have left a ninth broken link without a relay.
 
-**The cost.** The format between nodes changed. A broken link takes about eight pings to relay around, so a node that loses more than about 70 links at once needs over 5 seconds for the last of them.
-No design with a fixed bound avoids some such number, since each link needs a ping of its own. A node with more than two relayed links notices later that they have mended.
+**The cost.** The format between nodes changed. A node that lost more than about 80 links at once needed over 5 seconds for the last of them, which has [since been fixed](bug-many-broken-links.md) with a second bucket.
+A node with more than two relayed links notices later that they have mended.
 When hundreds of peers have been unreachable, each is dialled again only in its turn, unless it dials first. On a network that is full, a narrow link may be given work again without a full test.
 
 **What is left.** The bound is fixed, so a network that cannot carry about 300 small packets a second for each node may still stay full. A coordinator's pings for leaders have a limit of their own, and end 10 seconds after the last request. A fleet of 1,000 nodes has not been tried again.

@@ -147,6 +147,7 @@ That reading comes from the logs and the counts of sockets, and no experiment ha
 
 The bound on searches was not kept. It did not cure the congestion, and it would stop a node with more than eight broken links from reaching every shard.
 What is needed is a budget for all of a node's dials and pings together, and timeouts that lengthen when many peers are late at once.
+The budget has [since been added](bug-ping-storm.md), and was tried on 48 real nodes. This fleet has not been run again.
 
 An idle cluster of 100 nodes once stayed unhealthy on one machine, in a build that had no relays. Forty more such starts were all healthy within 6 s, so that case is still not explained.
 

@@ -78,6 +78,28 @@ fn broken_links_are_survived_in_larger_clusters() {
 }
 
 #[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+fn a_node_that_loses_a_hundred_links_at_once_serves_every_shard_within_five_seconds() {
+    const NODES: u16 = 201;
+    let mut run = cluster_with(NODES.into(), |it| (it.shards, it.workers) = (NODES, [1, 1]));
+    run.cluster.max_packets = u64::MAX;
+    let mut leaders = Vec::from_iter(run.cluster.leaders().values().map(|it| it.0));
+    leaders.sort_unstable();
+    leaders.dedup();
+    leaders.retain(|&it| it != 0);
+    separate(&mut run, &[0], &leaders[leaders.len() - 100..]);
+    let write_to_all = |run: &mut Run| {
+        let requests = Vec::from_iter((0..NODES).map(|shard| write(run, GroupId(shard), 1)));
+        let calls = Vec::from_iter(requests.into_iter().map(|it| run.cluster.request(0, it)));
+        run.pass(millis(500)).unwrap();
+        let answers = calls.iter().map(|&call| run.cluster.history.calls[call].answer());
+        answers.filter(|it| matches!(it, Some(Answer::Final(Outcome::Committed { .. })))).count()
+    };
+    let served = Vec::from_iter((0..10).map(|_| write_to_all(&mut run)));
+    assert_eq!(served[9], usize::from(NODES), "shards served in each half second: {served:?}");
+}
+
+#[test]
 fn a_node_may_start_with_its_link_already_broken() {
     let mut run = settled(3);
     run.cluster.crash(0);

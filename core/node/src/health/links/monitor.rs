@@ -35,6 +35,11 @@ const PADDED_REPEAT_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The pings for peers whose messages have just begun to go unanswered.
 const URGENT_PINGS: TokenBucket = TokenBucket::new(512, Duration::from_millis(50));
+/// The urgent pings that have led to a prompt relay are charged to this bucket instead, and so can be
+/// used again for the next broken link. A congested network answers late or never, and earns none back.
+const REFUNDS: TokenBucket = TokenBucket::new(16_384, Duration::from_millis(50));
+/// The most pings that one relay earns back.
+const MAX_REFUND: usize = 16;
 /// The pings for peers that are probably dead, and for those whose relays work. They have a bucket
 /// of their own, so that old faults cannot delay the search for a way round a new one.
 const ROUTINE_PINGS: TokenBucket = TokenBucket::new(128, Duration::from_millis(40));
@@ -66,14 +71,25 @@ pub(crate) struct LinkMonitor {
     co_replicas: BTreeMap<NodeId, BTreeSet<NodeId>>,
     /// The peers whose direct links are in doubt.
     suspects: BTreeMap<NodeId, Suspect>,
+    /// The suspects whose urgent pings have begun, and have yet to show a path that works.
+    accounts: BTreeMap<NodeId, Account>,
     pings: Buckets,
     padded_pings: Buckets,
+    refunds: TokenBucket,
     effects: Vec<LinkEffect>,
 }
 
 struct Buckets {
     urgent: TokenBucket,
     routine: TokenBucket,
+}
+
+/// A suspect's first urgent round pays in advance for all that it needs to try its first relays.
+/// Otherwise hundreds of first rounds could empty the bucket before any relay had been tried.
+struct Account {
+    prepaid: usize,
+    spent: usize,
+    has_adopted: bool,
 }
 
 struct Suspect {
@@ -114,6 +130,11 @@ enum Doubt {
 }
 
 impl Search {
+    fn new(doubt: Doubt, began: Instant) -> Search {
+        let (rounds, considered, found, padded) = Default::default();
+        Search { began, wanted: began, rounds, considered, found, doubt, padded }
+    }
+
     /// Whether every candidate could have been tried by now, so that the peer is probably dead.
     fn is_exhausted(&self) -> bool {
         self.rounds > MAX_CANDIDATES / FAN_OUT
@@ -141,10 +162,18 @@ struct Relayed {
 
 impl LinkMonitor {
     pub fn new(node: NodeId, tuning: LinkTuning) -> LinkMonitor {
-        let (map, co_replicas, suspects, effects) = Default::default();
-        let pings = Buckets { urgent: URGENT_PINGS, routine: ROUTINE_PINGS };
-        let padded_pings = Buckets { urgent: URGENT_PADDED_PINGS, routine: ROUTINE_PADDED_PINGS };
-        LinkMonitor { node, tuning, map, co_replicas, suspects, pings, padded_pings, effects }
+        LinkMonitor {
+            node,
+            tuning,
+            map: None,
+            co_replicas: BTreeMap::new(),
+            suspects: BTreeMap::new(),
+            accounts: BTreeMap::new(),
+            pings: Buckets { urgent: URGENT_PINGS, routine: ROUTINE_PINGS },
+            padded_pings: Buckets { urgent: URGENT_PADDED_PINGS, routine: ROUTINE_PADDED_PINGS },
+            refunds: REFUNDS,
+            effects: Vec::new(),
+        }
     }
 
     pub fn set_map(&mut self, map: Arc<ShardMap>) {
@@ -242,16 +271,29 @@ impl LinkMonitor {
     }
 
     /// Makes the rounds that are due and can be paid for, beginning with those that have waited longest.
+    /// A peer whose first relays have not answered is more likely dead, and gives way to the untried.
+    /// Among those, the peers that share a Raft group with this node go first.
     pub fn tick(&mut self, now: Instant) {
-        let due = self.suspects.iter().filter(|(_, suspect)| self.due(suspect) <= now);
-        let mut due: Vec<_> = due.map(|(&peer, suspect)| (suspect.next_round, peer)).collect();
+        if let Some(map) = self.map.as_ref().filter(|_| self.co_replicas.is_empty()) {
+            self.co_replicas = co_replicas(map);
+        }
+        let due = self.suspects.iter().filter(|&(&peer, suspect)| self.due(peer, suspect) <= now);
+        let order = |(&peer, suspect): (_, &Suspect)| {
+            let is_tried = suspect.is_urgent() && self.accounts.contains_key(&peer);
+            let is_near = self.co_replicas.get(&self.node).is_some_and(|it| it.contains(&peer));
+            (is_tried, !(is_near && suspect.is_urgent()), suspect.next_round, peer)
+        };
+        let mut due: Vec<_> = due.map(order).collect();
         due.sort_unstable();
-        for (_, peer) in due {
-            if self.due(&self.suspects[&peer]) > now {
+        for (.., peer) in due {
+            if self.due(peer, &self.suspects[&peer]) > now {
                 continue;
             }
             let suspect = self.suspects.remove(&peer).expect("it is due");
             let is_urgent = suspect.is_urgent();
+            if is_urgent {
+                self.open_account(peer, &suspect.state, now);
+            }
             let next = match suspect.state {
                 State::Searching(Search { found: Some(relays), doubt, .. }) => {
                     let loses_large_packets = doubt == Doubt::LosesLargePackets;
@@ -262,20 +304,45 @@ impl LinkMonitor {
                 State::Searching(search) => self.search_round(peer, search, is_urgent, now),
                 State::Relayed(relayed) => Some(self.relayed_round(peer, relayed, is_urgent, now)),
             };
-            self.suspects.extend(next.map(|suspect| (peer, suspect)));
+            match next {
+                Some(suspect) => drop(self.suspects.insert(peer, suspect)),
+                None => self.close_account(peer, false, now),
+            }
         }
     }
 
+    fn open_account(&mut self, peer: NodeId, state: &State, now: Instant) {
+        // Each round has one direct ping, and the last of these has the first relays too.
+        let prepaid = match state {
+            State::Searching(_) => 2 + FAN_OUT,
+            State::Relayed(_) => 2 * MISSED_PINGS + 1 + FAN_OUT,
+        };
+        self.accounts.entry(peer).or_insert_with(|| {
+            (0..prepaid).for_each(|_| _ = self.pings.urgent.reserve(now));
+            Account { prepaid, spent: 0, has_adopted: false }
+        });
+    }
+
+    /// Gives back what was not spent, and what was too if it has led to a prompt relay.
+    fn close_account(&mut self, peer: NodeId, has_prompt_relay: bool, now: Instant) {
+        let Some(account) = self.accounts.remove(&peer) else { return };
+        let earned = if has_prompt_relay && account.has_adopted { account.spent } else { 0 };
+        let refund = (0..earned.min(MAX_REFUND)).filter(|_| self.refunds.try_take(now)).count();
+        self.pings.urgent.give_back((account.prepaid + refund) as u32);
+    }
+
     pub fn deadline(&self) -> Option<Instant> {
-        self.suspects.values().map(|suspect| self.due(suspect)).min()
+        self.suspects.iter().map(|(&peer, suspect)| self.due(peer, suspect)).min()
     }
 
     /// When the suspect's next round can be made. A round needs one token to begin, and may leave
     /// its bucket a few in debt. An adoption is the end of an earlier round, and does not wait.
-    fn due(&self, suspect: &Suspect) -> Instant {
+    fn due(&self, peer: NodeId, suspect: &Suspect) -> Instant {
+        let is_prepaid = self.accounts.get(&peer).is_some_and(|account| account.prepaid > 0);
         let bucket = if suspect.is_urgent() { &self.pings.urgent } else { &self.pings.routine };
         match suspect.state {
             State::Searching(Search { found: Some(_), .. }) => suspect.next_round,
+            _ if is_prepaid && suspect.is_urgent() => suspect.next_round,
             _ => suspect.next_round.max(bucket.ready_at()),
         }
     }
@@ -326,7 +393,10 @@ impl LinkMonitor {
             self.effects.push(LinkEffect::Reroute { peer, relays: Vec::new() });
             let doubt =
                 if relayed.loses_large_packets { Doubt::LosesLargePackets } else { Doubt::Silent };
-            return Suspect { next_round: now, state: State::search(doubt, now) };
+            // The last round has pinged the direct link, as a search's first round would.
+            let search =
+                Search { wanted: now, rounds: 1, ..Search::new(doubt, relayed.last_round) };
+            return Suspect { next_round: now, state: State::Searching(search) };
         }
         self.ping(peer, Vec::new(), Purpose::Trial, is_urgent, now);
         let purpose = Purpose::Upkeep { loses_large_packets: relayed.loses_large_packets };
@@ -376,6 +446,7 @@ impl LinkMonitor {
             }
         }
         self.suspects.remove(&peer);
+        self.close_account(peer, false, now);
     }
 
     fn relayed_pong(
@@ -392,6 +463,7 @@ impl LinkMonitor {
             State::Relayed(relayed) if relayed.relays == relays => {
                 (relayed.heard, relayed.missed, relayed.is_silent) = (now, 0, false);
                 relayed.answered = relayed.answered.max(sent);
+                self.close_account(peer, now - sent <= self.tuning.search_interval * 2, now);
             }
             // A pong to an earlier ping says nothing against the direct link, which may have mended.
             State::Searching(search) if search.found.is_none() && sent > search.began => {
@@ -421,17 +493,24 @@ impl LinkMonitor {
         }
     }
 
-    /// The peer has adopted these relays, so this node does too unless it has some already.
+    /// The peer has adopted these relays, so this node does too unless it has some that work.
     fn follow(&mut self, peer: NodeId, relays: Vec<NodeId>, loses_large: bool, now: Instant) {
-        match self.suspects.get_mut(&peer).map(|suspect| &mut suspect.state) {
+        let loses_large_packets = match self.suspects.get_mut(&peer).map(|it| &mut it.state) {
             Some(State::Searching(search)) => {
-                let loses_large = loses_large || search.doubt == Doubt::LosesLargePackets;
-                let suspect = self.adopt(peer, relays, loses_large, now);
-                self.suspects.insert(peer, suspect);
+                loses_large || search.doubt == Doubt::LosesLargePackets
             }
-            Some(State::Relayed(relayed)) => relayed.loses_large_packets |= loses_large,
-            None => {}
+            Some(State::Relayed(Relayed {
+                is_silent: true, loses_large_packets: false, ..
+            })) => loses_large,
+            Some(State::Relayed(relayed)) => return relayed.loses_large_packets |= loses_large,
+            None => return,
+        };
+        // Its pong closes the account, which the next routine round may be slow to do.
+        if self.accounts.contains_key(&peer) {
+            self.ping(peer, relays.clone(), Purpose::Trial, true, now);
         }
+        let suspect = self.adopt(peer, relays, loses_large_packets, now);
+        self.suspects.insert(peer, suspect);
     }
 
     /// Has every worker send to `peer` through `relays`, and returns the peer's new state.
@@ -443,6 +522,7 @@ impl LinkMonitor {
         now: Instant,
     ) -> Suspect {
         coverage::reached("links: a relay is adopted");
+        self.accounts.entry(peer).and_modify(|account| account.has_adopted = true);
         self.effects.push(LinkEffect::Reroute { peer, relays: relays.clone() });
         self.effects.push(LinkEffect::Event(Event::LinkBroken { peer, relay: relays[0] }));
         let relayed = Relayed {
@@ -468,8 +548,16 @@ impl LinkMonitor {
         is_urgent: bool,
         now: Instant,
     ) {
-        let bucket = if is_urgent { &mut self.pings.urgent } else { &mut self.pings.routine };
-        bucket.reserve(now);
+        let mut is_prepaid = false;
+        if let Some(account) = self.accounts.get_mut(&to).filter(|_| is_urgent) {
+            is_prepaid = account.prepaid > 0;
+            account.prepaid -= usize::from(is_prepaid);
+            account.spent += 1;
+        }
+        if !is_prepaid {
+            let bucket = if is_urgent { &mut self.pings.urgent } else { &mut self.pings.routine };
+            bucket.reserve(now);
+        }
         let message = Message::Ping { sent: now.0, purpose, padding: Bytes::new() };
         self.effects.push(LinkEffect::Send { to, relays, message });
     }
@@ -483,11 +571,8 @@ impl LinkMonitor {
 
     /// The nodes that might reach `peer`. Those that share a Raft group with it come first, since a
     /// leader must reach one of them. Each searcher starts elsewhere, which spreads the relaying.
-    fn candidates(&mut self, peer: NodeId) -> Vec<NodeId> {
+    fn candidates(&self, peer: NodeId) -> Vec<NodeId> {
         let Some(map) = &self.map else { return Vec::new() };
-        if self.co_replicas.is_empty() {
-            self.co_replicas = co_replicas(map);
-        }
         let members = map.members.range(self.node..).chain(map.members.range(..self.node));
         let others = members
             .filter(|(_, member)| matches!(member.role, Role::Active | Role::Leaving))
@@ -522,9 +607,7 @@ impl Suspect {
 
 impl State {
     fn search(doubt: Doubt, now: Instant) -> State {
-        let (rounds, considered, found, padded) = Default::default();
-        let (began, wanted) = (now, now);
-        State::Searching(Search { began, wanted, rounds, considered, found, doubt, padded })
+        State::Searching(Search::new(doubt, now))
     }
 }
 

@@ -58,6 +58,8 @@ impl RelayTable {
         if relays.is_empty() {
             self.relays.remove(&peer);
         } else {
+            // What was lost on the old path says nothing against the new one.
+            self.awaited_since.remove(&peer);
             self.relays.insert(peer, relays);
         }
     }

@@ -224,6 +224,82 @@ fn fifty_broken_links_are_relayed_around_although_fifty_other_peers_are_long_dea
     assert!(network.nodes.iter().all(|node| node.relays.is_empty()));
 }
 
+/// Node 0 of 1,000 wants all the others, and has just lost as many links as leave it a majority.
+fn with_499_broken_links() -> Network {
+    let mut network = Network::new(1000, 0);
+    network.nodes[0].peers = (1..1000).collect();
+    network.pass(1);
+    network.cuts.extend((1..500).map(|it| (0, 2 * it)));
+    network
+}
+
+impl Network {
+    /// Whether node 0 serves in the fifth second from now.
+    fn serves_in_time(&mut self) -> bool {
+        self.pass(4);
+        self.serves()
+    }
+
+    fn kill(&mut self, dead: usize) {
+        let others = 0..self.nodes.len();
+        self.cuts.extend(others.map(|other| (dead.min(other), dead.max(other))));
+    }
+}
+
+#[test]
+fn hundreds_of_links_that_break_at_once_are_relayed_around_within_five_seconds() {
+    let mut network = with_499_broken_links();
+    assert!(network.serves_in_time(), "{} have relays", network.nodes[0].relays.len());
+}
+
+#[test]
+fn a_relay_that_carries_hundreds_of_links_is_replaced_within_five_seconds() {
+    let mut network = with_499_broken_links();
+    network.pass(10);
+    let relay = network.nodes[0].relays[&2][0];
+    assert!(network.nodes[0].relays.values().filter(|it| it[0] == relay).count() > 400);
+    network.kill(relay.0 as usize);
+    network.nodes[0].peers.retain(|&it| id(it) != relay);
+    assert!(network.serves_in_time(), "{} have relays", network.nodes[0].relays.len());
+}
+
+#[test]
+fn links_that_break_do_not_wait_for_the_searches_for_peers_that_have_just_died() {
+    let mut network = Network::new(400, 0);
+    network.nodes[0].peers = (100..200).collect();
+    (100..150).for_each(|dead| network.kill(dead));
+    network.pass(2);
+    network.cuts.extend((150..200).map(|peer| (0, peer)));
+    network.pass(5);
+    assert_eq!(network.nodes[0].relays.len(), 50);
+}
+
+/// An expected failure: journal/bug-many-broken-links.md says why.
+#[test]
+#[should_panic(expected = "no relay in time")]
+fn a_link_that_breaks_as_hundreds_of_peers_die_is_relayed_around_within_five_seconds() {
+    let mut network = Network::new(500, 0);
+    network.nodes[0].peers = (100..301).collect();
+    (100..300).for_each(|dead| network.kill(dead));
+    network.pass(1);
+    network.cuts.insert((0, 300));
+    network.pass(5);
+    assert!(network.nodes[0].relays.contains_key(&300), "no relay in time");
+}
+
+/// An expected failure: journal/bug-many-broken-links.md says why.
+#[test]
+#[should_panic(expected = "no relay in time")]
+fn the_only_common_neighbour_among_a_hundred_nodes_is_found_within_five_seconds() {
+    let mut network = Network::new(101, 0);
+    network.nodes[0].peers = vec![100];
+    network
+        .cuts
+        .extend((51..=100).map(|other| (0, other)).chain((1..50).map(|other| (other, 100))));
+    network.pass(5);
+    assert!(network.nodes[0].relays.contains_key(&100), "no relay in time");
+}
+
 #[test]
 fn a_ping_that_only_tries_a_relay_starts_no_search_at_its_receiver() {
     let upkeep = Purpose::Upkeep { loses_large_packets: false };
