@@ -922,7 +922,7 @@ None of these could be caused by a client. The tests are `tools/simulator/tests/
 - **Symptom.** Simulator seed 7031836 at `3d46fed`: a link that had been throttled for five seconds cleared, and delivered 6,800 messages to one machine at once. The turn took 0.48 s on that seed's slow cores, and a reply missed the 3-second bound.
 - **Cause.** Every unacknowledged `Resolve` and `Push` was sent again five times a second. Those copies and their answers were nine tenths of the burst.
 - **Fix.** The interval doubles, up to 0.8 s, except for a push that some request is waiting for. We applied this to `3d46fed` from the moment of that fault only, so that the seed stayed the same until then. The burst fell to 4,200 messages, and the seed passed.
-  A limit on the messages in one turn would bound the rest, but was not built.
+  A [limit on the messages in one turn](bug-unbounded-turn.md) has since been added.
 - **Test.** `unanswered_resolves_and_pushes_are_sent_again_less_and_less_often`.
 
 ## A forged withdrawal decided an attempt twice

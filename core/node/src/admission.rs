@@ -3,6 +3,7 @@
 //! The queues and windows are the coordinator's. The worker bounds the time that a turn gives to new
 //! requests and to large ones, and measures the delay by which coordinators size their windows.
 
+pub mod backlog;
 pub mod intake;
 pub mod pressure;
 pub mod step_limiter;

@@ -18,7 +18,10 @@ use tallyport_model::{
 
 use crate::{
     Config, Counters, Effect, Input, QuickLoad, Report, Stop, WorkerMessage,
-    admission::pressure::{PressureMeter, cluster_scale},
+    admission::{
+        backlog::Backlog,
+        pressure::{PressureMeter, cluster_scale},
+    },
     client_routes::ClientRoutes,
     context::WorkerContext,
     coordinator_host::CoordinatorHost,
@@ -59,6 +62,7 @@ pub struct Worker {
     users_fence: UsersFence,
     client_routes: ClientRoutes,
     pressure_meter: PressureMeter,
+    backlog: Backlog,
     /// See [`Config::memory`].
     memory: usize,
     /// How much the leaders' caches may hold at present.
@@ -94,6 +98,7 @@ impl Worker {
             users_fence: UsersFence::default(),
             client_routes,
             pressure_meter: PressureMeter::new(tuning.delay_target),
+            backlog: Backlog::default(),
             ctx: WorkerContext {
                 router,
                 coordinator_host,
@@ -115,7 +120,9 @@ impl Worker {
     pub fn handle(&mut self, now: Instant, input: Input) {
         self.ctx.router.clock.advance(now);
         self.pressure_meter.note_input();
-        self.dispatch(input);
+        if let Some(input) = self.backlog.admit(input, &mut self.ctx.router.counters) {
+            self.dispatch(input);
+        }
     }
 
     /// How many shards the cluster has, once that is known.
@@ -155,8 +162,12 @@ impl Worker {
     /// Does everything that the inputs and the time call for, with at most one log entry and one
     /// ReadIndex round for each group.
     pub fn turn(&mut self, now: Instant, quick_load: &mut QuickLoad) {
+        self.ctx.router.clock.advance(now);
+        while let Some(envelope) = self.backlog.next_for_this_turn() {
+            self.pressure_meter.note_input();
+            self.deliver(envelope);
+        }
         let ctx = &mut self.ctx;
-        ctx.router.clock.advance(now);
         ctx.router.counters.turns += 1;
 
         // Run the timers that are due, and let each replica act on what has arrived.
@@ -191,6 +202,7 @@ impl Worker {
         self.ctx.step_limiter.end_turn(began, ended, |id| {
             self.replica_set.iter().any(|replica| replica.is_loading_for(id.to_attempt()))
         });
+        self.backlog.end_turn();
     }
 
     /// What the driver must now do, in order.
@@ -203,7 +215,7 @@ impl Worker {
         let WorkerContext { router, coordinator_host, supervisor, .. } = &self.ctx;
         let now = router.now();
         let deadlines = [
-            router.has_local().then_some(now),
+            (router.has_local() || !self.backlog.is_empty()).then_some(now),
             router.relay_table.deadline(),
             coordinator_host.deadline(),
             supervisor.as_ref().map(|supervisor| supervisor.deadline(now)),

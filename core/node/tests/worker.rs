@@ -90,6 +90,39 @@ fn a_missing_replica_says_so_with_a_clock_that_has_caught_up() {
 }
 
 #[test]
+fn a_flood_of_messages_is_spread_over_turns_and_delays_no_answer() {
+    let shard = Endpoint::Group(GroupId(1));
+    let ping = |sender| {
+        let message = Message::Shard(ToShard::LeaderPing);
+        from_peer(Endpoint::Coordinator(sender), shard, Timestamp(0), message)
+    };
+    let receivers = |effects: Vec<Effect>| {
+        Vec::from_iter(effects.into_iter().filter_map(|effect| match effect {
+            Effect::Send(reply) => Some(reply.to.endpoint),
+            _ => None,
+        }))
+    };
+    let mut worker = worker(1);
+    let request = Input::Request(Ticket(7), Request::Outcome { id: "order-17".into() });
+    let effects = turn(&mut worker, START, (0..20_000).map(ping).chain([request]));
+    assert!(effects.iter().any(|it| matches!(it, Effect::Answer(Ticket(7), _))));
+    let mut answered = receivers(effects);
+    assert_eq!(answered.len(), 4096);
+    for later in 20_000..20_004 {
+        worker.end_turn(START, START);
+        assert_eq!(worker.deadline(), Some(START));
+        let replies = receivers(turn(&mut worker, START, [ping(later)]));
+        assert!(replies.len() <= 4096);
+        answered.extend(replies);
+    }
+    assert!(answered.into_iter().eq((0..20_004).map(Endpoint::Coordinator)));
+
+    // A flood that never ends takes only so much memory.
+    turn(&mut worker, START, (0..200_000).map(|_| ping(0)));
+    assert!(worker.report().counters.dropped > 0);
+}
+
+#[test]
 fn a_message_with_an_absurd_timestamp_is_dropped_and_raises_no_clock() {
     let (shard, absurd) = (Endpoint::Group(GroupId(1)), Timestamp((1 << 63) - 1));
     let attempt = Attempt { start_ts: absurd, incarnation: 1 };

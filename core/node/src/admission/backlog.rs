@@ -1,0 +1,67 @@
+//! A bound on the messages for shards that one turn takes.
+//!
+//! Links that were congested can deliver tens of thousands at once, and no reply leaves until the turn
+//! has ended. So the excess waits for later turns, in order, as if the network were slower. Raft's
+//! messages and the replies to this worker's own requests never wait, since its timers depend on them.
+
+use std::collections::VecDeque;
+
+use tallyport_model::{Envelope, Message, codec};
+
+use crate::{Counters, Input};
+
+/// About 30 ms of work.
+const MESSAGES_IN_A_TURN: usize = 4096;
+/// A message that would take the backlog past this size is dropped, and its sender sends it again.
+const MAX_BYTES: usize = 16 << 20;
+
+#[derive(Default)]
+pub(crate) struct Backlog {
+    /// Each message with its size.
+    waiting: VecDeque<(Envelope, usize)>,
+    bytes: usize,
+    /// How many this turn has taken.
+    taken: usize,
+}
+
+impl Backlog {
+    /// Gives the input back if it is to be handled at once.
+    #[inline]
+    pub fn admit(&mut self, input: Input, counters: &mut Counters) -> Option<Input> {
+        match input {
+            Input::Envelope(envelope @ Envelope { message: Message::Shard(_), .. }) => {
+                if self.waiting.is_empty() && self.taken < MESSAGES_IN_A_TURN {
+                    self.taken += 1;
+                    return Some(Input::Envelope(envelope));
+                }
+                let size = size_of::<Envelope>() + codec::encoded_size(&envelope);
+                if self.bytes + size <= MAX_BYTES {
+                    self.bytes += size;
+                    self.waiting.push_back((envelope, size));
+                } else {
+                    counters.dropped += 1;
+                }
+                None
+            }
+            other => Some(other),
+        }
+    }
+
+    /// The oldest message that waits, if this turn has room for it.
+    pub fn next_for_this_turn(&mut self) -> Option<Envelope> {
+        let (envelope, size) = self.waiting.pop_front_if(|_| self.taken < MESSAGES_IN_A_TURN)?;
+        (self.taken, self.bytes) = (self.taken + 1, self.bytes - size);
+        if self.waiting.is_empty() {
+            self.waiting.shrink_to_fit();
+        }
+        Some(envelope)
+    }
+
+    pub fn end_turn(&mut self) {
+        self.taken = 0;
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+}
