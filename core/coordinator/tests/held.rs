@@ -6,7 +6,7 @@ use tallyport_coordinator::{Coordinator, Directory, Effect, Tuning};
 use tallyport_model::{
     Address, Clock, ClusterId, Endpoint, GroupId, Instant, NodeId, Pressure, Timestamp,
     history::{Cursor, HistoryRequest, Partition, Position, Start},
-    protocol::{ToCoordinator, ToShard},
+    protocol::{Refusal, ToCoordinator, ToShard},
     request::{Answer, Request, Ticket},
     step::{Op, Step},
 };
@@ -213,4 +213,44 @@ fn a_fence_that_has_been_sent_is_seen_through_a_change_of_leader_at_its_deadline
         None
     });
     assert!(matches!(answer, Some(Answer::Final(_))), "{answer:?}");
+}
+
+#[test]
+fn a_decide_that_leaves_at_the_last_moment_is_seen_through_a_change_of_leader() {
+    let at = |millis| Instant(0) + Duration::from_millis(millis);
+    let mut clock = Clock::new(at(1990), Timestamp(0));
+    let mut coordinator = Coordinator::new(1, Tuning::default());
+    coordinator.set_routes(Arc::new(TwoShards));
+    let leader = Address { node: NodeId(2), endpoint: Endpoint::Group(GroupId(1)) };
+    coordinator.receive(leader, ToCoordinator::LeaderPong, Pressure(0), &mut clock);
+    let steps = vec![Step { key: "foo".into(), op: Op::Count, position: 1, answered: true }];
+    let request = Box::new(Request::Write { steps, idempotency_key: None });
+    let request = Request::Continuation { begun: at(0), is_pipelined: true, request };
+    coordinator.submit(Ticket(0), request, &mut clock);
+    let mut decides = 0;
+    let answer = (1990..3000).step_by(10).find_map(|millis| {
+        clock.advance(at(millis));
+        coordinator.tick(&mut clock);
+        let mut replies = Vec::new();
+        for effect in coordinator.effects() {
+            match effect {
+                Effect::Answer { answer, .. } => return Some(answer),
+                Effect::Send { message: ToShard::Decide(decide), .. } => {
+                    let (attempt, result) = (decide.txn_meta.attempt, Err(Refusal::Wounded));
+                    replies.extend(
+                        (decides > 0).then_some(ToCoordinator::Decided { attempt, result }),
+                    );
+                    decides += 1;
+                }
+                _ => {}
+            }
+        }
+        replies.push(match millis {
+            ..2100 => ToCoordinator::NotLeading { leader: None },
+            _ => ToCoordinator::LeaderPong,
+        });
+        replies.into_iter().for_each(|it| coordinator.receive(leader, it, Pressure(0), &mut clock));
+        None
+    });
+    assert_eq!((answer, decides), (Some(Answer::Overloaded), 2));
 }
