@@ -1,21 +1,36 @@
-# The losers of races are refused in a surge, on idle machines
+# The losers of races were refused in a surge, on idle machines
 
-This bug is open: with 240 coordinators, a surge of races for hot keys falls to a hundredth of its rate of final answers, although its winners go on committing.
+With 240 coordinators, a surge of races for hot keys fell to a hundredth of its rate of final answers; that livelock is fixed, but its seed still fails for its latency.
 
-**How it shows.** In overload seed 900000100, each prize is raced for by 200 clients, who all write two shared keys as well, and packets take 3 ms. Offered five times its 2,600 answers a second, the cluster gives as few as 20 a second while no machine is a tenth busy. It is still not prompt three seconds after the surge. The seed is an expected failure in `tools/simulator/tests/overload.rs`, where its answers are checked.
+**How it showed.** In overload seed 900000100, each prize is raced for by 200 clients, who all write two shared keys as well, and packets take 3 ms. Offered five times its capacity, the cluster gave as few as 16 answers a second while no machine was a tenth busy.
 
-**The causes.**
+**What is capacity.** Winners take turns on the shared keys. With no deadlock a turn takes about 30 ms at that distance, which allows about 33 prizes a second, and the surge brings 40 to 68.
+Clients that resend leave a backlog of prizes that nobody has won, and each of those needs a turn after the surge. No order of service clears that in the 2 seconds that the seed allows.
 
-- Winners take turns on the shared keys, which can serve about 24 a second at that distance. The surge brings 65 prizes a second. So a prize is won about two seconds after its race, when nearly all of its losers have been answered `OVERLOADED` and have left. Those refusals are true, but they are not goodput. The commits themselves were 4 to 18 a second in the surge, against 12 to 14 at the best rate of answers.
-- About half of the shared keys' turns are wasted. Coordinators disagree about the order of the two keys, since each hears only from a shard that its attempts reach, and forgets the other after three seconds. Their attempts deadlock, and wound each other.
-- Clients that resend leave a backlog of prizes that nobody has won, and each of those needs a turn after the surge.
+**What was livelock, and the fixes.**
 
-**What was tried.** None of these ended the fall.
+- **Deadlocks took most turns.** Few attempts get past the queue of the first key, so the shard of the second reports little, and coordinators forgot that it was hot. They then locked the two in reverse. A hot key that an attempt overwrites now stays hot while such attempts wait for any lock.
+- **The keys served races whose clients had left.** Up to 64 attempts could wait for a key, which is two seconds of turns. A key now refuses further exclusive holders while eight are waiting and the oldest transaction is 75 ms old. Those retry after a pause that grows with their age, so under overload newer races go first. The choice is made before the lock is taken, and wound-wait is unchanged.
+- **Losers were not told.** Each coordinator has about one racer for a prize, so it never saw the evidence on which queued guards are tried. A request that queues to overwrite a key now has its guards tried each time that its age doubles, within the existing budget for such checks. No guard is tried for a request whose user has lost its rights.
 
-- Remembering that a key is hot for as long as attempts that name it wait on other shards.
-- Ordering every batch that had waited in an earlier attempt, or every batch that overwrites a key beside a hot one. The surge then kept 35% to 49% of the best rate, against 18%, but the best rate fell by a third, and the worst half second still had only 40 to 80 answers a second.
-- Ordering the locks by shard alone, so that all coordinators agree. That halved the best rate.
-- Trying the guards of queued racers again each time that their age doubles, admitting the newest first wherever a window is below one request, and believing in a race for three seconds. Alone or together, these kept 13% to 28%, and the worst half second had 10 to 40 answers a second.
-- A [grace for wounded attempts](bug-wound-thrashing.md), which was kept for another reason.
+| seed | answers a second in the surge | commits a second | waiting 2 s after it | capacity in a closed loop |
+|---|--:|--:|--:|--:|
+| 900000100 | 300 → 1,650 | 9 → 19 | 1,068 → 227 | 2,719 → 1,657 |
+| 388 | 290 → 1,600 | 9 → 19 | 1,338 → 49 | 3,642 → 1,602 |
+| 532 | 340 → 1,600 | 9 → 21 | 783 → 105 | 2,011 → 1,602 |
 
-**What is left to try.** Under overload the shared keys could serve the newest race first, whose losers are still there to be told. Wound-wait needs the oldest to go first, so that choice would have to be made before an attempt takes any lock.
+The surge is five times the measured capacity, so it was smaller afterwards. Seed 1108 measured 3,120 afterwards, and gave 1,370 answers and 23 commits a second. Leaving out any one of the three changes lowered the answers or the commits.
+
+**The tests.** `a_hot_key_is_not_forgotten_while_attempts_queue_for_the_one_before_it`, `a_queue_for_exclusive_holders_stays_short_once_it_is_late` and `a_queued_racer_learns_that_it_has_lost_although_its_coordinator_never_saw_the_race`.
+The seed must now commit 13 a second.
+
+**What is still open.** The seed is an expected failure in `tools/simulator/tests/overload.rs`. The median of what it admits in the surge is 500 ms, against an aim of 100, and about half of the requests are prompt two seconds afterwards. A loser whose guard is on its anchor can still use up a turn.
+
+**Wrong guesses.** Each of the three changes had been tried alone or in another form, and seemed not to help, because the other causes remained. These were tried and not kept:
+
+- Ordering the locks by shard alone, for all keys or only for those that are overwritten, and ordering every batch that had waited.
+- Giving up a waiting attempt as soon as another of its keys is reported hot, and taking every contended key for hot.
+- Admitting the newest first wherever a window is below one request, believing in a race for three seconds, and trying the guards of attempts that wait in a shard every 20 ms.
+
+**The cost.** The closed loop's rate of answers fell by 20% to 55% in the three seeds above. It is measured over a few dozen prizes, and varied from 1,100 to 3,100 among similar builds.
+A transaction that overwrites a key with a late queue is no longer served in order of arrival, and may get `OVERLOADED` while newer ones commit. No format changed.

@@ -87,6 +87,8 @@ struct Call {
     /// The shard in whose `awaiting_leader` it is listed.
     awaits_leader: Option<GroupId>,
     is_to_poll: bool,
+    /// When its guards are next tried, if it is in `Racers::checks_due`.
+    check_due: Option<Instant>,
     /// The shard that has said that its current attempt is waiting for a lock.
     locked_on: Option<GroupId>,
     timer: StageTimer,
@@ -202,6 +204,7 @@ impl Coordinator {
             admission: CallAdmission::default(),
             awaits_leader: None,
             is_to_poll: false,
+            check_due: None,
             locked_on: None,
             timer: StageTimer::start(RequestStage::Admission, now),
             bulk: 0,
@@ -367,6 +370,7 @@ impl Coordinator {
         self.start_admitted(clock);
         self.sweep_queues(clock);
         self.start_admitted(clock);
+        self.check_racers_by_age(clock);
     }
 
     /// When [`Coordinator::tick`] is next needed.

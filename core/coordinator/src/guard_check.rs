@@ -8,6 +8,9 @@
 //! A transaction that waits in a shard is checked at once, and then each time that its age has doubled.
 //! Those that queue for admission are far more numerous, and are checked only on evidence of a race:
 //! when a guard on one key is found to be false, so are the queued guards on that key, most likely.
+//!
+//! Among many coordinators, each has too few racers to get that evidence. So those that queue to
+//! overwrite a key, which serves only one at a time, are also checked each time that their age doubles.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -34,6 +37,8 @@ const WASTED_IN_A_BURST: u32 = 32;
 #[derive(Default)]
 pub struct Racers {
     calls: BTreeSet<(KeyHash, usize)>,
+    /// The calls that are checked without evidence, by when they next are.
+    pub checks_due: BTreeSet<(Instant, usize)>,
     /// The keys on which guards have lately failed, the latest last.
     lost: VecDeque<KeyHash>,
     /// The keys that a transaction which has just committed had guarded.

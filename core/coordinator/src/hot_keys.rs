@@ -10,10 +10,17 @@ use tallyport_model::{Blob, GroupId, HashMap, Instant, protocol::LockRank, step:
 /// When this many are known, a report is ignored until others have expired.
 const MAX_KEYS: usize = 4096;
 
+struct Report {
+    /// The key's exclusive requests a second, and when that was said.
+    rate: u32,
+    at: Instant,
+    /// The same time, or that of a later [`HotKeys::renew`].
+    renewed: Instant,
+}
+
 #[derive(Default)]
 pub struct HotKeys {
-    /// Each key's exclusive requests a second, and when that was said.
-    keys: HashMap<Blob, (u32, Instant)>,
+    keys: HashMap<Blob, Report>,
     /// Each shard's rank, and when that was said.
     ranks: HashMap<GroupId, (LockRank, Instant)>,
     pruned: Instant,
@@ -22,11 +29,23 @@ pub struct HotKeys {
 impl HotKeys {
     pub fn note(&mut self, key: Blob, rate: u32, now: Instant, ttl: Duration) {
         if now - self.pruned >= ttl {
-            self.keys.retain(|_, (_, reported_at)| now - *reported_at < ttl);
+            self.keys.retain(|_, report| now - report.renewed < ttl);
             self.pruned = now;
         }
         if self.keys.len() < MAX_KEYS || self.keys.contains_key(&key) {
-            self.keys.insert(key, (rate, now));
+            self.keys.insert(key, Report { rate, at: now, renewed: now });
+        }
+    }
+
+    /// An attempt with these steps is waiting for a lock, so the hot keys that it overwrites stay hot.
+    ///
+    /// Few attempts get past the queue of one such key to the shard of the next, which therefore
+    /// reports little. A coordinator that forgot that next key would lock the two in reverse.
+    pub fn renew<'a>(&mut self, steps: impl Iterator<Item = &'a Step>, now: Instant) {
+        for step in steps.filter(|step| step.overwrites()) {
+            if let Some(report) = self.keys.get_mut(&step.key) {
+                report.renewed = now;
+            }
         }
     }
 
@@ -38,16 +57,15 @@ impl HotKeys {
         ttl: Duration,
     ) -> Option<(&'a Step, u32)> {
         let exclusive = steps.iter().filter(|step| !step.commutes());
-        let reports = exclusive.filter_map(|step| Some((step, *self.keys.get(&step.key)?)));
-        let current = reports.filter(|(_, (_, reported_at))| now - *reported_at < ttl);
-        current.map(|(step, (rate, _))| (step, rate)).max_by_key(|(_, rate)| *rate)
+        let reports = exclusive.filter_map(|step| Some((step, self.keys.get(&step.key)?)));
+        let current = reports.filter(|(_, report)| now - report.renewed < ttl);
+        current.map(|(step, report)| (step, report.rate)).max_by_key(|(_, rate)| *rate)
     }
 
     /// Whether these steps name a hot key at all, even if only to share it.
     pub fn includes_any(&self, steps: &[Step], now: Instant, ttl: Duration) -> bool {
-        let is_hot = |step: &Step| {
-            self.keys.get(&step.key).is_some_and(|(_, reported_at)| now - *reported_at < ttl)
-        };
+        let is_hot =
+            |step: &Step| self.keys.get(&step.key).is_some_and(|it| now - it.renewed < ttl);
         !self.keys.is_empty() && steps.iter().any(is_hot)
     }
 
@@ -67,8 +85,8 @@ impl HotKeys {
 
     /// The hottest keys first.
     pub fn hottest(&self, now: Instant, ttl: Duration) -> Vec<(Blob, u32)> {
-        let current = self.keys.iter().filter(|(_, (_, reported_at))| now - *reported_at < ttl);
-        let mut keys: Vec<_> = current.map(|(key, (rate, _))| (key.clone(), *rate)).collect();
+        let current = self.keys.iter().filter(|(_, report)| now - report.at < ttl);
+        let mut keys: Vec<_> = current.map(|(key, report)| (key.clone(), report.rate)).collect();
         keys.sort_by_key(|(_, rate)| std::cmp::Reverse(*rate));
         keys
     }

@@ -75,3 +75,34 @@ fn an_attempt_that_locks_in_order_gives_way_only_once_its_grace_has_ended() {
 fn an_attempt_that_locks_in_no_order_gives_way_at_once() {
     assert_eq!(gives_way_after(&[1]), Some(0));
 }
+
+/// Only the first key's shard goes on reporting, since the attempts get no further than its queue.
+#[test]
+fn a_hot_key_is_not_forgotten_while_attempts_queue_for_the_one_before_it() {
+    let clock = &mut Clock::new(Instant(0), Timestamp(0));
+    let coordinator = &mut Coordinator::new(1, Tuning::default());
+    coordinator.set_routes(Arc::new(TwoShards));
+    let hot = |key: &str| ToCoordinator::Hot { key: key.into(), heat: 100, rank: LockRank(1) };
+    let op = Op::Set { field: None, value: "mine".into() };
+    let set = |key: &str| Step { key: key.into(), op: op.clone(), position: 0, answered: false };
+    hear(coordinator, 1, hot(KEYS[1]), clock);
+    let first_shards = [0, 1, 2, 3, 4, 5, 20].map(|second| {
+        clock.advance(Instant(0) + Duration::from_secs(second));
+        (0..2).for_each(|shard| hear(coordinator, shard, ToCoordinator::LeaderPong, clock));
+        hear(coordinator, 0, hot(KEYS[0]), clock);
+        let request = Request::Write { steps: KEYS.map(set).into(), idempotency_key: None };
+        coordinator.submit(Ticket(second), request, clock);
+        let prepare = coordinator.effects().find_map(|effect| match effect {
+            Effect::Send { to, message: ToShard::Prepare { txn_meta, .. } } => Some((to, txn_meta)),
+            _ => None,
+        });
+        let (to, txn_meta) = prepare.expect("there is room for it");
+        let shard = u16::from(to.endpoint == Endpoint::Group(GroupId(1)));
+        let waiting =
+            ToCoordinator::Waiting { request_id: txn_meta.attempt.into(), contended: None };
+        hear(coordinator, shard, waiting, clock);
+        shard
+    });
+    // It is forgotten once nothing has waited for a while, and the one hot key is then the anchor.
+    assert_eq!(first_shards, [0, 0, 0, 0, 0, 0, 1]);
+}

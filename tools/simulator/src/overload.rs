@@ -83,6 +83,8 @@ pub struct Figures {
     goodput: Option<f64>,
     /// The goodput of its second half, as a share of that of its first.
     second_half: Option<f64>,
+    /// The commits a second from the start of a surge until the time to recover from it was up.
+    pub commits: Option<f64>,
     /// The share of bystanders who were served in a tolerable time during it.
     bystanders: Option<f64>,
     /// Of the requests that were served during a surge or a steady load.
@@ -227,6 +229,7 @@ impl OverloadRun {
         let surge = self.offer(Load::Open(capacity * factor), length)?;
         // Everything is measured before anything is judged, so that a failed seed shows all figures.
         let recovery = defer_shortfall(self.await_recovery(calm, RECOVERY_AFTER_SURGE))?;
+        self.figures.commits = Some(self.clients.commit_rate(&(surge.start..self.run.cluster.now)));
         let goodput = self.judge_goodput(&surge, capacity);
         let bystanders = self.judge_bystanders(&surge);
         let median = self.note_latencies(&surge);
@@ -366,6 +369,7 @@ impl fmt::Display for Figures {
             ("capacity", self.capacity.map(|rate| format!("{rate:.0}/s"))),
             ("goodput", percent(self.goodput)),
             ("second half", percent(self.second_half)),
+            ("commits", self.commits.map(|rate| format!("{rate:.0}/s"))),
             ("bystanders", percent(self.bystanders)),
             ("median", time(self.median)),
             ("p99", time(self.p99)),

@@ -65,9 +65,11 @@ fn mixed_transactions_work_off_their_backlog() {
     assert!(figures.backlog.is_some_and(|(before, after)| after < before), "{figures}");
 }
 
-/// In a surge, 240 coordinators refuse nearly all the losers of races, and do not tell them so.
+/// Its 240 coordinators once wasted most of two keys' turns in deadlocks, and committed 9 a second. It
+/// is still expected to be slow, since the surge brings twice as many prizes as those keys can serve.
 #[test]
 #[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
 fn expected_failure_races_among_many_coordinators_keep_their_goodput() {
-    expect_shortfall(900_000_100);
+    let figures = expect_shortfall(900_000_100);
+    assert!(figures.commits.is_some_and(|rate| rate >= 13.0), "{figures}");
 }

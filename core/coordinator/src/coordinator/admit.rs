@@ -145,7 +145,7 @@ impl Coordinator {
                 self.admission.enqueue(id, request, now);
                 call.queued = Some((id, request));
                 if call.is_hot {
-                    self.add_racer(index, clock);
+                    self.add_racer(index, self.admission.resource(id), clock);
                 }
                 None
             }
@@ -431,6 +431,15 @@ impl Coordinator {
         verify!(
             self.queued_late.iter().all(is_queued),
             "a call that has started is listed as queued"
+        );
+        let is_listed = |&(due, index): &(Instant, usize)| {
+            self.calls
+                .get(index)
+                .is_some_and(|it| it.check_due == Some(due) && it.admission.is_queued())
+        };
+        verify!(
+            self.racers.checks_due.iter().all(is_listed),
+            "a call that has left is to be checked"
         );
         let permits = calls().flat_map(|call| &call.admission.permits);
         self.admission.verify(permits, calls().filter_map(|call| call.admission.queued))

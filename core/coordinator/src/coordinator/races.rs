@@ -2,12 +2,16 @@
 
 use smallvec::SmallVec;
 use tallyport_model::{
-    Clock,
+    Clock, Instant,
     request::{Answer, Outcome},
 };
 
-use super::Coordinator;
-use crate::{admission::KeyHash, progress::Progress, tasks::Task};
+use super::{Call, Coordinator};
+use crate::{
+    admission::{KeyHash, Resource},
+    progress::Progress,
+    tasks::Task,
+};
 
 impl Coordinator {
     fn guarded_keys(&self, index: usize) -> SmallVec<[KeyHash; 4]> {
@@ -18,10 +22,17 @@ impl Coordinator {
     }
 
     /// A call has been queued for a hot key. If it comes too late for a race, it is checked at once.
-    pub(super) fn add_racer(&mut self, index: usize, clock: &mut Clock) {
-        for key in self.guarded_keys(index) {
+    pub(super) fn add_racer(&mut self, index: usize, queue: Resource, clock: &mut Clock) {
+        let keys = self.guarded_keys(index);
+        if let (Task::Write(write), Resource::Key { hash, .. }) = (&self.calls[index].task, queue)
+            && !keys.is_empty()
+            && write.overwrites(hash)
+        {
+            self.schedule_check(index, clock.now());
+        }
+        for key in keys {
             if self.admission.is_racing(clock.now()) && self.racers.is_lost(key) {
-                self.check_guard(index, key, clock);
+                self.check_guard(index, Some(key), clock);
             } else {
                 self.racers.insert(key, index);
             }
@@ -30,6 +41,28 @@ impl Coordinator {
 
     pub(super) fn remove_racer(&mut self, index: usize) {
         self.guarded_keys(index).into_iter().for_each(|key| self.racers.remove(key, index));
+        if let Some(due) = self.calls[index].check_due.take() {
+            self.racers.checks_due.remove(&(due, index));
+        }
+    }
+
+    fn schedule_check(&mut self, index: usize, now: Instant) {
+        let call = &mut self.calls[index];
+        let due = now + (now - call.submitted).max(2 * self.context.tuning.sweep_interval);
+        call.check_due = Some(due);
+        self.racers.checks_due.insert((due, index));
+    }
+
+    /// Checks the queued calls whose age has doubled, as far as the budget goes.
+    pub(super) fn check_racers_by_age(&mut self, clock: &mut Clock) {
+        let now = clock.now();
+        while self.racers.checks_due.first().is_some_and(|&(due, _)| due <= now) {
+            let (_, index) = self.racers.checks_due.pop_first().expect("it is due");
+            self.schedule_check(index, now);
+            if self.context.check_budget.try_spend(now) {
+                self.check_guard(index, None, clock);
+            }
+        }
     }
 
     /// A call has had a reply. If that shows a race to be over, the others who are in it are checked.
@@ -46,7 +79,7 @@ impl Coordinator {
             if self.admission.note_race(call.admission.workers, &self.context.tuning, now) {
                 self.racers.note_lost(key);
                 while let Some(other) = self.racers.pop(key) {
-                    self.check_guard(other, key, clock);
+                    self.check_guard(other, Some(key), clock);
                 }
             }
         } else if let Some(Progress::Done(Answer::Final(Outcome::Committed { .. }))) = progress
@@ -65,14 +98,14 @@ impl Coordinator {
             let other = self.racers.any(key);
             if let Some(other) = other.filter(|_| self.context.check_budget.try_spend(clock.now()))
             {
-                self.check_guard(other, key, clock);
+                self.check_guard(other, Some(key), clock);
             }
         }
     }
 
-    fn check_guard(&mut self, index: usize, key: KeyHash, clock: &mut Clock) {
-        if let Task::Write(write) = &mut self.calls[index].task {
-            write.check_guards(Some(key), &mut self.context, clock);
+    fn check_guard(&mut self, index: usize, key: Option<KeyHash>, clock: &mut Clock) {
+        if let Call { task: Task::Write(write), is_revoked: false, .. } = &mut self.calls[index] {
+            write.check_guards(key, &mut self.context, clock);
             self.keep_track_of(index);
         }
     }

@@ -385,6 +385,12 @@ impl Write {
         self.shard_batches.batches.iter().flat_map(|batch| guarded_keys(&batch.steps))
     }
 
+    /// Whether it overwrites the key with this hash.
+    pub fn overwrites(&self, key: KeyHash) -> bool {
+        let mut steps = self.shard_batches.batches.iter().flat_map(|batch| &batch.steps);
+        !self.cost.has_many_rows && steps.any(|it| it.overwrites() && hash_of(&it.key) == key)
+    }
+
     /// Tries the guards on the shards that have not been sent their steps, or only on the one that has
     /// `key`. See [`guard_check`].
     pub fn check_guards(
@@ -493,6 +499,10 @@ impl Write {
             return Some(self.resolve_unproven_failure(progress, context));
         }
         let index = self.shard_batches.find(shard)?;
+        if matches!(reply, ToCoordinator::Waiting { .. }) && !self.cost.has_many_rows {
+            let steps = self.shard_batches.batches.iter().flat_map(|batch| &batch.steps);
+            context.hot_keys.renew(steps, clock.now());
+        }
         let batch = &mut self.shard_batches.batches[index];
         let is_unanswered = batch.sent.is_some() && batch.outputs.is_none();
         let refusal = match (reply, &mut self.phase) {

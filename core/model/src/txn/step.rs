@@ -40,6 +40,11 @@ impl Step {
         self.commutes() || matches!(self.op, Op::Add { .. } | Op::Get { .. })
     }
 
+    /// Whether this step writes what no other transaction can share, as it could a counter.
+    pub fn overwrites(&self) -> bool {
+        self.op.writes() && !self.is_counter_operation()
+    }
+
     /// Whether this step does nothing but let its transaction go ahead or fail it.
     pub fn is_condition(&self) -> bool {
         matches!(self.op, Op::Guard { .. } | Op::Watch { .. })

@@ -79,6 +79,48 @@ fn the_losers_of_a_race_do_not_wait_their_turn_for_its_other_hot_keys() {
 }
 
 #[test]
+fn a_queued_racer_learns_that_it_has_lost_although_its_coordinator_never_saw_the_race() {
+    let mut harness = Harness::tuned(|it| it.coordinator.max_window = 1);
+    heat_up(&mut harness);
+    assert_eq!(harness.run("SET d free"), "ok");
+    let holder = harness.prepare("SET b 1, SET c 1");
+    let racer = harness.send("IF d EQ free, SET d mine, SET b 2, SET c 2");
+    harness.pass(50);
+    assert_eq!(harness.answer(racer), WAITING);
+    harness.use_coordinator_ahead_by(0);
+    assert_eq!(harness.run("SET d taken"), "ok");
+    harness.pass(50);
+    assert_eq!([harness.answer(racer), harness.decide(&holder)], ["aborted: Guard", "ok"]);
+}
+
+#[test]
+fn a_queued_racer_whose_rights_are_gone_has_no_guard_tried() {
+    let mut harness = Harness::tuned(|it| it.coordinator.max_window = 1);
+    heat_up(&mut harness);
+    harness.prepare("SET b 1, SET c 1");
+    let racer = harness.send("IF d EQ free, SET b 2, SET c 2");
+    harness.revoke_all();
+    harness.pass(100);
+    assert_eq!((&*harness.answer(racer), harness.sent(Read)), (WAITING, 0));
+}
+
+#[test]
+fn a_queue_for_exclusive_holders_stays_short_once_it_is_late() {
+    for (wait, waiting) in [(10, 20), (100, 10)] {
+        let mut harness = Harness::tuned(|it| it.shard.hot = u32::MAX);
+        let holder = harness.prepare("SET a 1, SET b 1");
+        let send = |harness: &mut Harness, n| harness.send(&format!("SET a{n} 1, SET b {n}"));
+        let mut tickets = Vec::from_iter((0..10).map(|n| send(&mut harness, n)));
+        harness.pass(wait);
+        harness.use_coordinator_ahead_by(0);
+        tickets.extend((10..20).map(|n| send(&mut harness, n)));
+        assert_eq!(harness.report('b').waiting, waiting);
+        assert_eq!(harness.decide(&holder), "ok");
+        assert!(tickets.into_iter().all(|ticket| harness.wait(ticket) == "ok"));
+    }
+}
+
+#[test]
 fn when_a_counter_is_granted_to_adds_all_that_are_waiting_share_it() {
     let mut harness = Harness::tuned(|it| it.shard.hot = u32::MAX);
     let holder = harness.prepare("SET a 1, SET b 1");

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use tallyport_model::request::{Answer, Request};
+use tallyport_model::request::{Answer, Outcome, Request};
 
 use super::traffic::Traffic;
 use crate::{
@@ -51,6 +51,7 @@ pub struct Client {
     pub arrived: Time,
     /// When it got a final answer.
     pub served: Option<Time>,
+    has_committed: bool,
     /// When it next sends a copy, unless it is answered first.
     send_at: Time,
 }
@@ -140,10 +141,18 @@ impl Clients {
         self.latencies_of_served(span).len() as f64 / (span.end - span.start).as_secs_f64()
     }
 
+    /// How many of them were told of a commit in each second. The losers of a race are not.
+    pub fn commit_rate(&self, span: &Range<Time>) -> f64 {
+        let winners = self.all.iter().filter(|it| it.kind != Kind::Bystander && it.has_committed);
+        let commits = winners.filter(|it| it.served.is_some_and(|at| span.contains(&at))).count();
+        commits as f64 / (span.end - span.start).as_secs_f64()
+    }
+
     pub fn describe(&self, span: &Range<Time>) -> String {
         let (rate, latencies) = (self.goodput(span), self.latencies_of_served(span));
         let [p50, p99] = [50, 99].map(|percent| percentile(&latencies, percent));
-        format!("goodput {rate:.0}/s, p50 {p50:.0?}, p99 {p99:.0?}, {} waiting", self.waiting)
+        let rates = format!("goodput {rate:.0}/s, commits {:.0}/s", self.commit_rate(span));
+        format!("{rates}, p50 {p50:.0?}, p99 {p99:.0?}, {} waiting", self.waiting)
     }
 
     /// The gap is uniform, since a logarithm may round differently from one machine to the next.
@@ -163,7 +172,8 @@ impl Clients {
         };
         self.timers.insert((now, self.all.len()));
         let request = Some(request);
-        self.all.push(Client { request, kind, arrived: now, served: None, send_at: now });
+        let (served, has_committed) = (None, false);
+        self.all.push(Client { request, kind, arrived: now, served, has_committed, send_at: now });
     }
 
     fn send(&mut self, number: usize, machines: &[usize], cluster: &mut Cluster) {
@@ -189,7 +199,9 @@ impl Clients {
             return Ok(());
         };
         match cluster.history.calls[call].answer() {
-            Some(Answer::Final(_) | Answer::Snapshot { .. }) => {
+            Some(answer @ (Answer::Final(_) | Answer::Snapshot { .. })) => {
+                self.all[number].has_committed =
+                    matches!(answer, Answer::Final(Outcome::Committed { .. }));
                 self.all[number].served = Some(cluster.now);
                 self.leave(number);
             }

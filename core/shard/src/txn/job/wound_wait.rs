@@ -111,7 +111,7 @@ impl Leader {
         let (now, waiter) = (clock.now(), job.waiter());
         self.report_hot_keys(&job, true);
         if !job.is_queued {
-            if let Some(refusal) = self.reason_not_to_wait(&job) {
+            if let Some(refusal) = self.reason_not_to_wait(&job, clock) {
                 self.outbox.ready.extend(self.wait_notice(&job, Some(conflict.first), now));
                 return self.refuse(job, refusal, clock);
             }
@@ -142,7 +142,7 @@ impl Leader {
         }
     }
 
-    fn reason_not_to_wait(&self, job: &Job) -> Option<Refusal> {
+    fn reason_not_to_wait(&self, job: &Job, clock: &Clock) -> Option<Refusal> {
         let mut locks = job.requests.iter().filter_map(|it| Some((self.locks.get(&it.lock)?, it)));
         if !locks.all(|(lock, request)| lock.has_room(job.waiter(), request, &self.tuning)) {
             coverage::reached("a key's queue is full");
@@ -152,7 +152,23 @@ impl Leader {
             coverage::reached("a write meets a stuck intent");
             return Some(Refusal::Blocked);
         }
+        if self.joins_slow_queue(job, clock) {
+            coverage::reached("a key's queue is too slow for another exclusive holder");
+            return Some(Refusal::Busy);
+        }
         None
+    }
+
+    /// Whether the job would hold a key alone, whose queue for that is already long and late. More
+    /// waiters would add only delay, and each would use its turn when its client has all but left.
+    fn joins_slow_queue(&self, job: &Job, clock: &Clock) -> bool {
+        let exclusive = job.requests.iter().filter(|it| job.holds() && it.mode == Mode::Exclusive);
+        exclusive.filter_map(|it| self.locks.get(&it.lock)).any(|lock| {
+            lock.exclusive_waiters() >= 2 * EXCLUSIVE_QUEUE_TARGET.get()
+                && lock.oldest_waiter().is_some_and(|oldest| {
+                    oldest.priority.start_ts + self.tuning.lock_delay_target <= clock.reading()
+                })
+        })
     }
 
     /// The locks whose holders a job is waiting for. A counter that it could share does not count.
