@@ -363,7 +363,7 @@ impl SlowNodeDetector {
             let others = samples.iter().filter(|(other, _)| *other != node);
             let others: Vec<_> = others.map(|&(_, sample)| sample).collect();
             // A slow node's measurements say more about itself than about its neighbours.
-            let can_judge = self.slow_state.slowness().is_none();
+            let can_judge = self.slow_state.slowness().is_none() || self.slow_state.is_held_down();
             (
                 node,
                 lateness::lateness(sample, &others, own_metrics, self.padded).filter(|_| can_judge),
@@ -374,8 +374,13 @@ impl SlowNodeDetector {
 
     /// Brings this node's own state up to date, and announces any change in who is slow.
     fn update_slow_nodes(&mut self, now: Instant) {
-        if let Some(event) = self.slow_state.update(now) {
-            self.peers.values_mut().for_each(|peer| peer.history = History::default());
+        // Only a minority can be slow, so a node that is well again makes way for one that is not.
+        let is_unheeded = |it: &Peer| it.history.suspicion().is_some() && it.says_slow.is_none();
+        let is_needed = self.slow_state.is_held_down() && self.watched().any(is_unheeded);
+        if let Some(event) = self.slow_state.update(is_needed, now) {
+            if !is_needed {
+                self.peers.values_mut().for_each(|peer| peer.history = History::default());
+            }
             self.effects.push(Effect::Event(event));
         }
         let peers = self.peers.iter().filter(|(_, peer)| peer.watched);

@@ -45,8 +45,14 @@ impl SlowState {
         self.suspicion_reports.insert(from, (suspicion, now));
     }
 
-    /// Returns the event if the node has become slow, or has recovered.
-    pub fn update(&mut self, now: Instant) -> Option<Event> {
+    /// Whether it is slow only because its hold-down has yet to end.
+    pub fn is_held_down(&self) -> bool {
+        self.slow.is_some() && self.suspicion_reports.values().all(|(it, _)| it.is_none())
+    }
+
+    /// Returns the event if the node has become slow, or has recovered. A hold-down ends early if
+    /// the node `is_needed`.
+    pub fn update(&mut self, is_needed: bool, now: Instant) -> Option<Event> {
         self.suspicion_reports.retain(|_, (_, heard)| now - *heard < MESSAGE_TTL);
         match (self.shared_suspicion(), &mut self.slow) {
             (Some(slowness), Some(episode)) => {
@@ -60,7 +66,7 @@ impl SlowState {
                 Some(Event::NodeSlow { slowness })
             }
             (None, slow) => {
-                let episode = slow.take_if(|it| now - it.suspected >= it.hold_down)?;
+                let episode = slow.take_if(|it| is_needed || now - it.suspected >= it.hold_down)?;
                 self.recovered = Some((episode, now));
                 Some(Event::NodeRecovered { lasted: now - episode.began })
             }

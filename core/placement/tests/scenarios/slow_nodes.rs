@@ -222,6 +222,36 @@ fn only_one_of_three_is_ever_slow_at_once() {
     assert_eq!((cluster.found_slow(), cluster.recoveries()), (vec![(0, Cause::Delay)], 0));
 }
 
+/// Node 0 has relapsed until its hold-down is long, and has then been well for so long when node 1
+/// becomes slow. Returns whether that is found within 5 seconds.
+fn is_second_slow_node_found(well_for: Duration) -> bool {
+    let mut cluster = Detectors::of(&Harness::formed(3));
+    while cluster.found_slow().len() < 5 {
+        let is_leading = cluster.recoveries() == cluster.found_slow().len();
+        cluster.delays[0] = millis(if is_leading { 100 } else { 0 });
+        cluster.run(seconds(1));
+    }
+    cluster.run(seconds(5));
+    cluster.delays[0] = Duration::ZERO;
+    cluster.run(well_for);
+    assert_eq!(cluster.recoveries(), 4);
+    cluster.delays[1] = millis(100);
+    cluster.run(seconds(5));
+    cluster.found_slow().contains(&(1, Cause::Delay))
+}
+
+#[test]
+fn a_node_that_is_well_again_ends_its_hold_down_when_another_becomes_slow() {
+    assert!(is_second_slow_node_found(seconds(10)));
+}
+
+/// An expected failure: journal/bug-second-slow-node.md says why.
+#[test]
+#[should_panic(expected = "it keeps its leaders")]
+fn a_node_that_becomes_slow_just_as_another_gets_well_is_found_within_five_seconds() {
+    assert!(is_second_slow_node_found(Duration::ZERO), "it keeps its leaders");
+}
+
 #[test]
 fn a_node_alone_in_a_distant_zone_is_judged_against_its_own_past() {
     let mut harness = Harness::new(1);
