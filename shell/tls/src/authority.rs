@@ -71,8 +71,9 @@ fn params(subject: &str, names: &[String], validity: Duration) -> Result<Certifi
     let mut params = CertificateParams::new(names)?;
     params.distinguished_name = DistinguishedName::new();
     params.distinguished_name.push(DnType::CommonName, subject);
-    let now = date_time_ymd(1970, 1, 1) + SystemTime::UNIX_EPOCH.elapsed()?;
-    // A machine whose clock is behind should still accept it.
-    (params.not_before, params.not_after) = (now - DAY, now + validity.min(AUTHORITY_VALIDITY));
+    let epoch = date_time_ymd(1970, 1, 1);
+    let now = epoch + SystemTime::UNIX_EPOCH.elapsed()?;
+    // A machine must accept it however far behind its clock is. Nobody can show it before it exists.
+    (params.not_before, params.not_after) = (epoch, now + validity.min(AUTHORITY_VALIDITY));
     Ok(params)
 }

@@ -146,3 +146,27 @@ fn certificates(text: &str) -> Result<Vec<CertificateDer<'static>>> {
     ensure!(!all.is_empty(), "a certificate file holds no PEM certificate");
     Ok(all)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::Authority;
+
+    #[test]
+    fn a_certificate_is_valid_by_a_clock_that_is_behind_but_not_once_it_has_expired() {
+        let (authority, hour) = (Authority::generate().unwrap(), Duration::from_secs(3600));
+        let own = Authority::with_key(&authority.key).unwrap().issue_node_certificate(&[], hour);
+        let (chain, _) = parse(&own.unwrap()).unwrap();
+        let roots = roots(&authority.certificate).unwrap();
+        let verifier =
+            WebPkiServerVerifier::builder_with_provider(roots, provider()).build().unwrap();
+        let now = Duration::from_secs(UnixTime::now().as_secs());
+        let is_valid = [hour, now - 50 * hour, now, now + 2 * hour].map(|time| {
+            let time = UnixTime::since_unix_epoch(time);
+            verifier.verify_server_cert(&chain[0], &[], &node_name(), &[], time).is_ok()
+        });
+        assert_eq!(is_valid, [true, true, true, false]);
+    }
+}
