@@ -1,0 +1,38 @@
+"""On a healthy cluster, eight connections keep adding to one counter, at a small part of its capacity.
+Another client copies that counter ten times. The shard has a majority and time to spare, so every
+COPY must be served.
+
+COPY, like RENAME, SMOVE and the STORE commands, reads a snapshot and commits only if its source is
+unchanged (core/redis/src/client/read_modify_write.rs). A source that is written once in each round
+trip never is, so the command starts again until its time runs out."""
+
+import threading
+
+from rig import CONTROL, Cluster, at_once, brief, failed, judge, require
+
+WRITERS, COPIES = 8, 10
+
+
+def check():
+    with Cluster() as cluster:
+        cluster.settle()
+        source, destination = (f"{tag}counter" for tag in cluster.tags[:2])
+        cluster.client().insist("SET", source, 0)
+        done = threading.Event()
+
+        def work(number):
+            client = cluster.client(number % 3)
+            if number < WRITERS:
+                while not done.is_set():
+                    client("INCR", f"{source}-other" if CONTROL else source)
+                return []
+            try:
+                return [client("COPY", source, destination, "REPLACE") for _ in range(COPIES)]
+            finally:
+                done.set()
+
+        refused = [reply for reply in at_once(work, range(WRITERS + 1))[-1] if failed(reply)]
+        require(not refused, f"{len(refused)} of {COPIES} copies were refused: {brief(refused[:1])}")
+
+
+judge(check)
