@@ -172,6 +172,7 @@ impl Node {
             session.verify().expect("a session stays consistent whatever it is sent");
         }
         worker.turn(now, &mut |group, query| self.disk.try_load(group, query));
+        worker.end_turn(now, now);
         for effect in worker.effects().collect::<Vec<_>>() {
             self.carry_out(effect);
         }
