@@ -33,4 +33,5 @@ The seed must now commit 13 a second.
 - Admitting the newest first wherever a window is below one request, believing in a race for three seconds, and trying the guards of attempts that wait in a shard every 20 ms.
 
 **The cost.** The closed loop's rate of answers fell by 20% to 55% in the three seeds above. It is measured over a few dozen prizes, and varied from 1,100 to 3,100 among similar builds.
+On three real nodes of a busy machine, 24 or 96 clients that all overwrote the same two keys committed 12% to 28% less, in two runs of each, and were refused about as often.
 A transaction that overwrites a key with a late queue is no longer served in order of arrival, and may get `OVERLOADED` while newer ones commit. No format changed.
