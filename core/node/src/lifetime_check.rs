@@ -3,6 +3,9 @@
 //! A machine that is suspended with all of its clocks stopped cannot tell, and its readings of other
 //! clocks then agree with its own. Only an answer to a question that was sent after a command came
 //! can show that the command's lifetime does not count from some time long before it.
+//!
+//! A write that deletes a key because a given time has passed waits too, until another clock has shown
+//! that time. This node's clocks may have leapt past it.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -44,6 +47,8 @@ struct Held {
     since: Instant,
     /// The time at `since`, by the reckoning from which its lifetimes count.
     dated: Timestamp,
+    /// The latest time that it takes to have passed.
+    passed: Timestamp,
 }
 
 impl LifetimeCheck {
@@ -77,17 +82,27 @@ impl LifetimeCheck {
             (begun, inner) = (begun.min(*earlier), request);
         }
         let Request::Write { steps, .. } = inner else { return Some(request) };
-        let Some(step) = steps.iter().find(|it| sets_expiry(it) && !clock.witnesses().is_alone)
+        let needs_check = |step: &&Step| match lifetime_of(step) {
+            Lifetime::Until(_) => true,
+            Lifetime::Over(at) => at > clock.wall_reached(),
+            Lifetime::Unchanged | Lifetime::Forever => false,
+        };
+        let Some(step) = steps.iter().find(needs_check).filter(|_| !clock.witnesses().is_alone)
         else {
             return Some(request);
         };
+        let passed = steps.iter().filter(needs_check).filter_map(|step| match lifetime_of(step) {
+            Lifetime::Over(at) => Some(Timestamp((at as u64).saturating_mul(1_000_000))),
+            _ => None,
+        });
+        let passed = passed.max().unwrap_or_default();
         let (slot, mut dated) = (Slot::of(&step.key), clock.agreed_wall(now).latest);
         if let Some((then, time)) = self.before_leap.filter(|&(then, _)| begun <= then) {
             dated = dated.min(time + (now - then));
         }
         self.last_token += 1;
         let token = self.last_token;
-        self.held.push(Held { ticket, request, slot, token, begun, since: now, dated });
+        self.held.push(Held { ticket, request, slot, token, begun, since: now, dated, passed });
         self.next_question = Some(now);
         None
     }
@@ -141,7 +156,8 @@ impl LifetimeCheck {
         }
         let (theirs, now) = (Timestamp(own), router.now());
         let is_behind = |it: &Held, time| it.dated + (now - it.since) + TOLERANCE < time;
-        let confirmed = self.held.extract_if(.., |it| it.token <= token && !is_behind(it, theirs));
+        let is_confirmed = |it: &Held| !is_behind(it, theirs) && it.passed <= theirs;
+        let confirmed = self.held.extract_if(.., |it| it.token <= token && is_confirmed(it));
         let confirmed = confirmed.map(|Held { ticket, request, begun, .. }| {
             let request = Box::new(request);
             (ticket, Request::Continuation { begun, is_pipelined: false, request })
@@ -165,11 +181,10 @@ impl LifetimeCheck {
     }
 }
 
-fn sets_expiry(step: &Step) -> bool {
-    let Op::WriteOp { edit, .. } = &step.op else { return false };
-    matches!(
-        **edit,
-        WriteOp::Store { lifetime: Lifetime::Until(_), .. }
-            | WriteOp::Expire { lifetime: Lifetime::Until(_), .. }
-    )
+fn lifetime_of(step: &Step) -> Lifetime {
+    let Op::WriteOp { edit, .. } = &step.op else { return Lifetime::Unchanged };
+    match **edit {
+        WriteOp::Store { lifetime, .. } | WriteOp::Expire { lifetime, .. } => lifetime,
+        _ => Lifetime::Unchanged,
+    }
 }

@@ -19,6 +19,8 @@ use crate::{router::Router, worker_message::SupervisorCommand};
 const INTERVAL: Duration = Duration::from_millis(500);
 /// The interval while the node has only its own clock, since its leaders wait for another.
 const URGENT_INTERVAL: Duration = Duration::from_millis(100);
+/// A witness is asked out of turn at most this often.
+const LEAST_INTERVAL: Duration = Duration::from_millis(3);
 /// It takes this many other clocks to outvote a wrong one.
 const WITNESSES_NEEDED: usize = 2;
 const NEIGHBOURS_PER_ROUND: usize = 4;
@@ -35,6 +37,9 @@ pub(crate) struct WallClocks {
     questions: TokenBucket,
     /// Added to the instant of each question, so that no answer to an earlier process fits.
     token_offset: u64,
+    /// The witnesses that have answered since they were last asked out of turn, and when that was.
+    answered: BTreeSet<NodeId>,
+    last_extra_round: Instant,
     last_round: Instant,
     next_round: Option<Instant>,
     /// Whether the workers have been told where their hybrid clocks start.
@@ -53,6 +58,8 @@ impl WallClocks {
             next_stranger,
             questions: QUESTIONS,
             token_offset: seed,
+            answered: BTreeSet::new(),
+            last_extra_round: Instant(0),
             last_round,
             next_round,
             has_started: false,
@@ -103,6 +110,20 @@ impl WallClocks {
         }
     }
 
+    /// Asks the witnesses out of turn. Each such question is paid for by an answer, so these cannot
+    /// fill the network either.
+    pub fn ask_again(&mut self, router: &mut Router) {
+        let (now, own) = (router.now(), router.clock.own_wall());
+        if now - self.last_extra_round < LEAST_INTERVAL {
+            return;
+        }
+        self.last_extra_round = now;
+        let token = now.0.wrapping_add(self.token_offset);
+        for node in self.witnesses.fresh(own, now).filter(|node| self.answered.remove(node)) {
+            send(node, wall_time::Message::Ask { token, askers: own.0 }, router);
+        }
+    }
+
     pub fn receive(&mut self, from: Address, message: wall_time::Message, router: &mut Router) {
         let (now, own) = (router.now(), router.clock.own_wall());
         match message {
@@ -117,6 +138,8 @@ impl WallClocks {
                     let reading =
                         Reading { node: from.node, time, asked, own_when_asked, answered: now };
                     self.witnesses.add(reading, own);
+                    self.answered.insert(from.node);
+                    self.answered.retain(|&it| self.witnesses.fresh(own, now).any(|one| one == it));
                     self.publish(router);
                 }
             }

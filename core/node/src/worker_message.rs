@@ -55,6 +55,8 @@ pub(crate) enum WorkerReport {
     OldUsers(NodeId),
     /// A connection to this peer has stopped carrying what is written to it.
     Stalled(NodeId),
+    /// A key waits for other nodes' clocks to show that its time has come.
+    NeedsTime,
 }
 
 /// All that the supervisor needs to know of one worker.

@@ -59,6 +59,8 @@ pub enum Effect {
     },
     /// Record an event in the node's log.
     Event(Event),
+    /// Read other nodes' wall clocks soon, since a key waits for them to show that its time has come.
+    ReadClocks,
 }
 
 /// A leader's timers and limits. None bears on safety, unless its comment says so.

@@ -77,6 +77,7 @@ pub struct Leader {
     pub(crate) postponed: VecDeque<Attempt>,
     /// Requests that have met an overdue key, and wait for room in a log entry to delete it.
     pub(crate) awaiting_log_room: VecDeque<BlockedRequest>,
+    pub(crate) awaiting_clocks: crate::keyspace::expiry::AwaitingClocks,
     /// Numbers lookups and delegations. It starts at random, so no other leader's lookup matches ours.
     pub(crate) serial: u64,
     pub(crate) disk_is_full: bool,
@@ -145,6 +146,7 @@ impl Leader {
             lookups_due: VecDeque::new(),
             postponed: VecDeque::new(),
             awaiting_log_room: VecDeque::new(),
+            awaiting_clocks: Default::default(),
             serial: seed >> 1,
             disk_is_full: false,
             receipt_allowance: Default::default(),
@@ -277,6 +279,7 @@ impl Leader {
         }
         self.finish_postponed(clock);
         self.resume_deferred(clock);
+        self.resume_awaiting_clocks(clock);
         self.poll_expiry_index(clock);
         self.receipt_gc.tick(clock, &mut self.outbox);
         self.tick_history(clock);
@@ -321,6 +324,7 @@ impl Leader {
             at_once,
             self.turn_budget.deadline(),
             expiry_index,
+            self.awaiting_clocks.deadline(),
             self.receipt_gc.deadline(),
             self.history.deadline(),
             self.batch_due,

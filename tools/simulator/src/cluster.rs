@@ -274,6 +274,7 @@ impl Cluster {
             wall_error,
             wall_fault,
             has_slept: false,
+            has_leapt: false,
             paused_until: self.now,
             map: None,
             callers: Default::default(),
@@ -281,6 +282,29 @@ impl Cluster {
         });
         self.homes.insert(machine.node, index);
         say!(self, "m{index} starts as {:?}: {workers} workers, {wall:?}", machine.node);
+    }
+
+    /// Puts the wall clocks in step if some node has no majority of them to go by. Until then it
+    /// rightly refuses the keys that they differ about.
+    pub fn end_disputes_about_time(&mut self) {
+        let (now, error) = (self.now, self.worst_wall_error);
+        let is_in_dispute = |process: &Process| {
+            process.threads[0].worker.agreed_wall(process.clock.read(now)).if_agreed().is_none()
+        };
+        if self.machines.iter().filter_map(|it| it.process.as_ref()).any(is_in_dispute) {
+            for process in self.machines.iter_mut().filter_map(|it| it.process.as_mut()) {
+                (process.wall_error, process.wall_fault) = (error, 0);
+            }
+        }
+    }
+
+    /// The counter behind a machine's wall clock and its monotonic clock gains a second at once.
+    pub fn leap(&mut self, index: usize) {
+        let Some(process) = &mut self.machines[index].process else { return };
+        process.clock.origin += 1_000_000_000;
+        (process.wall_fault, process.has_leapt) = (process.wall_fault + 1, true);
+        self.leaps.allow_gain(Duration::from_secs(1));
+        say!(self, "m{index}'s clocks leap");
     }
 
     /// Ends the process, and loses what it had not synced. The machine keeps its evidence.
@@ -485,12 +509,17 @@ impl Cluster {
             let now = process.clock.read(self.now);
             self.worst_wall_error = self.worst_wall_error.max(process.wall_error);
             thread.worker.set_wall(now, wall);
-            if let Some([earliest, latest]) = thread.worker.agreed_wall(now).if_agreed() {
+            let agreed = thread.worker.agreed_wall(now);
+            let has_come = agreed.reached <= wall_time(self.now) + self.worst_wall_error;
+            ensure!(has_come, Durable, "m{index} takes {agreed:?} to have come");
+            if let Some([earliest, latest]) = agreed.if_agreed() {
                 let right = wall_time(self.now);
                 // A wall clock that is set back while the machine sleeps hides that much of the sleep.
                 let hidden = if process.has_slept { self.setup.skew.as_millis() as i64 } else { 0 };
+                // Until the next answer, a leap takes a node's readings of other clocks with it.
+                let leapt = Duration::from_secs(if process.has_leapt { 2 } else { 0 });
                 let is_right = millis_of(right) <= latest + hidden
-                    && earliest <= millis_of(right + self.worst_wall_error);
+                    && earliest <= millis_of(right + self.worst_wall_error + leapt);
                 ensure!(is_right, Durable, "m{index} goes by {earliest} to {latest} at {right:?}");
             }
             thread.worker.sample_metrics(now, || thread.cpu_time);

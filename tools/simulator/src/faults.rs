@@ -69,7 +69,18 @@ impl Run {
             && nodes >= 3
             && features.faults
         {
-            process.wall_fault = self.rng.pick(&[0, 0, -YEAR, -60, 60, YEAR]);
+            match self.rng.pick(&[
+                Some(0),
+                Some(0),
+                Some(-YEAR),
+                Some(-60),
+                Some(60),
+                Some(YEAR),
+                None,
+            ]) {
+                Some(seconds_fast) => process.wall_fault = seconds_fast,
+                None => self.cluster.leap(0),
+            }
         }
         match self.rng.below(3) {
             0 => self.inject(fault, anyone),

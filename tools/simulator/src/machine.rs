@@ -13,7 +13,6 @@ use tallyport_model::{
     cpu_cost::CpuCost,
     disk::{DiskCondition, DiskEvent, Recovered},
     placement::ShardMap,
-    wall_time::Interval,
 };
 use tallyport_node::{Effect, Input, IntakeBudget, Worker};
 
@@ -57,6 +56,8 @@ pub struct Process {
     pub wall_fault: i64,
     /// Whether its monotonic clock has ever stood still.
     pub has_slept: bool,
+    /// Whether it has ever leapt.
+    pub has_leapt: bool,
     pub paused_until: Time,
     pub map: Option<Arc<ShardMap>>,
     /// Nodes whose addresses are known because they have been heard from, and on which machine.
@@ -70,13 +71,6 @@ impl Process {
     pub fn wall(&self, now: Time) -> Timestamp {
         let right = wall_time(now) + self.wall_error;
         Timestamp(right.0.saturating_add_signed(self.wall_fault * 1_000_000_000))
-    }
-
-    /// The wall time that it would go by in a turn that began now.
-    pub fn agreed_wall(&mut self, now: Time) -> Interval {
-        let (wall, now) = (self.wall(now), self.clock.read(now));
-        self.threads[0].worker.set_wall(now, wall);
-        self.threads[0].worker.agreed_wall(now)
     }
 }
 

@@ -179,6 +179,7 @@ impl Run {
 
     fn conclude(&mut self) -> Verdict {
         self.await_expiries()?;
+        self.cluster.end_disputes_about_time();
         self.audit()?;
         self.await_cleanup()?;
         self.eventually(|run| Ok(run.cluster.stale_client_route()))?;

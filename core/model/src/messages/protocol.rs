@@ -453,7 +453,8 @@ pub enum Refusal {
     Wounded,
     /// A queue was full.
     Busy,
-    /// The keys are held by an attempt whose anchor does not answer.
+    /// The keys are held by an attempt whose anchor does not answer, or clocks differ about whether
+    /// one of them has expired.
     Blocked,
     /// The attempt began below the shard's GC threshold. From an anchor, this says nothing about
     /// the outcome.

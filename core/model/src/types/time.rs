@@ -6,7 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::{
     step::UnixMillis,
-    wall_time::{DISPUTE, Interval, MAX_AGE, Witnesses},
+    wall_time::{AGREEMENT, DISPUTE, Interval, MAX_AGE, Witnesses},
 };
 
 /// A reading of this process's monotonic clock, in nanoseconds. It means nothing to another node.
@@ -103,6 +103,8 @@ pub struct Clock {
     witnesses: Witnesses,
     /// The wall time that they and this node agreed on at that instant.
     agreed_wall: Interval,
+    /// When that was last narrow.
+    last_agreement: Instant,
 }
 
 impl Clock {
@@ -113,7 +115,7 @@ impl Clock {
         let witnesses = Witnesses::alone();
         let agreed_wall = witnesses.agree(wall, now);
         let (base, own_wall) = ((reading, now), (wall, now));
-        Clock { now, reading, base, own_wall, witnesses, agreed_wall }
+        Clock { now, reading, base, own_wall, witnesses, agreed_wall, last_agreement: now }
     }
 
     /// A clock that takes nothing from this node's wall clock, which may be fast. Other clocks would
@@ -133,7 +135,11 @@ impl Clock {
     /// Tells what this node's own wall clock shows. It may jump either way.
     pub fn set_wall(&mut self, now: Instant, wall: Timestamp) {
         self.own_wall = (wall, now);
+        let was_narrow = self.agreed_wall.is_narrow();
         self.agreed_wall = self.witnesses.agree(wall, now);
+        if was_narrow || self.agreed_wall.is_narrow() {
+            self.last_agreement = now;
+        }
     }
 
     /// Tells what other nodes' wall clocks show.
@@ -160,16 +166,36 @@ impl Clock {
 
     /// Bounds on the [agreed wall time](crate::wall_time) at `now`.
     pub fn agreed_wall(&self, now: Instant) -> Interval {
-        let (Interval { earliest, latest }, elapsed) = (self.agreed_wall, now - self.own_wall.1);
+        let Interval { reached, earliest, latest } = self.agreed_wall;
+        let elapsed = now - self.own_wall.1;
         // Both of this node's clocks may have leapt since it was told.
         let sure = if self.witnesses.is_alone { elapsed } else { elapsed.min(MAX_AGE) };
         let earliest = if self.has_witness() { earliest + sure } else { earliest };
-        Interval { earliest, latest: latest + elapsed }
+        let reached = if self.witnesses.is_alone { earliest } else { reached };
+        Interval { reached, earliest, latest: latest + elapsed }
     }
 
-    /// The earliest that the wall time can be now. Only this may say that something is old.
+    /// The wall time that a majority of clocks have shown. Only this may say that something is old.
     pub fn wall_reached(&self) -> UnixMillis {
+        (self.agreed_wall(self.now).reached.0 / 1_000_000) as UnixMillis
+    }
+
+    /// The earliest that the wall time can be now, unless this node's clocks have just leapt.
+    pub fn wall_earliest(&self) -> UnixMillis {
         (self.agreed_wall(self.now).earliest.0 / 1_000_000) as UnixMillis
+    }
+
+    /// No later wall time has come. Only this may say that something is still young.
+    pub fn wall_limit(&self) -> UnixMillis {
+        if self.has_witness() { self.wall() } else { UnixMillis::MAX }
+    }
+
+    /// Whether asking the other clocks will not soon show if this wall time has passed, because they
+    /// have differed about it, or been silent, for a while.
+    pub fn is_disputed(&self, time: UnixMillis) -> bool {
+        !self.witnesses.is_alone
+            && self.own_wall.1 - self.last_agreement > AGREEMENT
+            && time >= (self.agreed_wall.earliest.0 / 1_000_000) as UnixMillis
     }
 
     /// The latest that the wall time can be now, which is how things are dated.
@@ -303,6 +329,22 @@ mod tests {
         clock.advance(now + leap);
         clock.set_witnesses(witnesses);
         assert!(is_safe(&clock));
+    }
+
+    #[test]
+    fn a_small_leap_of_both_of_a_nodes_clocks_makes_nothing_old() {
+        let (wall, now, leap) = (Timestamp(1 << 60), Instant(0), Duration::from_millis(1400));
+        let (mut clock, mut witnesses) = (Clock::new(now, wall), Witnesses::default());
+        for node in [1, 2].map(crate::NodeId) {
+            let (time, own_when_asked) = (wall, wall);
+            witnesses.add(Reading { node, time, asked: now, own_when_asked, answered: now }, wall);
+        }
+        clock.set_witnesses(witnesses);
+        let before = clock.wall_reached();
+        clock.advance(now + leap);
+        assert_eq!(clock.wall_reached(), before);
+        clock.set_wall(now + leap, wall + leap);
+        assert_eq!(clock.wall_reached(), before);
     }
 
     #[test]

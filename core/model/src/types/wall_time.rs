@@ -2,8 +2,9 @@
 //!
 //! **Nothing is deleted, refused for good or left out on the word of one node's wall clock.** Each
 //! node keeps asking a few others for the time, and goes by what a majority of those clocks say,
-//! its own among them. The result is an interval, as in Marzullo's algorithm. Its earliest end
-//! decides what is old, and its latest end dates what happens now, so doubt only keeps things longer.
+//! its own among them. The result is an interval, as in Marzullo's algorithm. Its latest end dates
+//! what happens now. Only a time that those clocks have really shown makes anything old, since the
+//! interval is carried forward from their answers by this node's monotonic clock.
 //!
 //! Nothing settles a dispute between two clocks but a third. A node's monotonic clock is no second
 //! opinion, since one counter drives it and the wall clock.
@@ -28,7 +29,7 @@ const DRIFT_DIVISOR: u32 = 10;
 /// A node may read its clocks this long before it reads its sockets.
 const SLACK: Duration = Duration::from_millis(10);
 /// Clocks that are no further apart than this agree.
-const AGREEMENT: Duration = Duration::from_millis(500);
+pub(crate) const AGREEMENT: Duration = Duration::from_millis(500);
 /// Clocks that are further apart than this do not say what time it is.
 pub const DISPUTE: Duration = Duration::from_secs(2);
 
@@ -56,7 +57,10 @@ pub enum Message {
 /// Bounds on the true wall time, in nanoseconds since 1970.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Interval {
-    /// This time has come. It is zero if nothing is known.
+    /// A majority of the clocks have shown this time, so it has come whatever this node's clocks
+    /// have done since. It lags by the age of their answers, and is zero if nothing is known.
+    pub reached: Timestamp,
+    /// This time has come, unless this node's clocks have just leapt. It is zero if nothing is known.
     pub earliest: Timestamp,
     /// No later time has come.
     pub latest: Timestamp,
@@ -64,7 +68,7 @@ pub struct Interval {
 
 impl Interval {
     fn exactly(time: Timestamp) -> Interval {
-        Interval { earliest: time, latest: time }
+        Interval { reached: time, earliest: time, latest: time }
     }
 
     fn width(self) -> Duration {
@@ -114,8 +118,8 @@ impl Reading {
         let earliest = Timestamp(earliest.0.saturating_sub(SLACK.as_nanos() as u64).max(1));
         let latest = self.time + (by_own.max(most + most / DRIFT_DIVISOR) + SLACK);
         match (earliest..=latest).contains(&own) {
-            true => Interval::exactly(own),
-            false => Interval { earliest, latest },
+            true => Interval { reached: self.time, ..Interval::exactly(own) },
+            false => Interval { reached: self.time, earliest, latest },
         }
     }
 }
@@ -167,12 +171,12 @@ impl Witnesses {
     pub fn agree(&self, own: Timestamp, now: Instant) -> Interval {
         self.majority(own, now).unwrap_or_else(|| {
             let Some((time, own_then, then)) = self.last_known else {
-                return Interval { earliest: Timestamp(0), latest: own };
+                return Interval { latest: own, ..Interval::exactly(Timestamp(0)) };
             };
             // Only the latest end moves on by this node's clocks, so nothing more grows old.
             let has_jumped = distance(own, own_then + (now - then)) > AGREEMENT;
-            let earliest = if has_jumped { Timestamp(0) } else { time.earliest };
-            Interval { earliest, latest: own.max(time.latest + (now - then)) }
+            let reached = if has_jumped { Timestamp(0) } else { time.reached };
+            Interval { latest: own.max(time.latest + (now - then)), ..Interval::exactly(reached) }
         })
     }
 
@@ -185,15 +189,19 @@ impl Witnesses {
     /// passed. It is `None` if a second clock is needed and there is none, or if two are in dispute
     /// and a third may be about to answer.
     fn majority(&self, own: Timestamp, now: Instant) -> Option<Interval> {
-        let (mut earliest, mut latest) = ([own; MAX_WITNESSES + 1], [own; MAX_WITNESSES + 1]);
+        let [mut reached, mut earliest, mut latest] = [[own; MAX_WITNESSES + 1]; 3];
         let mut count = 0;
         for clock in self.clocks(own, now) {
+            reached[count] = clock.reached;
             (earliest[count], latest[count]) = (clock.earliest, clock.latest);
             count += 1;
         }
-        earliest[..count].sort_unstable();
-        latest[..count].sort_unstable();
-        let time = Interval { earliest: earliest[(count - 1) / 2], latest: latest[count / 2] };
+        for times in [&mut reached, &mut earliest, &mut latest] {
+            times[..count].sort_unstable();
+        }
+        let (low, high) = ((count - 1) / 2, count / 2);
+        let time =
+            Interval { reached: reached[low], earliest: earliest[low], latest: latest[high] };
         let is_premature = time.width() > DISPUTE && !self.has_waited;
         ((count > 1 || self.is_alone) && !is_premature).then_some(time)
     }
@@ -290,7 +298,7 @@ mod tests {
         let mut witnesses = Witnesses::default();
         assert_eq!(hear(&mut witnesses, TRUE, &[], 0).earliest, Timestamp(0));
         hear(&mut witnesses, TRUE, &[TRUE], 0);
-        let unconfirmed = Interval { earliest: time(TRUE), latest: time(TRUE + 10) };
+        let unconfirmed = Interval { latest: time(TRUE + 10), ..Interval::exactly(time(TRUE)) };
         assert_eq!(hear(&mut witnesses, TRUE, &[], 10), unconfirmed);
         assert_eq!(hear(&mut witnesses, TRUE + YEAR, &[], 10).earliest, Timestamp(0));
         assert_eq!(hear(&mut witnesses, TRUE - YEAR, &[], 10).latest, time(TRUE + 10));

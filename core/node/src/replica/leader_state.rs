@@ -22,7 +22,7 @@ use tallyport_placement as placement;
 use tallyport_replication::Followed;
 use tallyport_shard::{self as shard, Leader, Standby};
 
-use crate::{Effect, QuickLoad, Stop, context::WorkerContext};
+use crate::{Effect, QuickLoad, Stop, context::WorkerContext, worker_message::WorkerReport};
 
 /// A leader's loads are served on the worker's own thread until they have cost this much, counting
 /// each row as so many bytes more than it holds. The rest go to the disk's threads, which ends the
@@ -298,6 +298,7 @@ impl LeaderState {
                 }
                 shard::Effect::Load { load, query } => self.wanted.push((load, query)),
                 shard::Effect::Event(event) => ctx.router.record(event),
+                shard::Effect::ReadClocks => ctx.router.tell_supervisor(WorkerReport::NeedsTime),
                 shard::Effect::OpenView { view } => {
                     self.last_load += 1;
                     self.views.insert(view, self.last_load);

@@ -87,8 +87,12 @@ impl Unit {
             return Err(invalid(command));
         }
         let at = millis.checked_add(self.origin(plan)?).ok_or_else(|| invalid(command))?;
-        let is_over = if self.from_now { millis <= 0 } else { at <= plan.now()?[0] };
-        Ok(if is_over { Lifetime::Over(at) } else { Lifetime::Until(at) })
+        Ok(match self.from_now {
+            // This is over whatever the time is, so no clock need confirm it.
+            true if millis <= 0 => Lifetime::Over(0),
+            false if at <= plan.now()?[0] => Lifetime::Over(at),
+            _ => Lifetime::Until(at),
+        })
     }
 
     fn origin(self, plan: &Plan) -> Result<UnixMillis> {

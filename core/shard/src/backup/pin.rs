@@ -62,6 +62,8 @@ struct PinEntry {
     opened_in: BatchId,
     /// The clock's reading then. Every commit that was applied earlier is at or below it.
     opened_clock: Timestamp,
+    /// The latest that the wall time can have been then. No key that expires earlier may be in it.
+    opened_by: UnixMillis,
     expires_at: Instant,
     /// Who waits to hear this leader's clock, until the overdue keys have been deleted.
     opener: Option<Caller>,
@@ -127,6 +129,7 @@ impl Pins {
             opened_at: clock.now(),
             opened_in: ctx.outbox.open_batch(),
             opened_clock: clock.reading(),
+            opened_by: clock.wall_limit(),
             expires_at: clock.now() + FIRST_LEASE,
             opener: None,
             fixed: None,
@@ -147,7 +150,8 @@ impl Pins {
     pub fn report_clock(&mut self, clock: &Clock, ctx: &mut Context) {
         for held in self.held.values_mut() {
             let Some(opener) = held.opener else { continue };
-            if ctx.cache.expiry_index.has_reported_all(held.opened_in, clock) {
+            let opened_by = held.opened_by.min(clock.wall_limit());
+            if ctx.cache.expiry_index.has_reported_all(held.opened_in, opened_by) {
                 held.opener = None;
                 // A deposed leader's clock may be below its successor's commits.
                 let reply = opener.reply(ControlResponse::Clock(clock.reading()));
@@ -155,7 +159,10 @@ impl Pins {
             } else {
                 coverage::reached("a pin waits for overdue keys to be deleted");
                 ctx.outbox.expedite(held.opened_in);
-                ctx.cache.expiry_index.expedite(held.opened_in, clock.now());
+                ctx.cache.expiry_index.expedite(held.opened_in, clock);
+                if clock.wall_reached() < opened_by && !clock.is_disputed(opened_by) {
+                    ctx.outbox.send(Effect::ReadClocks);
+                }
             }
         }
     }

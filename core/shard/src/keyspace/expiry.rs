@@ -8,12 +8,16 @@
 //! A request that meets an overdue key starts the job. For keys that nobody touches, each has a row
 //! in an index by time, which the leader reads whenever the earliest is due.
 //!
+//! A key is overdue once a majority of clocks have shown a later time. A request never sees a key
+//! whose time *may* have passed when it came. It waits while the clocks are read again, and is refused
+//! if they differ about that key.
+//!
 //! Nothing can be deleted from a pinned snapshot, so a pin waits for a whole pass over that index.
 
 use std::time::Duration;
 
 use tallyport_model::{
-    Blob, Clock, Slot, Threshold, Timestamp,
+    Blob, Clock, Instant, Slot, Threshold, Timestamp,
     codec::Malformed,
     coverage,
     protocol::{Attempt, Refusal, WriteResult},
@@ -22,7 +26,7 @@ use tallyport_model::{
 };
 
 use crate::{
-    Leader,
+    Effect, Leader,
     backup::pin::MAX_HOLD_BACK,
     eval::plan::{Evaluation, Limits, Plan},
     history::Origin,
@@ -34,29 +38,104 @@ use crate::{
 
 /// How many overdue keys a request loads at a time, in order that they be deleted.
 const MAX_OVERDUE_LOADS: Threshold = Threshold::new(32, 1);
+/// How often the clocks are read while a request waits for them.
+const CLOCK_INTERVAL: Duration = Duration::from_millis(4);
+
+/// The requests that have met a key whose time may have passed, each with the last such time.
+#[derive(Default)]
+pub struct AwaitingClocks {
+    requests: Vec<(BlockedRequest, UnixMillis)>,
+    due: Instant,
+}
+
+impl AwaitingClocks {
+    #[inline]
+    pub fn deadline(&self) -> Option<Instant> {
+        (!self.requests.is_empty()).then_some(self.due)
+    }
+}
 
 impl Leader {
     /// Loads a plan's keys, and expires those whose time has passed, at once unless an intent holds
     /// them. Returns how many times `blocked_request` will be woken; none means that the plan can run.
+    ///
+    /// `came_by` is the [`Clock::wall_limit`] at the request's arrival. Keys that expire later do not
+    /// hold it up, or one that names many might wait for ever.
     #[inline]
     pub(crate) fn load_and_expire(
         &mut self,
         plan: &mut Plan,
         blocked_request: BlockedRequest,
         limits: Limits,
+        came_by: UnixMillis,
         clock: &mut Clock,
-    ) -> usize {
+    ) -> Result<usize, Refusal> {
         let loads = plan.load(blocked_request, limits, &mut self.cache, &mut self.outbox);
-        let may_expire = self.cache.expiry_index.may_have_rows();
-        let is_overdue = |id| self.cache[id].meta.is_overdue(clock);
-        if loads > 0 || !may_expire || !plan.keys().any(is_overdue) {
-            return loads;
+        if loads > 0 || !self.cache.expiry_index.may_have_rows() {
+            return Ok(loads);
         }
-        match self.expire_overdue(plan, blocked_request, clock) {
+        let times = plan.keys().filter_map(|id| self.cache[id].meta.expires).map(|at| at.get());
+        let may_have_passed = |&at: &UnixMillis| at < came_by.min(clock.wall_limit());
+        if let Some(at) = times.filter(may_have_passed).max()
+            && at >= clock.wall_reached()
+        {
+            return self.await_clocks(blocked_request, at, clock).map(|()| 1);
+        }
+        if !plan.keys().any(|id| self.cache[id].meta.is_overdue(clock)) {
+            return Ok(0);
+        }
+        Ok(match self.expire_overdue(plan, blocked_request, clock) {
             // What a plan needs of one key can depend on the size of others, which may now be gone.
             0 => plan.load(blocked_request, limits, &mut self.cache, &mut self.outbox),
             loads => loads,
+        })
+    }
+
+    /// Parks a request until it is known whether this time has passed, unless waiting will not tell.
+    fn await_clocks(
+        &mut self,
+        blocked_request: BlockedRequest,
+        at: UnixMillis,
+        clock: &Clock,
+    ) -> Result<(), Refusal> {
+        if clock.is_disputed(at) {
+            coverage::reached("clocks differ about whether a key has expired");
+            return Err(Refusal::Blocked);
         }
+        coverage::reached("a request waits for clocks to show that a key has expired");
+        if self.awaiting_clocks.requests.is_empty() {
+            self.awaiting_clocks.due = clock.now() + CLOCK_INTERVAL;
+            self.outbox.send(Effect::ReadClocks);
+        }
+        self.awaiting_clocks.requests.push((blocked_request, at));
+        Ok(())
+    }
+
+    /// Wakes the requests for which the clocks have spoken, and reads them again for the others.
+    pub(crate) fn resume_awaiting_clocks(&mut self, clock: &mut Clock) {
+        if self.awaiting_clocks.deadline().is_none_or(|due| due > clock.now()) {
+            return;
+        }
+        let (mut waiting, mut ready) = (Vec::new(), Vec::new());
+        for (request, at) in std::mem::take(&mut self.awaiting_clocks.requests) {
+            let is_open = (clock.wall_reached()..clock.wall_limit()).contains(&at);
+            let has_ended = match request {
+                BlockedRequest::Job(attempt) => !self.jobs.contains_key(&attempt),
+                BlockedRequest::Reader(request_id) => !self.readers.contains_key(&request_id),
+                _ => false,
+            };
+            match is_open && !has_ended && !clock.is_disputed(at) {
+                true => waiting.push((request, at)),
+                false => ready.push(request),
+            }
+        }
+        if !waiting.is_empty() {
+            self.outbox.send(Effect::ReadClocks);
+        }
+        self.awaiting_clocks =
+            AwaitingClocks { requests: waiting, due: clock.now() + CLOCK_INTERVAL };
+        ready.into_iter().for_each(|request| self.wake(request, clock));
+        self.wake_waiters(clock);
     }
 
     fn expire_overdue(

@@ -44,6 +44,8 @@ pub struct ExpiryIndex {
     /// What `stored` was when the pass under way began, and when the last complete pass began.
     pass_began_after: BatchId,
     last_pass_began_after: BatchId,
+    /// The time of the first row that the last complete pass did not report.
+    last_pass_ended_at: UnixMillis,
 }
 
 impl ExpiryIndex {
@@ -59,6 +61,7 @@ impl ExpiryIndex {
             stored: BatchId::NONE,
             pass_began_after: BatchId::NONE,
             last_pass_began_after: BatchId::NONE,
+            last_pass_ended_at: UNREAD,
         }
     }
 
@@ -83,11 +86,11 @@ impl ExpiryIndex {
         while self.unstored.pop_front_if(|(added_in, _)| *added_in <= batch).is_some() {}
     }
 
-    /// Whether every key that was overdue while `batch` was open has been reported.
-    pub fn has_reported_all(&self, batch: BatchId, clock: &Clock) -> bool {
+    /// Whether every key that was to expire before `time` while `batch` was open has been reported.
+    pub fn has_reported_all(&self, batch: BatchId, time: UnixMillis) -> bool {
         let is_between_passes = !self.is_loading && self.resume.is_none();
-        self.last_pass_began_after >= batch
-            || is_between_passes && self.earliest.is_none_or(|at| at >= clock.wall_reached())
+        self.last_pass_began_after >= batch && self.last_pass_ended_at >= time
+            || is_between_passes && self.earliest.is_none_or(|at| at >= time)
     }
 
     /// A key that was reported could not be deleted, so only a new pass is complete. That pass waits
@@ -97,10 +100,16 @@ impl ExpiryIndex {
         (self.pass_began_after, self.last_pass_began_after) = (BatchId::NONE, BatchId::NONE);
     }
 
-    /// Makes the next page due at once, unless it would begin a further pass before `batch` is stored.
-    pub fn expedite(&mut self, batch: BatchId, now: Instant) {
-        if self.earliest == Some(UNREAD) || self.resume.is_some() || self.stored >= batch {
-            self.next_poll = now;
+    /// Makes the next page due at once, unless it would begin a further pass before `batch` is
+    /// stored, or one that could get no further than the last.
+    pub fn expedite(&mut self, batch: BatchId, clock: &Clock) {
+        let is_useful =
+            self.last_pass_began_after < batch || self.last_pass_ended_at < clock.wall_reached();
+        if self.earliest == Some(UNREAD)
+            || self.resume.is_some()
+            || self.stored >= batch && is_useful
+        {
+            self.next_poll = clock.now();
         }
     }
 
@@ -116,6 +125,10 @@ impl ExpiryIndex {
             return;
         }
         self.next_poll = clock.now() + POLL_INTERVAL;
+        let unconfirmed = clock.wall_reached()..clock.wall_earliest();
+        if self.earliest.is_some_and(|at| unconfirmed.contains(&at)) {
+            outbox.send(Effect::ReadClocks);
+        }
         let Some(earliest) = self.earliest.filter(|&at| at < clock.wall_reached() && !is_busy)
         else {
             return;
@@ -147,7 +160,7 @@ impl ExpiryIndex {
             // The row is expected again until the engine has lost it, in case the deletion fails.
             self.expect(at);
             if at >= clock.wall_reached() {
-                self.last_pass_began_after = self.pass_began_after;
+                (self.last_pass_began_after, self.last_pass_ended_at) = (self.pass_began_after, at);
                 return Ok(overdue);
             }
             overdue.push(key.into());
@@ -157,6 +170,7 @@ impl ExpiryIndex {
             self.next_poll = clock.now() + page_interval;
         } else {
             self.last_pass_began_after = self.pass_began_after;
+            self.last_pass_ended_at = UnixMillis::MAX;
         }
         Ok(overdue)
     }

@@ -13,7 +13,7 @@ use tallyport_model::{
     cpu_cost::CpuCost,
     protocol::{Attempt, Decide, Refusal, RequestId, ToCoordinator, TxnMeta, WriteResult},
     request::{Outcome, Receipt, max_reply_bytes},
-    step::{Output, Reason, Step, StepError},
+    step::{Output, Reason, Step, StepError, UnixMillis},
 };
 
 use crate::{
@@ -50,6 +50,8 @@ pub struct Job {
     /// The locks that it needs, once its keys are loaded.
     requests: Vec<LockRequest>,
     arrived: Instant,
+    /// The latest that the wall time can have been then.
+    came_by: UnixMillis,
     loads: usize,
     /// Whether it is in the queues of all of its locks.
     is_queued: bool,
@@ -83,7 +85,7 @@ impl Job {
         priority: Attempt,
         task: Task,
         plan: Plan,
-        arrived: Instant,
+        clock: &Clock,
     ) -> Job {
         Job {
             from,
@@ -93,7 +95,8 @@ impl Job {
             task,
             plan,
             requests: Vec::new(),
-            arrived,
+            arrived: clock.now(),
+            came_by: clock.wall_limit(),
             loads: 0,
             is_queued: false,
             sleeps_on: None,
@@ -218,7 +221,7 @@ impl Leader {
     pub(crate) fn expire(&mut self, attempt: Attempt, plan: Plan, clock: &mut Clock) {
         let from = Address { node: NodeId(0), endpoint: Endpoint::Agent };
         let nobody = Requester { from, deadline: clock.now() + self.tuning.coordinator_timeout };
-        let job = Job::new(nobody, attempt, EXPIRY_PRIORITY, Task::Expire, plan, clock.now());
+        let job = Job::new(nobody, attempt, EXPIRY_PRIORITY, Task::Expire, plan, clock);
         self.advance(job, clock);
     }
 
@@ -235,7 +238,7 @@ impl Leader {
             return plan.finish(&mut self.cache);
         }
         clock.observe(attempt.start_ts);
-        let job = Job::new(requester, attempt, priority, task, plan, clock.now());
+        let job = Job::new(requester, attempt, priority, task, plan, clock);
         if self.is_busy() {
             coverage::reached("a shard is too busy to write");
             return self.refuse(job, Refusal::Busy, clock);
@@ -329,11 +332,15 @@ impl Leader {
 
         // Load its keys. If it must wait for them or for a later turn, it starts again from the top.
         let (blocked_request, limits) = (BlockedRequest::Job(job.attempt), Limits::Write);
-        job.loads = match job.task {
+        let loads = match job.task {
             Task::Expire => {
-                job.plan.load(blocked_request, limits, &mut self.cache, &mut self.outbox)
+                Ok(job.plan.load(blocked_request, limits, &mut self.cache, &mut self.outbox))
             }
-            _ => self.load_and_expire(&mut job.plan, blocked_request, limits, clock),
+            _ => self.load_and_expire(&mut job.plan, blocked_request, limits, job.came_by, clock),
+        };
+        job.loads = match loads {
+            Ok(loads) => loads,
+            Err(refusal) => return self.refuse(job, refusal, clock),
         };
         // An expiry is never deferred, since the request that began it expects its key to be gone.
         if job.loads == 0 && !matches!(job.task, Task::Expire) {

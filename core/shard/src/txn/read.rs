@@ -14,7 +14,7 @@ use tallyport_model::{
     coverage,
     cpu_cost::CpuCost,
     protocol::{Confirmation, LeaderAck, ReadPass, ReadResult, Refusal, RequestId, ToCoordinator},
-    step::{Output, Step},
+    step::{Output, Step, UnixMillis},
 };
 
 use crate::{
@@ -50,6 +50,8 @@ pub struct Reader {
     plan: Plan,
     /// The round that confirms this leader, if one is needed.
     round: RoundId,
+    /// The latest that the wall time can have been when it came.
+    came_by: UnixMillis,
     loads: usize,
     /// Set once it has met the intents. It waits for those that could commit at or below this. In a
     /// first pass that is the clock when it met them, which is above all that is known of any.
@@ -70,6 +72,7 @@ impl Leader {
             request,
             plan,
             round: RoundId::NONE,
+            came_by: clock.wall_limit(),
             loads: 0,
             position,
             locks,
@@ -99,8 +102,11 @@ impl Leader {
         // Load its keys. If it must wait for them or for a later turn, it starts again from the top.
         let room = if reader.request.large { usize::MAX } else { self.tuning.large };
         let blocked_request = BlockedRequest::Reader(reader.request.request_id);
-        reader.loads =
-            self.load_and_expire(&mut reader.plan, blocked_request, Limits::Read { room }, clock);
+        let (limits, came_by) = (Limits::Read { room }, reader.came_by);
+        match self.load_and_expire(&mut reader.plan, blocked_request, limits, came_by, clock) {
+            Ok(loads) => reader.loads = loads,
+            Err(refusal) => return self.refuse_read(reader, refusal),
+        }
         if reader.loads == 0 {
             reader.loads = self.defer_if_over_budget(blocked_request, clock.now()).into();
         }

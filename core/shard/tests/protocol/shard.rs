@@ -119,7 +119,7 @@ impl Shard {
                 Effect::LoadView { view, load, query } => {
                     self.loads.push((load, query.answer(&self.views[&view])));
                 }
-                Effect::Event(_) => {}
+                Effect::Event(_) | Effect::ReadClocks => {}
                 Effect::CloseView { view } => drop(self.views.remove(&view)),
                 message => messages.push(message),
             }

@@ -71,6 +71,11 @@ impl ClockLeaps {
         self.lead = self.lead.max(seconds_fast.max(0) as u64 * 1_000_000_000);
     }
 
+    /// A machine's monotonic clock has been made to leap.
+    pub fn allow_gain(&mut self, gain: std::time::Duration) {
+        self.lead += gain.as_nanos() as u64;
+    }
+
     pub fn check(&mut self, clock: Timestamp, now: Time, setup: &Setup, past: &History) -> Verdict {
         let lead = clock.0.saturating_sub((wall_time(now) + setup.skew).0);
         let gain = lead.saturating_sub(self.lead);

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Blob, GroupId, Slot,
+    Blob, GroupId, Slot, Timestamp,
     placement::LeaderStatus,
     request::{Answer, IdempotencyKey, Outcome, Request},
     step::{Lifetime, Op, Output, Step, Test, UnixMillis, WriteOp},
@@ -17,7 +17,7 @@ use crate::{
     history::Call,
     network::{Kind, Storm},
     promise::{Verdict, Violation, ensure},
-    rng::{millis, millis_of, seconds},
+    rng::{Time, millis, millis_of, seconds},
     run::{Action, Run},
     setup::Setup,
     steps::{answered, set, step},
@@ -242,18 +242,13 @@ impl Run {
     /// are small, their deletions fill several. The read may see only those that a transaction holds.
     pub fn read_keys_as_they_expire(&mut self) -> Verdict {
         say!(self.cluster, "== keys expire together");
-        // A clock that is outvoted cannot tell the moment to within a millisecond.
-        if let Some(process) = &mut self.cluster.machines[0].process
-            && std::mem::take(&mut process.wall_fault) != 0
-        {
-            self.pass(seconds(1))?;
-        }
+        // Readings of clocks that have jumped since must be replaced first.
+        self.pass(millis(600))?;
         let shard = GroupId(self.rng.below(self.cluster.setup.shards.into()) as u16);
         let keys: Vec<_> = (0..self.rng.pick(&[20, 80])).map(|_| self.unused_key(shard)).collect();
         let Some((leader, leading)) = self.cluster.leaders().remove(&shard) else { return Ok(()) };
-        let process = self.cluster.machines[leader].process.as_mut().expect("a leader is running");
         let due = self.cluster.now + millis(300);
-        let expires = millis_of(process.agreed_wall(self.cluster.now).latest + millis(300));
+        let expires = millis_of(self.least_time_at(leader, due));
         for some in keys.chunks(Setup::FEW_WRITE_KEYS) {
             let steps = some.iter().flat_map(|key| set_until(key, expires)).collect();
             let machine = self.rng.pick(&self.cluster.running());
@@ -263,26 +258,9 @@ impl Run {
         self.run_clients_for(millis(350));
         self.pass(due + millis(1) - self.cluster.now)?;
 
-        // Another leader would go by other wall clocks.
-        // Where those differ, the leader must be sure of the time all through the read.
-        let reached = |run: &mut Run| {
-            let process = run.cluster.machines[leader].process.as_mut();
-            process.map_or(0, |it| millis_of(it.agreed_wall(run.cluster.now).earliest))
-        };
-        // A time that rests on other nodes' clocks can fall back a little with each new reading.
-        let sure = if reached(self) > expires { expires } else { expires + 20 };
-        let patience = self.cluster.now + millis(700);
-        while !self.cluster.history.skew.is_zero()
-            && reached(self) <= sure
-            && self.cluster.now < patience
-        {
-            self.pass(millis(1))?;
-        }
         let machine = self.rng.pick(&self.cluster.running());
-        let (sent, at_first) = (self.cluster.now, reached(self));
+        // Another leader would go by other wall clocks.
         if let Some(Answer::Snapshot { outputs, .. }) = self.call(machine, read(&keys))?
-            && let at_last = reached(self) - (self.cluster.now - sent).as_millis() as UnixMillis
-            && (self.cluster.history.skew.is_zero() || at_first.min(at_last) > expires)
             && self.cluster.leaders().get(&shard).is_some_and(|(_, now)| now.term == leading.term)
         {
             let bystanders = self.cluster.history.calls[first_bystander..].iter();
@@ -293,6 +271,19 @@ impl Run {
             ensure!(seen == 0, FreshReads, "a read saw {seen} keys after their expiry");
         }
         self.pass(millis(50))
+    }
+
+    /// The time that a machine must allow to have come at a moment, whichever other clocks it reads.
+    /// That is what its own clock shows, or the second slowest if that is earlier or it alone is far behind.
+    fn least_time_at(&self, machine: usize, moment: Time) -> Timestamp {
+        let wall =
+            |machine: usize| Some(self.cluster.machines[machine].process.as_ref()?.wall(moment));
+        let own = wall(machine).expect("it is running");
+        let mut all: Vec<_> = self.cluster.running().into_iter().filter_map(wall).collect();
+        all.sort_unstable();
+        let second = all.get(1).copied().unwrap_or(own);
+        // A reading that may be the same as the machine's own time is taken to be.
+        if own + seconds(1) < second { second } else { own.min(second) }
     }
 
     /// Gives half of all writes an ID, on the shard of one of their keys.

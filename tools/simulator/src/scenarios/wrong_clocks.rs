@@ -7,7 +7,7 @@ use tallyport_model::{
     control::{ControlRequest, Retention},
     history::{HistoryAnswer, HistoryRequest, Partition, Start},
     request::{Answer, IdempotencyKey, Outcome, Request},
-    step::{Output, UnixMillis},
+    step::{Lifetime, Op, Output, UnixMillis, WriteOp},
 };
 
 use super::{SHARDS, cluster_with};
@@ -18,6 +18,7 @@ use crate::{
     },
     rng::{millis, millis_of, seconds, wall_time},
     run::Run,
+    steps::step,
 };
 
 const DAY: u32 = 86_400;
@@ -103,10 +104,27 @@ impl Drill {
     }
 
     fn has_key(&mut self) -> bool {
+        self.look_for_key().expect("the read is served")
+    }
+
+    /// It is `None` if the read is refused.
+    fn look_for_key(&mut self) -> Option<bool> {
         match self.run.call(1, read(std::slice::from_ref(&self.key))).unwrap() {
-            Some(Answer::Snapshot { outputs, .. }) => outputs != [Output::Nil],
+            Some(Answer::Snapshot { outputs, .. }) => Some(outputs != [Output::Nil]),
+            Some(Answer::Unavailable) => None,
             other => panic!("{other:?}"),
         }
+    }
+
+    /// Both clocks of the first node leap, just after it has read the others.
+    fn leap(&mut self) {
+        let asked = |run: &Run| run.cluster.network.time_questions[0];
+        let before = asked(&self.run);
+        while asked(&self.run) == before {
+            self.pass(millis(1));
+        }
+        self.pass(millis(20));
+        self.run.cluster.leap(0);
     }
 }
 
@@ -182,11 +200,11 @@ fn a_key_expires_on_time_although_its_leader_has_a_wrong_clock() {
         drill.set_until(drill.now() + 5000);
         drill.set_clock(error);
         drill.pass(seconds(4));
-        assert!(drill.has_key());
-        drill.pass(millis(1300));
+        // While only one of two clocks says that the time has come, nobody can know.
+        assert_eq!(drill.look_for_key(), (!is_third_down || error < 0).then_some(true));
+        drill.pass(millis(1010));
         if is_third_down && error < 0 {
-            // Only one clock says that the time has come, until the third is back.
-            assert!(drill.has_key());
+            assert_eq!(drill.look_for_key(), None);
             drill.run.cluster.start(2);
             drill.pass(seconds(3));
         }
@@ -204,6 +222,12 @@ fn a_node_that_has_kept_running_is_not_believed_over_one_that_starts() {
     drill.run.cluster.next_wall_fault = -60;
     drill.run.cluster.start(1);
     drill.pass(seconds(5));
+    assert_eq!(drill.look_for_key(), None);
+    // The third clock sides with the second, so the key must still be there.
+    drill.run.cluster.setup.skew = seconds(60);
+    drill.run.cluster.next_wall_fault = -60;
+    drill.run.cluster.start(2);
+    drill.pass(seconds(3));
     assert!(drill.has_key());
     drill.trade(1);
 }
@@ -217,8 +241,11 @@ fn two_nodes_that_start_with_different_clocks_serve_and_delete_nothing() {
     (0..2).for_each(|machine| drill.run.cluster.start(machine));
     drill.run.configure_history(30 * DAY).unwrap();
     drill.pass(seconds(11));
-    assert!(drill.has_key());
+    assert_eq!(drill.look_for_key(), None);
     assert_eq!(drill.feed(Start::Oldest), 1);
+    drill.set_clock(0);
+    drill.pass(seconds(1));
+    assert!(drill.has_key());
 }
 
 #[test]
@@ -261,4 +288,56 @@ fn a_lifetime_can_be_set_although_the_only_other_clock_is_wrong() {
         let answer = drill.run.call(machine, Request::Write { steps, idempotency_key: None });
         assert!(matches!(answer, Ok(Some(Answer::Final(Outcome::Committed { .. })))));
     }
+}
+
+#[test]
+fn a_small_leap_of_a_leaders_clocks_expires_no_key_early() {
+    let mut drill = Drill::new();
+    let expires = drill.now() + 900;
+    drill.set_until(expires);
+    drill.leap();
+    assert!(drill.has_key());
+    drill.pass(millis((expires + 1 - drill.now()) as u64));
+    assert!(!drill.has_key());
+}
+
+#[test]
+fn a_time_that_only_one_nodes_clocks_have_leapt_past_deletes_no_key() {
+    let mut drill = Drill::new();
+    drill.trade(1);
+    drill.leap();
+    let lifetime = Lifetime::Over(drill.now() + 500);
+    let edit = Box::new(WriteOp::Expire { lifetime, only: Default::default() });
+    let steps = vec![step(&drill.key, Op::WriteOp { field: None, edit })];
+    drill.run.cluster.request(0, Request::Write { steps, idempotency_key: None });
+    drill.pass(millis(400));
+    assert!(drill.has_key());
+    drill.pass(millis(300));
+    assert!(!drill.has_key());
+}
+
+#[test]
+fn only_a_key_that_two_clocks_differ_about_is_refused_and_nothing_happens_to_it() {
+    let mut drill = Drill::new();
+    let (shard, expires) =
+        (tallyport_model::Slot::of(&drill.key).shard(SHARDS), drill.now() + 60_000);
+    drill.set_until(expires);
+    drill.run.cluster.crash(2);
+    drill.set_clock(YEAR);
+    drill.pass(seconds(4));
+    let (began, lasting) = (drill.run.cluster.now, drill.run.unused_key(shard));
+    let both = write(&[drill.key.clone(), lasting.clone()]);
+    assert_eq!(drill.run.call(1, both).unwrap(), Some(Answer::Unavailable));
+    assert!(drill.run.cluster.now - began < millis(100));
+
+    let doubtful = std::mem::replace(&mut drill.key, lasting);
+    assert!(!drill.has_key());
+    drill.trade(1);
+    assert!(drill.has_key());
+    drill.key = doubtful;
+    drill.set_clock(0);
+    drill.pass(seconds(1));
+    assert!(drill.has_key());
+    drill.pass(millis((expires + 1 - drill.now()) as u64));
+    assert!(!drill.has_key());
 }
