@@ -9,7 +9,7 @@ wrong one (core/model/src/types/wall_time.rs). The control leaves the clocks alo
 import time
 
 from rig import CONTROL, judge, require
-from wrong_clock import LeapCluster
+from wrong_clock import LeapCluster, count_gone
 
 HOUR = 3600
 
@@ -25,7 +25,7 @@ def lost_keys(is_a_node_down):
         time.sleep(3)
         cluster.set_clock(0 if CONTROL else 2 * HOUR)
         time.sleep(3)
-        gone = sum(1 - client.insist("EXISTS", key) for key in keys)
+        gone = count_gone(cluster, keys, down=2 if is_a_node_down else None)
         where = "with another node down" if is_a_node_down else "with every node up"
         return gone and f"{where}, {gone} of {len(keys)} keys that had an hour to live are gone"
 

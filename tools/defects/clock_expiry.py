@@ -2,7 +2,7 @@
 go early, whether that node leads the key's shard or takes the command, and a key that has two seconds to live
 must still go (docs/guarantees.md, promise 1). While another node is down, and after the wrong node has restarted,
 nothing says which of the two clocks is right. No key may go early then either and trades must be served, but a
-lifetime may be refused, and a key may stay until a slow clock is put right.
+lifetime may be refused, and so may a read of a key that the two differ about. No key may be read after its time.
 
 A leader judges expiry by its own wall clock (core/shard/src/mvcc/header.rs:118), and the node that takes SET EX
 makes the time absolute by its own (core/redis/src/commands/expiry.rs:83). The control leaves the clock alone."""
@@ -37,6 +37,12 @@ def try_clock(cluster, error, name):
     require(all(HOUR - 120 < life <= HOUR for life in lives), f"with a clock {name}, TTL says {lives}")
 
 
+def count_reads(client, keys, answer, may_be_refused):
+    replies = [(client if may_be_refused else client.insist)("EXISTS", key) for key in keys]
+    require(all(it.code == "UNAVAILABLE" for it in replies if failed(it)), f"EXISTS got {replies!s:.80}")
+    return replies.count(answer)
+
+
 def try_two_clocks(cluster, error, name):
     right = cluster.client(1)
     living, brief = ([tag + name + end for tag in cluster.tags] for end in "ac")
@@ -59,14 +65,14 @@ def try_two_clocks(cluster, error, name):
             else:
                 living.append(key + lifetime[0])
     time.sleep(3)
-    gone = sum(1 - right.insist("EXISTS", key) for key in living)
+    # Both clocks say that a key with an hour is alive if one is slow, and that a brief one is not if one is fast.
+    gone = count_reads(right, living, 0, may_be_refused=error > 0)
     require(gone == 0, f"with a clock {name}, {gone} of {len(living)} keys that had an hour to live are gone")
     for life in (cluster.client(node)("TTL", key) for node in (0, 1) for key in living):
         is_sound = life.code == "UNAVAILABLE" if failed(life) else HOUR - 120 < life <= HOUR
         require(is_sound, f"with a clock {name}, TTL says {life}")
-    if error > 0:  # Both clocks say that their time has come.
-        left = sum(right.insist("EXISTS", key) for key in brief)
-        require(left == 0, f"with a clock {name}, {left} of {len(brief)} keys have outlived their two seconds")
+    left = count_reads(right, brief, 1, may_be_refused=error < 0)
+    require(left == 0, f"with a clock {name}, {left} of {len(brief)} keys have outlived their two seconds")
     cluster.set_clock(0)
     time.sleep(1)
     lives = [cluster.client(0).insist("TTL", key) for key in living]

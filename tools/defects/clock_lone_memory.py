@@ -8,7 +8,7 @@ The control leaves the counter alone."""
 import time
 
 from rig import CONTROL, judge, require
-from wrong_clock import RacingCluster
+from wrong_clock import RacingCluster, count_gone
 
 LIFE, GAIN = 90, 120
 
@@ -22,7 +22,7 @@ def check():
         cluster.gain(0 if CONTROL else GAIN)
         cluster.start(1)
         time.sleep(3)
-        gone = sum(1 - cluster.client(1).insist("EXISTS", key) for key in keys)
+        gone = count_gone(cluster, keys, down=2)
         left = LIFE - (time.monotonic() - began)
         require(not gone or left <= 0, f"{gone} of {len(keys)} keys are gone {left:.0f} s early")
 

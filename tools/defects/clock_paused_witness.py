@@ -10,7 +10,7 @@ import signal
 import time
 
 from rig import CONTROL, judge, require
-from wrong_clock import RacingCluster
+from wrong_clock import RacingCluster, count_gone
 
 LIFE, GAIN = 90, 120
 
@@ -39,7 +39,7 @@ def lost_keys(fault):
         if not CONTROL:
             fault(cluster)
         time.sleep(3)
-        gone = sum(1 - client.insist("EXISTS", key) for key in keys)
+        gone = count_gone(cluster, keys, down=2)
         left = LIFE - (time.monotonic() - began)
         return gone and left > 0 and f"after a {fault.__name__}, {gone} of {len(keys)} keys are gone {left:.0f} s early"
 
