@@ -50,8 +50,6 @@ enum Round {
     Configure,
     Status,
     Seek(Start, Partition),
-    /// A cursor from a key's history may have no fingerprint, so its transaction is looked for instead.
-    Find(Cursor, Partition),
     Scan(Cursor, Partition, Start),
     Walk(KeyQuery),
     Gather(Box<Gather>),
@@ -89,7 +87,7 @@ impl HistoryTask {
     /// Whether this round is for a page of records. The walk along a key's chain is not, since it
     /// returns only positions, and others must not queue behind its wait for the key's intents.
     pub fn reads_records(&self) -> bool {
-        matches!(self.round, Round::Seek(..) | Round::Find(..) | Round::Scan(..) | Round::Gather(_))
+        matches!(self.round, Round::Seek(..) | Round::Scan(..) | Round::Gather(_))
     }
 
     /// What can be answered without this round. A key's history needs only the shards that hold it.
@@ -145,15 +143,6 @@ impl HistoryTask {
                 Some(cursor) => Next::Ask(self.scan(cursor, partition, start)),
                 None => Next::Answer(HistoryAnswer::TooOld),
             },
-            Round::Find(cursor, partition) => {
-                let is_found = results.map(records_of).any(|(records, _)| !records.is_empty());
-                // The scan has other errors for a transaction that may have been deleted or lost.
-                if is_found || cursor.after.at <= status.complete_after || status.is_interrupted {
-                    Next::Ask(self.scan(cursor, partition, Start::After(cursor)))
-                } else {
-                    Next::Answer(HistoryAnswer::Foreign)
-                }
-            }
             Round::Scan(cursor, ..)
                 if cursor.cluster != cluster || cursor.after.at > status.clock =>
             {
@@ -163,6 +152,12 @@ impl HistoryTask {
                 if cursor.after >= Position::end_of(status.complete_after)
                     && cursor.past != 0
                     && cursor.past != pasts.at(cursor.after.at) =>
+            {
+                Next::Answer(HistoryAnswer::Foreign)
+            }
+            // It comes from a key's history, and nothing says that the rest of its past is still here.
+            Round::Scan(Cursor { after, past: 0, .. }, ..)
+                if after != Position::end_of(after.at) && after.at > status.complete_after =>
             {
                 Next::Answer(HistoryAnswer::Foreign)
             }
@@ -233,13 +228,6 @@ impl HistoryTask {
 
     fn seek(&mut self, start: Start, partition: Partition) -> Queries {
         let query = match start {
-            Start::After(cursor @ Cursor { after, past: 0, .. })
-                if after != Position::end_of(after.at) =>
-            {
-                let (selection, after) = (Selection::Only(vec![after]), after.previous());
-                let query = ShardQuery::Scan { after, selection, max_bytes: 0 };
-                return self.ask_all(Round::Find(cursor, partition), query);
-            }
             Start::After(cursor) => return self.scan(cursor, partition, start),
             Start::Since(time) => ShardQuery::Seek(time),
             Start::Oldest | Start::Now => ShardQuery::Status,

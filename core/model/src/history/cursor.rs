@@ -99,7 +99,8 @@ pub struct Cursor {
     /// Whose feed it is in. A copy of a cluster has its own ID, since it may lack what a consumer saw.
     pub cluster: ClusterId,
     /// The [fingerprint](super::Fingerprints) of what has been delivered. It is 0 if it is not
-    /// known, as for a key's history while some other shard is down.
+    /// known, as for a key's history while some other shard is down. The feed refuses to go on from
+    /// a transaction by such a cursor.
     pub past: u64,
     /// For a consumer that asked to start at a wall time, and has had no transaction yet: that time.
     pub not_before: Option<UnixMillis>,

@@ -37,7 +37,7 @@ const MAX_COUNT: u16 = 200;
 
 const BAD_CURSOR: &str = "ERR invalid cursor: give one that this command returned, unchanged";
 const FOREIGN_CURSOR: &str = "ERR invalid cursor: it was not made by this cluster, or the nodes \
-    have since been put back to older disks";
+    have since been put back to older disks, or it is from a key's history while a shard was down";
 const OFF: &str = "NOHISTORY history is off; turn it on with `tallyport history enable`";
 const TOO_OLD: &str = "TOOOLD history does not go back that far, so transactions would be missed; \
     start again from a backup or a later time";
