@@ -34,6 +34,7 @@ use tallyport_model::{
     history::{HistoryStatus, TimeBucket},
     protocol::{Attempt, RequestId},
     step::UnixMillis,
+    wall_time::DISPUTE,
 };
 
 pub use self::record::{MAX_OLD_VALUE_BYTES, Origin, recorded_bytes};
@@ -41,6 +42,17 @@ use self::{
     epochs::Epochs, gc::Gc, leases::Leases, pages::Pages, queries::Queries, record::Shortcuts,
 };
 use crate::{Leader, outbox::Outbox, row_keys};
+
+/// The date of what happens while nothing bounds the wall time. It is the year 9999.
+const UNDATED: UnixMillis = 253_370_764_800_000;
+/// How often a leader looks whether clocks agree, while the feed is to start at a time yet to come.
+/// A new leader waits as long, so that it goes by clocks that were read after its election.
+const REDATE_INTERVAL: Duration = Duration::from_millis(600);
+
+/// The latest that the wall time can be now, for a date from which on history is whole.
+fn latest_date(clock: &Clock) -> UnixMillis {
+    clock.wall_limit().min(UNDATED)
+}
 
 /// The part of the state that is logged. See [`HistoryStatus`] for most of the fields.
 #[derive(Default, Serialize, Deserialize)]
@@ -83,13 +95,17 @@ pub struct History {
     queries: Queries,
     shortcuts: Shortcuts,
     gc: Gc,
+    /// A wall time that has come, and when `complete_since` is next compared with the clocks if it is later.
+    wall_reached: UnixMillis,
+    next_redate: Instant,
 }
 
 impl History {
     pub fn new(seed: u64, now: Instant) -> History {
         let (settings, queries, shortcuts) = Default::default();
         let (pages, epochs) = (Pages::new(seed), Epochs::new(seed));
-        History { settings, pages, epochs, queries, shortcuts, gc: Gc::new(now) }
+        let (gc, next_redate) = (Gc::new(now), now + REDATE_INTERVAL);
+        History { settings, pages, epochs, queries, shortcuts, gc, wall_reached: 0, next_redate }
     }
 
     /// The new leader's commits must be above the timestamps that are no longer recorded.
@@ -114,7 +130,36 @@ impl History {
     pub fn deadline(&self) -> Option<Instant> {
         self.settings.first_bucket?;
         let dues = [self.queries.deadline(), self.gc.deadline(), self.settings.leases.deadline()];
-        dues.into_iter().flatten().min()
+        dues.into_iter().flatten().chain(self.redate_deadline()).min()
+    }
+
+    #[inline]
+    fn redate_deadline(&self) -> Option<Instant> {
+        (self.settings.complete_since > self.wall_reached).then_some(self.next_redate)
+    }
+
+    /// Nothing has been lost that is yet to happen, though a time that was in doubt may have said so.
+    fn redate_start(&mut self, clock: &Clock, outbox: &mut Outbox) {
+        if self.redate_deadline().is_none_or(|due| due > clock.now()) {
+            return;
+        }
+        (self.wall_reached, self.next_redate) =
+            (clock.wall_reached(), clock.now() + REDATE_INTERVAL);
+        let lead = self.settings.complete_since.saturating_sub(clock.wall());
+        if lead > DISPUTE.as_millis() as UnixMillis && clock.agreed_wall(clock.now()).is_narrow() {
+            self.settings.complete_since = clock.wall().saturating_add(1);
+            outbox.put(row_keys::HISTORY, &self.settings);
+        }
+    }
+
+    /// The date of a commit at this timestamp. A shard's only voter may have nothing but its own clock,
+    /// which may be slow. No start by time may then be before clocks agree, or it could miss the commit.
+    fn date(&mut self, at: Timestamp, clock: &Clock, outbox: &mut Outbox) -> UnixMillis {
+        if !clock.witnesses().have_told_time() && self.settings.complete_since < UNDATED {
+            self.settings.complete_since = UNDATED;
+            outbox.put(row_keys::HISTORY, &self.settings);
+        }
+        clock.wall_at(at)
     }
 
     fn status(&self, clock: &Clock) -> HistoryStatus {
@@ -142,7 +187,7 @@ impl History {
     /// Makes history begin after all that has been written, because some of that has no record.
     pub fn restart(&mut self, clock: &Clock, outbox: &mut Outbox) {
         if self.is_recording() {
-            self.truncate(clock.reading(), clock.wall(), outbox);
+            self.truncate(clock.reading(), latest_date(clock), outbox);
         }
     }
 }
@@ -159,16 +204,15 @@ impl Leader {
         }
         (settings.retain_seconds, settings.set_by) = (seconds, request_id);
         settings.retention_cutoff = settings.retained_since(clock);
-        // Nothing has been lost that is yet to happen, though a time in dispute may have said so.
-        settings.complete_since = settings.complete_since.min(clock.wall().saturating_add(1));
         if std::mem::take(&mut settings.is_interrupted) {
-            (settings.complete_after, settings.complete_since) = (clock.reading(), clock.wall());
+            (settings.complete_after, settings.complete_since) =
+                (clock.reading(), latest_date(clock));
         }
         if !was_on && seconds > 0 {
             settings.complete_after = clock.reading();
             // A shard that was rebuilt may have had commits that it no longer knows of.
             if self.txn_records.marks().highest_commit > Timestamp(0) || settings.rebuilt_in > 0 {
-                settings.complete_since = clock.wall();
+                settings.complete_since = latest_date(clock);
             }
         }
         self.log_history_settings(was_recording, clock);
@@ -209,6 +253,7 @@ impl Leader {
             self.expire_history_leases(clock);
             self.resume_history_queries(clock);
             self.poll_history_gc(clock);
+            self.history.redate_start(clock, &mut self.outbox);
         }
     }
 }

@@ -142,6 +142,11 @@ impl Witnesses {
         Witnesses { is_alone: true, ..Witnesses::default() }
     }
 
+    /// Whether this node has ever had a time to go by, other than an unconfirmed clock of its own.
+    pub fn have_told_time(&self) -> bool {
+        self.is_alone || self.last_known.is_some()
+    }
+
     /// The nodes whose readings still count.
     pub fn fresh(&self, own: Timestamp, now: Instant) -> impl Iterator<Item = NodeId> {
         self.readings.iter().filter(move |it| it.is_fresh(now, own)).map(|it| it.node)

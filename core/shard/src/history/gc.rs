@@ -147,7 +147,7 @@ impl Leader {
                 break;
             }
             self.delete_history_page(page)?;
-            newest = Some((bucket, time.min(clock.wall())));
+            newest = Some((bucket, time.min(clock.wall_limit())));
         }
         if let Some((bucket, time)) = newest {
             self.history.settings.first_bucket = Some(bucket);

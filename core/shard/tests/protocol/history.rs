@@ -209,7 +209,7 @@ fn a_cursor_from_a_past_that_older_disks_have_lost_is_refused() {
         assert_eq!(read_on(&mut harness, &mut cursor), ["c", "a"]);
         let sale = next_line(&mut harness, common);
         let from_key = Cursor { past: 0, ..sale };
-        assert_eq!(read_on(&mut harness, &mut Some(from_key)), ["a"]);
+        assert_eq!(read_on(&mut harness, &mut Some(sale)), ["a"]);
         let lost = [sale, from_key, next_line(&mut harness, sale), cursor.unwrap()];
         if is_staggered {
             let own = std::mem::take(&mut disks[script::shard_number('c')]);
@@ -629,4 +629,45 @@ fn a_deleted_hash_is_one_change_only_if_no_reply_could_hold_its_fields() {
             end_history(harness);
         }
     }
+}
+
+#[test]
+fn a_cursor_with_no_fingerprint_does_not_join_two_pasts() {
+    let (mut harness, mut cursor) = (with_history(), None);
+    read_on(&mut harness, &mut cursor);
+    let mut older = harness.copy_disks();
+    assert_eq!(harness.run(TRANSFER), "ok");
+    harness.pass(100);
+    let transfer = next_line(&mut harness, cursor.unwrap());
+
+    // One shard loses its part of the transfer, and the other still has its own.
+    let (mut disks, lost) = (harness.copy_disks(), script::shard_number('b'));
+    disks[lost] = std::mem::take(&mut older[lost]);
+    harness.put_back(disks);
+    assert_eq!(harness.run("SET b 0"), "ok");
+    let start = Start::After(Cursor { past: 0, ..transfer });
+    let answer = ask(&mut harness, HistoryRequest::Changes(start, Partition::WHOLE));
+    assert_eq!(answer, HistoryAnswer::Foreign);
+    end_history(harness);
+}
+
+#[test]
+fn a_start_by_time_is_not_answered_without_a_commit_that_one_slow_clock_has_dated() {
+    use tallyport_model::wall_time::Witnesses;
+
+    let mut harness = with_history();
+    // The shard's only voter has started with a slow clock, and has yet to read any other.
+    harness.shard('b').clock.set_witnesses(Witnesses::default());
+    let since = harness.shard('b').clock.wall() + 1_800_000;
+    assert_eq!(harness.run("SET b 1"), "ok");
+    assert_eq!(first_since(&mut harness, since), Some(HistoryAnswer::TooOld));
+
+    let clock = &mut harness.shard('b').clock;
+    clock.set_wall(clock.now(), clock.own_wall() + Duration::from_secs(3600));
+    clock.set_witnesses(Witnesses::alone());
+    harness.pass(1500);
+    assert_eq!(first_since(&mut harness, since), Some(HistoryAnswer::TooOld));
+    let since = harness.shard('b').clock.wall();
+    assert_eq!(first_since(&mut harness, since), None);
+    end_history(harness);
 }

@@ -202,7 +202,7 @@ fn a_key_expires_on_time_although_its_leader_has_a_wrong_clock() {
         drill.pass(seconds(4));
         // While only one of two clocks says that the time has come, nobody can know.
         assert_eq!(drill.look_for_key(), (!is_third_down || error < 0).then_some(true));
-        drill.pass(millis(1010));
+        drill.pass(millis(1300));
         if is_third_down && error < 0 {
             assert_eq!(drill.look_for_key(), None);
             drill.run.cluster.start(2);
@@ -223,13 +223,12 @@ fn a_node_that_has_kept_running_is_not_believed_over_one_that_starts() {
     drill.run.cluster.start(1);
     drill.pass(seconds(5));
     assert_eq!(drill.look_for_key(), None);
-    // The third clock sides with the second, so the key must still be there.
-    drill.run.cluster.setup.skew = seconds(60);
-    drill.run.cluster.next_wall_fault = -60;
-    drill.run.cluster.start(2);
-    drill.pass(seconds(3));
-    assert!(drill.has_key());
+    let shard = tallyport_model::Slot::of(&drill.key).shard(SHARDS);
+    drill.key = drill.run.unused_key(shard);
     drill.trade(1);
+    drill.pass(seconds(10));
+    let rows = &drill.run.cluster.machines[0].disk.rows(shard).unwrap().rows;
+    assert!(rows.iter().any(|(name, value)| tallyport_shard::expiry_of(name, value).is_some()));
 }
 
 #[test]
@@ -340,4 +339,19 @@ fn only_a_key_that_two_clocks_differ_about_is_refused_and_nothing_happens_to_it(
     assert!(drill.has_key());
     drill.pass(millis((expires + 1 - drill.now()) as u64));
     assert!(!drill.has_key());
+}
+
+#[test]
+fn a_feed_can_start_at_a_time_although_two_clocks_differed_when_history_began() {
+    let mut drill = Drill::new();
+    drill.trade(1);
+    drill.run.cluster.crash(2);
+    drill.set_clock(YEAR);
+    drill.pass(seconds(4));
+    drill.run.configure_history(30 * DAY).unwrap();
+    drill.set_clock(0);
+    drill.pass(seconds(2));
+    let since = drill.now();
+    drill.trade(1);
+    assert_eq!(drill.feed(Start::Since(since)), 1);
 }
