@@ -14,6 +14,7 @@ use tallyport_model::{
     disk::{DiskRequest, Recovered},
     health,
     link::{self, RelayPath},
+    placement::AdminAnswer,
 };
 use tallyport_placement::{
     self as placement, Agent,
@@ -233,7 +234,11 @@ impl Supervisor {
                 }
                 placement::Effect::Enforce(users) => router.emit(Effect::Users(users)),
                 placement::Effect::Event(event) => router.record(event),
-                placement::Effect::Answer { ticket, answer } => {
+                placement::Effect::Answer { ticket, mut answer } => {
+                    if let AdminAnswer::RecoveryReport(report) = &mut answer {
+                        let reading = (router.clock.reading().0 / 1_000_000) as i64;
+                        report.clock_lead_ms = reading - router.clock.wall();
+                    }
                     router.emit(Effect::Admin(ticket, answer));
                 }
                 placement::Effect::DeleteQuarantined(cluster) => {

@@ -140,8 +140,20 @@ fn describe(report: &RecoveryReport, out: &mut impl Write) -> io::Result<()> {
     }
     if count > 0 {
         describe_transactions(report, out)?;
+        describe_clock(report.clock_lead_ms, out)?;
     }
     Ok(())
+}
+
+/// A log has no wall times, and the logical clock keeps whatever it has gained from a wrong clock.
+fn describe_clock(lead_ms: i64, out: &mut impl Write) -> io::Result<()> {
+    let gap = humantime::format_duration(Duration::from_secs(lead_ms.unsigned_abs() / 1000));
+    let standing = match lead_ms {
+        2000.. => format!("It is now {gap} AHEAD of the wall time, so they are NOT dates"),
+        ..=-2000 => format!("It is now {gap} BEHIND the wall time, so they may NOT be dates"),
+        _ => "It now agrees with the wall time".into(),
+    };
+    writeln!(out, "\nThe times above are readings of the cluster's logical clock. {standing}.")
 }
 
 fn describe_shard(
@@ -162,7 +174,10 @@ fn describe_shard(
     };
     writeln!(out, "  rebuilt from {survivor}, whose log ends at entry {}", loss.last_entry)?;
     match loss.last_commit_ms.map(time) {
-        Some(time) => writeln!(out, "  may lose: writes and outcomes from about {time} on")?,
+        Some(time) => writeln!(
+            out,
+            "  may lose: writes and outcomes from about {time} on, by the logical clock"
+        )?,
         None => writeln!(out, "  may lose: everything, since that replica has seen no commit")?,
     }
     let involved = report.transactions.iter().filter(|it| it.rebuilt.contains(&loss.shard));
@@ -230,4 +245,26 @@ fn describe_transaction(transaction: &AffectedTxn, out: &mut impl Write) -> io::
 
 fn time(milliseconds: u64) -> String {
     humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(milliseconds)).to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_listing_says_how_far_its_times_are_from_being_dates() {
+        let (survivor, last_commit_ms) = (Some("node".into()), Some(1));
+        let (damaged, unaudited) = Default::default();
+        let loss =
+            ShardLoss { shard: 0, survivor, damaged, last_entry: 1, last_commit_ms, unaudited };
+        let report = RecoveryReport {
+            total_shards: 1,
+            shards: vec![loss],
+            clock_lead_ms: 86_400_000,
+            ..RecoveryReport::default()
+        };
+        let mut out = Vec::new();
+        describe(&report, &mut out).unwrap();
+        assert!(String::from_utf8(out).unwrap().contains("1day AHEAD of the wall time"));
+    }
 }

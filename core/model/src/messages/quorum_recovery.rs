@@ -194,6 +194,10 @@ pub struct RecoveryReport {
     pub transactions: Vec<AffectedTxn>,
     /// How many further findings there was no room for.
     pub omitted: u64,
+    /// How far the logical clock, which the times in this report are readings of, is now ahead of the
+    /// wall time on the node that was asked. It is negative if it is behind.
+    #[serde(default)]
+    pub clock_lead_ms: i64,
 }
 
 /// A node that is gone for good.
@@ -216,7 +220,7 @@ pub struct ShardLoss {
     pub damaged: Vec<String>,
     /// The end of the survivor's log.
     pub last_entry: u64,
-    /// The survivor's last commit, in milliseconds since 1970 by the cluster's clock.
+    /// The survivor's last commit, in milliseconds by the cluster's logical clock.
     pub last_commit_ms: Option<u64>,
     /// The shards whose logs no longer reach back to that commit.
     pub unaudited: Vec<u16>,
@@ -229,7 +233,7 @@ pub struct AffectedTxn {
     pub fate: TxnOutcome,
     /// The client's ID, if a surviving shard has it.
     pub id: Option<String>,
-    /// In milliseconds since 1970 by the cluster's clock.
+    /// In milliseconds by the cluster's logical clock.
     pub started_ms: u64,
     /// The rebuilt shards that it involves.
     pub rebuilt: Vec<u16>,

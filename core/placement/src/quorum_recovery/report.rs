@@ -49,6 +49,7 @@ pub(super) fn write(
         shards: shards.collect(),
         transactions: merge_findings(audits),
         omitted: audits.values().map(|audit| audit.omitted).sum(),
+        clock_lead_ms: 0,
     }
 }
 
