@@ -50,7 +50,7 @@ pub struct Lease {
 pub struct LeaseGrant {
     /// Its clock is at or above every commit that this shard has decided.
     pub status: HistoryStatus,
-    /// The earliest that the wall time can be.
+    /// A wall time that a majority of clocks have shown.
     pub wall: UnixMillis,
     /// The latest that it can be.
     pub latest_wall: UnixMillis,

@@ -402,3 +402,29 @@ fn an_order_brings_a_shard_up_to_the_clock_of_another_through_a_coordinator_that
     assert_eq!(copy.changes_in(*report, after), Ok((Vec::new(), Position::end_of(last))));
     assert!(harness.shard('b').clock.reading() >= last);
 }
+
+#[test]
+fn a_backup_is_not_told_of_a_time_that_only_one_nodes_clocks_have_leapt_to() {
+    use tallyport_model::{NodeId, wall_time};
+
+    let mut harness = Harness::new();
+    harness.pass(10);
+    let clock = &mut harness.shard('b').clock;
+    let (now, own, mut witnesses) =
+        (clock.now(), clock.own_wall(), wall_time::Witnesses::default());
+    let (node, time) = (NodeId(2), own);
+    witnesses.add(
+        wall_time::Reading { node, time, asked: now, own_when_asked: own, answered: now },
+        own,
+    );
+    clock.set_witnesses(witnesses);
+    let shown = clock.wall();
+    // For all that this node knows, no time passes elsewhere.
+    harness.pass(1400);
+    let lease = Lease { backup: 1, seconds: 5, ..Lease::default() };
+    let ControlResponse::Leased(grant) = ask(&mut harness, ControlRequest::Lease(lease)) else {
+        panic!("no lease")
+    };
+    assert_eq!(grant.wall, shown);
+    harness.pass(7000);
+}

@@ -63,6 +63,8 @@ const PINS_PER_JOB: u8 = 8;
 const STORE_PAUSE: Duration = Duration::from_secs(1);
 /// After a signal, a continuous backup has this long to reach a last checkpoint.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
+/// Nodes can read each other's clocks in this time.
+const CLOCK_ROUND_TRIP: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
 pub struct BackupArgs {
@@ -232,7 +234,8 @@ impl Backup {
                 sleep(POLL_INTERVAL.min(interval.saturating_sub(began.elapsed())));
             }
             (began, is_last) = (Instant::now(), is_stopping());
-            match self.make_checkpoint() {
+            let clocks_read = if is_last { self.await_clocks() } else { Ok(()) };
+            match clocks_read.and_then(|()| self.make_checkpoint()) {
                 Err(error) if error.is::<Stopped>() => break,
                 result => result?,
             }
@@ -240,6 +243,14 @@ impl Backup {
         }
         drop(progress);
         println!("stopped, with {}", self.describe());
+        Ok(())
+    }
+
+    /// A checkpoint covers only the time that clocks were last seen to show. Renewing the leases has
+    /// them read, so that the next one covers this moment.
+    fn await_clocks(&self) -> Result<()> {
+        self.read_clocks(&Stage::new("copied changes of", self.jobs, None))?;
+        sleep(CLOCK_ROUND_TRIP);
         Ok(())
     }
 

@@ -21,7 +21,6 @@ use tallyport_model::{
     control::Entry,
     history::{Seals, Transaction},
     step::UnixMillis,
-    wall_time::DISPUTE,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -81,16 +80,14 @@ impl Checkpoint {
     /// The first and the latest checkpoint, once this one follows the `earlier` ones. A clock that
     /// goes back does not shorten the period that the backup covers.
     ///
-    /// While clocks are in dispute, the true time may be as late as `latest_wall`. The period cannot
-    /// begin before that, since the backup has no earlier state.
+    /// The true time may be as late as `latest_wall`. The period cannot begin before that, since the
+    /// backup has no earlier state.
     pub fn extend(
         self,
         earlier: Option<[Checkpoint; 2]>,
         latest_wall: UnixMillis,
     ) -> [Checkpoint; 2] {
-        let is_disputed = latest_wall.saturating_sub(self.time) > DISPUTE.as_millis() as UnixMillis;
-        let begins = if is_disputed { latest_wall } else { self.time };
-        let [first, latest] = earlier.unwrap_or([Checkpoint { time: begins, ..self }, self]);
+        let [first, latest] = earlier.unwrap_or([Checkpoint { time: latest_wall, ..self }, self]);
         [first, Checkpoint { time: self.time.max(latest.time), ..self }]
     }
 }

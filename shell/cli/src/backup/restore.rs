@@ -75,7 +75,7 @@ pub fn restore(args: RestoreArgs) -> Result<()> {
     let state = if warning.is_some() { "undamaged but PARTIAL" } else { "whole" };
     println!("{} is {state}: {}", reader.store, describe(&reader, &moment, &totals));
     if let [first, latest] = reader.checkpoints
-        && first != latest
+        && first.time < latest.time
     {
         let (first, latest) = (format_time(first.time), format_time(latest.time));
         println!("it can be restored to any time from {first} to {latest}");
