@@ -45,13 +45,20 @@ use crate::{Leader, outbox::Outbox, row_keys};
 
 /// The date of what happens while nothing bounds the wall time. It is the year 9999.
 const UNDATED: UnixMillis = 253_370_764_800_000;
-/// How often a leader looks whether clocks agree, while the feed is to start at a time yet to come.
+/// How often a leader looks whether clocks agree, while its history has a date that is yet to come.
 /// A new leader waits as long, so that it goes by clocks that were read after its election.
 const REDATE_INTERVAL: Duration = Duration::from_millis(600);
+
+/// A start by time may be too early if it falls just after a spell that is older than so many others.
+const MAX_SPELLS: usize = 64;
 
 /// The latest that the wall time can be now, for a date from which on history is whole.
 fn latest_date(clock: &Clock) -> UnixMillis {
     clock.wall_limit().min(UNDATED)
+}
+
+fn is_far_ahead(time: UnixMillis, other: UnixMillis) -> bool {
+    time.saturating_sub(other) > DISPUTE.as_millis() as UnixMillis
 }
 
 /// The part of the state that is logged. See [`HistoryStatus`] for most of the fields.
@@ -75,6 +82,11 @@ struct Settings {
     written_by: Option<(TimeBucket, UnixMillis)>,
     /// The intents that were too large to record when they prepared. Some may have ended since.
     unrecordable: Vec<Attempt>,
+    /// The latest date, to within [`DISPUTE`], that a record has had since clocks last agreed.
+    doubtful_date: UnixMillis,
+    /// The ends of the spells in which records were dated too late, oldest first. Every page up to each
+    /// bucket was written by that wall time.
+    spells_ended: Vec<(TimeBucket, UnixMillis)>,
 }
 
 impl Settings {
@@ -95,7 +107,7 @@ pub struct History {
     queries: Queries,
     shortcuts: Shortcuts,
     gc: Gc,
-    /// A wall time that has come, and when `complete_since` is next compared with the clocks if it is later.
+    /// A wall time that has come, and when any later date is next compared with the clocks.
     wall_reached: UnixMillis,
     next_redate: Instant,
 }
@@ -135,31 +147,58 @@ impl History {
 
     #[inline]
     fn redate_deadline(&self) -> Option<Instant> {
-        (self.settings.complete_since > self.wall_reached).then_some(self.next_redate)
+        let Settings { complete_since, doubtful_date, .. } = self.settings;
+        (complete_since.max(doubtful_date) > self.wall_reached).then_some(self.next_redate)
     }
 
-    /// Nothing has been lost that is yet to happen, though a time that was in doubt may have said so.
-    fn redate_start(&mut self, clock: &Clock, outbox: &mut Outbox) {
+    /// Nothing has been lost or recorded that is yet to happen, though a time that was in doubt may
+    /// have said so.
+    fn redate(&mut self, clock: &Clock, outbox: &mut Outbox) {
         if self.redate_deadline().is_none_or(|due| due > clock.now()) {
             return;
         }
         (self.wall_reached, self.next_redate) =
             (clock.wall_reached(), clock.now() + REDATE_INTERVAL);
-        let lead = self.settings.complete_since.saturating_sub(clock.wall());
-        if lead > DISPUTE.as_millis() as UnixMillis && clock.agreed_wall(clock.now()).is_narrow() {
-            self.settings.complete_since = clock.wall().saturating_add(1);
-            outbox.put(row_keys::HISTORY, &self.settings);
+        if !clock.agreed_wall(clock.now()).is_narrow() {
+            return;
+        }
+        let (settings, now) = (&mut self.settings, clock.wall());
+        if is_far_ahead(settings.complete_since, now) {
+            settings.complete_since = now.saturating_add(1);
+            outbox.put(row_keys::HISTORY, settings);
+        }
+        if is_far_ahead(settings.doubtful_date, now) {
+            let surplus = settings.spells_ended.len().saturating_sub(MAX_SPELLS - 1);
+            settings.spells_ended.drain(..surplus);
+            settings.spells_ended.push((TimeBucket::of(clock.reading()), now));
+            settings.doubtful_date = 0;
+            outbox.put(row_keys::HISTORY, settings);
         }
     }
 
-    /// The date of a commit at this timestamp. A shard's only voter may have nothing but its own clock,
-    /// which may be slow. No start by time may then be before clocks agree, or it could miss the commit.
-    fn date(&mut self, at: Timestamp, clock: &Clock, outbox: &mut Outbox) -> UnixMillis {
-        if !clock.witnesses().have_told_time() && self.settings.complete_since < UNDATED {
-            self.settings.complete_since = UNDATED;
-            outbox.put(row_keys::HISTORY, &self.settings);
+    /// The date of a record at this timestamp, unless it is that of its `Prepare`.
+    fn date(
+        &mut self,
+        at: Timestamp,
+        prepared_at: Option<UnixMillis>,
+        clock: &Clock,
+        outbox: &mut Outbox,
+    ) -> UnixMillis {
+        if !clock.agreed_wall(clock.now()).is_narrow() {
+            let settings = &mut self.settings;
+            if is_far_ahead(clock.wall(), settings.doubtful_date) {
+                settings.doubtful_date = clock.wall();
+                outbox.put(row_keys::HISTORY, settings);
+            }
+            // A shard's only voter may have nothing but its own clock, which may be slow. No start by
+            // time may then be before clocks agree, or it could miss this commit.
+            let may_be_early = prepared_at.is_none() && !clock.witnesses().have_told_time();
+            if may_be_early && settings.complete_since < UNDATED {
+                settings.complete_since = UNDATED;
+                outbox.put(row_keys::HISTORY, settings);
+            }
         }
-        clock.wall_at(at)
+        prepared_at.unwrap_or_else(|| clock.wall_at(at))
     }
 
     fn status(&self, clock: &Clock) -> HistoryStatus {
@@ -253,7 +292,7 @@ impl Leader {
             self.expire_history_leases(clock);
             self.resume_history_queries(clock);
             self.poll_history_gc(clock);
-            self.history.redate_start(clock, &mut self.outbox);
+            self.history.redate(clock, &mut self.outbox);
         }
     }
 }

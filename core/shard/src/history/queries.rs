@@ -159,7 +159,7 @@ impl Leader {
                 (Reader::Scan(scan), range)
             }
             ShardQuery::Seek(time) => {
-                let seek = Seek::new(time, kept_after, self.resolved_timestamp(clock));
+                let seek = Seek::new(time, &self.history.settings, self.resolved_timestamp(clock));
                 let range = seek.next_range();
                 (Reader::Seek(seek), range)
             }

@@ -107,8 +107,7 @@ impl Leader {
             }
             let receipt = plan.receipt.map(|id| (self.cache[id].name.clone(), receipt.clone()));
             let position = Position::of(attempt, stamp.at);
-            let time =
-                prepared_at.unwrap_or_else(|| self.history.date(stamp.at, clock, &mut self.outbox));
+            let time = self.history.date(stamp.at, prepared_at, clock, &mut self.outbox);
             let part = Transaction { position, time, receipt, keys: Vec::new() };
             self.history.pages.add_record(part, Vec::new(), Vec::new(), clock);
         }
@@ -174,8 +173,7 @@ impl Leader {
         // An anchor that wrote nothing must still say where the rest of its transaction is.
         if !keys.is_empty() || !peers.is_empty() {
             let position = Position::of(attempt, at);
-            let time =
-                prepared_at.unwrap_or_else(|| self.history.date(at, clock, &mut self.outbox));
+            let time = self.history.date(at, prepared_at, clock, &mut self.outbox);
             let part = Transaction { position, time, receipt: None, keys };
             self.history.pages.add_record(part, peers.to_vec(), emptied, clock);
         }

@@ -11,7 +11,10 @@ use tallyport_model::{
     step::UnixMillis,
 };
 
-use super::pages::{self, Loaded};
+use super::{
+    Settings,
+    pages::{self, Loaded},
+};
 use crate::row_keys;
 
 /// Wall times are only nearly in order, since leaders change. So the search is for a time this much
@@ -28,9 +31,14 @@ pub struct Seek {
 }
 
 impl Seek {
-    pub fn new(time: UnixMillis, kept_after: Timestamp, resolved: Timestamp) -> Seek {
-        let (low, high) = (TimeBucket::of(kept_after), TimeBucket::of(resolved).next());
-        Seek { time: time.saturating_sub(MARGIN_MILLIS), low, high, start: resolved }
+    pub(super) fn new(time: UnixMillis, settings: &Settings, resolved: Timestamp) -> Seek {
+        let time = time.saturating_sub(MARGIN_MILLIS);
+        // Pages that were written before that time may have later dates.
+        let ended = settings.spells_ended.iter().filter(|&&(_, by)| by < time);
+        let low = ended
+            .map(|(bucket, _)| bucket.next())
+            .fold(TimeBucket::of(settings.kept_after), Ord::max);
+        Seek { time, low, high: TimeBucket::of(resolved).next(), start: resolved }
     }
 
     pub fn next_range(&self) -> Option<Range> {

@@ -355,3 +355,28 @@ fn a_feed_can_start_at_a_time_although_two_clocks_differed_when_history_began() 
     drill.trade(1);
     assert_eq!(drill.feed(Start::Since(since)), 1);
 }
+
+#[test]
+fn a_feed_that_starts_after_a_dispute_takes_in_nothing_that_a_fast_clock_dated() {
+    let mut drill = Drill::with_history();
+    drill.run.cluster.crash(2);
+    drill.set_clock(YEAR);
+    drill.pass(seconds(4));
+    drill.trade(50);
+    drill.set_clock(0);
+    drill.pass(seconds(4));
+    let since = drill.now();
+    drill.trade(1);
+    assert_eq!(drill.feed(Start::Since(since)), 1);
+}
+
+#[test]
+fn no_snapshot_is_pinned_with_a_key_that_may_have_expired() {
+    let mut drill = Drill::new();
+    drill.set_until(drill.now() + 5000);
+    drill.run.cluster.crash(2);
+    drill.set_clock(-YEAR);
+    drill.pass(seconds(6));
+    let answer = drill.run.call(1, Request::Pin).unwrap();
+    assert_eq!(answer, Some(Answer::Overloaded));
+}
