@@ -274,7 +274,7 @@ impl Cluster {
             wall_error,
             wall_fault,
             has_slept: false,
-            has_leapt: false,
+            leapt: Duration::ZERO,
             paused_until: self.now,
             map: None,
             callers: Default::default(),
@@ -302,7 +302,8 @@ impl Cluster {
     pub fn leap(&mut self, index: usize) {
         let Some(process) = &mut self.machines[index].process else { return };
         process.clock.origin += 1_000_000_000;
-        (process.wall_fault, process.has_leapt) = (process.wall_fault + 1, true);
+        process.wall_fault += 1;
+        process.leapt += Duration::from_secs(1);
         self.leaps.allow_gain(Duration::from_secs(1));
         say!(self, "m{index}'s clocks leap");
     }
@@ -515,11 +516,11 @@ impl Cluster {
             if let Some([earliest, latest]) = agreed.if_agreed() {
                 let right = wall_time(self.now);
                 // A wall clock that is set back while the machine sleeps hides that much of the sleep.
-                let hidden = if process.has_slept { self.setup.skew.as_millis() as i64 } else { 0 };
+                let set_back = (self.setup.skew + process.leapt).as_millis() as i64;
+                let hidden = if process.has_slept { set_back } else { 0 };
                 // Until the next answer, a leap takes a node's readings of other clocks with it.
-                let leapt = Duration::from_secs(if process.has_leapt { 2 } else { 0 });
                 let is_right = millis_of(right) <= latest + hidden
-                    && earliest <= millis_of(right + self.worst_wall_error + leapt);
+                    && earliest <= millis_of(right + self.worst_wall_error + process.leapt);
                 ensure!(is_right, Durable, "m{index} goes by {earliest} to {latest} at {right:?}");
             }
             thread.worker.sample_metrics(now, || thread.cpu_time);

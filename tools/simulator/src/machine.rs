@@ -56,8 +56,8 @@ pub struct Process {
     pub wall_fault: i64,
     /// Whether its monotonic clock has ever stood still.
     pub has_slept: bool,
-    /// Whether it has ever leapt.
-    pub has_leapt: bool,
+    /// How far it has leapt in all, together with the wall clock.
+    pub leapt: Duration,
     pub paused_until: Time,
     pub map: Option<Arc<ShardMap>>,
     /// Nodes whose addresses are known because they have been heard from, and on which machine.
