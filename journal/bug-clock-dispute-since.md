@@ -1,9 +1,15 @@
-# History that begins while two clocks differ cannot be read by time
+# History that began while two clocks differed could not be read by time
 
-This bug is open: if history is turned on while only two nodes run and one's clock is fast, `--since` gets `TOOOLD` until the time that this clock showed.
+The start of history kept the date of a fast clock, and a leader now brings it back as soon as clocks agree.
 
-**How it shows.** In `tools/defects/clock_dispute_since.py`, the clock is a year fast. With every node back and every clock right, `changes --since` refuses a start after that. The script is expected to fail.
+**How it showed.** In `tools/defects/clock_dispute_since.py`, history is turned on while one node is down and another's clock is a year fast. With every node back and every clock right, `changes --since` got `TOOOLD`.
 
-**The cause.** [Neither of two clocks is believed](bug-clock-lone-memory.md), so the later one dates the beginning of history. Only setting the period again lowers that date.
+**The cause.** [Neither of two clocks is believed](bug-clock-lone-memory.md), so the later one dated the beginning of history. Only setting the period again lowered that date.
 
-**What can be done.** No fix has been tried. A leader could lower the date whenever clocks agree on an earlier time. Until then, set the period again once the clock is right.
+**The fix.** While that date is yet to come, the leader looks at the clocks every 0.6 s. Once they agree on an earlier time it logs that time instead, since nothing has been lost that is yet to happen. Setting the period no longer lowers it.
+
+**The test.** `a_feed_can_start_at_a_time_although_two_clocks_differed_when_history_began`.
+
+**Wrong guesses.** None.
+
+**The cost.** None. A start from before the clocks agreed is still refused, since nobody knows whether history was on by then.

@@ -15,7 +15,7 @@ A dispute counts once the other node has answered twice. Otherwise a node whose 
 
 **Wrong guesses.** [Two](bug-clock-counter-leap.md) earlier [fixes](bug-clock-paused-witness.md) guarded the memory, so that keys would go on expiring on time with one node down and one clock wrong. That is what cannot be had, and safety can.
 
-**What remains.** A reading of another clock is still carried forward by the monotonic clock, for at most two seconds. So a counter that leaps or races can end a lifetime up to a few seconds early, but the error does not add up.
+**What remains.** A reading of another clock is still carried forward by the monotonic clock, for at most two seconds. That once [ended lifetimes early](bug-clock-small-leap.md), and now deletes nothing.
 
 **The cost.** While only two nodes run and their clocks are over two seconds apart, commands that set or tell a lifetime get `UNAVAILABLE`. If the wrong clock is slow, keys, outcomes and history are kept until it is put right or a third node is back.
 If it is fast, commits are dated by it. Either way their dates are marked as in doubt, so `restore --until` may refuse a time among them. Trades are served as before.

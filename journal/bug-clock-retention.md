@@ -17,7 +17,7 @@ The cutoff leapt to "the slower of two clocks", the leader's and the asked node'
 
 - Twice a second, each node [asks two to four others](../core/node/src/wall_clocks.rs) for the time. The round trip bounds each reading, and the monotonic clock carries it forward.
 - The agreed time is an interval, from what a majority of those clocks have reached to what a majority have not passed. Where the node's own clock fits the readings, the interval is that one point, so a healthy cluster behaves as before.
-- The earliest end says what is old. The latest end dates commits and starts lifetimes. So doubt only keeps things longer.
+- Only [what the clocks have shown](bug-clock-small-leap.md) says what is old. The latest end dates commits and starts lifetimes. So doubt only keeps things longer.
 - Of two clocks that differ, neither is believed. At first the one that had kept time was, [which lost keys](bug-clock-lone-memory.md).
 - A node with no second clock deletes nothing and refuses commands that need the time, and its leaders wait. That lasts for a round trip after a start, or after its clock has jumped.
 

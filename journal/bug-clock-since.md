@@ -6,7 +6,7 @@ History began at a date from one node's clock, which never fell, and now begins 
 
 **The cause.** Each leader logged its own wall time as the earliest start, and the latest of those counts.
 
-**The fix.** It logs the agreed time. If that was in dispute, setting the period again brings a start that lies in the future back to the present.
+**The fix.** It logs the agreed time. If that was in dispute, the start is [brought back](bug-clock-dispute-since.md) once clocks agree.
 
 **The test.** `a_feed_can_start_at_a_time_although_a_clock_was_fast_when_history_began`.
 

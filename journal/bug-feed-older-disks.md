@@ -18,5 +18,5 @@ Checking that the cursor's own transaction still exists misses an earlier one th
 
 **What it cost.** A request at the head of the feed makes every shard log a few bytes, and waits for that. This was not measured. Cursors are 16 digits longer, and the formats on disk and between nodes changed.
 A cursor from after the copy is refused even if nothing was committed in between. A shard remembers 32,768 epochs within the retention period, and older cursors are refused.
-A key's history asks every shard for its epochs, so that its lines equal the feed's. If one does not answer, the page comes up to 2 s later, with no fingerprint in its cursors. A feed that starts from such a cursor checks only that its transaction still exists.
+A key's history asks every shard for its epochs, so that its lines equal the feed's. If one does not answer, the page comes up to 2 s later, with no fingerprint in its cursors. [No feed starts from such a cursor](bug-cursor-without-fingerprint.md).
 A cluster that is restored together with its memory keeps its epochs, and is not noticed.
