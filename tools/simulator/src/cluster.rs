@@ -509,6 +509,8 @@ impl Cluster {
         let Some(effects) = thread.unsent.take() else {
             let now = process.clock.read(self.now);
             self.worst_wall_error = self.worst_wall_error.max(process.wall_error);
+            self.history.has_lost_time |=
+                process.has_slept && (process.wall_fault != 0 || !process.leapt.is_zero());
             thread.worker.set_wall(now, wall);
             let agreed = thread.worker.agreed_wall(now);
             let has_come = agreed.reached <= wall_time(self.now) + self.worst_wall_error;

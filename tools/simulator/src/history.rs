@@ -137,6 +137,9 @@ pub struct History {
     pub skew: std::time::Duration,
     /// Whether every clock runs at the right rate, and no election makes a timestamp leap.
     pub has_steady_clocks: bool,
+    /// A machine has slept while its wall clock was wrong, so that neither of its clocks kept time.
+    /// Or the cluster was restored from a backup.
+    pub has_lost_time: bool,
     /// When the leader of each group and term logged its first entry.
     pub elections: BTreeMap<(GroupId, u64), Time>,
     /// How many of those there had been when a disaster began. A disaster is a fault in any seed.
@@ -168,7 +171,7 @@ impl History {
     pub fn continue_from_backup(&mut self, at: Timestamp, shards: u16, skew: std::time::Duration) {
         self.commits.retain(|&(committed, _), _| committed <= at);
         self.elections.clear();
-        self.has_steady_clocks = false;
+        (self.has_steady_clocks, self.has_lost_time) = (false, true);
         self.restored_states.clear();
         (self.judged, self.shards, self.skew) = (self.calls.len(), shards, self.skew.max(skew));
     }

@@ -263,8 +263,11 @@ impl<'a> FeedCheck<'a> {
     /// The least that the commit's wall time can be, if that is known.
     fn earliest_time(&self, commit: &Commit) -> Option<UnixMillis> {
         let (history, call) = (self.replay.history, &self.replay.calls[commit.call]);
-        let is_known = history.has_steady_clocks && call.expiry.is_none();
-        is_known.then(|| millis_of(wall_time(call.sent)) - history.skew.as_millis() as i64 - 1)
+        let is_known = !history.has_lost_time && call.expiry.is_none();
+        // A node that hears no other clock for a while goes by its monotonic clock, which drifts.
+        let margin =
+            history.skew.as_millis() as i64 + if history.has_steady_clocks { 1 } else { 1000 };
+        is_known.then(|| millis_of(wall_time(call.sent)) - margin)
     }
 
     fn was_sent_while_intact(&self, commit: &Commit) -> bool {
