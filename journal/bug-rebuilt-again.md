@@ -15,4 +15,4 @@ A source that then seems not to have obeyed is on an old disk, and is verified l
 
 **The wrong guess** was that withdrawing the instruction soon was enough. Refusing every disk that is known to be rolled back would not do, since the runbook offers `recover` for just such a disk.
 
-**The cost.** None. **What is left** is an old disk that is given a map from the moments in which it was still its group's whole target, by a node that has heard of no later one.
+**The cost.** None. A node that has heard of no later map could still give an old disk the instruction, which [a second fix](bug-old-map-rebuilds-again.md) has ended.

@@ -102,8 +102,14 @@ impl Agent {
         let mut heartbeater =
             Heartbeater::new(rng.u64(..), workers, disk.sync_seq, tuning.report_interval, now);
         heartbeater.disk_damaged = disk.condition == DiskCondition::Damaged;
+        heartbeater.evidence = disk.evidence.id;
         let mut agent = Agent {
-            local_map_store: LocalMapStore::new(record, tuning.save_delay, &mut out),
+            local_map_store: LocalMapStore::new(
+                record,
+                disk.evidence.id,
+                tuning.save_delay,
+                &mut out,
+            ),
             redundancy: RedundancyCheck::new(disk, &join, tuning.report_interval * 2, now),
             relocation,
             discovery: Discovery::new(join, tuning.discovery_interval, now),

@@ -35,6 +35,8 @@ pub(crate) struct Heartbeater {
     /// Not durable: the damage may have been a passing fault, and a restart tries each one again.
     pub lost: Vec<(GroupId, ReplicaId)>,
     pub slow_nodes: Vec<(NodeId, Slowness)>,
+    /// Names the evidence under which the node runs.
+    pub evidence: u64,
     boot_sync_seq: u64,
     sequence: u64,
     /// Each worker's replicas.
@@ -69,6 +71,7 @@ impl Heartbeater {
             disk_damaged: false,
             lost: Vec::new(),
             slow_nodes: Vec::new(),
+            evidence: 0,
             boot_sync_seq: sync_seq,
             sequence: 0,
             replicas: vec![Vec::new(); usize::from(workers)],
@@ -149,6 +152,7 @@ impl Heartbeater {
             broken_links: self.broken_links.clone(),
             lost: self.lost.clone(),
             slow_nodes: self.slow_nodes.clone(),
+            evidence: self.evidence,
         })
     }
 

@@ -56,10 +56,11 @@ impl Record {
         self.claim.as_ref().map(|claim| claim.cluster)
     }
 
-    fn view(&self, node: NodeId) -> Option<PlacementView> {
+    fn view(&self, node: NodeId, evidence: u64) -> Option<PlacementView> {
         let map = self.map.clone().filter(|_| !self.declared_lost)?;
         let replica_assignment = |(group, replica)| {
-            let founded = Some(&map.groups[&group]).filter(|it| it.is_founded_by(replica));
+            let founded =
+                Some(&map.groups[&group]).filter(|it| it.is_founded_by(replica, evidence));
             let initial_voters = founded.map(|it| it.initial_voters.clone()).unwrap_or_default();
             ReplicaAssignment { group, replica, initial_voters }
         };
@@ -72,6 +73,8 @@ impl Record {
 
 pub(crate) struct LocalMapStore {
     node: NodeId,
+    /// Names the evidence under which the node runs.
+    evidence: u64,
     /// The newest, durable or not.
     record: Record,
     /// One save at a time: changes made meanwhile go into the next.
@@ -84,15 +87,21 @@ pub(crate) struct LocalMapStore {
 }
 
 impl LocalMapStore {
-    pub fn new(mut record: Record, save_delay: Duration, out: &mut Outbox) -> LocalMapStore {
+    pub fn new(
+        mut record: Record,
+        evidence: u64,
+        save_delay: Duration,
+        out: &mut Outbox,
+    ) -> LocalMapStore {
         let node = out.me.id;
         record.owner = Some((node, out.me.peer.clone()));
-        let published = record.view(node);
+        let published = record.view(node, evidence);
         out.effects.extend(published.as_ref().map(|view| Effect::Enforce(view.map.users.clone())));
         out.effects.extend(published.clone().map(Effect::Publish));
         let durable_claim = record.claimed_by();
         LocalMapStore {
             node,
+            evidence,
             record,
             saving: None,
             saves: 0,
@@ -153,7 +162,8 @@ impl LocalMapStore {
     /// Publishes the newest map, unless it changes this node's part, the users or the nodes that
     /// are gone.
     fn publish_if_harmless(&mut self, out: &mut Outbox) -> bool {
-        let (Some(old), Some(new)) = (&self.published, self.record.view(self.node)) else {
+        let (Some(old), Some(new)) = (&self.published, self.record.view(self.node, self.evidence))
+        else {
             return false;
         };
         let harmless = old.replica_assignments == new.replica_assignments
@@ -174,7 +184,7 @@ impl LocalMapStore {
     pub fn saved(&mut self, save: u64, now: Instant, out: &mut Outbox) {
         let Some(saved) = self.saving.take_if(|_| save == self.saves) else { return };
         self.durable_claim = saved.claimed_by();
-        if let Some(new) = saved.view(self.node) {
+        if let Some(new) = saved.view(self.node, self.evidence) {
             let is_news =
                 self.published.as_ref().is_none_or(|old| new.map.version > old.map.version);
             if is_news {

@@ -39,7 +39,8 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(200);
 const RESEND_ROUNDS: u32 = 5;
 /// How many shards read their logs at once.
 const CONCURRENT_AUDITS: usize = 16;
-/// A plan that is not in the map after this many rounds has been overtaken.
+/// A plan that is not in the map after this many rounds has been overtaken. A rebuilt group then has as
+/// many again to elect its leader.
 const APPLY_ROUNDS: u32 = 150;
 const CHANGED: &str = "the cluster changed while the recovery was being planned; run it again";
 
@@ -73,6 +74,7 @@ enum Phase {
     /// The plan is in this version of the map, which every node must get.
     Spreading {
         version: u64,
+        since_round: u32,
     },
     Over,
 }
@@ -164,7 +166,9 @@ impl Run {
             Phase::Applying { plan, since_round } => {
                 self.apply(plan.clone(), *since_round, map, out)
             }
-            Phase::Spreading { version } => self.await_result(*version, map),
+            Phase::Spreading { version, since_round } => {
+                self.await_result(*version, *since_round, map)
+            }
             Phase::Over => unreachable!("a run that is over has no rounds"),
         }
     }
@@ -187,7 +191,7 @@ impl Run {
             return waiting(&format!("for {} surviving replicas to be read", awaited.len()));
         }
 
-        let plan = plan::choose(map, lost, &groups, &self.survivors, &self.poll.live_nodes());
+        let plan = plan::choose(map, lost, &groups, &self.survivors, &self.poll);
         let rebuilt = plan::rebuilds(&plan).filter(|(group, _)| *group != GroupId::MAP);
         let summaries = rebuilt.map(|(group, rebuild)| {
             let source = self.survivors.get(&(group, rebuild.source));
@@ -241,7 +245,7 @@ impl Run {
         self.poll.restart();
         self.phase = match plan.groups.is_empty() {
             // An earlier run may have been interrupted after it had changed the map.
-            true => Phase::Spreading { version: map.version },
+            true => Phase::Spreading { version: map.version, since_round: self.round },
             false => Phase::Applying { plan, since_round: self.round },
         };
         waiting("for the nodes to answer again")
@@ -255,14 +259,17 @@ impl Run {
         out: &mut Outbox,
     ) -> AdminAnswer {
         if plan::is_applied(&plan, map) {
-            self.phase = Phase::Spreading { version: map.version };
-            return self.await_result(map.version, map);
+            self.phase = Phase::Spreading { version: map.version, since_round: self.round };
+            return self.await_result(map.version, self.round, map);
         }
         let groups = self.poll.groups(map);
         let has_returned = |(group, rebuild): (_, &Rebuild)| {
             groups[&group].leader.is_some_and(|(_, term)| term < rebuild.term)
         };
+        let has_lost_source = |(group, rebuild)| !self.can_obey(group, rebuild);
         if plan::rebuilds(&plan).any(has_returned)
+            || plan::rebuilds(&plan).any(has_lost_source)
+            || amend(map, &plan).is_none()
             || plan.lost.iter().any(|&node| self.poll.has_answered(node))
             || self.round > since_round + APPLY_ROUNDS
         {
@@ -276,17 +283,30 @@ impl Run {
         waiting("for the shard map to take the change")
     }
 
-    fn await_result(&self, version: u64, map: &ShardMap) -> AdminAnswer {
+    /// Whether the source's node still runs under the same evidence, and has not stopped it as damaged.
+    fn can_obey(&self, group: GroupId, rebuild: &Rebuild) -> bool {
+        self.poll.evidence(rebuild.source.node()) == Some(rebuild.evidence)
+            && !self.poll.is_damaged(group, rebuild.source)
+    }
+
+    fn await_result(&self, version: u64, since_round: u32, map: &ShardMap) -> AdminAnswer {
         if self.poll.oldest_version() < version {
             return waiting("for every node to have the new shard map");
         }
         let groups = self.poll.groups(map);
-        let unfinished = map.groups.iter().filter(|(group, assignment)| {
-            let term = groups[group].leader.map(|(_, term)| term);
-            assignment.rebuild.as_ref().is_some_and(|rebuild| term < Some(rebuild.term))
+        let unfinished = map.groups.iter().filter_map(|(&group, assignment)| {
+            let term = groups[&group].leader.map(|(_, term)| term);
+            let rebuild = assignment.rebuild.as_ref().filter(|it| term < Some(it.term))?;
+            Some(assignment.target == [rebuild.source] && !self.can_obey(group, rebuild))
         });
+        let is_stuck = unfinished.clone().any(|has_lost_source| has_lost_source)
+            || self.round > since_round + APPLY_ROUNDS;
         match unfinished.count() {
             0 => AdminAnswer::Recovered,
+            count if is_stuck => AdminAnswer::Refused(format!(
+                "the recovery has begun, but {count} rebuilt groups have no leader, as when a \
+                 survivor reboots or is found damaged; keep the listing, and run it again"
+            )),
             count => waiting(&format!("for {count} rebuilt groups to elect their leaders")),
         }
     }

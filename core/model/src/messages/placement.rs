@@ -305,6 +305,8 @@ pub struct NodeReport {
     pub broken_links: Vec<NodeId>,
     /// This node if it is slow, and those of its neighbours that it thinks slow.
     pub slow_nodes: Vec<(NodeId, Slowness)>,
+    /// Names the [evidence](crate::disk::Evidence) under which the node runs.
+    pub evidence: u64,
 }
 
 /// One running replica.

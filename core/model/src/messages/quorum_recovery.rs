@@ -177,6 +177,9 @@ pub struct Rebuild {
     /// Outcomes for the source's intents. Their anchors may have dropped the records, having heard
     /// from the lost replicas that the intents were resolved.
     pub commits: Vec<(Attempt, Commit)>,
+    /// The [evidence](crate::disk::Evidence) under which the source's node ran when it was chosen. Under
+    /// any other it does not obey, since it may have obeyed already and been put back to an older disk.
+    pub evidence: u64,
 }
 
 /// What a recovery would do, for the operator. Nodes are named by their client addresses.

@@ -41,8 +41,8 @@ pub(super) struct Inspector {
 impl Replica {
     /// Makes this replica its group's only voter, if the map says so.
     pub(super) fn rebuild_if_chosen(&mut self) {
-        if let Some(rebuild) = self.assignment.pending_rebuild().filter(|it| it.source == self.id())
-        {
+        let rebuild = self.assignment.pending_rebuild(self.raft.evidence().id);
+        if let Some(rebuild) = rebuild.filter(|it| it.source == self.id()) {
             self.raft.force_sole_voter(rebuild.term);
         }
     }

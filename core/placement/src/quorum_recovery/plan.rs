@@ -13,7 +13,7 @@ use tallyport_model::{
     replication::TERMS_PER_GENERATION,
 };
 
-use super::poll::{GroupState, is_quorum};
+use super::poll::{GroupState, Poll, is_quorum};
 use crate::layout::REPLICAS;
 
 /// A lost planner may have given out generations that no survivor heard of, so this many are skipped.
@@ -24,7 +24,7 @@ pub(super) fn choose(
     lost: Vec<NodeId>,
     groups: &BTreeMap<GroupId, GroupState>,
     survivors: &BTreeMap<(GroupId, ReplicaId), Survivor>,
-    live: &[NodeId],
+    poll: &Poll,
 ) -> RecoveryPlan {
     let survivors_of = |group| -> Vec<&Survivor> {
         let all = (group, ReplicaId(0))..=(group, ReplicaId(u64::MAX));
@@ -34,10 +34,10 @@ pub(super) fn choose(
         let survivors = survivors_of(group);
         groups[&group].leader.is_none()
             && !can_elect(&survivors)
-            && !is_being_rebuilt(&map.groups[&group], &survivors)
+            && !is_being_rebuilt(&map.groups[&group], &survivors, poll)
     };
     // The choice depends only on who is alive, so that rival runs choose the same founder for the map.
-    let mut initial_voters = live.to_vec();
+    let mut initial_voters = poll.live_nodes();
     initial_voters.sort_by_key(|node| (map.members[node].role != Role::Active, *node));
 
     let refounds_map = has_lost_majority(GroupId::MAP);
@@ -58,7 +58,9 @@ pub(super) fn choose(
             Rebuild {
                 source,
                 term: u64::from(generation) * TERMS_PER_GENERATION,
-                commits: Vec::new(),
+                // An earlier recovery's source may never have applied these.
+                commits: assignment.rebuild.iter().flat_map(|it| it.commits.clone()).collect(),
+                evidence: poll.evidence(source.node()).expect("a source is on a node that answers"),
             }
         });
         if rebuild.is_some() || refounds_map {
@@ -83,9 +85,11 @@ fn can_elect(survivors: &[&Survivor]) -> bool {
 }
 
 /// Whether an earlier recovery has chosen a source that is about to lead.
-fn is_being_rebuilt(assignment: &Assignment, survivors: &[&Survivor]) -> bool {
-    assignment.pending_rebuild().is_some_and(|Rebuild { source, .. }| {
-        survivors.iter().any(|it| it.replica == *source && it.transactions.is_some())
+fn is_being_rebuilt(assignment: &Assignment, survivors: &[&Survivor], poll: &Poll) -> bool {
+    survivors.iter().filter(|it| it.transactions.is_some()).any(|it| {
+        let pending =
+            poll.evidence(it.replica.node()).and_then(|it| assignment.pending_rebuild(it));
+        pending.is_some_and(|rebuild| rebuild.source == it.replica)
     })
 }
 

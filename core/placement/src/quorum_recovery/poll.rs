@@ -121,8 +121,17 @@ impl Poll {
         lost.filter(move |(of, _)| *of == group).map(|(_, replica)| replica.node())
     }
 
+    pub fn is_damaged(&self, group: GroupId, replica: ReplicaId) -> bool {
+        self.reports().any(|report| report.lost.contains(&(group, replica)))
+    }
+
     pub fn live_nodes(&self) -> Vec<NodeId> {
         self.reports().map(|report| report.profile.id).collect()
+    }
+
+    /// Names the evidence under which a node runs, if it answers.
+    pub fn evidence(&self, node: NodeId) -> Option<u64> {
+        Some(self.nodes.get(&node)?.report.as_ref()?.evidence)
     }
 
     pub fn oldest_version(&self) -> u64 {

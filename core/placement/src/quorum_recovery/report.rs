@@ -42,28 +42,30 @@ pub(super) fn write(
             unaudited: unaudited.map(|(other, _)| other.0).collect(),
         }
     });
+    let planned = plan::rebuilds(plan).flat_map(|(_, it)| &it.commits).map(|(attempt, _)| *attempt);
     RecoveryReport {
         lost: plan.lost.iter().filter_map(lost_node).collect(),
         rebuilds_map: plan::map_founder(plan).is_some(),
         total_shards: map.shards,
         shards: shards.collect(),
-        transactions: merge_findings(audits),
+        transactions: merge_findings(audits, &planned.collect()),
         omitted: audits.values().map(|audit| audit.omitted).sum(),
         clock_lead_ms: 0,
     }
 }
 
-/// Joins what different shards found about the same transaction, in any of its attempts.
-fn merge_findings(audits: &BTreeMap<GroupId, Audit>) -> Vec<AffectedTxn> {
+/// Joins what different shards found about the same transaction, in any of its attempts. The
+/// `planned` commits are applied even if no finding says so.
+fn merge_findings(
+    audits: &BTreeMap<GroupId, Audit>,
+    planned: &BTreeSet<Attempt>,
+) -> Vec<AffectedTxn> {
     let mut attempts: BTreeMap<Attempt, Vec<(GroupId, &Finding)>> = BTreeMap::new();
     for (&shard, audit) in audits {
         for finding in &audit.findings {
             attempts.entry(finding.attempt).or_default().push((shard, finding));
         }
     }
-    // These are applied even if there was no room for the findings that say so.
-    let commits = audits.values().flat_map(|audit| &audit.commits);
-    let planned: BTreeSet<Attempt> = commits.map(|(_, attempt, _)| *attempt).collect();
     let mut transactions: BTreeMap<Attempt, AffectedTxn> = BTreeMap::new();
     let all = attempts.values().flatten();
     let aborted: Vec<_> = all.filter(|(_, it)| it.state == PartState::Aborted).copied().collect();
@@ -162,6 +164,9 @@ mod tests {
             (anchor, Audit { commits, omitted: 1, ..Audit::default() }),
             (participant, Audit { findings: vec![intent], ..Audit::default() }),
         ];
-        assert_eq!(merge_findings(&audits.into())[0].parts[0].state, PartState::Pending);
+        assert_eq!(
+            merge_findings(&audits.into(), &[attempt].into())[0].parts[0].state,
+            PartState::Pending
+        );
     }
 }

@@ -23,6 +23,8 @@ struct Script {
     starting: BTreeSet<u64>,
     /// Where each node's logs end, unless at the start.
     logs: BTreeMap<u64, Position>,
+    /// What every node runs under. A reboot changes it.
+    evidence: u64,
     proposed: Option<Arc<RecoveryPlan>>,
 }
 
@@ -57,6 +59,7 @@ impl Script {
             silent: silent.iter().copied().collect(),
             starting: BTreeSet::new(),
             logs: BTreeMap::new(),
+            evidence: 0,
             proposed: None,
         }
     }
@@ -113,7 +116,7 @@ impl Script {
             participation: Default::default(),
         };
         report.replicas = running.map(idle).collect();
-        report
+        NodeReport { evidence: self.evidence, ..report }
     }
 
     fn inspect(&self, node: u64, inspection: &Inspection) -> InspectionResult {
@@ -203,4 +206,34 @@ fn a_survivor_that_is_still_starting_is_waited_for() {
     assert!(matches!(script.ask(&[2, 3, 4, 5], true), AdminAnswer::Waiting(_)));
     script.starting.clear();
     assert_eq!(script.listing(&[2, 3, 4, 5]).shards[0].survivor, Some(profile(1).client));
+}
+
+#[test]
+fn a_plan_that_the_planner_has_overtaken_is_refused_at_once() {
+    let mut script = Script::without(&[3, 4, 5]);
+    script.listing(&[3, 4, 5]);
+    let shard = Arc::make_mut(&mut script.map).groups.get_mut(&GroupId(0)).unwrap();
+    Arc::make_mut(shard).generation += 1;
+    script.expect_refusal(&[3, 4, 5], CHANGED);
+}
+
+#[test]
+fn a_source_that_has_rebooted_since_the_listing_stops_the_recovery() {
+    let mut script = Script::without(&[3, 4, 5]);
+    script.listing(&[3, 4, 5]);
+    script.evidence += 1;
+    script.expect_refusal(&[3, 4, 5], CHANGED);
+}
+
+#[test]
+fn a_recovery_whose_groups_elect_no_leader_ends_and_says_so() {
+    for (has_rebooted, asks) in [(true, 1), (false, 4)] {
+        let mut script = Script::without(&[3, 4, 5]);
+        script.ask(&[3, 4, 5], true);
+        let plan = script.proposed.take().expect("it was accepted");
+        script.map = Arc::new(recovered_map(&script.map, &plan, NodeId(1)).unwrap());
+        script.evidence += u64::from(has_rebooted);
+        let answer = (0..asks).map(|_| script.ask(&[3, 4, 5], true)).last();
+        assert!(matches!(answer, Some(AdminAnswer::Refused(it)) if it.contains("no leader")));
+    }
 }

@@ -6,7 +6,11 @@
 //! it did not know to be committed, since a client may have been told that they were.
 
 use raft::eraftpb;
-use tallyport_model::{coverage, disk::Discard, event::Event};
+use tallyport_model::{
+    coverage,
+    disk::{Discard, Evidence},
+    event::Event,
+};
 
 use super::Group;
 use crate::{api::LogState, disk_verification::DiskStatus, membership::ConfChange};
@@ -35,13 +39,18 @@ impl Group {
         })
     }
 
+    /// The evidence under which this replica was started.
+    pub fn evidence(&self) -> Evidence {
+        self.evidence
+    }
+
     /// Makes this replica the only voter, from `term` on. The term must be above every one that the
     /// old group can reach, so that nothing which the old group says is heeded again.
     ///
     /// The term, the entry and the commit index go to the disk in one write, and a replica that has
     /// reached the term does nothing. So the call may be repeated, across crashes too.
     pub fn force_sole_voter(&mut self, term: u64) {
-        let is_usable = self.applier.has_rows() && !matches!(self.disk_status, DiskStatus::Old);
+        let is_usable = self.applier.has_rows();
         if self.ctx.raft.term >= term || !is_usable {
             return;
         }

@@ -84,6 +84,21 @@ fn a_survivor_whose_files_look_restored_can_be_forced() {
     harness.write(1);
 }
 
+/// On a node that is known to be old already, only the replica stops, and the process goes on.
+#[test]
+fn a_survivor_that_has_stopped_as_old_can_be_forced() {
+    let mut harness = Harness::new();
+    let copy = harness.nodes[2].disk.clone();
+    harness.write(5);
+    harness.restore(2, copy);
+    harness.within(100, |harness| harness.nodes[2].found_old);
+    harness.kill(0);
+    harness.kill(1);
+    harness.checks_promises = false;
+    force(&mut harness, 2);
+    harness.within(2000, |harness| harness.report(2).elected);
+}
+
 /// Their nodes are fenced off as well, but the group does not depend on that.
 #[test]
 fn the_old_majority_cannot_disturb_the_rebuilt_group() {

@@ -1,9 +1,17 @@
-//! Faults that follow `tallyport recover` while its instruction is still in the shard map.
+//! Faults that come during `tallyport recover`, or while its instruction is still in the shard map.
 
-use tallyport_model::placement::{AdminAnswer, AdminRequest, RecoverRequest};
+use tallyport_model::{
+    Address, Blob, Endpoint, Envelope, GroupId, Message, Timestamp,
+    placement::{self, AdminAnswer, AdminRequest, RecoverRequest},
+    quorum_recovery::RecoveryReport,
+    request::Answer,
+    step::Output,
+};
+use tallyport_node::Input;
 
-use super::{SHARDS, cluster_with};
+use super::{SHARDS, cluster, cluster_with};
 use crate::{
+    faults::single::{read, write},
     rng::{millis, seconds},
     run::Run,
     setup::client_address,
@@ -58,4 +66,153 @@ fn a_disk_from_before_a_recovery_does_not_carry_it_out_again_once_its_groups_hav
 
     run.cluster.start(LOST[1]);
     run.commit_on_every_shard().unwrap();
+}
+
+/// One run of the command, through the machine `asked`.
+struct Command {
+    asked: usize,
+    request: RecoverRequest,
+}
+
+impl Command {
+    fn new(run: &mut Run, asked: usize, lost: &[usize]) -> Command {
+        let lost = lost.iter().copied().map(client_address).collect();
+        Command {
+            asked,
+            request: RecoverRequest { run: run.rng.bits(), lost, accept_data_loss: false },
+        }
+    }
+
+    /// Asks until the answer is not to wait, or until `stops`, or for so many tenths of a second.
+    fn poll(&self, run: &mut Run, polls: usize, stops: impl Fn(&Run) -> bool) -> AdminAnswer {
+        let mut answer = AdminAnswer::Waiting(String::new());
+        for _ in 0..polls {
+            if !matches!(answer, AdminAnswer::Waiting(_)) || stops(run) {
+                break;
+            }
+            let request = AdminRequest::Recover(self.request.clone());
+            answer = run.ask(self.asked, request).unwrap().unwrap();
+            run.pass_until(millis(100), &stops).unwrap();
+        }
+        answer
+    }
+
+    /// Gets the listing. The next poll accepts it.
+    fn list(&mut self, run: &mut Run) -> RecoveryReport {
+        let answer = self.poll(run, 600, |_| false);
+        let AdminAnswer::RecoveryReport(report) = answer else { panic!("{answer:?}") };
+        self.request.accept_data_loss = true;
+        *report
+    }
+
+    fn finish(&self, run: &mut Run) {
+        assert_eq!(self.poll(run, 600, |_| false), AdminAnswer::Recovered);
+    }
+}
+
+fn lose(run: &mut Run, lost: &[usize]) {
+    run.cluster.history.elections_before_disaster = Some(run.cluster.history.elections.len());
+    lost.iter().for_each(|&machine| run.cluster.crash(machine));
+}
+
+fn has_the_instruction(run: &Run, machine: usize) -> bool {
+    let map = run.cluster.machines[machine].process.as_ref().and_then(|it| it.map.as_ref());
+    map.is_some_and(|map| map.groups.values().any(|group| group.rebuild.is_some()))
+}
+
+fn holders(run: &Run, group: GroupId) -> Vec<usize> {
+    let nodes = run.cluster.map.as_ref().unwrap().nodes_of(group);
+    nodes.into_iter().map(|node| run.cluster.home(node)).collect()
+}
+
+fn is_present(run: &mut Run, key: &Blob) -> bool {
+    run.retry_until_final(read(std::slice::from_ref(key))).unwrap();
+    let answer = run.cluster.history.calls.last().unwrap().answer();
+    matches!(answer, Some(Answer::Snapshot { outputs, .. }) if outputs[0] != Output::Nil)
+}
+
+#[test]
+fn a_disk_from_before_a_recovery_does_not_carry_it_out_again_for_a_peer_with_an_old_map() {
+    let mut run = cluster(4);
+    run.pass(seconds(1)).unwrap();
+    // The survivor with the lowest name founds the map's group.
+    let mut machines = run.cluster.running();
+    machines.sort_by_key(|&machine| run.cluster.machines[machine].node);
+    let in_map_group = holders(&run, GroupId::MAP);
+    let source = machines.remove(0);
+    machines.sort_by_key(|machine| in_map_group.contains(machine));
+    let (peer, lost) = (machines[0], &machines[1..]);
+    let copy = run.cluster.machines[source].disk.contents.clone();
+    lose(&mut run, lost);
+
+    // The peer stops as soon as it has saved the recovery's map, and so hears of no later one.
+    let mut command = Command::new(&mut run, source, lost);
+    assert!(command.list(&mut run).rebuilds_map);
+    command.poll(&mut run, 600, |run| has_the_instruction(run, source));
+    let map = run.cluster.map.clone().unwrap();
+    let version = map.version;
+    let is_rebuilt_here = |group: &GroupId| {
+        let rebuild = map.groups[group].rebuild.as_ref();
+        rebuild.is_some_and(|it| run.cluster.home(it.source.node()) == source)
+    };
+    let rebuilt: Vec<_> = map.groups.keys().copied().filter(is_rebuilt_here).collect();
+    assert!(rebuilt.len() > 1);
+    run.cluster.network.cuts.insert((source, peer));
+    let [from, to] = [source, peer]
+        .map(|it| Address { node: run.cluster.machines[it].node, endpoint: Endpoint::Agent });
+    let offer = Message::Placement(Box::new(placement::Message::Map(map)));
+    run.cluster.post(peer, 0, Input::Envelope(Envelope::new(from, to, Timestamp(0), offer)));
+    run.pass_until(seconds(1), |run| has_the_instruction(run, peer)).unwrap();
+    run.cluster.crash(peer);
+    run.cluster.network.cuts.clear();
+
+    for &machine in lost {
+        run.cluster.erase(machine);
+        run.cluster.machines[machine].disk_spoiled = true;
+        run.cluster.start(machine);
+    }
+    let has_grown = |run: &Run| {
+        let leaders = run.cluster.leaders();
+        let voters = |group| leaders.get(group).map_or(0, |(_, led)| led.membership.voters.len());
+        rebuilt.iter().all(|group| voters(group) >= 3)
+    };
+    run.eventually(|run| Ok((!has_grown(run)).then(|| "a group has not grown".into()))).unwrap();
+    let keys = [run.unused_key(rebuilt[0])];
+    run.retry_until_final(write(&keys)).unwrap();
+
+    run.cluster.running().into_iter().for_each(|machine| run.cluster.crash(machine));
+    let machine = &mut run.cluster.machines[source];
+    (machine.disk.contents, machine.disk_spoiled) = (copy, true);
+    [peer, source].into_iter().for_each(|machine| run.cluster.start(machine));
+    run.pass(seconds(10)).unwrap();
+    let held = |it: usize| run.cluster.machines[it].process.as_ref().unwrap().map.clone().unwrap();
+    assert!(held(source).version >= version);
+    assert_eq!(run.call(source, read(&keys)).unwrap(), Some(Answer::Unavailable));
+    assert!(rebuilt.iter().all(|group| !run.cluster.leaders().contains_key(group)));
+
+    lost.iter().for_each(|&machine| run.cluster.start(machine));
+    assert!(is_present(&mut run, &keys[0]));
+}
+
+#[test]
+fn a_recovery_whose_source_reboots_can_be_run_again() {
+    for delay in [0, 1, 3, 10, 30, 100] {
+        let mut run = cluster(3);
+        let keys: Vec<_> = (0..SHARDS).map(|shard| run.unused_key(GroupId(shard))).collect();
+        run.retry_until_final(write(&keys)).unwrap();
+        run.pass(seconds(1)).unwrap();
+        lose(&mut run, &LOST);
+        let mut command = Command::new(&mut run, SURVIVOR, &LOST);
+        command.list(&mut run);
+        command.poll(&mut run, 600, |run| has_the_instruction(run, SURVIVOR));
+        run.pass(millis(delay)).unwrap();
+        run.cluster.crash(SURVIVOR);
+        run.cluster.machines[SURVIVOR].disk.last_marks.clear();
+        run.cluster.start(SURVIVOR);
+
+        let mut command = Command::new(&mut run, SURVIVOR, &LOST);
+        command.list(&mut run);
+        command.finish(&mut run);
+        assert!(keys.iter().all(|key| is_present(&mut run, key)));
+    }
 }

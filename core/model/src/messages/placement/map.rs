@@ -109,16 +109,17 @@ impl Assignment {
         self.replicas().filter(|replica| replica.node() == node).min()
     }
 
-    /// The recovery's instruction, while its source may still have to carry it out. A target grows only
-    /// once the source has led. A source that seems not to have done so is then on an old disk.
-    pub fn pending_rebuild(&self) -> Option<&Rebuild> {
-        self.rebuild.as_ref().filter(|rebuild| self.target == [rebuild.source])
+    /// The recovery's instruction, if a source that runs under this `evidence` may still have to carry
+    /// it out. A target grows only once the source has led, but any copy of the map may be from before
+    /// that. So only the evidence can show that the source has not obeyed and forgotten it.
+    pub fn pending_rebuild(&self, evidence: u64) -> Option<&Rebuild> {
+        self.rebuild.as_ref().filter(|it| self.target == [it.source] && it.evidence == evidence)
     }
 
     /// Whether the replica is to start the group from nothing, if its node has no record of it.
-    pub fn is_founded_by(&self, replica: ReplicaId) -> bool {
+    pub fn is_founded_by(&self, replica: ReplicaId, evidence: u64) -> bool {
         self.initial_voters.contains(&replica)
-            && (self.rebuild.is_none() || self.pending_rebuild().is_some())
+            && (self.rebuild.is_none() || self.pending_rebuild(evidence).is_some())
     }
 
     /// Whether the group has moved on since this was written, so that a leader must not act on it.
