@@ -21,6 +21,7 @@ use tallyport_model::{
     coverage,
     cpu_cost::CpuCost,
     protocol::{RequestId, ToCoordinator, ToShard},
+    quorum_recovery::Doubt,
     request::{Answer, Outages, Request, Ticket},
     request_stage::{RequestStage, StageTimer},
 };
@@ -224,6 +225,13 @@ impl Coordinator {
         for (_, call) in &mut self.calls {
             call.is_revoked |= is_revoked(call.ticket);
         }
+    }
+
+    /// A recovery is about to list this attempt as not applied. Returns whether nothing that this
+    /// coordinator does or says from now on can make that untrue.
+    pub fn give_up(&mut self, Doubt { attempt, will_be_asked }: Doubt) -> bool {
+        !self.current.contains_key(&attempt.into())
+            && self.context.recent_attempts.give_up(attempt, will_be_asked)
     }
 
     /// The process on `node` seems to have ended, so its shards' next leaders are sought at once.

@@ -117,6 +117,18 @@ impl RecentAttempts {
         }
     }
 
+    /// Makes sure that no participant is ever told that the attempt has committed, unless that is known
+    /// and `keeps_commit`. Returns whether it has.
+    pub fn give_up(&mut self, attempt: Attempt, keeps_commit: bool) -> bool {
+        let entry = self.latest.entries.get(&attempt).or(self.stranded.entries.get(&attempt));
+        match entry.map(|entry| entry.state) {
+            Some(State::Committed(_)) if keeps_commit => return false,
+            Some(State::Committed(_) | State::Deciding) => drop(self.remove(attempt)),
+            Some(State::Aborted | State::TooOld) | None => {}
+        }
+        true
+    }
+
     /// Drops the oldest attempts, until both tables are within their bound.
     pub fn trim(&mut self, routes: &Routes, tuning: &Tuning, now: Instant) {
         let is_silent = |&shard: &GroupId| {

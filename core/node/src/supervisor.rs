@@ -222,6 +222,9 @@ impl Supervisor {
                     let to = Address { node, endpoint: Endpoint::Group(group) };
                     router.send(Endpoint::Agent, to, Message::Placement(Box::new(message)));
                 }
+                placement::Effect::SendToCoordinator { to, message } => {
+                    router.send(Endpoint::Agent, to, Message::Placement(Box::new(message)));
+                }
                 placement::Effect::Save { save, record } => {
                     router.emit(Effect::Disk(DiskRequest::SaveNode { save, record }));
                 }

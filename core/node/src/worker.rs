@@ -513,10 +513,23 @@ impl Worker {
                     replica.inspect(from.node, run, inspection, ctx);
                 }
             }
+            // And to a coordinator, which answers the run's node.
+            (Endpoint::Agent, Endpoint::Coordinator(_), Message::Placement(ref message))
+                if let placement::Message::GiveUp { run, ref doubts } = **message =>
+            {
+                let coordinator = &mut ctx.coordinator_host.coordinator;
+                let attempts =
+                    doubts.iter().map(|&it| (it.attempt, coordinator.give_up(it))).collect();
+                let answer = Box::new(placement::Message::GivenUp { run, attempts });
+                ctx.router.send(to.endpoint, from, Message::Placement(answer));
+            }
             // For the supervisor's parts.
             (sender, Endpoint::Agent, Message::Placement(message))
                 if sender == Endpoint::Agent
-                    || matches!(*message, placement::Message::Inspected { .. }) =>
+                    || matches!(
+                        *message,
+                        placement::Message::Inspected { .. } | placement::Message::GivenUp { .. }
+                    ) =>
             {
                 let now = ctx.router.now();
                 ctx.agent().receive(from.node, *message, now);

@@ -561,6 +561,7 @@ impl Agent {
             Message::Inspected { run, group, result } => {
                 self.recoveries.inspected(run, group, result);
             }
+            Message::GivenUp { run, attempts } => self.recoveries.given_up(run, &attempts),
             Message::Recover(plan) => self.apply_recovery_plan(plan, now),
             Message::DeclaredLost { cluster, node } => {
                 let held = self.local_map_store.record().map.as_ref();
@@ -568,7 +569,7 @@ impl Agent {
                     self.accept_declared_lost(now);
                 }
             }
-            Message::Started | Message::Inspect { .. } => {}
+            Message::Started | Message::Inspect { .. } | Message::GiveUp { .. } => {}
 
             // Requests for the planner, which are dropped unless it runs here.
             Message::NodeReport(_)

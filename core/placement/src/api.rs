@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tallyport_model::{
-    ClusterId, GroupId, NodeId, ReplicaId,
+    Address, ClusterId, GroupId, NodeId, ReplicaId,
     disk::Stop,
     event::Event,
     placement::{AdminAnswer, Message, Profile, ShardMap},
@@ -61,6 +61,13 @@ pub enum Effect {
         node: NodeId,
         /// The replica's group.
         group: GroupId,
+        /// The message, which may be lost.
+        message: Message,
+    },
+    /// Sends a message to a coordinator.
+    SendToCoordinator {
+        /// The coordinator, which may be on this node.
+        to: Address,
         /// The message, which may be lost.
         message: Message,
     },

@@ -7,6 +7,7 @@
 //! 1. **Poll** every member. Those that the operator named must be silent, and all others must answer.
 //! 2. **Summarise** the surviving replicas of each group that has no leader, and choose a source.
 //! 3. **Audit** every shard's log against those summaries, for the transactions that are affected.
+//!    A shard with intents in doubt is audited again, until their coordinators have given them up.
 //! 4. Report. Without `--accept-data-loss` the run ends here.
 //! 5. **Apply** the plan, and wait until every node has it and every rebuilt group has a leader.
 
@@ -16,20 +17,25 @@ mod report;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use tallyport_model::{
-    GroupId, Instant, NodeId, ReplicaId,
+    Address, GroupId, Instant, NodeId, ReplicaId,
     placement::{AdminAnswer, Message, NodeReport, RecoverRequest, Role, ShardMap},
+    protocol::Attempt,
     quorum_recovery::{
-        Audit, AuditRequest, Inspection, InspectionResult, Rebuild, RecoveryPlan, RecoveryReport,
-        Survivor,
+        Audit, AuditRequest, Doubt, Inspection, InspectionResult, Rebuild, RecoveryPlan,
+        RecoveryReport, Survivor,
     },
 };
 
 pub(crate) use self::plan::{amend, recovered_map};
 use self::poll::Poll;
-use crate::outbox::Outbox;
+use crate::{Effect, outbox::Outbox};
 
 /// The oldest run is dropped to make room for another.
 const MAX_RUNS: usize = 4;
@@ -37,6 +43,9 @@ const MAX_RUNS: usize = 4;
 const ROUND_INTERVAL: Duration = Duration::from_millis(200);
 /// An inspection is asked for again after this many rounds, since its question may be large.
 const RESEND_ROUNDS: u32 = 5;
+/// No log is audited before this round, which is over four seconds after the lost nodes fell silent.
+/// By then no anchor will commit an attempt that they prepared, however late its Decide arrives.
+const FIRST_AUDIT_ROUND: u32 = 24;
 /// How many shards read their logs at once.
 const CONCURRENT_AUDITS: usize = 16;
 /// A plan that is not in the map after this many rounds has been overtaken. A rebuilt group then has as
@@ -57,6 +66,8 @@ struct Run {
     poll: Poll,
     survivors: BTreeMap<(GroupId, ReplicaId), Survivor>,
     audits: BTreeMap<GroupId, Audit>,
+    /// The attempts in doubt that their coordinators will never make take effect.
+    given_up: BTreeSet<Attempt>,
     /// The round in which each replica was last sent the present phase's inspection.
     inspected: BTreeMap<(GroupId, NodeId), u32>,
     phase: Phase,
@@ -126,6 +137,25 @@ impl Recoveries {
         }
     }
 
+    /// Takes a coordinator's answer. It may have told a participant of a commit since that shard's
+    /// audit, or be about to, so the audit is made again.
+    pub fn given_up(&mut self, run: u64, attempts: &[(Attempt, bool)]) {
+        let Some(Run { phase: Phase::Auditing(_, request), audits, given_up, inspected, .. }) =
+            self.run(run)
+        else {
+            return;
+        };
+        let asked = attempts.iter().map(|&(attempt, _)| attempt);
+        let asked: BTreeSet<_> = asked.filter(|attempt| !given_up.contains(attempt)).collect();
+        given_up.extend(attempts.iter().filter_map(|&(attempt, it)| it.then_some(attempt)));
+        audits.retain(|shard, audit| {
+            let is_final = request.rebuilt.contains_key(shard)
+                || audit.in_doubt.iter().all(|(attempt, _)| !asked.contains(attempt));
+            inspected.retain(|(group, _), _| is_final || group != shard);
+            is_final
+        });
+    }
+
     fn run(&mut self, id: u64) -> Option<&mut Run> {
         self.runs.iter_mut().find(|run| run.id == id)
     }
@@ -140,6 +170,7 @@ impl Run {
             poll: Poll::default(),
             survivors: BTreeMap::new(),
             audits: BTreeMap::new(),
+            given_up: BTreeSet::new(),
             inspected: BTreeMap::new(),
             phase: Phase::Summarizing,
             answer: waiting("to begin"),
@@ -193,7 +224,11 @@ impl Run {
 
         let plan = plan::choose(map, lost, &groups, &self.survivors, &self.poll);
         let rebuilt = plan::rebuilds(&plan).filter(|(group, _)| *group != GroupId::MAP);
-        let summaries = rebuilt.map(|(group, rebuild)| {
+        let rebuilt: Vec<_> = rebuilt.collect();
+        if !rebuilt.is_empty() && self.round < FIRST_AUDIT_ROUND {
+            return waiting("for the transactions in flight to end");
+        }
+        let summaries = rebuilt.into_iter().map(|(group, rebuild)| {
             let source = self.survivors.get(&(group, rebuild.source));
             (group, source.and_then(|source| source.transactions.clone()))
         });
@@ -219,6 +254,16 @@ impl Run {
             }
         }
         if awaited.is_empty() {
+            let doubts = doubts(&self.audits, &self.given_up, &audit, &self.poll, map);
+            if let Some((coordinator, _)) = doubts.first() {
+                let name = &map.members[&coordinator.node].profile.client;
+                let answer = waiting(&format!("for {name} to end its transactions in doubt"));
+                for (to, doubts) in doubts {
+                    let message = Message::GiveUp { run: self.id, doubts };
+                    out.effects.push(Effect::SendToCoordinator { to, message });
+                }
+                return answer;
+            }
             plan::add_commits(plan, &self.audits);
             let report =
                 Box::new(report::write(map, plan, &self.poll, &self.survivors, &self.audits));
@@ -310,6 +355,36 @@ impl Run {
             count => waiting(&format!("for {count} rebuilt groups to elect their leaders")),
         }
     }
+}
+
+/// The attempts in doubt that a surviving coordinator may yet make take effect, by coordinator.
+fn doubts(
+    audits: &BTreeMap<GroupId, Audit>,
+    given_up: &BTreeSet<Attempt>,
+    request: &AuditRequest,
+    poll: &Poll,
+    map: &ShardMap,
+) -> Vec<(Address, Vec<Doubt>)> {
+    // No shard takes a coordinator's word while a group is being rebuilt.
+    let is_rebuilding = map.groups.values().any(|group| group.rebuild.is_some());
+    let mut attempts: BTreeMap<Attempt, (Address, bool)> = BTreeMap::new();
+    for (shard, audit) in audits {
+        for &(attempt, coordinator) in &audit.in_doubt {
+            if poll.has_answered(coordinator.node) && !given_up.contains(&attempt) {
+                let (_, will_be_asked) = attempts.entry(attempt).or_insert((coordinator, false));
+                *will_be_asked |= !is_rebuilding && !request.rebuilt.contains_key(shard);
+            }
+        }
+    }
+    let mut doubts: Vec<(Address, Vec<Doubt>)> = Vec::new();
+    for (attempt, (coordinator, will_be_asked)) in attempts {
+        let doubt = Doubt { attempt, will_be_asked };
+        match doubts.iter_mut().find(|(known, _)| *known == coordinator) {
+            Some((_, listed)) => listed.push(doubt),
+            None => doubts.push((coordinator, vec![doubt])),
+        }
+    }
+    doubts
 }
 
 fn waiting(what: &str) -> AdminAnswer {

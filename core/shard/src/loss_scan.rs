@@ -13,7 +13,7 @@
 use std::collections::BTreeMap;
 
 use tallyport_model::{
-    Blob, GroupId, HashMap, HashSet, Timestamp,
+    Address, Blob, GroupId, HashMap, HashSet, Timestamp,
     codec::{self, Malformed},
     protocol::Attempt,
     quorum_recovery::{
@@ -63,6 +63,7 @@ struct Intent {
     anchor: GroupId,
     steps: Vec<Step>,
     id: Option<Blob>,
+    coordinator: Address,
 }
 
 /// A key or a receipt that an entry wrote, and its new version unless it was deleted.
@@ -242,6 +243,9 @@ impl LogScan {
         };
         let rebuilt = [intent.anchor, self.shard].into_iter().filter(is_rebuilt).collect();
         let finding = intent.describe(attempt, rebuilt, PartState::Pending);
+        if fate == Some(TxnOutcome::InDoubt) && self.findings.len() < MAX_FINDINGS {
+            self.audit.in_doubt.push((attempt, intent.coordinator));
+        }
         self.report(Finding { fate, is_committed: fate == Some(TxnOutcome::Completed), ..finding });
     }
 
@@ -346,8 +350,8 @@ impl LogScan {
     }
 
     fn decode_intent(&self, row: &[u8]) -> Result<Intent, Malformed> {
-        let (first_start, anchor, _, steps, id, _): IntentRow = codec::decode(row)?;
-        Ok(Intent { first_start, anchor: anchor.shard(self.shards), steps, id })
+        let (first_start, anchor, _, steps, id, coordinator): IntentRow = codec::decode(row)?;
+        Ok(Intent { first_start, anchor: anchor.shard(self.shards), steps, id, coordinator })
     }
 }
 

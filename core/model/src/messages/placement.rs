@@ -20,7 +20,8 @@ use crate::{
     ClusterId, GroupId, NodeId, ReplicaId,
     disk::{DiskUsage, Fork, Membership},
     health::Slowness,
-    quorum_recovery::{Inspection, InspectionResult, RecoveryPlan},
+    protocol::Attempt,
+    quorum_recovery::{Doubt, Inspection, InspectionResult, RecoveryPlan},
     users::Users,
 };
 
@@ -224,6 +225,20 @@ pub enum Message {
         saved: u64,
         /// The groups that it leads.
         leads: Vec<GroupId>,
+    },
+    /// From a recovery to a coordinator: give these attempts up, unless they may yet take effect.
+    GiveUp {
+        /// The run of the recovery.
+        run: u64,
+        /// The attempts.
+        doubts: Vec<Doubt>,
+    },
+    /// The answer to [`Message::GiveUp`].
+    GivenUp {
+        /// The run of the recovery.
+        run: u64,
+        /// Each attempt, and whether the coordinator will now never make it take effect.
+        attempts: Vec<(Attempt, bool)>,
     },
 }
 

@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterId, GroupId, NodeId, ReplicaId, Timestamp,
+    Address, ClusterId, GroupId, NodeId, ReplicaId, Timestamp,
     disk::{Membership, Position},
     protocol::{Attempt, Commit},
 };
@@ -97,6 +97,17 @@ pub struct Audit {
     pub commits: Vec<(GroupId, Attempt, Commit)>,
     /// The log no longer holds what happened before this. It is zero if the log is whole.
     pub covers_from: Timestamp,
+    /// The findings that are open intents with no surviving record, each with its coordinator.
+    pub in_doubt: Vec<(Attempt, Address)>,
+}
+
+/// An attempt that a recovery is about to list as not applied, as it is put to its coordinator.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Doubt {
+    /// The attempt, of which no record survives.
+    pub attempt: Attempt,
+    /// A participant will ask the coordinator before the recovery, and take its word for a commit.
+    pub will_be_asked: bool,
 }
 
 /// What one shard knows of one transaction that a recovery affects.

@@ -237,7 +237,9 @@ impl Harness {
                 Effect::SendToAddress { address, message } => {
                     self.transmit(index, self.by_address.get(&address).copied(), message);
                 }
-                Effect::SendToReplica { .. } => unreachable!("only a recovery inspects replicas"),
+                Effect::SendToReplica { .. } | Effect::SendToCoordinator { .. } => {
+                    unreachable!("only a recovery inspects replicas")
+                }
                 Effect::Save { save, record } => self.nodes[index].unsynced = Some((save, record)),
                 Effect::Event(event) => self.events.push(event),
                 Effect::Publish(view) => self.publish(index, view),

@@ -3,8 +3,8 @@
 use tallyport_model::{
     Address, Blob, Endpoint, Envelope, GroupId, Message, Timestamp,
     placement::{self, AdminAnswer, AdminRequest, RecoverRequest},
-    quorum_recovery::RecoveryReport,
-    request::Answer,
+    quorum_recovery::{PartState, RecoveryReport},
+    request::{Answer, Outcome, Request},
     step::Output,
 };
 use tallyport_node::Input;
@@ -12,9 +12,11 @@ use tallyport_node::Input;
 use super::{SHARDS, cluster, cluster_with};
 use crate::{
     faults::single::{read, write},
+    network::{Impairment, Kind, Storm},
     rng::{millis, seconds},
     run::Run,
     setup::client_address,
+    steps::set,
 };
 
 const SURVIVOR: usize = 0;
@@ -214,5 +216,110 @@ fn a_recovery_whose_source_reboots_can_be_run_again() {
         command.list(&mut run);
         command.finish(&mut run);
         assert!(keys.iter().all(|key| is_present(&mut run, key)));
+    }
+}
+
+/// A trade between a shard that will lose its leader and its majority, and one that will stay healthy.
+struct Trade {
+    request: Request,
+    /// Its key on the healthy shard.
+    key: Blob,
+    healthy_leader: usize,
+    /// The other shard's machines.
+    survivor: usize,
+    lost: Vec<usize>,
+    /// A machine that is none of those.
+    coordinator: usize,
+}
+
+impl Trade {
+    fn on(run: &mut Run, loses_anchor: bool) -> Trade {
+        run.pass(seconds(40)).unwrap();
+        let leaders = run.cluster.leaders();
+        let shards = || (0..SHARDS).map(GroupId);
+        let pairs = shards().flat_map(|failing| shards().map(move |healthy| [failing, healthy]));
+        let mut choices =
+            pairs.flat_map(|pair| holders(run, pair[0]).into_iter().map(move |it| (pair, it)));
+        let choice = choices.find_map(|(pair @ [failing, healthy], survivor)| {
+            let mut lost = holders(run, failing);
+            lost.retain(|&machine| machine != survivor);
+            let (leader, others) = (leaders[&healthy].0, holders(run, healthy));
+            let is_suitable = lost.contains(&leaders[&failing].0)
+                && others.iter().all(|it| !lost.contains(it))
+                && leader != survivor;
+            let is_free = |it: &usize| !lost.contains(it) && ![leader, survivor].contains(it);
+            let coordinator = run.cluster.running().into_iter().find(is_free)?;
+            is_suitable.then_some((pair, leader, survivor, lost, coordinator))
+        });
+        let (pair, healthy_leader, survivor, lost, coordinator) = choice.expect("shards differ");
+        // The larger write makes its shard the anchor.
+        let lengths = if loses_anchor { [200, 1] } else { [1, 200] };
+        let mut new_trade = || {
+            let keys = pair.map(|shard| run.unused_key(shard));
+            let steps =
+                [0, 1].map(|it| set(&keys[it], None, "x".repeat(lengths[it]).as_str().into()));
+            (Request::Write { steps: steps.into(), idempotency_key: None }, keys[1].clone())
+        };
+        let ((first, _), (request, key)) = (new_trade(), new_trade());
+        // The first tells the coordinator who leads.
+        let call = run.cluster.request_of(coordinator, 0, first);
+        run.await_answer(call).unwrap();
+        run.pass(millis(50)).unwrap();
+        Trade { request, key, healthy_leader, survivor, lost, coordinator }
+    }
+
+    fn listed_state(&self, report: &RecoveryReport) -> Option<PartState> {
+        let mut parts = report.transactions.iter().flat_map(|it| &it.parts);
+        let name = str::from_utf8(&self.key).unwrap();
+        Some(parts.find(|part| part.writes.iter().any(|it| it.contains(name)))?.state)
+    }
+}
+
+#[test]
+fn a_coordinator_that_stalls_during_a_recovery_applies_nothing_that_is_listed_as_not_applied() {
+    let mut run = cluster(7);
+    let trade = Trade::on(&mut run, true);
+    // Only the coordinator hears of the commit, and it does not hear the participant ask.
+    run.cluster.network.storm = Some(Storm::of_lost_outcomes());
+    run.cluster.network.blocked = vec![(trade.coordinator, Kind::Push)];
+    run.cluster.network.cuts.extend(trade.lost.iter().map(|&from| (from, trade.survivor)));
+    let call = run.cluster.request_of(trade.coordinator, 0, trade.request.clone());
+    let answer = run.await_answer(call).unwrap();
+    assert!(matches!(answer, Some(Answer::Final(Outcome::Committed { .. }))));
+    lose(&mut run, &trade.lost);
+
+    let mut command = Command::new(&mut run, trade.survivor, &trade.lost);
+    command.poll(&mut run, 80, |_| false);
+    run.cluster.network.blocked.clear();
+    let listed = trade.listed_state(&command.list(&mut run));
+    command.finish(&mut run);
+    assert_eq!((listed, is_present(&mut run, &trade.key)), (Some(PartState::Applied), true));
+}
+
+#[test]
+fn a_decide_that_arrives_during_a_recovery_leaves_nothing_half_applied_and_unlisted() {
+    for delay in [3000, 3500, 3900, 4500] {
+        let mut run = cluster(7);
+        let trade = Trade::on(&mut run, false);
+        // The intent reaches only the nodes that are lost, and the Decide is held up.
+        run.cluster.network.cuts.extend(trade.lost.iter().map(|&from| (from, trade.survivor)));
+        run.cluster.request_of(trade.coordinator, 0, trade.request.clone());
+        run.cluster.trigger = Some(Kind::Prepared);
+        run.pass_until(seconds(1), |run| run.cluster.trigger.is_none()).unwrap();
+        let link = (trade.coordinator, trade.healthy_leader);
+        run.cluster.network.impairments.insert(link, Impairment::Delay(millis(delay)));
+        run.cluster.trigger = Some(Kind::Decide);
+        run.pass_until(seconds(1), |run| run.cluster.trigger.is_none()).unwrap();
+        run.cluster.network.impairments.clear();
+        run.cluster.crash(trade.coordinator);
+        run.cluster.start(trade.coordinator);
+        lose(&mut run, &trade.lost);
+
+        let mut command = Command::new(&mut run, trade.survivor, &trade.lost);
+        let listed = trade.listed_state(&command.list(&mut run));
+        command.finish(&mut run);
+        let is_applied = delay < 4000;
+        assert_eq!(is_present(&mut run, &trade.key), is_applied);
+        assert_eq!(listed, is_applied.then_some(PartState::Applied));
     }
 }

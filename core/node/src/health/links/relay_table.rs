@@ -85,7 +85,7 @@ impl RelayTable {
 /// for it, so replies start no timer, and a node that only answers never pings.
 fn expects_reply(message: &Message) -> bool {
     use placement::Message::{
-        Changes, DeclaredLost, Inspected, Invite, Map, RoomNeeded, Started, StatusResponse,
+        Changes, DeclaredLost, GivenUp, Inspected, Invite, Map, RoomNeeded, Started, StatusResponse,
     };
     match message {
         Message::Coordinator(_) => false,
@@ -109,6 +109,7 @@ fn expects_reply(message: &Message) -> bool {
                 | RoomNeeded
                 | Started
                 | Inspected { .. }
+                | GivenUp { .. }
                 | DeclaredLost { .. }
         ),
         // The slow-node detector's traffic alone is not worth a relay.
