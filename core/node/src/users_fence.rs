@@ -59,9 +59,12 @@ impl UsersFence {
             Message::Shard(message) => {
                 matches!(envelope.from.endpoint, Endpoint::Coordinator(_)) && message.needs_rights()
             }
-            Message::Placement(message) => {
-                matches!(**message, placement::Message::Decommission { .. })
-            }
+            Message::Placement(message) => matches!(
+                **message,
+                placement::Message::Decommission { .. }
+                    | placement::Message::Inspect { .. }
+                    | placement::Message::Recover(_)
+            ),
             // As a leader it would serve its own clients.
             Message::Replication(message) => matches!(message.body, Body::RequestVote { .. }),
             _ => false,

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Address, Endpoint, Envelope, GroupId, Instant, Message, NodeId, Timestamp,
+    Address, ClusterId, Endpoint, Envelope, GroupId, Instant, Message, NodeId, Timestamp,
     disk::Recovered,
     key_scan::Scope,
     placement,
     protocol::{Attempt, ToCoordinator, ToShard},
+    quorum_recovery::{Inspection, RecoveryPlan},
     request::{Answer, Request, Ticket},
     users::EDITION_GRACE,
 };
@@ -201,4 +202,19 @@ fn a_node_that_goes_by_older_users_is_refused_and_reported_once_the_grace_has_en
     let effects = turn(&mut worker, START + EDITION_GRACE, read_under(4));
     assert!(!is_answered(&effects) && format!("{effects:?}").contains("OldUsers"));
     assert!(is_answered(&turn(&mut worker, START + EDITION_GRACE, read_under(5))));
+}
+
+#[test]
+fn a_recovery_from_a_node_that_goes_by_older_users_is_refused() {
+    let (lost, groups) = Default::default();
+    let plan = RecoveryPlan { cluster: ClusterId(1), version: 1, lost, groups };
+    let inspect = placement::Message::Inspect { run: 1, inspection: Inspection::Summarize };
+    let recover = placement::Message::Recover(plan.into());
+    for (to, message) in [(Endpoint::Group(GroupId(0)), inspect), (Endpoint::Agent, recover)] {
+        let mut worker = worker(0);
+        let message = Message::Placement(Box::new(message));
+        let enforced = Input::UsersEnforced { edition: 1, allowed: Default::default() };
+        turn(&mut worker, START, [enforced, from_peer(Endpoint::Agent, to, Timestamp(0), message)]);
+        assert_eq!(worker.report().counters.dropped, 1);
+    }
 }

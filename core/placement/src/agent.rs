@@ -39,6 +39,7 @@ use crate::{
     },
     status::{self, requests::StatusRequests},
     user_confirmations::UserConfirmations,
+    users_check::UsersChecks,
 };
 
 /// How long a decommissioned node stays, so that an operator who is asking it hears the end.
@@ -67,6 +68,7 @@ pub struct Agent {
     recoveries: Recoveries,
     decommissions: Decommissions,
     user_confirmations: UserConfirmations,
+    users_checks: UsersChecks,
     console_metrics: Bytes,
     /// The `init` that this node is running.
     bootstrap: Option<Bootstrap>,
@@ -118,6 +120,7 @@ impl Agent {
             recoveries: Recoveries::default(),
             decommissions: Decommissions::new(tuning.report_interval * 2),
             user_confirmations: UserConfirmations::default(),
+            users_checks: UsersChecks::default(),
             console_metrics: Bytes::new(),
             bootstrap: None,
             init_ticket: None,
@@ -227,6 +230,10 @@ impl Agent {
                 self.out.effects.push(Effect::TrustDisk);
                 self.out.answer(ticket, AdminAnswer::DiskTrusted { replicas });
             }
+            AdminRequest::UnderUsers(edition, request) => match self.local_map_store.record().map {
+                Some(_) => self.users_checks.hold(ticket, *request, edition, now),
+                None => self.admin(ticket, *request, now),
+            },
             AdminRequest::ConfirmUsers(limit) => match &self.local_map_store.record().map {
                 Some(map) => {
                     self.user_confirmations.request(ticket, map.users.edition, now + limit, now)
@@ -368,6 +375,7 @@ impl Agent {
             reports.then(|| self.heartbeater.deadline()),
             self.status_requests.deadline(),
             self.user_confirmations.deadline(),
+            self.users_checks.deadline(),
             self.redundancy.deadline(self.local_map_store.published().map(Arc::as_ref)),
             self.bootstrap.as_ref().map(Bootstrap::deadline),
             self.planner.as_ref().map(Planner::deadline),
@@ -416,6 +424,9 @@ impl Agent {
         }
         if let Some(map) = &self.local_map_store.record().map {
             self.user_confirmations.tick(map, now, &mut self.out);
+            for (ticket, request) in self.users_checks.tick(map, now, &mut self.out) {
+                self.admin(ticket, request, now);
+            }
         }
         if let Some(map) = self.local_map_store.published() {
             self.status_requests.tick(map, now, &mut self.out);
@@ -541,6 +552,7 @@ impl Agent {
                 if self.local_map_store.published().is_some_and(|map| map.cluster == cluster) {
                     self.user_confirmations.note_saved(from, saved, now);
                     self.user_confirmations.note_enforced(enforced, &leads);
+                    self.users_checks.note_enforced(from, enforced);
                 }
             }
 

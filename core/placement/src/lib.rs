@@ -36,6 +36,7 @@ pub mod slow_nodes;
 mod startup;
 mod status;
 mod user_confirmations;
+mod users_check;
 mod worker_loads;
 
 pub use agent::Agent;

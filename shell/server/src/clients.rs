@@ -328,6 +328,11 @@ impl Clients {
         }
     }
 
+    /// The edition of the users to which the connections are held.
+    pub fn users_edition(&self) -> u64 {
+        self.policy.users.edition
+    }
+
     /// Applies a policy to every connection, and closes those whose users have been revoked.
     /// Returns the calls in flight that may go on, unless the policy is not new.
     pub fn enforce(&mut self, policy: Arc<Policy>) -> Option<HashSet<Ticket>> {

@@ -114,3 +114,24 @@ fn a_change_is_not_confirmed_while_a_node_that_has_not_heard_may_lead() {
     assert!(!is_confirmed_with(Vec::new(), began + seconds(1)));
     assert!(is_confirmed_with(map.groups.keys().copied().collect(), began + seconds(1)));
 }
+
+#[test]
+fn a_disk_is_not_trusted_under_users_that_any_running_member_knows_to_be_old() {
+    let mut harness = Harness::formed(3);
+    let is_trusted = |harness: &mut Harness, edition| {
+        let request = AdminRequest::UnderUsers(edition, AdminRequest::TrustDisk.into());
+        let ticket = harness.submit(2, request);
+        matches!(harness.answer(ticket), AdminAnswer::DiskTrusted { .. })
+    };
+    harness.kill(2);
+    harness.run(seconds(5));
+    propose(&mut harness, 0, table(1, "ann"));
+    harness.kill(0);
+    harness.start(2);
+    assert!(!is_trusted(&mut harness, 0));
+    assert!(is_trusted(&mut harness, 1));
+
+    // The map's group has no majority.
+    harness.kill(1);
+    assert!(is_trusted(&mut harness, 1));
+}

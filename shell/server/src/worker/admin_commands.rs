@@ -5,7 +5,8 @@ use tallyport_model::placement::{AdminAnswer, AdminRequest, RecoverRequest};
 const USAGE: &str = "try TALLYPORT STATUS, TALLYPORT INIT nodes [shards] or \
                      TALLYPORT DECOMMISSION host:port";
 
-pub fn parse(verb: &str, arguments: &[String]) -> Result<AdminRequest, String> {
+/// `users_edition` names the users under which the command was let in.
+pub fn parse(verb: &str, arguments: &[String], users_edition: u64) -> Result<AdminRequest, String> {
     let count = |word: &String| match word.parse() {
         Ok(count @ 1..) => Ok(count),
         _ => Err("a count must be from 1 to 65535"),
@@ -17,7 +18,9 @@ pub fn parse(verb: &str, arguments: &[String]) -> Result<AdminRequest, String> {
             AdminRequest::Init { nodes: count(nodes)?, shards: Some(count(shards)?) }
         }
         ("decommission", [node]) => AdminRequest::Decommission { node: node.clone() },
-        ("trust-disk", []) => AdminRequest::TrustDisk,
+        ("trust-disk", []) => {
+            AdminRequest::UnderUsers(users_edition, AdminRequest::TrustDisk.into())
+        }
         ("overview", []) => AdminRequest::Overview,
         ("recover", [run, mode, lost @ ..]) if mode == "report" || mode == "accept-data-loss" => {
             AdminRequest::Recover(RecoverRequest {

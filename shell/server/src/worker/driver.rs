@@ -329,14 +329,16 @@ impl Driver {
                     given = true;
                     continue;
                 }
-                Call::Admin { verb, arguments } => match admin_commands::parse(&verb, &arguments) {
-                    Ok(request) => {
-                        self.dispatcher.for_siblings[0]
-                            .push(Mail::Input(Input::Admin(ticket, request)));
-                        continue;
+                Call::Admin { verb, arguments } => {
+                    match admin_commands::parse(&verb, &arguments, self.clients.users_edition()) {
+                        Ok(request) => {
+                            self.dispatcher.for_siblings[0]
+                                .push(Mail::Input(Input::Admin(ticket, request)));
+                            continue;
+                        }
+                        Err(error) => Response::Admin(Err(error)),
                     }
-                    Err(error) => Response::Admin(Err(error)),
-                },
+                }
                 Call::Locate(key) => {
                     self.worker.handle(now, Input::Locate(ticket, key));
                     given = true;

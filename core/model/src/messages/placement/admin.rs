@@ -35,6 +35,9 @@ pub enum AdminRequest {
     TrustDisk,
     /// Waits, for so long at most, until the users that this node knows hold throughout the cluster.
     ConfirmUsers(Duration),
+    /// A request that was let in under this edition of the users. It is refused if any member that
+    /// answers within a second knows of a later one.
+    UnderUsers(u64, Box<AdminRequest>),
 }
 
 /// The arguments of `tallyport recover`.

@@ -1,0 +1,94 @@
+//! Holds an operator's request back while the other members are asked whether they know of later users.
+//!
+//! A node that was paused or down may still let in an admin who has been deleted. The shards refuse
+//! that node's requests, but one that acts on the node itself meets no shard. Nor can it wait for the
+//! map's group, which may have no majority until it has been carried out.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use tallyport_model::{
+    Instant, NodeId,
+    placement::{AdminAnswer, AdminRequest, Message, ShardMap},
+    request::Ticket,
+};
+
+use crate::outbox::Outbox;
+
+/// A member that ignores this many questions is not waited for. They are counted and not timed, so
+/// that a pause of this node is not taken for the silence of the others.
+const QUESTIONS: u32 = 5;
+const INTERVAL: Duration = Duration::from_millis(200);
+const OUTDATED: &str = "the users have changed since this node let the request in; run it again";
+
+#[derive(Default)]
+pub(crate) struct UsersChecks {
+    /// At most one for each client's connection.
+    held: Vec<Held>,
+}
+
+struct Held {
+    ticket: Ticket,
+    request: AdminRequest,
+    /// Of the users under which the request was let in.
+    edition: u64,
+    is_outdated: bool,
+    answered: BTreeSet<NodeId>,
+    questions: u32,
+    next_question: Instant,
+}
+
+impl UsersChecks {
+    pub fn hold(&mut self, ticket: Ticket, request: AdminRequest, edition: u64, now: Instant) {
+        let (is_outdated, answered, questions) = Default::default();
+        let next_question = now;
+        self.held.push(Held {
+            ticket,
+            request,
+            edition,
+            is_outdated,
+            answered,
+            questions,
+            next_question,
+        });
+    }
+
+    pub fn note_enforced(&mut self, node: NodeId, edition: u64) {
+        for held in &mut self.held {
+            held.is_outdated |= edition > held.edition;
+            held.answered.insert(node);
+        }
+    }
+
+    /// Refuses the requests that are outdated, and returns those that may now be carried out.
+    pub fn tick(
+        &mut self,
+        map: &ShardMap,
+        now: Instant,
+        out: &mut Outbox,
+    ) -> Vec<(Ticket, AdminRequest)> {
+        let mut passed = Vec::new();
+        self.held.retain_mut(|held| {
+            let members = map.members.iter().filter(|(_, member)| !member.role.is_gone());
+            let silent = members.map(|(&node, _)| node).filter(|it| !held.answered.contains(it));
+            let is_due = now >= held.next_question;
+            if held.is_outdated || map.users.edition > held.edition {
+                out.answer(held.ticket, AdminAnswer::Refused(OUTDATED.into()));
+                return false;
+            }
+            if silent.clone().next().is_none() || is_due && held.questions == QUESTIONS {
+                passed.push((held.ticket, held.request.clone()));
+                return false;
+            }
+            if is_due {
+                (held.questions, held.next_question) = (held.questions + 1, now + INTERVAL);
+                silent.for_each(|node| out.send(node, Message::UsersQuery));
+            }
+            true
+        });
+        passed
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.held.iter().map(|held| held.next_question).min()
+    }
+}
