@@ -169,7 +169,9 @@ fn describe_shard(
         return writeln!(
             out,
             "  NO REPLICA SURVIVES, so it restarts EMPTY.\n  \
-             lost: all of its keys and outcomes, and its part of every transaction that touched it"
+             lost: all of its keys and outcomes, and its part of every transaction that touched it\n  \
+             keep clients away, and restore a whole backup from before the loss into a new cluster;\n  \
+             copying only this shard's keys from it would duplicate what has left the shard since"
         );
     };
     writeln!(out, "  rebuilt from {survivor}, whose log ends at entry {}", loss.last_entry)?;
