@@ -75,6 +75,8 @@ impl Run {
             }
             self.cluster.erase(wiped);
             self.old_disks.retain(|&machine| machine != wiped);
+            // Its node lives on elsewhere, so this image would clone one node and destroy another.
+            self.images.remove(&wiped);
         } else if self.cluster.machines[wiped].disk_spoiled {
             self.cluster.erase(wiped);
         }
