@@ -30,7 +30,7 @@ use crate::{
 };
 
 /// About how many bytes of records one request copies. Trades wait while a worker decodes them.
-const CHANGES_BYTES: Threshold = Threshold::new(256 << 10, 600);
+pub const CHANGES_BYTES: Threshold = Threshold::new(256 << 10, 600);
 
 /// Asks a shard to record its changes for a backup, and to keep them until they have been copied.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -210,7 +210,12 @@ impl Run {
                         ControlRequest::ReleasePin(PinId::of_backup(backup.id)),
                     );
                 }
+                let known = backup.shards[shard].changes.len();
                 backup.receive(shard, response)?;
+                let has_read = backup.shards[shard].changes.len() > known;
+                if has_read && tallyport_model::backup::CHANGES_BYTES.get() < 1 << 10 {
+                    self.cluster.last_small_piece = now;
+                }
             }
         }
         if backup.shards[shard].due <= now {

@@ -41,6 +41,8 @@ const TURN: Duration = Duration::from_micros(5);
 const MAX_RESTLESS_TURNS: u32 = 2000;
 /// Far more than an ordinary run needs. Beyond it, messages must be breeding.
 const MAX_PACKETS: u64 = 3_000_000;
+/// A snapshot's chunk of this size holds a row or two.
+const TINY_CHUNK_BYTES: usize = 100;
 
 /// Something that whoever directs the run may want to react to.
 pub enum Notice {
@@ -83,6 +85,9 @@ pub struct Cluster {
     /// While this is set, a load too large to check is being counted. Answers go here and not into
     /// the history, and no worker's state is verified.
     pub unchecked_answers: Option<Vec<(Ticket, Answer, Time)>>,
+    /// When a snapshot's chunk was last stored, or a backup last read changes, if the seed has shrunk
+    /// those pieces. A copy that really takes a few round trips can then take many hundreds.
+    pub last_small_piece: Time,
     worst_wall_error: Duration,
     /// The [`Process::wall_fault`] with which the next process starts.
     pub next_wall_fault: i64,
@@ -127,6 +132,7 @@ impl Cluster {
             max_packets: MAX_PACKETS,
             longest_turn: Default::default(),
             unchecked_answers: None,
+            last_small_piece: Time::default(),
             worst_wall_error: Duration::ZERO,
             next_wall_fault: 0,
             leaps: ClockLeaps::default(),
@@ -620,6 +626,11 @@ impl Cluster {
             Effect::Delivered(envelope) => self.observe_within(index, &envelope),
             Effect::Disk(request) => {
                 say!(self, "m{index} disk asked {request:?}");
+                if let DiskRequest::Replica { work: DiskOp::Ingest { .. }, .. } = &request
+                    && self.setup.tuning.replication.message_bytes <= TINY_CHUNK_BYTES
+                {
+                    self.last_small_piece = self.now;
+                }
                 if let DiskRequest::Replica { group, work: DiskOp::Append(append), .. } = &request
                     && let Some(entry) = append.entries.last()
                 {

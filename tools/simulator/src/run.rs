@@ -33,6 +33,10 @@ use crate::{
 
 /// How long a cluster that is left in peace may take to recover from anything.
 const RECOVERY_LIMIT: Duration = seconds(60);
+/// It may take up to this long while it is [working through shrunken pieces](Cluster::last_small_piece),
+/// but must be done this soon after the last of them.
+const SMALL_PIECES_LIMIT: Duration = seconds(120);
+const AFTER_SMALL_PIECES: Duration = seconds(5);
 /// How many clients turn up together in a surge, of which there is one every few seconds of a storm.
 const SURGE: usize = 300;
 /// How long the operator lets a complaint last before looking for disks to trust.
@@ -390,10 +394,13 @@ impl Run {
         &mut self,
         mut complaint: impl FnMut(&mut Run) -> Result<Option<String>, Violation>,
     ) -> Verdict {
-        let limit = self.cluster.now + RECOVERY_LIMIT;
+        let began = self.cluster.now;
         let mut operator_due = self.cluster.now + OPERATOR_TIMEOUT;
         while let Some(complaint) = complaint(self)? {
-            ensure!(self.cluster.now < limit, Recovers, "after {RECOVERY_LIMIT:?}, {complaint}");
+            let (now, waited) = (self.cluster.now, self.cluster.now - began);
+            let is_working = now < self.cluster.last_small_piece + AFTER_SMALL_PIECES;
+            let limit = if is_working { SMALL_PIECES_LIMIT } else { RECOVERY_LIMIT };
+            ensure!(waited < limit, Recovers, "after {waited:?}, {complaint}");
             if self.cluster.now >= operator_due {
                 self.trust_waiting_disks()?;
                 operator_due = self.cluster.now + OPERATOR_TIMEOUT;
