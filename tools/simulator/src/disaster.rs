@@ -159,6 +159,7 @@ impl Disaster<'_> {
 
     fn recover_within(&mut self, polls: usize) -> Result<Option<AdminAnswer>, Violation> {
         let (asked, mut request) = self.new_command();
+        let before = self.generations();
         match self.poll(asked, &request, MAX_POLLS)? {
             Some(AdminAnswer::RecoveryReport(report)) => {
                 self.check_nothing_survives(&report)?;
@@ -167,7 +168,21 @@ impl Disaster<'_> {
             other => return Err(Promise::Recovers.broken(format!("recover says {other:?}"))),
         }
         request.accept_data_loss = true;
-        self.poll(asked, &request, polls)
+        let answer = self.poll(asked, &request, polls)?;
+        // The planner may begin a repair meanwhile, and the command then rightly asks to be run again.
+        let report = self.reports.last().expect("it has just been added");
+        let after = self.generations();
+        let is_overtaken = |shard: u16| before[usize::from(shard)] != after[usize::from(shard)];
+        if matches!(&answer, Some(AdminAnswer::Refused(why)) if why.contains("cluster changed"))
+            && (report.shards.iter().any(|loss| is_overtaken(loss.shard))
+                || report.rebuilds_map && before != after)
+            && self.rebuilds() == 0
+        {
+            coverage::reached("disaster: the planner overtakes a recovery");
+            self.reports.pop();
+            return self.recover_within(polls);
+        }
+        Ok(answer)
     }
 
     /// A shard may be started empty only if the map gives no running node a copy of its rows.
@@ -376,6 +391,11 @@ impl Disaster<'_> {
         let machine = self.run.rng.pick(&self.run.cluster.running());
         self.run.cluster.crash(machine);
         self.run.cluster.start(machine);
+    }
+
+    fn generations(&self) -> Vec<u16> {
+        let groups = self.run.cluster.map.iter().flat_map(|map| map.groups.values());
+        groups.map(|assignment| assignment.generation).collect()
     }
 
     fn rebuilds(&self) -> usize {
