@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use tallyport_model::{Instant, coverage};
+use tallyport_model::{Instant, coverage, request::Request};
 use tallyport_redis::{Call, CallId, Moment, Response, Session};
 
 use crate::{
@@ -174,7 +174,10 @@ impl Connections {
                     }
                     Call::Request(request) => {
                         let exchanges = connection.exchanges_of(id);
-                        for &exchange in &exchanges {
+                        // A question about outages carries no statement, so it starts no lifetime.
+                        let is_question = matches!(&request,
+                            Request::Continuation { request, .. } if **request == Request::Outages);
+                        for &exchange in exchanges.iter().filter(|_| !is_question) {
                             cluster.history.note_start(exchange, latest);
                         }
                         let call = cluster.request_for(
