@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use tallyport_model::{
     GroupId, Instant, NodeId, ReplicaId,
     disk::Membership,
-    placement::{AdminAnswer, Message, NodeReport, Role, ShardMap},
+    placement::{AdminAnswer, Message, NodeReport, Participation, Role, ShardMap},
 };
 
 use super::waiting;
@@ -35,7 +35,7 @@ pub(super) struct GroupState {
     /// The replicas that the map gives to nodes which answer, but for those that their nodes call
     /// lost. A node that has just started reports no replicas, so not being reported proves nothing.
     pub surviving: Vec<ReplicaId>,
-    /// A leader whose majority is running, and its term.
+    /// A leader whose majority takes part, and its term.
     pub leader: Option<(ReplicaId, u64)>,
     /// The highest generation that any leader counts among the members.
     pub generation: u16,
@@ -146,7 +146,9 @@ impl Poll {
     pub fn groups(&self, map: &ShardMap) -> BTreeMap<GroupId, GroupState> {
         let replicas = || self.reports().flat_map(|report| &report.replicas);
         let mut running: BTreeMap<GroupId, Vec<ReplicaId>> = BTreeMap::new();
-        replicas().for_each(|it| running.entry(it.group).or_default().push(it.replica));
+        // A leader outlasts by a second the reboot of a follower that it cannot do without.
+        let taking_part = replicas().filter(|it| it.participation == Participation::Normal);
+        taking_part.for_each(|it| running.entry(it.group).or_default().push(it.replica));
 
         let mut groups = BTreeMap::new();
         for (&group, assignment) in &map.groups {
@@ -164,7 +166,8 @@ impl Poll {
                 continue;
             };
             state.generation = state.generation.max(leading.membership.generation);
-            let has_majority = is_quorum(&leading.membership, &running[&replica.group]);
+            let has_majority =
+                is_quorum(&leading.membership, running.entry(replica.group).or_default());
             if has_majority && state.leader.is_none_or(|(_, term)| term < leading.term) {
                 state.leader = Some((replica.replica, leading.term));
             }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tallyport_model::{
     ClusterId,
     disk::{Membership, Position},
-    placement::{Profile, ReplicaReport},
+    placement::{LeaderStatus, Participation, Profile, ReplicaReport},
     quorum_recovery::TxnSummary,
 };
 
@@ -21,6 +21,9 @@ struct Script {
     silent: BTreeSet<u64>,
     /// These answer status requests, but have yet to start their replicas.
     starting: BTreeSet<u64>,
+    /// These have rebooted, and cannot verify their disks.
+    verifying: BTreeSet<u64>,
+    leader: Option<u64>,
     /// Where each node's logs end, unless at the start.
     logs: BTreeMap<u64, Position>,
     /// What every node runs under. A reboot changes it.
@@ -44,6 +47,10 @@ fn replica(node: u64) -> ReplicaId {
     ReplicaId::new(NodeId(node), 0)
 }
 
+fn membership() -> Membership {
+    Membership { voters: (1..=5).map(replica).collect(), ..Membership::default() }
+}
+
 impl Script {
     fn without(silent: &[u64]) -> Script {
         let nodes = (1..=5).map(profile).collect();
@@ -58,6 +65,8 @@ impl Script {
             now: Instant(0),
             silent: silent.iter().copied().collect(),
             starting: BTreeSet::new(),
+            verifying: BTreeSet::new(),
+            leader: None,
             logs: BTreeMap::new(),
             evidence: 0,
             proposed: None,
@@ -112,8 +121,12 @@ impl Script {
         let idle = |(group, replica)| ReplicaReport {
             group,
             replica,
-            leading: None,
-            participation: Default::default(),
+            leading: (self.leader == Some(node))
+                .then(|| LeaderStatus { membership: membership(), ..LeaderStatus::default() }),
+            participation: match self.verifying.contains(&node) {
+                true => Participation::Verifying,
+                false => Participation::Normal,
+            },
         };
         report.replicas = running.map(idle).collect();
         NodeReport { evidence: self.evidence, ..report }
@@ -125,11 +138,8 @@ impl Script {
             Inspection::Summarize => InspectionResult::Survivor(Survivor {
                 replica: replica(node),
                 last: self.logs.get(&node).copied().unwrap_or_default(),
-                membership: Membership {
-                    voters: (1..=5).map(replica).collect(),
-                    ..Membership::default()
-                },
-                can_vote: true,
+                membership: membership(),
+                can_vote: !self.verifying.contains(&node),
                 transactions: Some(TxnSummary::default()),
             }),
         }
@@ -236,4 +246,11 @@ fn a_recovery_whose_groups_elect_no_leader_ends_and_says_so() {
         let answer = (0..asks).map(|_| script.ask(&[3, 4, 5], true)).last();
         assert!(matches!(answer, Some(AdminAnswer::Refused(it)) if it.contains("no leader")));
     }
+}
+
+#[test]
+fn a_leader_is_not_counted_on_if_it_needs_a_follower_that_cannot_verify_its_disk() {
+    let mut script = Script::without(&[4, 5]);
+    (script.leader, script.verifying) = (Some(1), [3].into());
+    assert_eq!(script.listing(&[4, 5]).shards.len(), 1);
 }
