@@ -16,7 +16,7 @@ use tallyport_model::{
 
 use crate::{
     machine::Machine,
-    network::Storm,
+    network::{Kind, Storm},
     promise::{Promise, Verdict, Violation, ensure},
     rng::{millis, seconds},
     run::Run,
@@ -27,6 +27,8 @@ use crate::{
 
 /// Far longer than a recovery takes.
 const MAX_POLLS: usize = 600;
+/// Longer than a listing takes if it need not wait.
+const STALLED_POLLS: usize = 80;
 
 /// One transaction of the load.
 struct Trade {
@@ -92,6 +94,15 @@ impl Disaster<'_> {
             let length = millis(self.run.rng.pick(&[20, 300, 2000, 5000]));
             self.trade_for(length)?;
         }
+        if self.run.rng.chance(0.2) {
+            say!(self.run.cluster, "== only coordinators hear of commits, and nobody hears a push");
+            let network = &mut self.run.cluster.network;
+            network.storm = Some(Storm::of_lost_outcomes());
+            network.blocked =
+                machines.iter().chain(&self.lost).map(|&it| (it, Kind::Push)).collect();
+            self.trade_for(millis(20))?;
+            self.run.cluster.network.storm = None;
+        }
         say!(self.run.cluster, "== {:?} are lost", self.lost);
         self.lost.iter().for_each(|&machine| self.run.cluster.crash(machine));
         self.run.cluster.network.cuts.clear();
@@ -109,9 +120,11 @@ impl Disaster<'_> {
             self.run.cluster.network.storm = Some(Storm::of_late_appends(millis(50)));
         }
         let before = self.rebuilds();
-        let (asked, request) = self.new_command();
-        self.poll(asked, &request, MAX_POLLS)?;
-        self.run.pass(seconds(1))?;
+        if self.run.cluster.network.blocked.is_empty() {
+            let (asked, request) = self.new_command();
+            self.poll(asked, &request, MAX_POLLS)?;
+            self.run.pass(seconds(1))?;
+        }
         ensure!(self.rebuilds() == before, MinorityRefuses, "a report has rebuilt something");
 
         for _ in 0..self.run.rng.pick(&[0, 0, 1, 2]) {
@@ -120,6 +133,9 @@ impl Disaster<'_> {
             say!(self.run.cluster, "== the command is interrupted");
             if self.run.rng.chance(0.7) {
                 self.restart_a_survivor();
+            }
+            if self.run.rng.chance(0.2) {
+                self.reboot_a_survivor();
             }
         }
         let answer = self.recover_within(MAX_POLLS)?;
@@ -217,8 +233,12 @@ impl Disaster<'_> {
         polls: usize,
     ) -> Result<Option<AdminAnswer>, Violation> {
         let mut answer = None;
-        for _ in 0..polls {
+        for count in 0..polls {
             answer = self.run.ask(asked, AdminRequest::Recover(request.clone()))?;
+            // Stalled coordinators go on at the worst moment, unless the listing waits for them.
+            if count == STALLED_POLLS || matches!(answer, Some(AdminAnswer::RecoveryReport(_))) {
+                self.run.cluster.network.blocked.clear();
+            }
             if !matches!(answer, Some(AdminAnswer::Waiting(_))) {
                 break;
             }
@@ -271,9 +291,12 @@ impl Disaster<'_> {
         self.run.await_cleanup()?;
         self.judge_feed()?;
         for (number, trade) in std::mem::take(&mut self.trades).iter().enumerate() {
-            let present =
-                self.count_present(&trade.keys)? + usize::from(self.has_receipt(&trade.id)?);
-            self.judge_trade(trade, present, number < self.replicated)?;
+            let (keys, was_replicated) = (self.find(&trade.keys)?, number < self.replicated);
+            for (key, &is_present) in trade.keys.iter().zip(&keys) {
+                self.judge_write(trade, key, is_present, was_replicated)?;
+            }
+            let present = keys.into_iter().chain([self.has_receipt(&trade.id)?]).filter(|&it| it);
+            self.judge_trade(trade, present.count(), was_replicated)?;
         }
         self.run.eventually(|run| {
             let map = run.cluster.map.as_ref().expect("it is formed");
@@ -292,6 +315,40 @@ impl Disaster<'_> {
         ensure!(refusal.is_some() == is_rebuilt, WholeFeed, "the feed ends with {refusal:?}");
         self.run.enable_history()?;
         self.run.audit_feed()
+    }
+
+    /// An operator acts on each line of the listing, whatever has become of the other shards.
+    fn judge_write(
+        &self,
+        trade: &Trade,
+        key: &Blob,
+        is_present: bool,
+        was_replicated: bool,
+    ) -> Verdict {
+        let listed = self.reports.iter().flat_map(|report| &report.transactions);
+        let parts = listed.flat_map(|it| &it.parts).filter(|part| {
+            let mut words = part.writes.iter().flat_map(|write| write.split(' '));
+            words.any(|word| *word.as_bytes() == **key)
+        });
+        let states: Vec<_> = parts.map(|part| part.state).collect();
+        let is_promised = states.iter().any(|&state| state != PartState::Aborted);
+        let is_true = states.is_empty() || is_promised == is_present;
+        ensure!(is_true, TrueReasons, "{key:?} is listed as {states:?}, and present: {is_present}");
+
+        let shard = Slot::of(key).shard(self.run.cluster.setup.shards).0;
+        let losses = self.reports.iter().flat_map(|report| &report.shards);
+        let may_be_lost = losses
+            .filter(|loss| loss.shard == shard)
+            .any(|loss| loss.survivor.is_none() || !was_replicated);
+        let answer = self.run.cluster.history.calls[trade.call].answer();
+        let is_acknowledged = matches!(answer, Some(Answer::Final(Outcome::Committed { .. })));
+        let is_denied = !states.is_empty() && !was_replicated;
+        ensure!(
+            is_present || !is_acknowledged || may_be_lost || is_denied,
+            Durable,
+            "{key:?} was acknowledged, and is gone unannounced"
+        );
+        Ok(())
     }
 
     fn judge_trade(&self, trade: &Trade, present: usize, was_replicated: bool) -> Verdict {
@@ -337,11 +394,16 @@ impl Disaster<'_> {
     }
 
     fn count_present(&mut self, keys: &[Blob]) -> Result<usize, Violation> {
+        Ok(self.find(keys)?.into_iter().filter(|&it| it).count())
+    }
+
+    /// Whether each of the keys exists.
+    fn find(&mut self, keys: &[Blob]) -> Result<Vec<bool>, Violation> {
         let steps = keys.iter().map(|key| answered(key, Op::Get { field: None })).collect();
         self.run.retry_until_final(Request::Read(steps))?;
         match self.run.cluster.history.calls.last().and_then(|call| call.answer()) {
             Some(Answer::Snapshot { outputs, .. }) => {
-                Ok(outputs.iter().filter(|output| **output != Output::Nil).count())
+                Ok(outputs.iter().map(|output| *output != Output::Nil).collect())
             }
             other => unreachable!("a read that is served is answered by a snapshot: {other:?}"),
         }
@@ -390,6 +452,14 @@ impl Disaster<'_> {
     fn restart_a_survivor(&mut self) {
         let machine = self.run.rng.pick(&self.run.cluster.running());
         self.run.cluster.crash(machine);
+        self.run.cluster.start(machine);
+    }
+
+    fn reboot_a_survivor(&mut self) {
+        let machine = self.run.rng.pick(&self.run.cluster.running());
+        self.run.cluster.crash(machine);
+        say!(self.run.cluster, "== m{machine} loses power, and with it its evidence");
+        self.run.cluster.machines[machine].disk.last_marks.clear();
         self.run.cluster.start(machine);
     }
 
