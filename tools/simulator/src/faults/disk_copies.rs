@@ -234,7 +234,7 @@ impl Run {
         Ok(())
     }
 
-    /// Whether each replica that waits on this machine is its group's only voter, or has a fellow
+    /// Whether each replica that waits on this machine is its group's only voter, or has a fellow voter
     /// that is still in the map, and that a fault has destroyed, stopped or rolled back.
     fn waits_in_vain(&self, machine: usize) -> bool {
         let replicas_on = |machine: usize| {
@@ -265,7 +265,16 @@ impl Run {
                     stored.map_or(&assignment.initial_voters, |membership| &membership.voters);
                 let is_missing =
                     |other| !witnesses.iter().any(|it| (it.group, it.replica) == (group, other));
-                *voters == [replica] || assignment.replicas().any(is_missing)
+                // Nobody waits for a learner, nor for a replica that the map has merely planned.
+                let machines =
+                    self.cluster.running().into_iter().map(|it| &self.cluster.machines[it]);
+                let stored = machines.filter_map(|it| it.disk.rows(group)?.applied.as_ref());
+                let led = leaders.get(&group).map(|(_, led)| &led.membership);
+                let known = stored.map(|it| &it.membership).chain(led);
+                let known = known.flat_map(|it| it.voters.iter().chain(&it.outgoing));
+                let known: Vec<_> = known.chain(voters).collect();
+                let mut fellows = assignment.replicas().filter(|it| known.contains(&it));
+                *voters == [replica] || fellows.any(is_missing)
             })
     }
 }
