@@ -66,7 +66,9 @@ fn intact_period(calls: &[Call]) -> std::ops::Range<Time> {
     let is_restore = |call: &Call| {
         matches!(call.request, Request::Control { control: ControlRequest::Restore(..), .. })
     };
-    if calls.iter().rev().skip_while(|call| !is_restore(call)).any(|it| is_configure(&it.request)) {
+    let end_of = |call: &Call| call.heard.as_ref().map_or(call.sent, |(heard, _)| *heard);
+    let restored = calls.iter().filter(|call| is_restore(call)).map(end_of).max();
+    if calls.iter().any(|call| is_configure(&call.request) && Some(call.sent) <= restored) {
         return Time::NEVER..Time::NEVER;
     }
     let mut settings = calls.iter().filter(|call| is_configure(&call.request)).peekable();
