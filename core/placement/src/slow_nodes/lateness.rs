@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use tallyport_model::{
     Instant,
-    health::{Cause, NodeMetrics, Slowness},
+    health::{Cause, Micros, NodeMetrics, Slowness},
 };
 
 /// A round trip is late if it exceeds twice the other neighbours' by this much.
@@ -43,6 +43,8 @@ pub struct Sample {
     /// The part of each round trip that the distance to its zone explains.
     distance: Duration,
     metrics: NodeMetrics,
+    /// The least time for a synced write, and the least rate of logging, in any answer that had both.
+    least_sync: Option<(Micros, u32)>,
 }
 
 impl Sample {
@@ -53,6 +55,7 @@ impl Sample {
             answers: 1,
             distance: Duration::ZERO,
             metrics,
+            least_sync: metrics.sync.map(|sync| (sync, metrics.log_rate)),
         }
     }
 
@@ -67,7 +70,10 @@ impl Sample {
         };
         let (quickest, slowest) =
             (self.quickest.min(later.quickest), self.slowest.max(later.slowest));
-        Sample { quickest, slowest, answers: self.answers.saturating_add(1), metrics, ..self }
+        let syncs = self.least_sync.into_iter().chain(later.least_sync);
+        let least_sync = syncs.reduce(|one, other| (one.0.min(other.0), one.1.min(other.1)));
+        let answers = self.answers.saturating_add(1);
+        Sample { quickest, slowest, answers, metrics, least_sync, ..self }
     }
 
     pub fn at(self, distance: Duration) -> Sample {
@@ -103,7 +109,12 @@ pub fn lateness(
     long_pauses(sample, others, own)
         .or_else(|| lost_packets(sample, others, own))
         .or_else(|| late_answers(sample, others, own, padded))
-        .or_else(|| late_syncs(sample, others, own))
+        .or_else(|| {
+            late_syncs((sample.metrics.sync?, sample.metrics.log_rate), sample, others, own)
+        })
+        // A slow disk takes a large write after the others, and then seems to have more to do than they.
+        // That is no excuse if it was as slow while it had little.
+        .or_else(|| late_syncs(sample.least_sync?, sample, others, own))
 }
 
 /// A node's own measure of its pauses stays clear when load makes every round trip long.
@@ -179,11 +190,14 @@ fn has_fixed_delay(sample: Sample, others: &[Sample]) -> bool {
 
 /// A disk is compared with those that are given at least half as much to write. If there are none,
 /// the others' times are scaled up by how much less they write, which is the most that load explains.
-fn late_syncs(sample: Sample, others: &[Sample], own: NodeMetrics) -> Option<Slowness> {
-    let measured = sample.metrics.sync?;
+fn late_syncs(
+    (measured, log_rate): (Micros, u32),
+    sample: Sample,
+    others: &[Sample],
+    own: NodeMetrics,
+) -> Option<Slowness> {
     let loads = others.iter().map(|other| other.metrics).chain([own]);
     let syncs = loads.filter_map(|metrics| Some((metrics.sync?.get(), metrics.log_rate)));
-    let log_rate = sample.metrics.log_rate;
     let comparable = syncs.clone().filter(|&(_, rate)| rate >= log_rate / 2).map(|(sync, _)| sync);
     let scaled = syncs.filter_map(|(sync, rate)| Some(sync * log_rate.checked_div(rate)?));
     let usual = median(comparable).or_else(|| median(scaled))?;

@@ -351,3 +351,25 @@ fn large_values_excuse_a_queue_that_grows_and_shrinks_but_not_a_fixed_delay() {
         assert_eq!(cluster.found_slow(), expected);
     }
 }
+
+#[test]
+fn bursts_of_writes_do_not_excuse_a_disk_that_is_as_slow_between_them() {
+    for (between, found) in [(50, vec![(0, Cause::Disk)]), (1, Vec::new())] {
+        let load = |sync, log_rate| NodeMetrics {
+            sync: Some(millis(sync).into()),
+            log_rate,
+            serving: true,
+            ..NodeMetrics::default()
+        };
+        let mut detectors = Detectors::of(&Harness::formed(3));
+        detectors.loads.fill(load(1, 10_000));
+        // Each period ends in a burst.
+        for _ in 0..10 {
+            detectors.loads[0] = load(between, 10_000);
+            detectors.run(millis(225));
+            detectors.loads[0] = load(50, 10_000_000);
+            detectors.run(millis(225));
+        }
+        assert_eq!(detectors.found_slow(), found);
+    }
+}
