@@ -178,6 +178,11 @@ impl Witnesses {
             let Some((time, own_then, then)) = self.last_known else {
                 return Interval { latest: own, ..Interval::exactly(Timestamp(0)) };
             };
+            // A wall clock that is behind cannot make up for a monotonic clock that runs slow. After
+            // `DISPUTE`, nobody takes the result for the time.
+            let drift = (now - then).min(DISPUTE) / DRIFT_DIVISOR;
+            let drift = if own_then + AGREEMENT < time.latest { drift } else { Duration::ZERO };
+            let time = Interval { latest: time.latest + drift, ..time };
             // Only the latest end moves on by this node's clocks, so nothing more grows old.
             let has_jumped = distance(own, own_then + (now - then)) > AGREEMENT;
             let reached = if has_jumped { Timestamp(0) } else { time.reached };
@@ -288,6 +293,16 @@ mod tests {
         hear(&mut witnesses, TRUE, &[TRUE, TRUE], 0);
         assert_eq!(hear(&mut witnesses, TRUE + YEAR, &[TRUE], 1).earliest, Timestamp(0));
         assert!(is_true(hear(&mut witnesses, TRUE + YEAR, &[TRUE, TRUE], 1), 1));
+    }
+
+    #[test]
+    fn a_node_whose_clocks_are_behind_and_slow_keeps_the_true_time_within_its_bounds() {
+        let mut witnesses = Witnesses::default();
+        hear(&mut witnesses, TRUE - YEAR, &[TRUE, TRUE], 0);
+        witnesses.readings.clear();
+        let (passed, counted) = (Duration::from_millis(1000), Duration::from_millis(920));
+        let interval = witnesses.agree(time(TRUE - YEAR) + counted, after(0) + counted);
+        assert!(interval.if_agreed().is_some() && interval.latest >= time(TRUE) + passed);
     }
 
     #[test]
