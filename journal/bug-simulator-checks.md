@@ -1,0 +1,21 @@
+# Checks of the simulator that were wrong or too weak
+
+Nine seeds failed through faults of the simulator and not of the system, and two of its checks asked less than is promised.
+
+**Checks that were wrong.** Each correction was made to the commit at which its seeds failed, and they then passed. Seed 329200562, which was [a real bug](bug-called-off-move.md), still failed.
+
+| seeds | what was wrong | what is checked now |
+|---|---|---|
+| 317700866, 325200155, 328500631, 331200919, 323700727 | Snapshots in chunks of 100 bytes, and a backup's changes in pages of 600, were still making progress after the minute that a cluster has to recover. | Only such a seed may go on, only until five seconds after its last piece, and for two minutes at most. |
+| 311700143 | An image was kept of a machine whose node lived on elsewhere, so one fault destroyed a disk and cloned a second node. | That image goes when the machine is wiped. |
+| disaster 420402459 | The planner began a repair, and `recover` rightly asked to be run again. | It is run again, but only if a group that it would rebuild has really changed, and nothing was rebuilt. |
+| 510007004 | The model started a lifetime at a session's question about outages, which carries no command. | It starts at the request that carries the command. |
+| 510010883 | History was turned on while a restore's last request was under way, and was taken to be whole from then on. | The restore ends when that request is answered, and not when it is sent. |
+
+**Checks that were too weak.**
+
+- The simulated operator trusted a waiting disk if any replica of its group was missing. The missing one must now be a voter, since nobody waits for a learner.
+- A disaster judged whole transactions only, and none that touched an emptied shard. Each write is now judged too: it is present exactly if the listing says so, and an acknowledged one on a shard that was not rebuilt is present unless the listing denies it.
+  Disasters now also reboot survivors, and [stall coordinators](bug-recover-stalled-coordinator.md).
+
+**The cost.** None to the system.
