@@ -7,8 +7,9 @@ A node with a wrong wall clock that had just lost its witnesses could start a li
 **The cause.** Without a second clock, a node carries the last agreed time forward by its monotonic clock. It allowed for that clock's drift in a fresh reading, but not here. A right wall clock hid this, since the later of the two is taken.
 
 **The fix.** A node whose wall clock was behind [adds a tenth](../core/model/src/types/wall_time.rs) to the first two seconds, after which the interval is too wide to be taken for the time. All seven seeds pass with that change alone.
+The same is added if its wall clock has jumped since. And if that clock has moved further than the monotonic one, as it does in a short sleep, the time is carried by it.
 
-**The test.** `a_node_whose_clocks_are_behind_and_slow_keeps_the_true_time_within_its_bounds`.
+**The tests.** `a_node_whose_clocks_are_behind_and_slow_keeps_the_true_time_within_its_bounds` and `a_node_whose_wall_clock_is_behind_counts_a_short_sleep`.
 
 **Wrong guesses.** Adding a tenth for ever would date a sole voter's commits minutes ahead.
 

@@ -178,15 +178,20 @@ impl Witnesses {
             let Some((time, own_then, then)) = self.last_known else {
                 return Interval { latest: own, ..Interval::exactly(Timestamp(0)) };
             };
+            let mut passed = now - then;
+            let has_jumped = distance(own, own_then + passed) > AGREEMENT;
             // A wall clock that is behind cannot make up for a monotonic clock that runs slow. After
             // `DISPUTE`, nobody takes the result for the time.
-            let drift = (now - then).min(DISPUTE) / DRIFT_DIVISOR;
-            let drift = if own_then + AGREEMENT < time.latest { drift } else { Duration::ZERO };
-            let time = Interval { latest: time.latest + drift, ..time };
+            if has_jumped || own_then + AGREEMENT < time.latest {
+                passed += passed.min(DISPUTE) / DRIFT_DIVISOR;
+            }
+            // Even a wrong wall clock counts a short sleep.
+            if !has_jumped {
+                passed = passed.max(Duration::from_nanos(own.0.saturating_sub(own_then.0)));
+            }
             // Only the latest end moves on by this node's clocks, so nothing more grows old.
-            let has_jumped = distance(own, own_then + (now - then)) > AGREEMENT;
             let reached = if has_jumped { Timestamp(0) } else { time.reached };
-            Interval { latest: own.max(time.latest + (now - then)), ..Interval::exactly(reached) }
+            Interval { latest: own.max(time.latest + passed), ..Interval::exactly(reached) }
         })
     }
 
@@ -321,6 +326,16 @@ mod tests {
         let unconfirmed = Interval { latest: time(TRUE + 10), ..Interval::exactly(time(TRUE)) };
         assert_eq!(hear(&mut witnesses, TRUE, &[], 10), unconfirmed);
         assert_eq!(hear(&mut witnesses, TRUE + YEAR, &[], 10).earliest, Timestamp(0));
-        assert_eq!(hear(&mut witnesses, TRUE - YEAR, &[], 10).latest, time(TRUE + 10));
+        let latest = hear(&mut witnesses, TRUE - YEAR, &[], 10).latest;
+        assert_eq!(latest, time(TRUE + 10) + DISPUTE / DRIFT_DIVISOR);
+    }
+
+    #[test]
+    fn a_node_whose_wall_clock_is_behind_counts_a_short_sleep() {
+        let mut witnesses = Witnesses::default();
+        hear(&mut witnesses, TRUE - YEAR, &[TRUE, TRUE], 0);
+        witnesses.readings.clear();
+        let slept = Duration::from_millis(400);
+        assert!(witnesses.agree(time(TRUE - YEAR) + slept, after(0)).latest >= time(TRUE) + slept);
     }
 }
