@@ -210,6 +210,26 @@ fn no_moved_follows_a_write_that_its_client_might_repeat() {
 }
 
 #[test]
+fn a_redirected_connection_does_not_end_in_the_middle_of_a_block() {
+    let mut connection = Connection::new(true);
+    assert_eq!(connection.moved("GET foo", 8), [8]);
+    assert_eq!(connection.send("MULTI; DEL ann"), "+OK +QUEUED");
+    for _ in 0..5 {
+        assert_eq!(connection.send("SET bob sword"), "+QUEUED");
+    }
+    assert!(connection.send("EXEC").starts_with("-UNAVAILABLE"));
+    assert!(connection.poll().is_empty() && connection.session.is_finished());
+    assert_eq!(connection.requests, 7);
+}
+
+#[test]
+fn no_change_to_the_users_follows_a_moved() {
+    let mut connection = Connection::new(true);
+    assert_eq!(connection.moved("GET foo", 8), [8]);
+    assert!(connection.send("ACL DELUSER ann").starts_with("-UNAVAILABLE"));
+}
+
+#[test]
 fn no_write_follows_a_moved_that_would_repeat_or_reorder_it() {
     for command in ["GET foo", "TXN foo DEL a"] {
         for write in PLAIN_WRITES.into_iter().chain(["TXN 1 DEL foo"]) {

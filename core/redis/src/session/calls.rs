@@ -24,12 +24,14 @@ impl Session {
     /// until it returns nothing. It need not be called otherwise, unless [`Session::is_redirected`].
     pub fn poll(&mut self, now: Instant) -> Option<(CallId, Call)> {
         self.note_progress(now);
-        self.client.closing |= self.redirects.closes_at.is_some_and(|at| at <= now);
+        // A client would send the rest of an open block again, and that would run by itself.
+        self.client.closing |=
+            self.redirects.closes_at.is_some_and(|at| at <= now) && !self.has_open_block();
         while let Some((id, call)) = self.next_call(now) {
             // An `ASYNC` command was authorized as it was compiled, and the pipeline acts for no user.
             let is_authorized = matches!(id, Caller::Async(_) | Caller::Clock | Caller::Redirects);
             match if is_authorized { Ok(call) } else { self.client.authorize(call) } {
-                Ok(Call::Request(_)) if self.is_redirected() => {
+                Ok(call) if self.is_redirected() && is_work(&call) => {
                     self.respond(CallId(id), Response::Refused(REDIRECTED.into()));
                 }
                 Ok(call) if self.arrivals.is_stale(self.client.read_at) && must_be_fresh(&call) => {
@@ -258,6 +260,11 @@ impl Session {
             (Some(Call::Moment), Some(Awaited::ReadModifyWrite(read_modify_write)));
         None
     }
+}
+
+/// Whether a call reads or changes data, or changes the cluster.
+fn is_work(call: &Call) -> bool {
+    matches!(call, Call::Request(_)) || must_be_fresh(call)
 }
 
 /// Whether a call may change something that outlasts its connection, and has no ID by which a client
