@@ -17,6 +17,35 @@ const MAX_UNFINISHED_BYTES: usize = 82 << 10;
 /// What the emptied buffer of plain text may keep.
 const SPARE_BYTES: usize = 16 << 10;
 
+/// A record begins with so many bytes, of which the last two are the length of the rest.
+const HEADER_BYTES: u8 = 5;
+
+/// How far the record that is arriving has got, which rustls does not tell.
+#[derive(Default)]
+struct Record {
+    header_bytes: u8,
+    missing_bytes: usize,
+}
+
+impl Record {
+    fn advance(&mut self, mut arrived: &[u8]) {
+        while let [first, rest @ ..] = arrived {
+            if self.header_bytes < HEADER_BYTES {
+                self.header_bytes += 1;
+                self.missing_bytes = (self.missing_bytes << 8 | usize::from(*first)) & 0xffff;
+                arrived = rest;
+            } else {
+                let count = self.missing_bytes.min(arrived.len());
+                self.missing_bytes -= count;
+                arrived = &arrived[count..];
+            }
+            if self.header_bytes == HEADER_BYTES && self.missing_bytes == 0 {
+                self.header_bytes = 0;
+            }
+        }
+    }
+}
+
 /// The TLS state of one connection. Each call borrows the socket that it needs.
 pub struct Tunnel {
     connection: Connection,
@@ -28,6 +57,7 @@ pub struct Tunnel {
     encrypted: usize,
     /// At least as many bytes as have arrived and are kept until their record or message is whole.
     unfinished: usize,
+    record: Record,
 }
 
 impl Tunnel {
@@ -37,7 +67,14 @@ impl Tunnel {
     ) -> io::Result<Tunnel> {
         let mut connection: Connection = connection.map_err(io::Error::other)?.into();
         connection.set_buffer_limit(Some(MAX_ENCRYPTED_BYTES));
-        Ok(Tunnel { connection, required_name, plaintext: Vec::new(), encrypted: 0, unfinished: 0 })
+        Ok(Tunnel {
+            connection,
+            required_name,
+            plaintext: Vec::new(),
+            encrypted: 0,
+            unfinished: 0,
+            record: Record::default(),
+        })
     }
 
     /// Whether the handshake is unfinished, so that nothing can be written yet.
@@ -60,6 +97,11 @@ impl Tunnel {
         !self.plaintext.is_empty()
     }
 
+    /// Whether some of a record has arrived, and the rest has not.
+    pub fn is_within_record(&self) -> bool {
+        self.record.header_bytes > 0
+    }
+
     /// About the memory that holds bytes on their way in or out.
     pub fn buffered_bytes(&self) -> usize {
         self.unfinished + self.plaintext.capacity() + self.encrypted
@@ -69,6 +111,7 @@ impl Tunnel {
     pub fn receive(&mut self, mut arrived: &[u8], socket: &mut impl Write) -> io::Result<()> {
         let was_handshaking = self.is_handshaking();
         let (received, decrypted) = (arrived.len(), self.plaintext.len());
+        self.record.advance(arrived);
         // Nothing more is taken once the other end has sent its close_notify.
         while !arrived.is_empty() && self.connection.read_tls(&mut arrived)? > 0 {
             if let Err(error) =
@@ -236,6 +279,21 @@ mod tests {
             tunnel.receive(part, &mut Vec::new()).unwrap();
         }
         assert_eq!(tunnel.buffered_bytes(), hello.len());
+    }
+
+    #[test]
+    fn it_is_known_where_records_end_however_they_are_cut() {
+        let record = [&b"\x16\x03\x01\x01\x02"[..], &[0; 258]].concat();
+        let hello =
+            [&b"\x16\x03\x01\x01\x02\x01\x00\xff\x00"[..], &[0; 254], &record.repeat(9)].concat();
+        for size in [1, 4, 100, record.len(), 1000] {
+            let (mut tunnel, mut received) = (cluster().2.accept_client(false).unwrap(), 0);
+            for part in hello.chunks(size) {
+                tunnel.receive(part, &mut Vec::new()).unwrap();
+                received += part.len();
+                assert_eq!(tunnel.is_within_record(), received % record.len() > 0);
+            }
+        }
     }
 
     #[test]

@@ -74,15 +74,19 @@ impl Backlog {
     ) -> bool {
         let bytes = received - std::mem::replace(&mut self.received, received);
         let is_first = std::mem::take(&mut self.is_first);
-        if bytes == 0 {
-            return is_first || self.quiet_looks >= QUIET_LOOKS && session.is_between_commands();
+        if bytes == 0 && self.quiet_looks < QUIET_LOOKS {
+            return is_first;
         }
-        let Inflow { segment, window } = inflow();
+        let Inflow { segment, window, is_within_record } = inflow();
+        let is_whole = session.is_between_commands() && !is_within_record;
+        if bytes == 0 {
+            return is_first || is_whole;
+        }
         // A sender may stop short of the window's end, and may take half a window for its segment.
         let had_room = bytes < window / 4;
         let before = std::mem::replace(&mut self.next_command_at, session.next_command_at());
         let is_within_command = before.is_some() && before == self.next_command_at;
-        if had_room && !bytes.is_multiple_of(segment) && session.is_between_commands() {
+        if had_room && !bytes.is_multiple_of(segment) && is_whole {
             self.whole_writes += 1;
         } else if !is_within_command {
             self.whole_writes = 0;
@@ -98,7 +102,7 @@ mod tests {
 
     use super::*;
 
-    const INFLOW: Inflow = Inflow { segment: 1400, window: 64_000 };
+    const INFLOW: Inflow = Inflow { segment: 1400, window: 64_000, is_within_record: false };
 
     /// Commands of so many bytes each.
     fn commands(bytes: usize, count: usize) -> Vec<u8> {
@@ -157,6 +161,16 @@ mod tests {
     fn so_do_those_that_are_as_long_as_a_segment_or_much_of_a_window() {
         let ends = |bytes| end(false, commands(bytes, 100).chunks(bytes)).is_some();
         assert!(ends(1400) && ends(20_036), "it never ended");
+    }
+
+    #[test]
+    fn input_that_ends_within_a_record_does_not_end_with_a_command() {
+        let (mut backlog, session) = (Backlog::new(0, false), Session::new(1));
+        let inflow = || Inflow { is_within_record: true, ..INFLOW };
+        assert!(!(1..=100).any(|arrivals| backlog.has_ended(arrivals * 1000, &session, inflow)));
+        (0..100).for_each(|_| backlog.note_look(100_000, false));
+        assert!(!backlog.has_ended(100_000, &session, inflow));
+        assert!(backlog.has_ended(100_000, &session, || INFLOW));
     }
 
     #[test]

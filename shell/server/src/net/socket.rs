@@ -21,6 +21,8 @@ pub struct Inflow {
     pub segment: u64,
     /// The least window that it has been known to be offered while the socket is empty.
     pub window: u64,
+    /// Whether TLS holds back the last of it, which is only part of a record.
+    pub is_within_record: bool,
 }
 
 /// No larger window can be offered to a new connection.
@@ -119,13 +121,18 @@ impl Socket {
     /// What the kernel knows of the input. Only Linux says. It tells the most that it would offer, which
     /// a burst raises at once, so ask first when the socket is new.
     pub fn inflow(&mut self) -> Inflow {
+        let is_within_record = self.tunnel.as_ref().is_some_and(|tunnel| tunnel.is_within_record());
         #[cfg(target_os = "linux")]
         if let Some(info) = self.tcp_info() {
             self.least_window = self.least_window.min(info.tcpi_rcv_ssthresh.into());
             let segment = full_segment(info.tcpi_rcv_mss, info.tcpi_snd_mss);
-            return Inflow { segment: segment.max(1).into(), window: self.least_window };
+            return Inflow {
+                segment: segment.max(1).into(),
+                window: self.least_window,
+                is_within_record,
+            };
         }
-        Inflow { segment: 1, window: self.least_window.min(SMALL_WINDOW) }
+        Inflow { segment: 1, window: self.least_window.min(SMALL_WINDOW), is_within_record }
     }
 
     /// How many bytes have been read from the kernel, before any decryption.
