@@ -245,6 +245,11 @@ impl Session {
         self.pipeline.len() > 1
     }
 
+    /// Whether it will take no further command.
+    pub fn is_closing(&self) -> bool {
+        self.client.closing
+    }
+
     /// Whether the last reply has been sent, and the connection should be closed.
     pub fn is_finished(&self) -> bool {
         self.client.closing && !self.is_waiting() && self.output().is_empty()

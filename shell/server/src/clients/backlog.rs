@@ -56,7 +56,8 @@ impl Backlog {
     /// first that is all. Later it is the last byte, which delays nothing if the client goes on sending.
     pub fn withheld_bytes(&self, session: &Session) -> usize {
         let bytes = session.output().len();
-        if !session.has_refused_stale_input() {
+        // A session that is closing is read no more, so its socket may never be found empty.
+        if !session.has_refused_stale_input() || session.is_closing() {
             0
         } else if self.looks < WITHHOLDING_LOOKS && bytes < BUFFER_BYTES {
             bytes

@@ -536,6 +536,22 @@ fn callers_that_wait_for_their_replies_get_them_when_their_backlog_has_ended() {
 }
 
 #[test]
+fn nothing_is_withheld_from_a_client_that_has_quit() {
+    let mut resumed = Resumed::with_backlog();
+    resumed.client.write_all(b"QUIT\r\n").unwrap();
+    resumed.client.shutdown(Shutdown::Write).unwrap();
+    // No time passes, so the backlog does not end.
+    let mut events = Events::with_capacity(16);
+    while !events.iter().any(Event::is_read_closed) {
+        resumed.node.poll.poll(&mut events, None).unwrap();
+    }
+    events.iter().for_each(|event| resumed.node.clients.handle_event(event));
+    assert_eq!(resumed.node.next_call(resumed.now), None);
+    resumed.node.clients.flush(resumed.now);
+    assert_eq!(resumed.node.clients.connection_count(), 0);
+}
+
+#[test]
 fn a_busy_client_is_neither_hung_up_on_nor_refused_for_long() {
     for bytes in [3, 800, 2000] {
         let mut resumed = Resumed::with_backlog();
