@@ -26,6 +26,7 @@ use crate::{
     acl::{Access, Policy},
     api::{Call, CallId, Caller, RequestSummary},
     client::Client,
+    limits::BUFFER_BYTES,
     resp::Parser,
     session::{
         arrivals::Arrivals,
@@ -78,6 +79,8 @@ pub struct Session {
     /// The bytes of the commands that were run since the output was last written.
     run_bytes: usize,
     has_refused_stale_input: bool,
+    /// No more commands run while this much output is unsent.
+    output_limit: usize,
 }
 
 impl Session {
@@ -102,6 +105,7 @@ impl Session {
             is_client_stalled: false,
             run_bytes: 0,
             has_refused_stale_input: false,
+            output_limit: BUFFER_BYTES,
         }
     }
 

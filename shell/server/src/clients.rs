@@ -151,16 +151,16 @@ impl Connection {
     }
 
     /// Ends the backlog if there is evidence for that. Otherwise says how much of the output to withhold.
-    fn review_backlog(&mut self) -> usize {
+    fn review_backlog(&mut self, spare: usize) -> usize {
         let Connection { socket, session, backlog, .. } = self;
         backlog.take_if(|backlog| {
             !socket.is_readable()
                 && backlog.has_ended(socket.received(), session, || socket.inflow())
         });
-        match backlog {
-            Some(backlog) if !self.ended && !self.is_backed_up => backlog.withheld_bytes(session),
-            _ => 0,
-        }
+        let backlog = backlog.as_ref().filter(|_| !self.ended && !self.is_backed_up);
+        let limit = backlog.map_or(BUFFER_BYTES, |it| it.output_limit(session, spare));
+        session.limit_output(limit);
+        backlog.map_or(0, |it| it.withheld_bytes(session, limit))
     }
 
     /// Keeps a sum of the connections' memory true for this one. A user's connection does not count
@@ -423,6 +423,11 @@ impl Clients {
         (max_buffered - max_buffered / HEADROOM_DIVISOR).saturating_sub(buffered.load(Relaxed))
     }
 
+    /// What every connection could add to its output at once, although a buffer may double as it grows.
+    fn spare_share(&self) -> usize {
+        self.room_for_blocks() / self.load.total_connections().max(1) / 4
+    }
+
     fn report_buffered(&mut self) {
         if self.buffered != self.reported {
             self.load.buffered.fetch_add(self.buffered.wrapping_sub(self.reported), Relaxed);
@@ -549,8 +554,10 @@ impl Clients {
     }
 
     fn flush_one(&mut self, key: usize, now: Instant) {
+        let has_backlog = self.connections.get(key).is_some_and(|it| it.backlog.is_some());
+        let spare = if has_backlog { self.spare_share() } else { 0 };
         let Some(connection) = self.connections.get_mut(key) else { return };
-        let withheld = connection.review_backlog();
+        let withheld = connection.review_backlog(spare);
         let Connection { socket, session, .. } = connection;
         let coalesces = connection.calls.len() >= BURST
             && now < connection.write_at

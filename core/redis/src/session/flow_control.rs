@@ -17,6 +17,11 @@ impl Session {
         self.pipeline.allowance = Some(bytes);
     }
 
+    /// Says how much output may be unsent before commands stop running. At first it is one buffer.
+    pub fn limit_output(&mut self, bytes: usize) {
+        self.needs_poll |= std::mem::replace(&mut self.output_limit, bytes) < bytes;
+    }
+
     /// Says how much more memory the open block may take. One that outgrows it is dropped, and
     /// answered `OVERLOADED`. A small block always fits.
     pub fn limit_block_growth(&mut self, bytes: usize) {
@@ -51,7 +56,7 @@ impl Session {
     }
 
     pub(super) fn is_output_full(&self) -> bool {
-        let limit = if self.is_logged_in() { BUFFER_BYTES } else { MAX_UNAUTHENTICATED_BYTES };
+        let limit = if self.is_logged_in() { self.output_limit } else { MAX_UNAUTHENTICATED_BYTES };
         self.output().len() >= limit
     }
 

@@ -12,7 +12,10 @@
 
 use std::time::Duration;
 
-use tallyport_redis::{Session, limits::BUFFER_BYTES};
+use tallyport_redis::{
+    Session,
+    limits::{BUFFER_BYTES, MAX_IN_FLIGHT_BYTES},
+};
 
 use crate::net::socket::Inflow;
 
@@ -52,14 +55,20 @@ impl Backlog {
         self.quiet_looks = if is_quiet { self.quiet_looks.saturating_add(1) } else { 0 };
     }
 
+    /// How much output may gather. Many callers fall quiet only if all their replies can be withheld.
+    pub fn output_limit(&self, session: &Session, spare: usize) -> usize {
+        let is_withholding = session.has_refused_stale_input() && self.looks < WITHHOLDING_LOOKS;
+        if is_withholding { spare.clamp(BUFFER_BYTES, MAX_IN_FLIGHT_BYTES) } else { BUFFER_BYTES }
+    }
+
     /// How much of its output to keep from a client that is being refused, so that it falls quiet. At
     /// first that is all. Later it is the last byte, which delays nothing if the client goes on sending.
-    pub fn withheld_bytes(&self, session: &Session) -> usize {
+    pub fn withheld_bytes(&self, session: &Session, output_limit: usize) -> usize {
         let bytes = session.output().len();
         // A session that is closing is read no more, so its socket may never be found empty.
         if !session.has_refused_stale_input() || session.is_closing() {
             0
-        } else if self.looks < WITHHOLDING_LOOKS && bytes < BUFFER_BYTES {
+        } else if self.looks < WITHHOLDING_LOOKS && bytes < output_limit {
             bytes
         } else {
             usize::from(session.is_between_commands() && !session.is_waiting())

@@ -536,6 +536,18 @@ fn callers_that_wait_for_their_replies_get_them_when_their_backlog_has_ended() {
 }
 
 #[test]
+fn so_do_callers_whose_refusals_fill_many_buffers() {
+    let mut resumed = Resumed::with_backlog();
+    for _ in 0..4 {
+        assert!(!resumed.runs(&"SET owner ann\r\n".repeat(1000)));
+    }
+    resumed.wait(9, 100);
+    assert!(resumed.node.clients.connections[0].session.output().len() > 4000 * 100);
+    resumed.wait(6, 100);
+    assert!(resumed.node.clients.connections[0].backlog.is_none());
+}
+
+#[test]
 fn nothing_is_withheld_from_a_client_that_has_quit() {
     let mut resumed = Resumed::with_backlog();
     resumed.client.write_all(b"QUIT\r\n").unwrap();
