@@ -118,6 +118,30 @@ pub struct DiskVerification {
     pub is_rolled_back: bool,
     /// The latest forks in the group's history that the log itself may no longer show.
     pub forks: Vec<Fork>,
+    /// Where the replica last took part, or was made.
+    pub site: Option<Site>,
+    /// An operator has salvaged the log since the replica last ran, and so knows what it has lost.
+    pub is_salvaged: bool,
+}
+
+/// Where a node runs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Site {
+    cluster: ClusterId,
+    /// A hash of the node's peer address.
+    address: u64,
+}
+
+impl Site {
+    /// The site of a node of this cluster that has this peer address.
+    pub fn new(cluster: ClusterId, peer: &str) -> Site {
+        Site { cluster, address: xxhash_rust::xxh3::xxh3_64(peer.as_bytes()) }
+    }
+
+    /// Whether a disk that comes from `former` may have left an original there, in the same cluster.
+    pub fn is_move_from(self, former: Site) -> bool {
+        self.cluster == former.cluster && self.address != former.address
+    }
 }
 
 /// A place where a group's log went on from a disk that an operator had trusted. If that disk was

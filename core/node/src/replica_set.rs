@@ -15,7 +15,9 @@ use tallyport_model::{
     Endpoint, GroupId, Instant, NodeId, ReplicaId,
     consistency::Consistency,
     coverage,
-    disk::{DiskCondition, DiskOp, DiskRequest, DiskUsage, Evidence, Recovered, RecoveredReplica},
+    disk::{
+        DiskCondition, DiskOp, DiskRequest, DiskUsage, Evidence, Recovered, RecoveredReplica, Site,
+    },
     replication, verify,
 };
 use tallyport_placement::{PlacementView, ReplicaAssignment};
@@ -40,6 +42,7 @@ pub(crate) struct ReplicaSet {
     /// Each slot's `timer`, in the order in which they fall due.
     timers: BTreeSet<(Instant, GroupId)>,
     evidence: Evidence,
+    peer_address: String,
     /// The node has run before this start, so its disk may have forgotten founding a group.
     has_run_before: bool,
     disk_full: bool,
@@ -63,7 +66,7 @@ struct ReplicaSlot {
 }
 
 impl ReplicaSet {
-    pub fn new(recovered: &Recovered, router: &Router) -> ReplicaSet {
+    pub fn new(recovered: &Recovered, peer_address: String, router: &Router) -> ReplicaSet {
         let ours =
             recovered.replicas.iter().filter(|found| router.owns(Endpoint::Group(found.group)));
         ReplicaSet {
@@ -73,6 +76,7 @@ impl ReplicaSet {
             touched: Vec::new(),
             timers: BTreeSet::new(),
             evidence: recovered.evidence,
+            peer_address,
             has_run_before: recovered.node.is_some(),
             disk_full: false,
             has_spare_reserve: false,
@@ -199,6 +203,7 @@ impl ReplicaSet {
         }
 
         // Update the wanted ones that are running, and start the rest unless they are damaged.
+        ctx.tuning.replication.site = Some(Site::new(view.map.cluster, &self.peer_address));
         for (group, wanted) in assignments {
             let assignment = &view.map.groups[&group];
             if let Some(slot) = self.running.get_mut(&group) {

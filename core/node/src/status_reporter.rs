@@ -85,8 +85,9 @@ impl StatusReporter {
         replica_set.check_progress(self.stall_timeout, now);
         self.report_new_leaders(replica_set, router);
         let report = |replica: &Replica| {
+            let doubt = replica.raft.doubt();
             let ReplicaState { group, replica, leading, participation, .. } = replica.state(now);
-            ReplicaReport { group, replica, leading, participation }
+            ReplicaReport { group, replica, leading, participation, doubt }
         };
         let status = WorkerStatus {
             replicas: replica_set.iter().map(report).collect(),

@@ -90,9 +90,9 @@ impl Worker {
             .then(|| Supervisor::new(&config, recovered, seeds.u64(..), now))
             .transpose()?;
         let client_routes = ClientRoutes::new(&config);
-        let Config { tuning, memory, .. } = config;
+        let Config { tuning, memory, identity, .. } = config;
         Ok(Worker {
-            replica_set: ReplicaSet::new(recovered, &router),
+            replica_set: ReplicaSet::new(recovered, identity.peer, &router),
             status_reporter: StatusReporter::new(&tuning, recovered.sync_seq, now),
             fence: Fence::default(),
             users_fence: UsersFence::default(),

@@ -15,9 +15,9 @@ use tallyport_model::{
     GroupId, HashMap, HashSet, NodeId, ReplicaId,
     health::Slowness,
     placement::{
-        AdminAnswer, AdminRequest, Assignment, Condition, IntentStatus, NodeReport, NodeStatus,
-        Overview, Participation, Redundancy, ReplicaReport, Role, ShardDetail, ShardMap,
-        StalledShard, Status,
+        AdminAnswer, AdminRequest, Assignment, Condition, Doubt, IntentStatus, NodeReport,
+        NodeStatus, Overview, Participation, Redundancy, ReplicaReport, Role, ShardDetail,
+        ShardMap, StalledShard, Status,
     },
 };
 
@@ -204,18 +204,21 @@ fn count_replicas(response: &Option<(NodeReport, Bytes)>, participation: Partici
 
 /// Names the disks that only an operator, or a missing node, can bring back into use.
 fn note_disks(responses: &Responses, status: &mut Status) {
-    // The map may still have the address from which a node has moved.
+    // A disk that is known to be old or damaged is the last that an operator should trust.
+    let doubt = |report: &NodeReport| report.replicas.iter().filter_map(|it| it.doubt).max();
+    let mut reports: Vec<_> = responses.values().flatten().map(|(report, _)| report).collect();
+    reports.sort_by_key(|it| (doubt(it) == Some(Doubt::RolledBack), it.disk_damaged, doubt(it)));
     let nodes_with = |participation| {
-        // A disk that is known to be old or damaged is the last that an operator should trust.
-        let mut responses: Vec<_> = responses.values().collect();
-        responses.sort_by_key(|it| it.as_ref().is_some_and(|(report, _)| report.disk_damaged));
-        responses.into_iter().filter_map(move |response| {
-            let count = count_replicas(response, participation);
-            Some((response.as_ref()?.0.profile.client.as_str(), count)).filter(|_| count > 0)
+        reports.iter().filter_map(move |&report| {
+            let count =
+                report.replicas.iter().filter(|it| it.participation == participation).count();
+            (count > 0).then_some((report, count))
         })
     };
     let mut waiting = nodes_with(Participation::Waiting);
-    if let Some((addr, waiting_replicas)) = waiting.next() {
+    if let Some((report, waiting_replicas)) = waiting.next() {
+        // The map may still have the address from which a node has moved.
+        let addr = &report.profile.client;
         let others = match waiting.count() {
             0 => String::new(),
             count => format!(", as do replicas on {count} other nodes"),
@@ -225,13 +228,27 @@ fn note_disks(responses: &Responses, status: &mut Status) {
             1 => ("an operator", "if no other node of this cluster exists,"),
             _ => ("a missing replica", "bring it back, or"),
         };
-        status.verdict += &format!(
-            "; {waiting_replicas} replicas on {addr} wait for {awaited} to confirm that their \
-             disk is current{others}: {remedy} run `tallyport trust-disk --host {addr}`, which \
-             can lose acknowledged writes if that disk is an old copy, or if a copy of it ever runs"
-        );
+        let command = format!("run `tallyport trust-disk --host {addr}`");
+        let risk = "can lose acknowledged writes if that disk is an old copy, or if a copy of it ever runs";
+        status.verdict += &match doubt(report) {
+            None => format!(
+                "; {waiting_replicas} replicas on {addr} wait for {awaited} to confirm that their \
+                 disk is current{others}: {remedy} {command}, which {risk}"
+            ),
+            Some(Doubt::Moved) => format!(
+                "; {waiting_replicas} replicas on {addr} have moved, and wait for replicas that have \
+                 not{others}: bring back any node that is down, or erase the files that the move left \
+                 behind and then {command}, which {risk}"
+            ),
+            Some(Doubt::RolledBack) => format!(
+                "; {waiting_replicas} replicas on {addr} wait on a disk that is KNOWN TO BE OLD{others}: \
+                 put back its own disk, or bring back any node that is down; only if neither can be \
+                 done, {command}, which loses the acknowledged writes that no running node has"
+            ),
+        };
     }
-    let diverged: Vec<_> = nodes_with(Participation::Diverged).map(|(addr, _)| addr).collect();
+    let diverged = nodes_with(Participation::Diverged);
+    let diverged: Vec<_> = diverged.map(|(report, _)| report.profile.client.as_str()).collect();
     if !diverged.is_empty() {
         let rest = status.verdict.split_once(": ").map_or("", |(_, rest)| rest);
         status.healthy = false;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tallyport_model::{
     GroupId, NodeId, ReplicaId,
-    disk::{DiskRequest, Evidence, Membership, Position},
+    disk::{DiskRequest, Evidence, Membership, Position, Site},
     event::Event,
     replication::{Health, Message},
 };
@@ -165,10 +165,12 @@ pub struct Tuning {
 
     /// How long a replica whose disk is trusted waits for one that does not answer.
     pub restart_timeout: Duration,
-    /// Trust the disk at every start. An old one can then lose commits.
+    /// Trust the disk at every start, unless it is known to be old. An old one can then lose commits.
     pub prefer_availability: bool,
     /// A separate cluster begins with this disk, however old it is and whoever is missing.
     pub is_separating: bool,
+    /// Where the node runs now.
+    pub site: Option<Site>,
 }
 
 impl Default for Tuning {
@@ -199,6 +201,7 @@ impl Default for Tuning {
             restart_timeout: Duration::from_millis(500),
             prefer_availability: false,
             is_separating: false,
+            site: None,
         }
     }
 }

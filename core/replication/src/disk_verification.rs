@@ -16,6 +16,9 @@
 //! The answers are enough only while one disk at most is old. So a replica that knows that it was
 //! rolled back is no witness, and itself believes only those whose disks are known to be current.
 //!
+//! The same holds for a replica that has moved. What it records as a witness would not reach the
+//! files that it left behind, so the originals of two that moved together would accept each other.
+//!
 //! The passing of time is not evidence, unless an operator has said to trust the disk.
 
 use std::collections::BTreeMap;
@@ -130,7 +133,7 @@ impl DiskStatus {
         }
     }
 
-    /// What we tell those who ask, unless the disk is known to have been rolled back.
+    /// What we tell those who ask, unless the disk has moved or is known to have been rolled back.
     pub fn credibility(&self) -> Credibility {
         match self {
             DiskStatus::Recovering(recovery) if recovery.is_vouched_for() => Credibility::Current,
@@ -172,14 +175,14 @@ impl Recovery {
         ctx: &mut Context,
         has_evidence: bool,
         is_trusted: bool,
-        is_rolled_back: bool,
+        is_in_doubt: bool,
     ) -> Recovery {
         Recovery {
             nonce: ctx.rng.u64(..),
             began: ctx.age,
             has_evidence,
             is_trusted,
-            required: if is_rolled_back { Credibility::Current } else { Credibility::Unverified },
+            required: if is_in_doubt { Credibility::Current } else { Credibility::Unverified },
             claim: None,
             silent: true,
             has_reported_wait: false,

@@ -17,7 +17,7 @@ use raft::{Progress, StateRole};
 use tallyport_model::{
     Instant, ReplicaId,
     consistency::Consistency,
-    disk::{DiskCompletion, Evidence, Fork},
+    disk::{DiskCompletion, Evidence, Fork, Site},
     replication::{Body, Health, Message},
     verify,
 };
@@ -72,6 +72,8 @@ pub struct Group {
     evidence: Evidence,
     /// The disk is known to have lost synced writes, and we have yet to make up for them.
     is_rolled_back: bool,
+    /// Where this replica last took part, or was made.
+    site: Option<Site>,
     /// In milliseconds. It only orders the terms of disks that are trusted.
     wall_at_start: u64,
     incarnations: Incarnations,

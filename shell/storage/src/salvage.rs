@@ -80,6 +80,7 @@ pub fn salvage(config: &Config) -> Result<Salvaged, OpenError> {
     for replica in &mut replicas {
         let may_have_lost = replica.lost > 0 || has_lost_records || witnessed > surviving.sync_seq;
         replica.record.verification.is_rolled_back |= may_have_lost;
+        replica.record.verification.is_salvaged = true;
     }
 
     // The sequence number must not go back. The planner would take the whole disk for old, while the replicas

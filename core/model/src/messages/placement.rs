@@ -335,6 +335,17 @@ pub struct ReplicaReport {
     pub leading: Option<LeaderStatus>,
     /// Whether the replica takes part in its group.
     pub participation: Participation,
+    /// What speaks against its disk, beyond a lack of evidence.
+    pub doubt: Option<Doubt>,
+}
+
+/// Why a replica is no witness for others, the lesser reason first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Doubt {
+    /// It has come from another address, and has yet to take part at this one.
+    Moved,
+    /// Its disk has lost synced writes, and it has yet to make up for them.
+    RolledBack,
 }
 
 /// Whether a replica is holding back in a way that may need an operator.

@@ -215,8 +215,8 @@ pub struct RecoveryState {
 /// What a witness knows of its own disk.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Credibility {
-    /// It has lost synced writes.
-    RolledBack,
+    /// It has lost synced writes, or has moved and may have left an original that will hear nothing.
+    InDoubt,
     /// Nothing speaks for it yet, as after any reboot.
     Unverified,
     /// Evidence, the other replicas or an operator have spoken for it.

@@ -127,6 +127,7 @@ impl Script {
                 true => Participation::Verifying,
                 false => Participation::Normal,
             },
+            doubt: None,
         };
         report.replicas = running.map(idle).collect();
         NodeReport { evidence: self.evidence, ..report }

@@ -16,7 +16,9 @@ use tallyport_model::{
     Blob, ClusterId, GroupId, HashMap, Instant, NodeId, ReplicaId, codec,
     disk::{DiskCondition, Recovered},
     event::Event,
-    placement::{AdminAnswer, AdminRequest, Message, ReplicaReport, ShardMap, Status},
+    placement::{
+        AdminAnswer, AdminRequest, Doubt, Message, Participation, ReplicaReport, ShardMap, Status,
+    },
     request::Ticket,
     rows::{Changes, Row},
 };
@@ -55,6 +57,8 @@ pub struct Node {
     pub agent: Option<Agent>,
     pub view: Option<PlacementView>,
     pub stops: Vec<Stop>,
+    /// What each of its replicas reports of itself.
+    pub standing: (Participation, Option<Doubt>),
     /// Replicas that it has stopped as damaged since it was started.
     stopped: Vec<(GroupId, ReplicaId)>,
     unsynced: Option<(u64, Bytes)>,
@@ -163,6 +167,7 @@ impl Harness {
             agent: None,
             view: None,
             stops: Vec::new(),
+            standing: Default::default(),
             stopped: Vec::new(),
             unsynced: None,
         });
@@ -342,7 +347,8 @@ impl Harness {
             }
         }
         for index in 0..self.nodes.len() {
-            let Node { view: Some(view), disk, stopped, .. } = &mut self.nodes[index] else {
+            let Node { view: Some(view), disk, stopped, standing, .. } = &mut self.nodes[index]
+            else {
                 continue;
             };
             let running = view
@@ -355,7 +361,8 @@ impl Harness {
                     group: replica_assignment.group,
                     replica: replica_assignment.replica,
                     leading,
-                    participation: Default::default(),
+                    participation: standing.0,
+                    doubt: standing.1,
                 }
             });
             disk.sync_seq += u64::from(self.busy);

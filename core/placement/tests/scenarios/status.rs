@@ -1,6 +1,9 @@
 //! `status` tells the truth as of the moment that it was asked.
 
-use tallyport_model::GroupId;
+use tallyport_model::{
+    GroupId,
+    placement::{Doubt, Participation},
+};
 
 use crate::harness::{Harness, seconds};
 
@@ -81,4 +84,23 @@ fn a_cluster_whose_disks_are_all_full_is_not_healthy() {
 
     (0..3).for_each(|node| harness.with_agent(node, |agent, _| agent.set_disk_full(false)));
     assert!(harness.status().healthy);
+}
+
+#[test]
+fn a_disk_that_is_known_to_be_old_is_the_last_that_status_names_and_is_then_called_old() {
+    for (old, current) in [(1, 2), (2, 1)] {
+        let mut harness = Harness::formed(3);
+        let advice = |harness: &Harness, node: usize| {
+            format!("--host {}`", harness.nodes[node].identity.client)
+        };
+        harness.nodes[old].standing = (Participation::Waiting, Some(Doubt::RolledBack));
+        harness.nodes[current].standing = (Participation::Waiting, None);
+        harness.run(seconds(1));
+        assert!(harness.status().verdict.contains(&advice(&harness, current)));
+
+        harness.nodes[current].standing = Default::default();
+        harness.run(seconds(1));
+        let verdict = harness.status().verdict;
+        assert!(verdict.contains(&advice(&harness, old)) && verdict.contains("KNOWN TO BE OLD"));
+    }
 }

@@ -58,6 +58,7 @@ impl Group {
         // The operator has accepted that this disk may be old, and no witness is left to ask.
         self.disk_status = DiskStatus::Verified;
         self.is_rolled_back = false;
+        self.settle_here();
         self.incarnations.adopt(self.incarnations.next(self.ctx.replica));
         self.ctx.become_follower(term);
         self.observe_raft();

@@ -56,6 +56,8 @@ impl Group {
             is_diverged: matches!(self.disk_status, DiskStatus::Diverged),
             is_rolled_back: self.is_rolled_back,
             forks: self.earlier_forks.clone(),
+            site: self.site,
+            is_salvaged: false,
         };
         let bytes = self.writer.write(&mut self.ctx, discard, verification);
         self.applier.note_appended(bytes);

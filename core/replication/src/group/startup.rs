@@ -62,7 +62,7 @@ impl Group {
 
     fn unverified(mut self) -> Group {
         self.is_rolled_back = self.evidence.is_rolled_back;
-        self.begin_recovery(false, self.ctx.tuning.prefer_availability);
+        self.begin_recovery(false, self.ctx.tuning.prefer_availability && !self.is_rolled_back);
         self.write(Discard::Everything);
         self
     }
@@ -75,7 +75,7 @@ impl Group {
         tuning: Tuning,
         now: Instant,
     ) -> Group {
-        let DiskVerification { evidence: verified_under, is_diverged, .. } =
+        let DiskVerification { evidence: verified_under, is_diverged, is_salvaged, .. } =
             found.record.verification;
         let (mut group, is_log_replaced) = Group::open(found, evidence, seed, tuning, now);
         if is_diverged {
@@ -94,7 +94,14 @@ impl Group {
                 group.is_rolled_back = true;
                 group.writer.mark_record_stale();
             }
-            let is_trusted = group.ctx.tuning.prefer_availability || group.ctx.tuning.is_separating;
+            // Only the address has changed, so no original is left.
+            if has_evidence {
+                group.settle_here();
+            }
+            // The flag was given before anyone knew of a rollback, and so does not speak for one.
+            let Tuning { prefer_availability, is_separating, .. } = group.ctx.tuning;
+            let is_trusted =
+                prefer_availability && (!group.is_rolled_back || is_salvaged) || is_separating;
             group.begin_recovery(has_evidence, is_trusted);
         }
         if is_log_replaced {
@@ -119,7 +126,7 @@ impl Group {
             commit,
             terms: vec![start],
             initial_voters,
-            verification: DiskVerification::default(),
+            verification: DiskVerification { site: tuning.site, ..DiskVerification::default() },
         };
         let found = RecoveredReplica { group, record, last_index: None, applied: None };
         Group::open(found, evidence, seed, tuning, now).0
@@ -192,6 +199,7 @@ impl Group {
             disk_status: DiskStatus::Verified,
             evidence,
             is_rolled_back: record.verification.is_rolled_back,
+            site: record.verification.site,
             wall_at_start: 0,
             incarnations: Incarnations::new(
                 record.verification.incarnation,

@@ -5,7 +5,7 @@ use tallyport_model::{
     ReplicaId, coverage,
     disk::{Discard, Fork, Position},
     event::Event,
-    placement::Participation,
+    placement::{Doubt, Participation},
     replication::{Body, Credibility, Health, Message, RecoveryState},
     step::UnixMillis,
 };
@@ -20,7 +20,8 @@ use crate::{
 /// The recovering replica's side.
 impl Group {
     pub(super) fn begin_recovery(&mut self, has_evidence: bool, is_trusted: bool) {
-        let recovery = Recovery::new(&mut self.ctx, has_evidence, is_trusted, self.is_rolled_back);
+        let is_in_doubt = self.doubt().is_some();
+        let recovery = Recovery::new(&mut self.ctx, has_evidence, is_trusted, is_in_doubt);
         self.disk_status = DiskStatus::Recovering(recovery);
         self.ask_witnesses();
     }
@@ -41,6 +42,21 @@ impl Group {
     /// Whether this replica takes part in its group, and if not, why.
     pub fn participation(&self) -> Participation {
         self.disk_status.participation(&self.ctx)
+    }
+
+    /// What speaks against this replica's disk, beyond a lack of evidence.
+    pub fn doubt(&self) -> Option<Doubt> {
+        let sites = self.ctx.tuning.site.zip(self.site);
+        let has_moved = sites.is_some_and(|(present, former)| present.is_move_from(former));
+        self.is_rolled_back.then_some(Doubt::RolledBack).or(has_moved.then_some(Doubt::Moved))
+    }
+
+    /// Records that the replica's move is over, if it has moved.
+    pub(super) fn settle_here(&mut self) {
+        if self.site != self.ctx.tuning.site {
+            self.site = self.ctx.tuning.site;
+            self.writer.mark_record_stale();
+        }
     }
 
     pub(super) fn tick_recovery(&mut self) {
@@ -153,6 +169,7 @@ impl Group {
         }
         self.incarnations.begin_announcing(&mut self.ctx);
         recovery.end_silence(&mut self.ctx);
+        self.settle_here();
     }
 
     /// Stops for good, because the disk has forgotten entries that it had accepted. That is recorded,
@@ -214,7 +231,7 @@ impl Group {
         // What this replica has yet to apply may be its own promotion.
         let electable = self.is_electable() || !knows_voters;
         let credibility = match self.disk_status.credibility() {
-            Credibility::Unverified if self.is_rolled_back => Credibility::RolledBack,
+            Credibility::Unverified if self.doubt().is_some() => Credibility::InDoubt,
             credibility => credibility,
         };
         let last = self.ctx.last();

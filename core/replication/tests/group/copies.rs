@@ -1,8 +1,9 @@
 //! Two disks with one replica's name, and what is left when a disk was trusted wrongly.
 
 use tallyport_model::{
-    disk::{Evidence, Position},
-    placement::Participation,
+    ClusterId,
+    disk::{Evidence, Position, Site},
+    placement::{Doubt, Participation},
     protocol::LeaderAck,
     replication::{Body, Health, Message},
 };
@@ -535,5 +536,93 @@ fn a_replica_that_is_proved_old_vouches_for_no_second_old_disk() {
         harness.restore(0, right);
         harness.group(0).trust_disk();
         harness.write(1);
+    }
+}
+
+/// Starts the node's disk at another address, on a machine that knows nothing of it.
+fn start_elsewhere(harness: &mut Harness, node: usize) {
+    harness.sites[node] = Site::new(ClusterId(1), "elsewhere");
+    harness.reboot(node);
+}
+
+#[test]
+fn two_replicas_that_move_together_wait_for_an_operator_even_if_one_keeps_its_address() {
+    for keeps_address in [false, true] {
+        let mut harness = Harness::new();
+        harness.write(5);
+        harness.run(200);
+        start_elsewhere(&mut harness, 1);
+        if keeps_address {
+            harness.reboot(2)
+        } else {
+            start_elsewhere(&mut harness, 2)
+        }
+        for _start in 0..2 {
+            harness.run(5000);
+            assert!(harness.report(1).silent && harness.report(2).silent);
+            assert_eq!(harness.group(1).participation(), Participation::Waiting);
+            assert_eq!(harness.group(1).doubt(), Some(Doubt::Moved));
+            (1..3).for_each(|node| harness.reboot(node));
+        }
+        harness.group(2).trust_disk();
+        harness.within(5000, |harness| (0..3).all(|node| harness.report(node).verified));
+        harness.write(1);
+    }
+}
+
+#[test]
+fn replicas_that_move_in_turn_need_no_operator_and_their_originals_make_no_majority() {
+    let mut harness = Harness::new();
+    let left_behind = [1, 2].map(|node| {
+        let left_behind = original(&mut harness, node);
+        start_elsewhere(&mut harness, node);
+        harness.within(3000, |harness| harness.report(node).verified);
+        (node, left_behind)
+    });
+    // The moves are over, so a power cut is like any other.
+    (0..3).for_each(|node| harness.reboot(node));
+    harness.write(5);
+
+    harness.kill(0);
+    harness.lose_messages();
+    for (node, left_behind) in left_behind {
+        harness.sites[node] = harness.sites[0];
+        start_original(&mut harness, node, left_behind);
+    }
+    harness.run(10_000);
+    assert_eq!(harness.group(1).participation(), Participation::Waiting);
+}
+
+#[test]
+fn new_addresses_need_no_operator_on_the_same_machines_or_in_a_new_cluster() {
+    for (cluster, reboots) in [(1, false), (2, true)] {
+        let mut harness = Harness::new();
+        harness.write(5);
+        harness.run(200);
+        harness.sites.fill(Site::new(ClusterId(cluster), "elsewhere"));
+        (0..3).for_each(|node| if reboots { harness.reboot(node) } else { harness.restart(node) });
+        harness.write(1);
+    }
+}
+
+#[test]
+fn preferring_availability_does_not_trust_a_disk_that_is_known_to_be_old() {
+    let mut harness = Harness::new();
+    harness.run(20);
+    let copy = harness.nodes[2].disk.clone();
+    harness.isolate(1);
+    harness.write(5);
+    harness.kill(0);
+    harness.lose_messages();
+    harness.cuts.clear();
+    harness.tuning.prefer_availability = true;
+    harness.nodes[2].evidence.is_rolled_back = true;
+    harness.restore(2, copy);
+    for _start in 0..2 {
+        harness.run(5000);
+        assert_eq!(harness.group(2).participation(), Participation::Waiting);
+        assert_eq!(harness.group(2).doubt(), Some(Doubt::RolledBack));
+        harness.nodes[2].evidence.is_rolled_back = false;
+        harness.reboot(2);
     }
 }

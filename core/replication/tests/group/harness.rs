@@ -6,8 +6,8 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use tallyport_model::{
-    Blob, GroupId, Instant, NodeId, ReplicaId,
-    disk::{DiskRequest, Evidence},
+    Blob, ClusterId, GroupId, Instant, NodeId, ReplicaId,
+    disk::{DiskRequest, Evidence, Site},
     protocol::LeaderAck,
     replication::{Body, Message},
     rows::{Change, Changes},
@@ -48,6 +48,8 @@ pub struct Harness {
     pub mischief: u8,
     pub checks_promises: bool,
     pub transferees_are_ready: bool,
+    /// Where each node runs from its next start.
+    pub sites: [Site; NODES],
     pub committed: BTreeSet<Blob>,
     pub messages_sent: u64,
     pub entry_bytes_sent: usize,
@@ -88,6 +90,7 @@ impl Harness {
             mischief: 0,
             checks_promises: true,
             transferees_are_ready: true,
+            sites: [Site::new(ClusterId(1), "home"); NODES],
             committed: BTreeSet::new(),
             messages_sent: 0,
             entry_bytes_sent: 0,
@@ -155,7 +158,8 @@ impl Harness {
     pub fn restart(&mut self, node: usize) {
         let evidence = self.nodes[node].evidence;
         self.kill(node);
-        let (seed, tuning) = (self.rng.u64(..), self.tuning.clone());
+        let seed = self.rng.u64(..);
+        let tuning = Tuning { site: Some(self.sites[node]), ..self.tuning.clone() };
         let identity = Identity { group: GroupId(0), replica: replica(node), seed, evidence };
         self.nodes[node].group = Some(match self.nodes[node].disk.crash() {
             Some(found) => Group::recover(found, evidence, seed, tuning, self.now),
