@@ -120,14 +120,16 @@ impl EvidenceFile {
     }
 
     /// The marks are not compared, since two directories count their writes apart once they have parted.
+    /// Each file is replaced, and not rewritten, since a process that is only paused still has it open.
     fn roll_back_others(&self, owner: &Owner) -> io::Result<()> {
         let run_dir = self.path.parent().expect("the file is in the run directory");
         for (path, last, found) in marks_of(run_dir, owner)? {
             if path != self.path && found.cluster == owner.cluster {
                 let evidence = Evidence { id: random(), is_rolled_back: true };
                 let header = encode_header(LastSyncSeq { evidence, ..last });
-                let file = File::options().write(true).open(&path);
-                file.and_then(|file| file.write_all_at(&header, 0))
+                let draft = self.path.with_extension("draft");
+                fs::write(&draft, [header, checksummed(&codec::encode(&found))].concat())
+                    .and_then(|()| fs::rename(&draft, &path))
                     .or_else(|_| if_found(fs::remove_file(&path)).map(drop))?;
             }
         }

@@ -78,7 +78,7 @@ pub fn salvage(config: &Config) -> Result<Salvaged, OpenError> {
     replicas.extend(stored.into_iter().map(|(group, rows)| Replica::from_rows(group, rows)));
     let losses = replicas.iter().map(|replica| (replica.group, replica.lost)).collect();
     for replica in &mut replicas {
-        let may_have_lost = replica.lost > 0 || has_lost_records || witnessed > surviving.sync_seq;
+        let may_have_lost = replica.lost > 0 || has_lost_records || lost_writes != Some(0);
         replica.record.verification.is_rolled_back |= may_have_lost;
         replica.record.verification.is_salvaged = true;
     }

@@ -124,6 +124,19 @@ fn an_original_is_rolled_back_once_its_copy_has_run_in_the_same_cluster() {
 }
 
 #[test]
+fn so_is_one_that_was_only_paused_and_writes_again() {
+    let [original, moved, run_dir] = [(); 3].map(|()| scratch());
+    let first = run_in(1, original.path(), run_dir.path());
+    copy(original.path(), moved.path()).unwrap();
+    let mut paused = open(original.path(), run_dir.path());
+    run_in(1, moved.path(), run_dir.path());
+    paused.append(1, Discard::Nothing, vec![]);
+    drop(paused);
+    let evidence = run(original.path(), run_dir.path());
+    assert!(evidence.id != first.id && evidence.is_rolled_back);
+}
+
+#[test]
 fn an_original_and_its_copy_in_another_cluster_both_keep_their_evidence() {
     let [original, staging, run_dir] = [(); 3].map(|()| scratch());
     let first = run_in(1, original.path(), run_dir.path());

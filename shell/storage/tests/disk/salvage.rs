@@ -141,6 +141,16 @@ fn the_writes_that_are_missing_from_the_end_are_counted() {
 }
 
 #[test]
+fn without_the_witness_every_replica_may_have_lost_its_end() {
+    let dir = closed_disk(40);
+    cut_at(&dir, b"<1.4><1.4>");
+    fs::remove_file(dir.path().join("WITNESS")).unwrap();
+    assert!(!salvage(&config(dir.path())).unwrap().is_accounted_for());
+    let replicas = Harness::open(dir.path()).recovered.replicas;
+    assert!(replicas.iter().all(|it| it.record.verification.is_rolled_back));
+}
+
+#[test]
 fn a_quiet_replica_whose_last_writes_are_lost_does_not_pass_for_whole() {
     let dir = scratch();
     let mut harness = Harness::open(dir.path());
