@@ -14,7 +14,7 @@ from rig import CONTROL, eventually, failed, judge, require
 A, B, C = 0, 1, 2
 
 
-def check():
+def check(reboots=False):
     with Machines() as cluster:
         cluster.write_sample()
         cluster.stop(B, how=signal.SIGTERM)
@@ -27,6 +27,8 @@ def check():
         cluster.client(A).insist("SET", "last", 1)
         time.sleep(1 if CONTROL else 0)
         cluster.stop(A, C)
+        if reboots:
+            shutil.rmtree(f"{cluster.memory}/{C}")
 
         shutil.rmtree(cluster.dir(C))
         shutil.copytree(cluster.root / "copy", cluster.dir(C))
@@ -42,4 +44,5 @@ def check():
         require(is_kept, f"the last acknowledged key is gone, and status says {verdict!r}")
 
 
-judge(check)
+if __name__ == "__main__":
+    judge(check)

@@ -1,7 +1,8 @@
-"""Nodes B and C are moved together to other machines, and the cluster then acknowledges 200 keys. All three
-nodes stop, and B and C are started on their old machines, which have not rebooted, from the files that were left
-there. Reads may be refused, but none may miss those keys. The old machines have seen nothing of the move, so
-this passes for a plain restart with A dead. The control starts the new directories."""
+"""Nodes B and C are moved together to other machines, at new addresses. If they serve, the cluster acknowledges
+200 keys, all three nodes stop, and B and C are started on their old machines, which have not rebooted, from the files
+that were left there. Reads may be refused, but none may miss those keys. The old machines have seen nothing of the
+move, so this passes for a plain restart with A dead. So the moved nodes may wait instead, if `status` says to erase
+the leftovers first, and must serve once that advice is followed. The control starts the new directories."""
 
 import shutil
 import signal
@@ -15,9 +16,10 @@ A, B, C = 0, 1, 2
 
 class Moving(Machines):
     moved = set()
+    port_shift = 5
 
     def peer_port(self, node):
-        return super().peer_port(node) + 5 * (node in self.moved)
+        return super().peer_port(node) + self.port_shift * (node in self.moved)
 
     def flags(self, node):
         flags = super().flags(node)
@@ -28,8 +30,8 @@ class Moving(Machines):
         return self.root / f"node{node}{'.new' * (node in self.moved)}"
 
 
-def check():
-    with Moving() as cluster:
+def check(machines=Moving):
+    with machines() as cluster:
         cluster.settle()
         cluster.stop(B, C, how=signal.SIGTERM)
         for node in (B, C):
@@ -37,7 +39,18 @@ def check():
             cluster.moved.add(node)
         cluster.start(B, C)
         time.sleep(6)
-        eventually(30, cluster.unhealthy, "after the move")
+        is_told_to_erase = False
+
+        def complaint():
+            nonlocal is_told_to_erase
+            is_told_to_erase = "erase the files that the move left" in cluster.status(B).get("verdict", "")
+            return not is_told_to_erase and cluster.unhealthy()
+
+        eventually(30, complaint, "after the move")
+        if is_told_to_erase:
+            shutil.rmtree(cluster.root / f"node{B}")  # C's is forgotten, and must do no harm alone.
+            cluster.command("trust-disk", via=B)
+            eventually(30, cluster.unhealthy, "after the trust")
         keys = [f"later:{n}" for n in range(200)]
         cluster.client(B).insist("MSET", *[word for key in keys for word in (key, 1)])
 
@@ -53,4 +66,5 @@ def check():
         require(not (CONTROL and failed(reply)), "the current directories do not serve")
 
 
-judge(check)
+if __name__ == "__main__":
+    judge(check)

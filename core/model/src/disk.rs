@@ -155,6 +155,22 @@ pub struct Fork {
 }
 
 impl Fork {
+    /// A trusted disk leaps to the first half of a block of this many terms, or to the second half if
+    /// it is known to be old. So the log itself tells every replica which it was.
+    pub const TERMS_PER_BLOCK: u64 = 1 << 11;
+
+    /// Whether a disk that was known to be old leapt to this term, or to one a few elections before.
+    pub fn is_old_disks_term(term: u64) -> bool {
+        term % Self::TERMS_PER_BLOCK >= Self::TERMS_PER_BLOCK / 2
+    }
+
+    /// Whether a replica holds commits that were lost here. It may not have heard that its `last`
+    /// entry committed, so that counts too if the disk from which the group went on was known to be old.
+    pub fn loses_commits_of(&self, committed: Position, last: Position) -> bool {
+        self.leaves_out(committed)
+            || Self::is_old_disks_term(self.term) && last > self.last && last.term < self.term
+    }
+
     /// Whether an entry belongs to the other history.
     pub fn leaves_out(&self, entry: Position) -> bool {
         entry.term < self.term && (entry.term > self.last.term || entry.index > self.last.index)
@@ -603,4 +619,13 @@ pub struct RecoveredReplica {
     pub last_index: Option<u64>,
     /// The state of the rows in the engine, unless it has none.
     pub applied: Option<Applied>,
+}
+
+impl RecoveredReplica {
+    /// Whether the replica holds commits that its group lost at one of these forks.
+    pub fn has_diverged_at(&self, forks: &[Fork]) -> bool {
+        let end = self.record.terms.last().copied().unwrap_or_default();
+        let last = Position { index: self.last_index.unwrap_or(end.index), ..end };
+        forks.iter().any(|fork| fork.loses_commits_of(self.record.committed(), last))
+    }
 }

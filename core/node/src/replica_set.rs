@@ -231,10 +231,8 @@ impl ReplicaSet {
             }
             if let Some(running) = self.touch(group) {
                 running.raft.check_forks(&assignment.forks);
-            } else if let Some(RecoveredReplica { record, .. }) = self.recovered.get_mut(&group) {
-                let committed = record.committed();
-                record.verification.is_diverged |=
-                    assignment.forks.iter().any(|fork| fork.leaves_out(committed));
+            } else if let Some(found) = self.recovered.get_mut(&group) {
+                found.record.verification.is_diverged |= found.has_diverged_at(&assignment.forks);
             }
         }
     }

@@ -14,7 +14,7 @@ use tallyport_model::{
     codec::Malformed,
     consistency::Consistency,
     coverage,
-    disk::{DiskCondition, DiskUsage, Position, Recovered},
+    disk::{DiskCondition, DiskUsage, Recovered, RecoveredReplica},
     health::Slowness,
     placement::{AdminAnswer, AdminRequest, Delta, Message, Profile, ReplicaReport, ShardMap},
     quorum_recovery::RecoveryPlan,
@@ -76,8 +76,8 @@ pub struct Agent {
     init_ticket: Option<Ticket>,
     /// While this node leads the map's group.
     planner: Option<Planner>,
-    /// How far each replica on the disk had committed when the node started.
-    committed_at_start: Vec<(GroupId, Position)>,
+    /// The replicas that were on the disk when the node started.
+    replicas_at_start: Vec<RecoveredReplica>,
     exit_at: Option<Instant>,
     stopped: bool,
 }
@@ -125,11 +125,7 @@ impl Agent {
             bootstrap: None,
             init_ticket: None,
             planner: None,
-            committed_at_start: disk
-                .replicas
-                .iter()
-                .map(|it| (it.group, it.record.committed()))
-                .collect(),
+            replicas_at_start: disk.replicas.clone(),
             exit_at: None,
             stopped: false,
             tuning,
@@ -529,6 +525,11 @@ impl Agent {
             Message::Changes { cluster, deltas, quiet_period } => {
                 self.apply_deltas(from, cluster, &deltas, quiet_period, now)
             }
+            Message::MapQuery => {
+                if let Some(map) = &self.local_map_store.record().map {
+                    self.out.send(from, Message::MapResponse(map.clone()));
+                }
+            }
             Message::OldDisk { incarnation } if incarnation == self.heartbeater.incarnation => {
                 coverage::reached("placement: the planner knows that this disk is old");
                 self.stop(Stop::OldDisk(None));
@@ -585,6 +586,7 @@ impl Agent {
 
             // Requests for the planner, which are dropped unless it runs here.
             Message::NodeReport(_)
+            | Message::MapResponse(_)
             | Message::ForwardJoin { .. }
             | Message::Decommission { .. }
             | Message::ProposeUsers { .. } => {
@@ -645,7 +647,7 @@ impl Agent {
         self.heartbeater.answered_by(from, now + quiet_period);
         let mut map = held.clone();
         for delta in deltas {
-            if delta.version.checked_sub(1) == Some(map.version) {
+            if delta.base == map.stamp && delta.version > map.version {
                 Arc::make_mut(&mut map).apply(delta);
             }
         }
@@ -668,10 +670,9 @@ impl Agent {
 
     /// A group that has gone on without something that this node's replica had committed.
     fn diverged_group(&self, map: &ShardMap) -> Option<GroupId> {
-        let is_left_out = |(group, committed): &&(GroupId, Position)| {
-            let mut forks = map.groups.get(group).into_iter().flat_map(|it| &it.forks);
-            forks.any(|fork| fork.leaves_out(*committed))
+        let is_left_out = |found: &&RecoveredReplica| {
+            map.groups.get(&found.group).is_some_and(|it| found.has_diverged_at(&it.forks))
         };
-        self.committed_at_start.iter().find(is_left_out).map(|&(group, _)| group)
+        self.replicas_at_start.iter().find(is_left_out).map(|found| found.group)
     }
 }

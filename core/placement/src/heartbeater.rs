@@ -139,6 +139,7 @@ impl Heartbeater {
             cluster: map.cluster,
             profile: me.clone(),
             version: map.version,
+            stamp: map.stamp,
             incarnation: self.incarnation,
             sequence: self.sequence,
             boot_sync_seq: self.boot_sync_seq,

@@ -67,7 +67,7 @@ pub(crate) fn first_map(
     let member = |profile: Profile| (profile.id, Arc::new(Member { profile, role: Role::Active }));
     let members = nodes.into_iter().map(member).collect();
     let users = Arc::default();
-    ShardMap { cluster, version: ShardMap::FIRST_VERSION, shards, members, groups, users }
+    ShardMap { cluster, version: ShardMap::FIRST_VERSION, stamp: 0, shards, members, groups, users }
 }
 
 /// The same number for every worker thread.

@@ -11,8 +11,10 @@
 //! | `repair`, `rebalance`, `moves` | which replicas move, and where to |
 //! | `leader_balance` | which replica of each group should lead |
 //! | `map_store` | the map as replicated rows |
+//! | `foreign_maps` | the maps that the group has lost, because an old disk was trusted |
 
 mod cluster_load;
+mod foreign_maps;
 mod leader_balance;
 mod liveness;
 mod map_store;
@@ -61,6 +63,8 @@ pub(crate) struct Planner {
     save_sync_seqs_at: Instant,
     /// The group at which the next round of rebalancing begins.
     cursor: GroupId,
+    /// The stamps of the foreign maps that have been merged, and the version that includes each.
+    merged: HashMap<u64, u64>,
 }
 
 impl Planner {
@@ -88,6 +92,7 @@ impl Planner {
             invite_at: now,
             save_sync_seqs_at: now,
             cursor: GroupId(0),
+            merged: HashMap::default(),
             tuning,
         })
     }
@@ -120,6 +125,7 @@ impl Planner {
                 self.map_store.set_users(users);
             }
             Message::Recover(plan) => self.recover(&plan, now),
+            Message::MapResponse(theirs) => self.merge(&theirs, now),
             _ => {}
         }
     }
@@ -161,7 +167,13 @@ impl Planner {
     /// Takes a node's report, and answers with the changes to the map that the node lacks.
     fn record_report(&mut self, report: NodeReport, now: Instant, out: &mut Outbox) {
         let node = report.profile.id;
-        if report.version > self.map_store.committed_map().version {
+        let member = self.map_store.draft().members.get(&node);
+        let is_gone = member.is_some_and(|member| member.role.is_gone());
+        if !is_gone && self.must_merge(report.version, report.stamp) {
+            return out.send(node, Message::MapQuery);
+        }
+        let awaited = self.merged.get(&report.stamp).copied().unwrap_or(report.version);
+        if awaited > self.map_store.committed_map().version {
             return coverage::reached("placement: a planner has been superseded");
         }
         let quiet_period = match self.liveness.record_report(&report, now) {
@@ -199,7 +211,15 @@ impl Planner {
                 quiet_period
             }
         };
-        self.send_map_changes(node, report.version, quiet_period, now, out);
+        // No delta applies to a map from another history, so its holder is sent the whole map.
+        let follows = self.map_store.follows_from(report.version, report.stamp);
+        self.send_map_changes(
+            node,
+            if follows { report.version } else { 0 },
+            quiet_period,
+            now,
+            out,
+        );
     }
 
     fn update_profile(&mut self, profile: &Profile) {

@@ -105,6 +105,7 @@ fn topology() -> Box<Topology> {
     let map = ShardMap {
         cluster: ClusterId(1),
         version: 7,
+        stamp: 0,
         shards: 2,
         members: [1, 2, 3].map(member).into(),
         groups: [0, 1].map(|shard| (GroupId(shard), assignment.clone())).into(),

@@ -25,7 +25,7 @@ use std::collections::BTreeMap;
 
 use tallyport_model::{
     Instant, ReplicaId,
-    disk::{Membership, Position},
+    disk::{Fork, Membership, Position},
     event::Event,
     placement::Participation,
     replication::{Body, Credibility, Health, RecoveryState, TERMS_PER_GENERATION},
@@ -45,6 +45,8 @@ pub(crate) const SKIPPED_TERMS: u64 = 1 << 16;
 const TERMS_PER_MILLISECOND: u64 = 2;
 /// The random part of that term, which is worth about four seconds.
 const TERM_JITTER: u64 = 1 << 13;
+/// How many elections may fail after the leap before its term no longer tells whether the disk was old.
+const ELECTIONS_AFTER_LEAP: u64 = 128;
 
 /// What is known of this replica's disk.
 pub(crate) enum DiskStatus {
@@ -308,14 +310,22 @@ impl Recovery {
     ///
     /// If one old copy is trusted twice, only wall time can tell which was later. The later should
     /// have the higher term, so that it prevails. A wrong clock loses only that preference.
-    pub fn skip_forgotten_terms(&self, ctx: &mut Context, wall_at_start: u64) {
+    pub fn skip_forgotten_terms(&self, ctx: &mut Context, wall_at_start: u64, is_old: bool) {
         let highest = self.highest_term(ctx);
         let wall = wall_at_start + ctx.age.0 / 1_000_000;
         let by_time = highest - highest % TERMS_PER_GENERATION
             + wall.saturating_mul(TERMS_PER_MILLISECOND).min(TERMS_PER_GENERATION / 2)
             + ctx.rng.u64(..TERM_JITTER);
         let term = by_time.max(highest + ctx.rng.u64(SKIPPED_TERMS..2 * SKIPPED_TERMS));
-        ctx.become_follower(term);
+
+        // This leap may hide that of an old disk, which has yet to show in any log.
+        let logged = self.responses().map(|it| it.last.term).fold(ctx.last().term, u64::max);
+        let follows_old_disk =
+            highest.saturating_sub(logged) >= SKIPPED_TERMS && Fork::is_old_disks_term(highest);
+        let half = Fork::TERMS_PER_BLOCK / 2;
+        let start = if is_old || follows_old_disk { half } else { 0 };
+        let offset = start + ctx.rng.u64(..half - ELECTIONS_AFTER_LEAP);
+        ctx.become_follower(term.next_multiple_of(Fork::TERMS_PER_BLOCK) + offset);
     }
 
     /// Whether a witness is fit to lead, and has a log that is as good as ours.

@@ -7,6 +7,9 @@
 //! A replica that returns late may never see the entries that contradict its own, because it is sent
 //! a snapshot or has been replaced. So a group remembers its [`Fork`]s, and they go with every offer
 //! of a snapshot, and into the shard map with every replacement.
+//!
+//! A replica may not have heard that its last entries committed. If the disk that was trusted was known
+//! to be old, it therefore stops for those too.
 
 use tallyport_model::{
     disk::{Fork, Position},
@@ -23,13 +26,7 @@ const MAX_FORKS: usize = 32;
 pub(crate) fn forks<'a>(ctx: &Context, known: impl IntoIterator<Item = &'a Fork>) -> Vec<Fork> {
     let mut forks: Vec<Fork> = known.into_iter().copied().collect();
     for pair in ctx.log().terms().windows(2).filter(|pair| pair[1].index <= ctx.committed()) {
-        let (before, after) = (pair[0], pair[1]);
-        if after.term >= before.term + SKIPPED_TERMS
-            && after.term / TERMS_PER_GENERATION == before.term / TERMS_PER_GENERATION
-        {
-            let last = Position { term: before.term, index: after.index - 1 };
-            forks.push(Fork { last, term: after.term });
-        }
+        forks.extend(fork_between(pair[0].term, pair[1]));
     }
     forks.sort();
     forks.dedup();
@@ -37,9 +34,17 @@ pub(crate) fn forks<'a>(ctx: &Context, known: impl IntoIterator<Item = &'a Fork>
     forks
 }
 
-/// Whether the group has gone on, at one of these forks, without our last committed entry.
+/// The fork, if there is one, between an entry of this term and the entry that comes next.
+fn fork_between(term: u64, next: Position) -> Option<Fork> {
+    let is_fork = next.term.saturating_sub(term) >= SKIPPED_TERMS
+        && next.term / TERMS_PER_GENERATION == term / TERMS_PER_GENERATION;
+    let last = Position { term, index: next.index.saturating_sub(1) };
+    is_fork.then_some(Fork { last, term: next.term })
+}
+
+/// Whether the group has gone on, at one of these forks, without commits that we hold.
 pub(crate) fn is_left_out(ctx: &Context, forks: &[Fork]) -> bool {
-    forks.iter().any(|fork| fork.leaves_out(ctx.position(ctx.committed())))
+    forks.iter().any(|fork| fork.loses_commits_of(ctx.position(ctx.committed()), ctx.last()))
 }
 
 /// Tells a real contradiction from a late message. A pre-vote can tell us of a commit without
@@ -71,7 +76,14 @@ pub(crate) fn is_contradicted(ctx: &Context, term: u64, body: &Body) -> bool {
     let contradicts = |position| is_contradicted_by(ctx, term, position);
     match body {
         Body::Append { previous, entries, .. } => {
-            contradicts(*previous) || entries.iter().any(|entry| contradicts(entry.position))
+            let positions = || entries.iter().map(|entry| entry.position);
+            let pairs = std::iter::once(*previous).chain(positions()).zip(positions());
+            let mut forks = pairs.filter_map(|(before, next)| fork_between(before.term, next));
+            // A leader that has forgotten the previous entry's term gives zero.
+            let is_lost_at = |fork: Fork| fork.last.term > 0 && is_left_out(ctx, &[fork]);
+            contradicts(*previous)
+                || positions().any(contradicts)
+                || term >= ctx.raft.term && forks.any(is_lost_at)
         }
         Body::Heartbeat { commit, .. } => contradicts(*commit),
         Body::SnapshotOffer { applied, forks, .. } => {

@@ -240,6 +240,10 @@ pub enum Message {
         /// Each attempt, and whether the coordinator will now never make it take effect.
         attempts: Vec<(Attempt, bool)>,
     },
+    /// From the planner, to a node whose map the planner's group has never committed.
+    MapQuery,
+    /// The answer to a `MapQuery`.
+    MapResponse(Arc<ShardMap>),
 }
 
 /// How well the worst-off group is held by running nodes whose disks are sound.
@@ -294,6 +298,8 @@ pub struct NodeReport {
     pub profile: Profile,
     /// The version of the map that the node holds.
     pub version: u64,
+    /// That map's stamp.
+    pub stamp: u64,
     /// Random for each start of the process.
     pub incarnation: u64,
     /// Rises with each report of this incarnation.

@@ -54,8 +54,10 @@ pub(super) struct MapStore {
     proposed: VecDeque<(u64, Arc<Delta>)>,
     batches: u64,
     committed: Arc<ShardMap>,
-    /// Consecutive, and ending with the committed version.
+    /// Each applies to the result of the one before, and the last gives the committed map.
     history: VecDeque<Arc<Delta>>,
+    /// The next delta's version must be above this one, which is from another history.
+    version_to_pass: u64,
 }
 
 impl MapStore {
@@ -95,7 +97,12 @@ impl MapStore {
             return Err(Malformed::new("the replicated shard map is incomplete"));
         }
         history.sort_by_key(|delta| delta.version);
-        map.version = history.last().map_or(cached.version, |delta| delta.version);
+        // After a leap in versions, the rows are not overwritten in order.
+        let gap = history.windows(2).rposition(|pair| pair[1].base != pair[0].stamp());
+        history.drain(..gap.map_or(0, |before| before + 1));
+        if let Some(last) = history.last() {
+            (map.version, map.stamp) = (last.version, last.stamp());
+        }
         let map_store = MapStore {
             committed: Arc::new(map.clone()),
             draft: map,
@@ -105,6 +112,7 @@ impl MapStore {
             proposed: VecDeque::new(),
             batches: 0,
             history: history.into(),
+            version_to_pass: 0,
         };
         Ok((map_store, sync_seqs))
     }
@@ -119,9 +127,33 @@ impl MapStore {
 
     /// `None` if some are no longer kept.
     pub fn deltas_after(&self, version: u64) -> Option<Vec<Arc<Delta>>> {
-        let missed = self.committed.version.saturating_sub(version) as usize;
-        let first = self.history.len().checked_sub(missed)?;
-        Some(self.history.range(first..).cloned().collect())
+        let first = self.history.partition_point(|delta| delta.version <= version);
+        (version.saturating_add(1) >= self.first_kept())
+            .then(|| self.history.range(first..).cloned().collect())
+    }
+
+    /// The version that the oldest delta gives, or that the first one will.
+    fn first_kept(&self) -> u64 {
+        self.history.front().map_or(self.committed.version + 1, |delta| delta.version)
+    }
+
+    /// Whether the deltas that are kept lead from this map to the committed one.
+    pub fn follows_from(&self, version: u64, stamp: u64) -> bool {
+        version <= self.committed.version
+            && (stamp == self.committed.stamp || self.history.iter().any(|it| it.base == stamp))
+    }
+
+    /// Whether a map is known not to be one that this planner has committed, proposed or inherited.
+    pub fn is_foreign(&self, version: u64, stamp: u64) -> bool {
+        let is_recent = (self.first_kept()..=self.committed.version).contains(&version);
+        self.committed.is_of_same_group(version)
+            && (version > self.draft.version || is_recent && !self.follows_from(version, stamp))
+    }
+
+    /// Makes the next delta one whose version is above `version`, and returns its version.
+    pub fn pass_version(&mut self, version: u64) -> u64 {
+        self.version_to_pass = self.version_to_pass.max(version).max(self.draft.version);
+        self.version_to_pass + 1
     }
 
     pub fn set_member(&mut self, member: Member) {
@@ -157,7 +189,7 @@ impl MapStore {
     }
 
     pub fn take_batch(&mut self) -> Option<Bytes> {
-        let edited = self.blank || self.edits != Delta::default();
+        let edited = self.blank || self.edits != Delta::default() || self.version_to_pass > 0;
         if !edited && self.sync_seqs.is_empty() {
             return None;
         }
@@ -177,8 +209,9 @@ impl MapStore {
             put(&mut changes, Name::SyncSeq(node), &(self.draft.cluster, sync_seq));
         }
         if edited {
-            self.draft.version += 1;
-            let delta = Delta { version: self.draft.version, ..mem::take(&mut self.edits) };
+            let version = self.draft.version.max(mem::take(&mut self.version_to_pass)) + 1;
+            let delta = Delta { version, base: self.draft.stamp, ..mem::take(&mut self.edits) };
+            (self.draft.version, self.draft.stamp) = (version, delta.stamp());
             put_delta(&mut changes, &delta);
             self.proposed.push_back((self.batches, Arc::new(delta)));
         }
@@ -187,10 +220,19 @@ impl MapStore {
 
     /// Checks that the history, the committed map, the proposals and the draft follow one another.
     pub fn verify(&self) -> Consistency {
-        let first = self.committed.version + 1 - self.history.len() as u64;
-        let deltas = self.history.iter().chain(self.proposed.iter().map(|(_, delta)| delta));
-        let is_consecutive = deltas.map(|delta| delta.version).eq(first..=self.draft.version);
-        verify!(is_consecutive, "the map's deltas do not lead to version {}", self.draft.version);
+        let proposed = || self.proposed.iter().map(|(_, delta)| delta);
+        let versions = self.history.iter().chain(proposed()).map(|delta| delta.version);
+        let is_in_order = versions.is_sorted_by(|earlier, later| earlier < later)
+            && self.history.back().is_none_or(|last| last.version == self.committed.version);
+        let stamp = proposed()
+            .try_fold(self.committed.stamp, |base, it| (it.base == base).then(|| it.stamp()));
+        let last = proposed().next_back().map_or(self.committed.version, |delta| delta.version);
+        let leads_to_draft = (stamp, last) == (Some(self.draft.stamp), self.draft.version);
+        verify!(
+            is_in_order && leads_to_draft,
+            "the map's deltas do not lead to version {}",
+            self.draft.version
+        );
         Ok(())
     }
 

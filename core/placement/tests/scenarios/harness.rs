@@ -398,6 +398,18 @@ impl Harness {
         self.collect(index);
     }
 
+    /// The rows of the map's group.
+    pub fn map_rows(&self) -> BTreeMap<Blob, Blob> {
+        self.rows.clone()
+    }
+
+    /// Stops every node, and puts the map's group back to these rows, as trusting old disks does.
+    pub fn roll_back_map(&mut self, rows: BTreeMap<Blob, Blob>) {
+        (0..self.nodes.len()).for_each(|index| self.kill(index));
+        self.network.clear();
+        self.rows = rows;
+    }
+
     /// Takes this node's next report off the network.
     pub fn intercept_report(&mut self, index: usize) -> Message {
         let id = self.nodes[index].disk.id;

@@ -135,3 +135,55 @@ fn a_disk_is_not_trusted_under_users_that_any_running_member_knows_to_be_old() {
     harness.kill(1);
     assert!(is_trusted(&mut harness, 1));
 }
+
+#[test]
+fn a_map_that_its_group_has_lost_stops_no_change_and_keeps_no_user() {
+    for (lost_changes, later_changes) in [(1, 0), (3, 1), (1, 1), (2, 3), (200, 1)] {
+        let mut harness = Harness::formed(3);
+        harness.busy = false;
+        propose(&mut harness, 0, table(1, "ann"));
+        harness.run(seconds(15));
+        let (rows, copies) = (harness.map_rows(), [1, 2].map(|it| harness.nodes[it].disk.clone()));
+        (0..lost_changes).for_each(|it| propose(&mut harness, 0, table(2 + it, "lost")));
+
+        harness.roll_back_map(rows);
+        [1, 2].into_iter().zip(copies).for_each(|(node, copy)| harness.restart_with(node, copy));
+        harness.run(seconds(5));
+        (0..later_changes).for_each(|it| propose(&mut harness, 1, table(2 + it, "later")));
+        let users = harness.map().users.by_name.clone();
+        harness.start(0);
+        harness.run(seconds(5));
+        let held = |harness: &Harness, node: usize| harness.nodes[node].view.clone().unwrap().map;
+        assert!((0..3).all(|node| held(&harness, node) == harness.map()));
+        assert_eq!(harness.map().users.by_name, users);
+
+        // The next planner must find the leap in its rows.
+        let planner = harness.leader_of(GroupId::MAP).unwrap();
+        harness.kill(planner);
+        harness.run(seconds(5));
+        harness.start(planner);
+        let next = table(harness.map().users.edition + 1, "bob");
+        propose(&mut harness, 0, next.clone());
+        assert!((0..3).all(|node| held(&harness, node).users == next));
+    }
+}
+
+#[test]
+fn replicas_that_moved_by_a_map_that_its_group_has_lost_stay_where_they_are() {
+    let mut harness = Harness::formed(3);
+    harness.busy = false;
+    harness.run(seconds(15));
+    let rows = harness.map_rows();
+    harness.add();
+    harness.await_stable(seconds(120));
+    let lost = harness.map();
+    assert!(lost.replicas_on(harness.nodes[3].disk.id).count() > 0);
+
+    harness.roll_back_map(rows);
+    (0..4).for_each(|node| harness.start(node));
+    harness.run(seconds(5));
+    propose(&mut harness, 3, table(1, "ann"));
+    assert_eq!(harness.map().users, table(1, "ann"));
+    assert_eq!(harness.map().members, lost.members);
+    harness.await_stable(seconds(60));
+}

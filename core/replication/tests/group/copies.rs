@@ -626,3 +626,42 @@ fn preferring_availability_does_not_trust_a_disk_that_is_known_to_be_old() {
         harness.reboot(2);
     }
 }
+
+#[test]
+fn a_last_entry_that_may_have_committed_is_kept_if_the_trusted_disk_was_known_to_be_old() {
+    for (is_old, is_trimmed, trusts_both) in
+        [(true, false, false), (true, true, false), (true, false, true), (false, false, true)]
+    {
+        let mut harness = Harness::new();
+        harness.write(5);
+        harness.run(300);
+        let copy = harness.nodes[2].disk.clone();
+        harness.isolate(1);
+        harness.write(1);
+        harness.kill(0);
+        harness.lose_messages();
+        harness.cuts.clear();
+        harness.committed.clear();
+        // Node 0's disk is the same if its last entry never reached a disk that is rightly trusted.
+        harness.nodes[2].evidence.is_rolled_back = is_old;
+        harness.restore(2, copy);
+        harness.group(2).trust_disk();
+        if trusts_both {
+            harness.reboot(1);
+            harness.run(1000);
+            harness.group(1).trust_disk();
+        }
+        harness.write(50);
+        harness.run(500);
+        if is_trimmed {
+            (1..3).for_each(|node| harness.trim(node));
+            harness.run(500);
+        }
+        harness.restart(0);
+        let before = harness.report(0);
+        assert!(before.committed < before.last_index);
+        harness.run(5000);
+        assert_eq!(has_diverged(&mut harness, 0), is_old);
+        assert_eq!(harness.report(0).last_index == before.last_index, is_old);
+    }
+}

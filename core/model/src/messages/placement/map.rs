@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterId, GroupId, NodeId, ReplicaId,
+    ClusterId, GroupId, NodeId, ReplicaId, codec,
     disk::{Fork, Membership},
     quorum_recovery::Rebuild,
     users::Users,
@@ -151,8 +151,11 @@ pub struct ShardMap {
     /// The cluster that the map describes.
     pub cluster: ClusterId,
     /// [`ShardMap::FIRST_VERSION`], and one more with each [`Delta`]. It leaps when a recovery
-    /// founds a new group for the map.
+    /// founds a new group for the map, and past a map from another history.
     pub version: u64,
+    /// The [stamp](Delta::stamp) of the last delta, or zero if there has been none. After an old disk
+    /// has been trusted, two maps may have one version, but they never have one stamp.
+    pub stamp: u64,
     /// How many shards there are, which is fixed at `init`.
     pub shards: u16,
     /// Every node, including those that are remembered only to be turned away.
@@ -168,12 +171,21 @@ pub struct ShardMap {
 pub struct Delta {
     /// The version that results.
     pub version: u64,
+    /// The stamp of the map to which it applies.
+    pub base: u64,
     /// `None` forgets the node.
     pub members: BTreeMap<NodeId, Option<Arc<Member>>>,
     /// The new assignments of the groups that change.
     pub groups: BTreeMap<GroupId, Arc<Assignment>>,
     /// The new table of users, if it changes.
     pub users: Option<Arc<Users>>,
+}
+
+impl Delta {
+    /// A hash of this delta, and through its base of all those before it.
+    pub fn stamp(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(&codec::encode(self))
+    }
 }
 
 impl ShardMap {
@@ -186,6 +198,11 @@ impl ShardMap {
     /// can reach, so every node prefers the recovered map.
     pub fn version_after_recovery(&self) -> u64 {
         self.version.next_multiple_of(Self::VERSIONS_PER_GROUP) + Self::FIRST_VERSION
+    }
+
+    /// Whether no recovery has founded a new group for the map between this version and that one.
+    pub fn is_of_same_group(&self, version: u64) -> bool {
+        self.version / Self::VERSIONS_PER_GROUP == version / Self::VERSIONS_PER_GROUP
     }
 
     /// Whether `init` or a recovery wrote this version, before the map's group had any rows.
@@ -233,10 +250,10 @@ impl ShardMap {
             && self.groups.values().all(is_placed)
     }
 
-    /// Advances the map by one version. It panics if `delta` is not the next.
+    /// Advances the map to the delta's version. It panics if that is not a later one.
     pub fn apply(&mut self, delta: &Delta) {
-        assert_eq!(delta.version, self.version + 1, "deltas apply in order");
-        self.version = delta.version;
+        assert!(delta.version > self.version, "deltas apply in order");
+        (self.version, self.stamp) = (delta.version, delta.stamp());
         for (&node, member) in &delta.members {
             match member {
                 Some(member) => self.members.insert(node, member.clone()),

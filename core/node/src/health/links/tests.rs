@@ -64,7 +64,15 @@ fn map(size: usize) -> Arc<ShardMap> {
         (id, Arc::new(Member { profile, role: Role::Active }))
     };
     let (members, (groups, users)) = ((0..size).map(id).map(member).collect(), Default::default());
-    Arc::new(ShardMap { cluster: ClusterId(1), version: 1, shards: 0, members, groups, users })
+    Arc::new(ShardMap {
+        cluster: ClusterId(1),
+        version: 1,
+        stamp: 0,
+        shards: 0,
+        members,
+        groups,
+        users,
+    })
 }
 
 impl Network {
