@@ -5,8 +5,9 @@ use std::{fs, thread::sleep, time::Duration};
 use rustix::process::Signal;
 
 use crate::{
-    harness::tallyport,
+    harness::{eventually, tallyport},
     nodes::{Nodes, keys},
+    session::Session,
 };
 
 const ALL: [usize; 3] = [0, 1, 2];
@@ -169,8 +170,9 @@ fn the_only_node_serves_after_a_reboot_on_its_operators_word_which_a_flag_can_gi
     nodes.expect(0, "gold");
 }
 
-#[test]
-fn a_node_that_reboots_beside_a_disk_that_is_known_to_be_old_loses_nothing_once_it_is_trusted() {
+/// Of five nodes, node 0 is killed and node 4 runs from an old copy.
+/// Also returns the keys whose shards are not on both of those nodes.
+fn run_an_old_disk_while_a_node_is_down() -> (Nodes, Vec<String>) {
     let mut nodes = Nodes::form(5, "before");
     nodes.stop(&[4], Signal::KILL);
     nodes.copy(4, 5);
@@ -181,12 +183,35 @@ fn a_node_that_reboots_beside_a_disk_that_is_known_to_be_old_loses_nothing_once_
     sleep(Duration::from_secs(2));
 
     nodes.stop(&[0, 4], Signal::KILL);
-    [0, 4].into_iter().for_each(|node| nodes.lose_evidence(node));
+    let mut session = Session::open(&nodes.host(1));
+    let is_on_both = |place: String| [0, 4].iter().all(|&it| place.contains(&nodes.host(it)));
+    let apart = keys().filter(|key| !is_on_both(session.ask(&format!("LOCATE {key}")))).collect();
+    nodes.lose_evidence(4);
     fs::remove_dir_all(nodes.dir(4)).unwrap();
     nodes.copy(5, 4);
     nodes.start(&[4]);
     sleep(Duration::from_secs(4));
+    (nodes, apart)
+}
+
+#[test]
+fn a_node_that_restarts_beside_a_disk_that_is_known_to_be_old_needs_no_operator() {
+    let (mut nodes, _) = run_an_old_disk_while_a_node_is_down();
     nodes.start(&[0]);
+    nodes.expect(1, "after");
+    nodes.await_healthy(1, &[0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn a_node_that_reboots_beside_a_disk_that_is_known_to_be_old_loses_nothing_once_it_is_trusted() {
+    let (mut nodes, apart) = run_an_old_disk_while_a_node_is_down();
+    nodes.lose_evidence(0);
+    nodes.start(&[0]);
+    // A shard that has only one of the two needs no operator.
+    for key in apart {
+        let reply = eventually("a read", || nodes.try_get(1, std::slice::from_ref(&key)));
+        assert_eq!(reply, "[after]");
+    }
     // Whether it must wait depends on which groups the two nodes share.
     let advice = format!("`tallyport trust-disk --host {}`", nodes.host(0));
     let status = nodes.await_status(0, "health or advice", |status| {
