@@ -14,7 +14,7 @@ The machine's finding that a disk had gone back was logged, and nothing else rea
 - The finding is written to the replica's record, so a reboot or a move does not erase it. It ends when the replica has caught up with a leader.
 - The machine keeps the finding if a second, later copy is tried in place of the first.
 
-One rolled-back disk beside two sound ones still heals by itself. `trust-disk` and `--prefer-availability` are still an operator's word for any disk.
+One rolled-back disk beside two sound ones still heals by itself. `trust-disk` is still an operator's word for any disk, but [`--prefer-availability` is not](bug-preferred-old-disk.md).
 
 **The tests.** `two_old_disks_wait_for_an_operator_if_either_knows_that_it_was_rolled_back` and `a_reboot_does_not_make_a_replica_forget_that_it_was_rolled_back` in
 [`copies.rs`](../core/replication/tests/group/copies.rs), and `so_is_a_later_copy_that_is_tried_next` in the storage crate. The simulator now rolls back two of three disks under load, and later puts the right ones back.

@@ -1,9 +1,22 @@
-# A node with a newer map stops all changes to the map
+# A node with a newer map stopped all changes to the map
 
-This bug is open: after `trust-disk` on two old disks, a third node that returns with a newer shard map keeps any user from being revoked.
+After `trust-disk`, a map that the map's own group had lost made the planner take itself for superseded for ever, so the planner now merges such a map and commits the result under a higher version.
 
-**How it shows.** `ACL DELUSER` answers `UNKNOWN` for good. At `dffd4bf` it answered `OK`, and the user could still log in on one node. By a reading of the code, repairs stall too. `tools/defects/newer_map_returns.py` is its test, and is expected to fail.
+**How it showed.** In `tools/defects/newer_map_returns.py`, two old disks are trusted, and the third node returns with a newer map. `ACL DELUSER` answered `UNKNOWN` for good, and nothing was repaired.
+If the cluster had made as many changes meanwhile, the node instead kept its own map, with users that had since been deleted.
 
-**The cause.** The two take the third's map, which is newer than any that their own group has committed. The planner then takes every report as a sign that it has been superseded.
+**The cause.** Maps were compared by version alone, and after a fork a version names two maps.
 
-**What can be done.** No fix has been tried. Forcing either map on the other could bring back replicas that have been dropped.
+**The fix.** Each map has a *stamp*, which is a hash of the deltas that made it, and a delta applies only to the stamp that it names. When a node reports a stamp that the planner has never made, the planner asks for that map and [merges it](../core/placement/src/planner/foreign_maps.rs).
+
+- For each group, the assignment of the later generation prevails, since the shard may have moved by it. If that is not the returning map's, a replica that only that map lists is kept until its group lets it go.
+- Members that only the returning map has are added.
+- The users stay as the cluster has them, under a higher edition. Changes that only the missing node had are lost, like its other writes.
+
+A planner that really has been superseded does the same, and commits nothing.
+
+**The tests.** `a_map_that_its_group_has_lost_stops_no_change_and_keeps_no_user` and `replicas_that_moved_by_a_map_that_its_group_has_lost_stay_where_they_are`, in [`users.rs`](../core/placement/tests/scenarios/users.rs).
+
+**The wrong guesses.** Forcing the cluster's map on the node would delete replicas that had become voters. Taking the node's map whole would bring back users who were deleted after the trust.
+
+**The cost.** A hash of each delta on each node, and a few bytes in each map, delta and report, so both formats changed. A map that is older than the 128 deltas that are kept is replaced without a merge, as before.

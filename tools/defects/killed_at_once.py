@@ -1,8 +1,8 @@
 """B is down while A and C acknowledge one key, and both are killed at once. C is put back to an older
 copy, and an operator trusts that disk, which may lose the key. When A returns it is the only node that
 has it, and should say DIVERGED. It saves its commit index only up to 250 ms after a commit
-(core/replication/src/write.rs, save_commit), so it takes the entry for an uncommitted one and lets it
-be overwritten. Knowing would take a second sync before every reply (journal/bug-killed-witness.md)."""
+(core/replication/src/write.rs, save_commit), so it took the entry for an uncommitted one and let it
+be overwritten, although C knew that its disk was old (journal/bug-killed-at-once.md)."""
 
 import shutil
 import signal

@@ -181,7 +181,7 @@ impl Run {
         self.recover()
     }
 
-    fn conclude(&mut self) -> Verdict {
+    pub fn conclude(&mut self) -> Verdict {
         self.await_expiries()?;
         self.cluster.end_disputes_about_time();
         self.audit()?;

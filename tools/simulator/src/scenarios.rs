@@ -1,5 +1,6 @@
 //! Scripted faults on a whole simulated cluster, for behaviour that random storms do not check.
 
+mod bad_disks;
 mod client_routes;
 mod clocks;
 mod full_disks;
