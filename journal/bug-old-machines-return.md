@@ -19,6 +19,6 @@ The script used to demand that the two serve with no operator, which no safe des
 
 **The wrong guesses.** A command that retires the old directory helps only those who remember to run it. Making moved replicas ignore only each other would miss a pair of which one keeps its address.
 
-**The cost.** A shard waits for `trust-disk` if one of its nodes moves while another has moved or rebooted and has yet to be verified. A power cut after which one disk comes back at a new address is such a case. Each record has about 20 more bytes, and the format on disk changed.
+**The cost.** A shard waits for `trust-disk` if one of its nodes moves while another has moved or rebooted and has yet to be verified. A power cut after which one disk comes back at a new address is such a case. Each record has about 10 more bytes, and the format on disk changed.
 
 **What is left.** Two nodes that [both keep their addresses](bug-old-machines-same-address.md).

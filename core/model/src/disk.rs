@@ -127,15 +127,19 @@ pub struct DiskVerification {
 /// Where a node runs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Site {
-    cluster: ClusterId,
+    /// Part of the cluster's ID. Both fields are short, since the record goes with most appends.
+    cluster: u32,
     /// A hash of the node's peer address.
-    address: u64,
+    address: u32,
 }
 
 impl Site {
     /// The site of a node of this cluster that has this peer address.
     pub fn new(cluster: ClusterId, peer: &str) -> Site {
-        Site { cluster, address: xxhash_rust::xxh3::xxh3_64(peer.as_bytes()) }
+        Site {
+            cluster: cluster.0 as u32,
+            address: xxhash_rust::xxh3::xxh3_64(peer.as_bytes()) as u32,
+        }
     }
 
     /// Whether a disk that comes from `former` may have left an original there, in the same cluster.

@@ -142,11 +142,8 @@ impl Group {
             NextStep::ResumeAs(incarnation) => self.end_silence(incarnation),
             NextStep::ResumeOnTrust => {
                 coverage::reached("replication: took part on an operator's word");
-                recovery.skip_forgotten_terms(
-                    &mut self.ctx,
-                    self.wall_at_start,
-                    self.is_rolled_back,
-                );
+                let is_old = self.is_rolled_back;
+                recovery.skip_forgotten_terms(&mut self.ctx, self.wall_at_start, is_old);
                 self.observe_raft();
                 self.end_silence(self.incarnations.next(self.ctx.replica));
             }
