@@ -11,7 +11,7 @@ If the cluster had made as many changes meanwhile, the node instead kept its own
 
 - For each group, the assignment of the later generation prevails, since the shard may have moved by it. If that is not the returning map's, a replica that only that map lists is kept until its group lets it go.
 - Members that only the returning map has are added.
-- The users stay as the cluster has them, under a higher edition. Changes that only the missing node had are lost, like its other writes.
+- The returning map's users are taken if the cluster has not changed its own since the fork. Otherwise the changes that only the missing node had are lost, like its other writes. [Meanwhile that node is fenced](bug-lost-users-return.md).
 
 A planner that really has been superseded does the same, and commits nothing.
 

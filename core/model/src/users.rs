@@ -16,7 +16,8 @@ pub const EDITION_GRACE: Duration = Duration::from_millis(300);
 /// The table of users.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Users {
-    /// How many times the table has been written. It is only ever replaced by its next edition.
+    /// How many times the table has been written. It is only ever replaced by its next edition,
+    /// though the number leaps when the map's group goes on from a disk that an operator has trusted.
     pub edition: u64,
     /// Every user.
     pub by_name: BTreeMap<String, Arc<User>>,

@@ -301,6 +301,11 @@ impl Agent {
 
     /// These are all the replicas that `worker` runs.
     pub fn observe(&mut self, worker: u16, replicas: Vec<ReplicaReport>, now: Instant) {
+        let led =
+            replicas.iter().find(|it| it.group == GroupId::MAP).and_then(|it| it.leading.as_ref());
+        if let Some((planner, led)) = self.planner.as_mut().zip(led) {
+            planner.note_forks(&led.forks);
+        }
         self.heartbeater.observe(worker, replicas, now);
         self.tick(now);
     }

@@ -65,6 +65,8 @@ pub(crate) struct Planner {
     cursor: GroupId,
     /// The stamps of the foreign maps that have been merged, and the version that includes each.
     merged: HashMap<u64, u64>,
+    /// The terms at which the map's own group has forked. The users do not change until they are known.
+    fork_terms: Option<Vec<u64>>,
 }
 
 impl Planner {
@@ -93,6 +95,7 @@ impl Planner {
             save_sync_seqs_at: now,
             cursor: GroupId(0),
             merged: HashMap::default(),
+            fork_terms: None,
             tuning,
         })
     }
@@ -120,7 +123,9 @@ impl Planner {
                 self.plan_soon(now);
             }
             Message::ProposeUsers { cluster, users }
-                if cluster == map.cluster && users.edition == map.users.edition + 1 =>
+                if cluster == map.cluster
+                    && users.edition == map.users.edition + 1
+                    && self.fork_terms.is_some() =>
             {
                 self.map_store.set_users(users);
             }

@@ -3,7 +3,10 @@
 //! If that group goes on from an old disk, some nodes hold maps that it has never committed. They
 //! cannot apply its deltas, and their shards may have moved by those maps. So the planner asks for
 //! such a map, takes from it where the replicas are, and commits the result under a higher version.
-//! The users stay as they are, since a change to them that was acknowledged since must hold.
+//!
+//! Nodes compare tables of users by their editions alone. So after a fork the edition leaps to the
+//! fork's term, and the holder of a lost table is fenced as any node is that has missed a change. The
+//! merge takes that table only if the users have not been changed since the fork.
 //!
 //! A planner that has been superseded sees later maps too, and does the same. That is harmless,
 //! because it can commit nothing.
@@ -12,6 +15,7 @@ use std::sync::Arc;
 
 use tallyport_model::{
     Instant, ReplicaId, coverage,
+    disk::Fork,
     placement::{Assignment, Member, Role, ShardMap},
     users::Users,
 };
@@ -19,6 +23,27 @@ use tallyport_model::{
 use super::Planner;
 
 impl Planner {
+    /// Takes the forks of the map's own group, from the replica that runs this planner.
+    pub fn note_forks(&mut self, forks: &[Fork]) {
+        self.fork_terms = Some(forks.iter().map(|fork| fork.term).collect());
+        let users = &self.map_store.draft().users;
+        if let Some(fork) = forks.last().filter(|fork| fork.term > users.edition) {
+            self.map_store.set_users(Arc::new(Users { edition: fork.term, ..Users::clone(users) }));
+        }
+    }
+
+    fn merge_users(&mut self, ours: &Users, theirs: &Users) {
+        let mut forks = self.fork_terms.iter().flatten().rev();
+        let is_unchanged = forks.next() == Some(&ours.edition);
+        // A table that was lost at an earlier fork lacks the changes that came between the two.
+        let is_later = is_unchanged && forks.next().is_none_or(|&term| theirs.edition >= term);
+        let kept = if is_later { theirs } else { ours };
+        if kept.by_name != ours.by_name || theirs != ours && theirs.edition >= ours.edition {
+            let edition = ours.edition.max(theirs.edition).saturating_add(1);
+            self.map_store.set_users(Arc::new(Users { edition, ..kept.clone() }));
+        }
+    }
+
     pub(super) fn must_merge(&self, version: u64, stamp: u64) -> bool {
         self.map_store.is_foreign(version, stamp) && !self.merged.contains_key(&stamp)
     }
@@ -27,6 +52,7 @@ impl Planner {
         let ours = self.map_store.draft().clone();
         if (theirs.cluster, theirs.shards) != (ours.cluster, ours.shards)
             || !theirs.is_sound()
+            || self.fork_terms.is_none()
             || !self.must_merge(theirs.version, theirs.stamp)
         {
             return;
@@ -55,11 +81,7 @@ impl Planner {
                 self.map_store.edit_group(group, |assignment| *assignment = merged);
             }
         }
-        // Nodes compare tables by their editions alone.
-        if theirs.users != ours.users && theirs.users.edition >= ours.users.edition {
-            let edition = theirs.users.edition.saturating_add(1);
-            self.map_store.set_users(Arc::new(Users { edition, ..Users::clone(&ours.users) }));
-        }
+        self.merge_users(&ours.users, &theirs.users);
         self.plan_soon(now);
     }
 }

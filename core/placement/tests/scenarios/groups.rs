@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
     Instant, ReplicaId,
-    disk::Membership,
+    disk::{Fork, Membership},
     placement::{Assignment, LeaderStatus},
 };
 
@@ -21,6 +21,7 @@ pub struct Group {
     /// Requests a second.
     pub rate: u64,
     pub open_intents: u64,
+    pub forks: Vec<Fork>,
     /// How long a copy takes, if not `COPY`.
     pub copy_time: Option<Duration>,
     generation: u16,
@@ -95,7 +96,7 @@ impl Group {
             open_intents: self.open_intents,
             oldest_intent: Duration::from_millis(self.open_intents),
             stall: None,
-            forks: Vec::new(),
+            forks: self.forks.clone(),
         }
     }
 }

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use tallyport_model::{
     Blob, ClusterId, GroupId, HashMap, Instant, NodeId, ReplicaId, codec,
-    disk::{DiskCondition, Recovered},
+    disk::{DiskCondition, Fork, Recovered},
     event::Event,
     placement::{
         AdminAnswer, AdminRequest, Doubt, Message, Participation, ReplicaReport, ShardMap, Status,
@@ -408,6 +408,8 @@ impl Harness {
         (0..self.nodes.len()).for_each(|index| self.kill(index));
         self.network.clear();
         self.rows = rows;
+        let fork = Fork { last: Default::default(), term: self.now.0 };
+        self.groups.get_mut(&GroupId::MAP).unwrap().forks.push(fork);
     }
 
     /// Takes this node's next report off the network.

@@ -149,8 +149,10 @@ fn a_map_that_its_group_has_lost_stops_no_change_and_keeps_no_user() {
         harness.roll_back_map(rows);
         [1, 2].into_iter().zip(copies).for_each(|(node, copy)| harness.restart_with(node, copy));
         harness.run(seconds(5));
-        (0..later_changes).for_each(|it| propose(&mut harness, 1, table(2 + it, "later")));
-        let users = harness.map().users.by_name.clone();
+        let edition = harness.map().users.edition;
+        assert!(edition > 1 + lost_changes, "node 0 would pass for up to date");
+        (1..=later_changes).for_each(|it| propose(&mut harness, 1, table(edition + it, "later")));
+        let users = table(0, if later_changes > 0 { "later" } else { "lost" }).by_name.clone();
         harness.start(0);
         harness.run(seconds(5));
         let held = |harness: &Harness, node: usize| harness.nodes[node].view.clone().unwrap().map;
@@ -182,8 +184,9 @@ fn replicas_that_moved_by_a_map_that_its_group_has_lost_stay_where_they_are() {
     harness.roll_back_map(rows);
     (0..4).for_each(|node| harness.start(node));
     harness.run(seconds(5));
-    propose(&mut harness, 3, table(1, "ann"));
-    assert_eq!(harness.map().users, table(1, "ann"));
+    let next = table(harness.map().users.edition + 1, "ann");
+    propose(&mut harness, 3, next.clone());
+    assert_eq!(harness.map().users, next);
     assert_eq!(harness.map().members, lost.members);
     harness.await_stable(seconds(60));
 }
