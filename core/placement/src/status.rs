@@ -15,7 +15,7 @@ use tallyport_model::{
     GroupId, HashMap, HashSet, NodeId, ReplicaId,
     health::Slowness,
     placement::{
-        AdminAnswer, AdminRequest, Assignment, Condition, Doubt, IntentStatus, NodeReport,
+        AdminAnswer, AdminRequest, Assignment, Condition, DiskDoubt, IntentStatus, NodeReport,
         NodeStatus, Overview, Participation, Redundancy, ReplicaReport, Role, ShardDetail,
         ShardMap, StalledShard, Status,
     },
@@ -207,7 +207,8 @@ fn note_disks(responses: &Responses, status: &mut Status) {
     // A disk that is known to be old or damaged is the last that an operator should trust.
     let doubt = |report: &NodeReport| report.replicas.iter().filter_map(|it| it.doubt).max();
     let mut reports: Vec<_> = responses.values().flatten().map(|(report, _)| report).collect();
-    reports.sort_by_key(|it| (doubt(it) == Some(Doubt::RolledBack), it.disk_damaged, doubt(it)));
+    reports
+        .sort_by_key(|it| (doubt(it) == Some(DiskDoubt::RolledBack), it.disk_damaged, doubt(it)));
     let nodes_with = |participation| {
         reports.iter().filter_map(move |&report| {
             let count =
@@ -235,12 +236,12 @@ fn note_disks(responses: &Responses, status: &mut Status) {
                 "; {waiting_replicas} replicas on {addr} wait for {awaited} to confirm that their \
                  disk is current{others}: {remedy} {command}, which {risk}"
             ),
-            Some(Doubt::Moved) => format!(
+            Some(DiskDoubt::Moved) => format!(
                 "; {waiting_replicas} replicas on {addr} have moved, and wait for replicas that have \
                  not{others}: bring back any node that is down, or erase the files that the move left \
                  behind and then {command}, which {risk}"
             ),
-            Some(Doubt::RolledBack) => format!(
+            Some(DiskDoubt::RolledBack) => format!(
                 "; {waiting_replicas} replicas on {addr} wait on a disk that is KNOWN TO BE OLD{others}: \
                  put back its own disk, or bring back any node that is down; only if neither can be \
                  done, {command}, which loses the acknowledged writes that no running node has"

@@ -342,12 +342,12 @@ pub struct ReplicaReport {
     /// Whether the replica takes part in its group.
     pub participation: Participation,
     /// What speaks against its disk, beyond a lack of evidence.
-    pub doubt: Option<Doubt>,
+    pub doubt: Option<DiskDoubt>,
 }
 
 /// Why a replica is no witness for others, the lesser reason first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Doubt {
+pub enum DiskDoubt {
     /// It has come from another address, and has yet to take part at this one.
     Moved,
     /// Its disk has lost synced writes, and it has yet to make up for them.

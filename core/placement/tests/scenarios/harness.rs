@@ -17,7 +17,8 @@ use tallyport_model::{
     disk::{DiskCondition, Fork, Recovered},
     event::Event,
     placement::{
-        AdminAnswer, AdminRequest, Doubt, Message, Participation, ReplicaReport, ShardMap, Status,
+        AdminAnswer, AdminRequest, DiskDoubt, Message, Participation, ReplicaReport, ShardMap,
+        Status,
     },
     request::Ticket,
     rows::{Changes, Row},
@@ -58,7 +59,7 @@ pub struct Node {
     pub view: Option<PlacementView>,
     pub stops: Vec<Stop>,
     /// What each of its replicas reports of itself.
-    pub standing: (Participation, Option<Doubt>),
+    pub standing: (Participation, Option<DiskDoubt>),
     /// Replicas that it has stopped as damaged since it was started.
     stopped: Vec<(GroupId, ReplicaId)>,
     unsynced: Option<(u64, Bytes)>,

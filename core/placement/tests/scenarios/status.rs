@@ -2,7 +2,7 @@
 
 use tallyport_model::{
     GroupId,
-    placement::{Doubt, Participation},
+    placement::{DiskDoubt, Participation},
 };
 
 use crate::harness::{Harness, seconds};
@@ -93,7 +93,7 @@ fn a_disk_that_is_known_to_be_old_is_the_last_that_status_names_and_is_then_call
         let advice = |harness: &Harness, node: usize| {
             format!("--host {}`", harness.nodes[node].identity.client)
         };
-        harness.nodes[old].standing = (Participation::Waiting, Some(Doubt::RolledBack));
+        harness.nodes[old].standing = (Participation::Waiting, Some(DiskDoubt::RolledBack));
         harness.nodes[current].standing = (Participation::Waiting, None);
         harness.run(seconds(1));
         assert!(harness.status().verdict.contains(&advice(&harness, current)));

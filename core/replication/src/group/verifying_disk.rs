@@ -5,7 +5,7 @@ use tallyport_model::{
     ReplicaId, coverage,
     disk::{Discard, Fork, Position},
     event::Event,
-    placement::{Doubt, Participation},
+    placement::{DiskDoubt, Participation},
     replication::{Body, Credibility, Health, Message, RecoveryState},
     step::UnixMillis,
 };
@@ -45,10 +45,12 @@ impl Group {
     }
 
     /// What speaks against this replica's disk, beyond a lack of evidence.
-    pub fn doubt(&self) -> Option<Doubt> {
+    pub fn doubt(&self) -> Option<DiskDoubt> {
         let sites = self.ctx.tuning.site.zip(self.site);
         let has_moved = sites.is_some_and(|(present, former)| present.is_move_from(former));
-        self.is_rolled_back.then_some(Doubt::RolledBack).or(has_moved.then_some(Doubt::Moved))
+        self.is_rolled_back
+            .then_some(DiskDoubt::RolledBack)
+            .or(has_moved.then_some(DiskDoubt::Moved))
     }
 
     /// Records that the replica's move is over, if it has moved.

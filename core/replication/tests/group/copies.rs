@@ -3,7 +3,7 @@
 use tallyport_model::{
     ClusterId,
     disk::{Evidence, Position, Site},
-    placement::{Doubt, Participation},
+    placement::{DiskDoubt, Participation},
     protocol::LeaderAck,
     replication::{Body, Health, Message},
 };
@@ -561,7 +561,7 @@ fn two_replicas_that_move_together_wait_for_an_operator_even_if_one_keeps_its_ad
             harness.run(5000);
             assert!(harness.report(1).silent && harness.report(2).silent);
             assert_eq!(harness.group(1).participation(), Participation::Waiting);
-            assert_eq!(harness.group(1).doubt(), Some(Doubt::Moved));
+            assert_eq!(harness.group(1).doubt(), Some(DiskDoubt::Moved));
             (1..3).for_each(|node| harness.reboot(node));
         }
         harness.group(2).trust_disk();
@@ -621,7 +621,7 @@ fn preferring_availability_does_not_trust_a_disk_that_is_known_to_be_old() {
     for _start in 0..2 {
         harness.run(5000);
         assert_eq!(harness.group(2).participation(), Participation::Waiting);
-        assert_eq!(harness.group(2).doubt(), Some(Doubt::RolledBack));
+        assert_eq!(harness.group(2).doubt(), Some(DiskDoubt::RolledBack));
         harness.nodes[2].evidence.is_rolled_back = false;
         harness.reboot(2);
     }
