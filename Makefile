@@ -44,7 +44,7 @@ test: setup
 	RUSTDOCFLAGS=-Dwarnings cargo doc --release --locked --workspace --no-deps --document-private-items
 	cargo test --release --locked --workspace
 	cargo build --release --locked
-	$(FAULTS) mixed lost-majority large-hashes broken-links pipelines change-feed dead-coordinator dead-coordinator-and-anchor
+	scripts/test-faults
 	scripts/test-clients
 	scripts/defects open
 

@@ -8,7 +8,7 @@ mod tests;
 
 use std::{collections::BTreeMap, fmt, time::Duration};
 
-use crate::history::{Action, Answer, Form, History, Moment, Op, Verb};
+use crate::history::{Absence, Action, Answer, Form, History, Moment, Op, Verb};
 
 pub const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 /// Further violations of a promise are counted and not shown.
@@ -82,8 +82,10 @@ impl fmt::Display for Verdict {
 }
 
 pub fn check(history: &History, verdict: &mut Verdict) {
+    let absences: Option<Vec<_>> = (history.absences.as_ref())
+        .map(|all| all.iter().map(|away| (away, first_reply_after(away, history))).collect());
     for op in &history.ops {
-        answers(op, history, verdict);
+        answers(op, absences.as_deref(), verdict);
         if op.action.writes() {
             effects(op, verdict);
         }
@@ -93,15 +95,27 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     isolation::check(history, verdict);
 }
 
-/// Each reply makes sense, and comes in time unless its node was away.
-fn answers(op: &Op, history: &History, verdict: &mut Verdict) {
+/// When the node was first seen to answer, after the restart that ended its absence.
+fn first_reply_after(away: &Absence, history: &History) -> Option<Moment> {
+    let restarted = away.restarted?;
+    let tries = history.ops.iter().flat_map(|op| &op.tries);
+    let replies = tries.filter(|it| !matches!(it.answer, Answer::Silence | Answer::Unsent));
+    replies.filter(|it| it.host == away.host && it.sent >= restarted).map(|it| it.ended).min()
+}
+
+/// Each reply makes sense, and comes in time unless its node was away. A node that answers again
+/// may keep nobody waiting, though it may yet hang up to restart, if it finds that its disk is bad.
+fn answers(op: &Op, absences: Option<&[(&Absence, Option<Moment>)]>, verdict: &mut Verdict) {
     for it in op.tries.iter().filter(|it| it.verb != Verb::Abandon && it.answer != Answer::Unsent) {
-        let excused = history.absences.as_ref().is_none_or(|absences| {
-            absences
-                .iter()
-                .any(|away| away.host == it.host && away.from <= it.ended && it.sent <= away.until)
+        let is_late = it.ended - it.sent > ANSWER_WITHIN;
+        let excused = absences.is_none_or(|absences| {
+            absences.iter().any(|(away, back)| {
+                let was_back = back.is_some_and(|back| back <= it.sent);
+                let overlaps = away.from <= it.ended && it.sent <= away.until;
+                away.host == it.host && overlaps && !(was_back && is_late)
+            })
         });
-        let prompt = it.answer != Answer::Silence && it.ended - it.sent <= ANSWER_WITHIN;
+        let prompt = it.answer != Answer::Silence && !is_late;
         let sensible = !matches!(it.answer, Answer::Nonsense(_));
         verdict.expect(Promise::Answered, sensible && (prompt || excused), || {
             format!("{it:?} of {:?}", op.action)

@@ -63,16 +63,20 @@ impl Extra {
     /// What this machine lacks for it.
     pub fn missing(self) -> Option<&'static str> {
         match self {
-            Extra::Volumes
-                if !rustix::process::geteuid().is_root()
-                    || !Path::new("/dev/loop-control").exists() =>
-            {
-                Some("root and loop devices, to mount file systems")
+            Extra::Volumes if try_volumes().is_err() => {
+                Some("root, e2fsprogs and loop devices, to mount and freeze file systems")
             }
             Extra::FalseClocks if faketime().is_none() => Some("libfaketime"),
             _ => None,
         }
     }
+}
+
+/// Root may not be allowed to mount in a container, and only trying tells.
+fn try_volumes() -> Result<()> {
+    let dir = tempfile::TempDir::with_prefix("tallyport-faults.")?;
+    let volumes = (0..crate::NODES).map(|node| Volume::mount(&dir.path().join(node.to_string())));
+    volumes.collect::<Result<Vec<_>>>()?[0].freeze()
 }
 
 fn faketime() -> Option<PathBuf> {
@@ -150,6 +154,9 @@ impl Cluster {
         let child =
             command.spawn().with_context(|| format!("running {}", self.binary.display()))?;
         self.processes[node] = Some(child);
+        let now = self.recorder.now();
+        let its_own = self.absences.iter_mut().filter(|it| it.host == node && it.until > now);
+        its_own.for_each(|absence| absence.restarted = Some(now));
         Ok(())
     }
 
@@ -189,9 +196,11 @@ impl Cluster {
         self.stop(&[node], Signal::TERM)
     }
 
-    /// The node need not answer from now until [`Cluster::end_absences`].
+    /// The node need not answer from now until [`Cluster::end_absences`], or until it has been
+    /// started again and has given its first reply.
     pub fn excuse(&mut self, host: usize) {
-        self.absences.push(Absence { host, from: self.recorder.now(), until: Moment::MAX });
+        let from = self.recorder.now();
+        self.absences.push(Absence { host, from, until: Moment::MAX, restarted: None });
     }
 
     pub fn end_absences(&mut self) {

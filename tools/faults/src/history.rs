@@ -21,6 +21,9 @@ pub struct Absence {
     pub host: usize,
     pub from: Moment,
     pub until: Moment,
+    /// When its process was last started, if that was meanwhile.
+    #[serde(default)]
+    pub restarted: Option<Moment>,
 }
 
 /// One thing that a client wanted, with every request that it made for it.

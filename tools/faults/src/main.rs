@@ -6,6 +6,7 @@
 //! | `large` | a load on large hashes, sets and strings, compared with a model as it runs |
 //! | `history`, `check` | what they saw, and whether the promises allow it |
 //! | `harness`, `testbed`, `scenarios` | a cluster on this machine, and what is done to it |
+//! | `jobs` | several scenarios at once |
 
 mod actor;
 mod check;
@@ -13,6 +14,7 @@ mod client_pool;
 mod economy;
 mod harness;
 mod history;
+mod jobs;
 mod large;
 mod load;
 mod scenarios;
@@ -31,7 +33,7 @@ use clap::{Parser, builder::PossibleValuesParser};
 use crate::{
     actor::Recorder,
     check::Verdict,
-    harness::Cluster,
+    harness::{Cluster, Extra},
     history::{Answer, History},
     load::{Load, Pace},
     scenarios::Scenario,
@@ -80,6 +82,12 @@ struct Run {
     /// Chooses the faults and the requests. Real processes never repeat a run exactly
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Play the light scenarios side by side, if each can have eight cores to itself
+    #[arg(long)]
+    side_by_side: bool,
+    /// Do not fail merely because this machine lacks what some scenario needs
+    #[arg(long)]
+    skip_missing: bool,
 }
 
 fn main() -> ExitCode {
@@ -110,14 +118,19 @@ impl Run {
         let chosen = |it: &&Scenario| {
             self.scenarios.is_empty() || self.scenarios.iter().any(|name| name == it.name)
         };
-        let (mut failed, mut not_run) = (Vec::new(), Vec::new());
+        let shares = if self.side_by_side { jobs::shares_of_cores() } else { Vec::new() };
+        let (mut failed, mut not_run, mut light) = (Vec::new(), Vec::new(), Vec::new());
         for scenario in scenarios::ALL.iter().filter(chosen) {
-            println!("{}", scenario.name);
             if let Some(missing) = scenario.extra.missing() {
-                println!("  NOT RUN: it needs {missing}");
+                println!("{}\n  NOT RUN: it needs {missing}", scenario.name);
                 not_run.push(scenario.name);
                 continue;
             }
+            if shares.len() > 1 && scenario.is_light {
+                light.push(scenario);
+                continue;
+            }
+            println!("{}", scenario.name);
             let dir = tempfile::TempDir::with_prefix("tallyport-faults.")?;
             if let Err(error) = self.one(scenario, dir.path()) {
                 println!(
@@ -127,9 +140,32 @@ impl Run {
                 failed.push(scenario.name);
             }
         }
+        // Those that mount volumes take turns, since a container may have only eight loop devices.
+        let (mounting, others): (Vec<&Scenario>, _) =
+            light.into_iter().partition(|it| it.extra == Extra::Volumes);
+        let mut batches = vec![mounting.iter().map(|it| it.name).collect()];
+        batches.extend(others.iter().map(|it| vec![it.name]));
+        failed.extend(jobs::play(batches, &shares, &self.command_for_one()?));
+
         ensure!(failed.is_empty(), "these scenarios failed: {failed:?}");
-        ensure!(not_run.is_empty(), "none failed, but these could not run here: {not_run:?}");
+        if !not_run.is_empty() {
+            let news = format!("none failed, but these could not run here: {not_run:?}");
+            ensure!(self.skip_missing, news);
+            println!("{news}");
+        }
         Ok(())
+    }
+
+    /// The command that plays a scenario with these settings, once its name is added.
+    fn command_for_one(&self) -> Result<Vec<String>> {
+        let Run { pace: Pace { clients, rate }, rounds, seed, .. } = self;
+        let settings =
+            format!("run --clients {clients} --rate {rate} --rounds {rounds} --seed {seed}");
+        let mut words = vec![std::env::current_exe()?.display().to_string()];
+        words.extend(settings.split(' ').map(String::from));
+        words.extend(self.binary.iter().map(|it| format!("--binary={}", it.display())));
+        words.extend(self.skip_missing.then(|| "--skip-missing".into()));
+        Ok(words)
     }
 
     fn one(&self, scenario: &Scenario, dir: &Path) -> Result<()> {

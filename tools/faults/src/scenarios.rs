@@ -6,6 +6,7 @@ mod change_feed;
 mod dead_coordinator;
 mod disks;
 mod failover_storm;
+mod keys_in_use;
 mod large_hashes;
 mod links;
 mod lost_majority;
@@ -20,11 +21,18 @@ use crate::{harness::Extra, testbed::Testbed};
 pub struct Scenario {
     pub name: &'static str,
     pub extra: Extra,
+    /// Whether it asks so little of the processor and the disk that others may run beside it.
+    pub is_light: bool,
     pub execute: fn(&mut Testbed) -> Result<()>,
 }
 
 const fn plain(name: &'static str, execute: fn(&mut Testbed) -> Result<()>) -> Scenario {
-    Scenario { name, extra: Extra::None, execute }
+    Scenario { name, extra: Extra::None, is_light: false, execute }
+}
+
+/// It has only the steady load.
+const fn light(name: &'static str, execute: fn(&mut Testbed) -> Result<()>) -> Scenario {
+    Scenario { is_light: true, ..plain(name, execute) }
 }
 
 pub const ALL: &[Scenario] = &[
@@ -33,17 +41,18 @@ pub const ALL: &[Scenario] = &[
     plain("dead-coordinator-and-anchor", dead_coordinator::with_its_anchor),
     plain("failover-storm", failover_storm::execute),
     plain("lost-majority", lost_majority::execute),
-    plain("bad-disks", disks::empty_old_and_damaged),
-    Scenario { name: "full-disk", extra: Extra::Volumes, execute: disks::full },
-    Scenario { name: "stalled-disk", extra: Extra::Volumes, execute: disks::stalled },
-    plain("paused-leader", pauses::paused_leader),
-    plain("partitions", mixed::partitions),
-    Scenario { name: "large-hashes", extra: Extra::LittleMemory, execute: large_hashes::execute },
+    plain("keys-in-use", keys_in_use::execute),
+    light("bad-disks", disks::empty_old_and_damaged),
+    Scenario { extra: Extra::Volumes, ..light("full-disk", disks::full) },
+    Scenario { extra: Extra::Volumes, ..light("stalled-disk", disks::stalled) },
+    light("paused-leader", pauses::paused_leader),
+    light("partitions", mixed::partitions),
+    Scenario { extra: Extra::LittleMemory, ..plain("large-hashes", large_hashes::execute) },
     plain("broken-links", links::execute),
-    plain("sick-machines", slow_nodes::machines),
-    Scenario { name: "slow-disk", extra: Extra::Volumes, execute: slow_nodes::slow_disk },
+    light("sick-machines", slow_nodes::machines),
+    Scenario { extra: Extra::Volumes, ..light("slow-disk", slow_nodes::slow_disk) },
     plain("pipelines", mixed::pipelines),
     plain("change-feed", change_feed::execute),
-    plain("moves", mixed::moves),
-    Scenario { name: "clock-jumps", extra: Extra::FalseClocks, execute: pauses::clock_jumps },
+    light("moves", mixed::moves),
+    Scenario { extra: Extra::FalseClocks, ..light("clock-jumps", pauses::clock_jumps) },
 ];

@@ -22,6 +22,8 @@ use crate::{
 
 /// A shard that has a majority commits again within this, whatever just happened.
 pub const SERVE_WITHIN: Duration = Duration::from_secs(10);
+/// A dead coordinator's transactions are settled within this.
+pub const SETTLE_WITHIN: Duration = Duration::from_secs(5);
 /// Far longer than any repair should take, even on a busy machine.
 const TIMEOUT: Duration = Duration::from_secs(90);
 const POLL: Duration = Duration::from_millis(20);

@@ -81,7 +81,12 @@ fn a_true_history_breaks_nothing() {
     let last_stamp = story.0.ops.len() as i64 - 1;
     let mut story =
         story.look(AUDIT, &[0, 1], &[last_stamp, 3, -8, last_stamp, 3, 8]).count(AUDIT, [STOCK; 2]);
-    story.0.absences = Some(vec![Absence { host: 0, from: Duration::ZERO, until: Duration::MAX }]);
+    story.0.absences = Some(vec![Absence {
+        host: 0,
+        from: Duration::ZERO,
+        until: Duration::MAX,
+        restarted: None,
+    }]);
     assert_eq!(story.breaks(), []);
 }
 
@@ -238,4 +243,19 @@ fn a_reply_is_late_or_senseless() {
     let senseless =
         Story::two_transfers().then(30, purchase(false), Answer::Nonsense("IDREUSED".into()), &[0]);
     assert_eq!(senseless.breaks(), [Answered]);
+}
+
+#[test]
+fn a_restarted_node_is_not_excused_once_it_has_answered() {
+    let with_restart_at = |restarted| {
+        let mut story = Story::two_transfers().look(30, &[0, 1], &[2, 2, -7, 2, 2, 7]);
+        story.0.ops[2].tries[0].ended += Duration::from_secs(4);
+        let mut story = story.look(AUDIT, &[0, 1], &[2, 2, -7, 2, 2, 7]);
+        let restarted = Some(Duration::from_millis(restarted));
+        let absence = Absence { host: 0, from: Duration::ZERO, until: Duration::MAX, restarted };
+        story.0.absences = Some(vec![absence]);
+        story.breaks()
+    };
+    assert_eq!(with_restart_at(28), []);
+    assert_eq!(with_restart_at(18), [Answered]);
 }

@@ -13,14 +13,13 @@ use crate::{
     check::{ANSWER_WITHIN, Promise},
     client_pool::ClientPool,
     history::{Answer, Moment, Op, Verb},
-    testbed::{Testbed, all_lanes, look, payment},
+    testbed::{SETTLE_WITHIN, Testbed, all_lanes, look, payment},
 };
 
 const PARTICIPANTS: usize = 8;
 /// The readers all want the first one's keys. Nobody asks about the others.
 const TRANSACTIONS: usize = 20;
 const READERS: usize = 5000;
-const SETTLE_WITHIN: Duration = Duration::from_secs(5);
 /// Time for the Prepares to leave, and too little for the coordinator to give them up.
 const LAST_WORDS: Duration = Duration::from_millis(150);
 /// A node's count of its intents may be this old, so an earlier zero would prove nothing.

@@ -25,14 +25,15 @@ pub fn execute(testbed: &mut Testbed) -> Result<()> {
     testbed.cluster.stop(&victims, Signal::KILL)?;
     let (up, guild) = (testbed.cluster.up(), testbed.fresh_guilds(1));
 
-    let refusals = |testbed: &mut Testbed| -> Result<()> {
+    let refusals = |testbed: &mut Testbed, is_noticed: bool| -> Result<()> {
         let actions = lost.iter().flat_map(|&lane| [look(guild, &[lane]), payment(guild, &[lane])]);
         let tries = ClientPool::gather(&testbed.recorder, &up, actions.collect())?
             .release(Duration::ZERO)
             .tries();
         for it in &tries {
             // A write sent before the loss was noticed may be in the last replica's log.
-            let refused = matches!(it.answer, Answer::Refused(_) | Answer::Unknown);
+            let may_be_logged = !is_noticed && it.answer == Answer::Unknown;
+            let refused = matches!(it.answer, Answer::Refused(_)) || may_be_logged;
             testbed.verdict.expect(Promise::MinorityRefuses, refused, || format!("{it:?}"));
         }
         testbed.note(format!(
@@ -41,10 +42,10 @@ pub fn execute(testbed: &mut Testbed) -> Result<()> {
         ));
         Ok(())
     };
-    refusals(testbed)?;
+    refusals(testbed, false)?;
     testbed.expect_service(&healthy, &up, killed);
     sleep(Duration::from_secs(1));
-    refusals(testbed)?;
+    refusals(testbed, true)?;
 
     // These want a healthy key and a lost one, with the ID on either side.
     let doomed = [[healthy[0], lost[0]], [lost[0], healthy[0]]].map(|lanes| payment(guild, &lanes));
@@ -62,7 +63,10 @@ pub fn execute(testbed: &mut Testbed) -> Result<()> {
         "a key that {DOOMED} doomed transactions also want commits within {:.0?}",
         longest(&tries)
     ));
-    meddlers.finish();
+    for it in meddlers.tries() {
+        let refused = matches!(it.answer, Answer::Refused(_));
+        testbed.verdict.expect(Promise::MinorityRefuses, refused, || format!("{it:?}"));
+    }
 
     let restarted = testbed.note(format!("restart node {}", victims[0]));
     testbed.cluster.start(victims[0])?;
@@ -75,7 +79,7 @@ fn longest(tries: &[Try]) -> Duration {
 }
 
 /// Two of the map's replicas that also share shards, and those shards.
-fn choose(testbed: &Testbed) -> Result<([usize; 2], Vec<u32>)> {
+pub fn choose(testbed: &Testbed) -> Result<([usize; 2], Vec<u32>)> {
     let cluster = &testbed.cluster;
     let map = cluster.numbers(&cluster.status(0).context("no status")?.map.replicas);
     let homes: Vec<_> =

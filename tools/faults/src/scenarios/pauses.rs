@@ -37,7 +37,7 @@ pub fn paused_leader(testbed: &mut Testbed) -> Result<()> {
         testbed.cluster.signal(victim, Signal::CONT)?;
         testbed.note(format!("it wakes to {READERS} reads"));
         for it in readers.tries() {
-            let refused = !matches!(it.answer, Answer::Values(_));
+            let refused = matches!(it.answer, Answer::Refused(_));
             testbed.verdict.expect(Promise::MinorityRefuses, refused, || format!("{it:?}"));
         }
         testbed.cluster.network.heal();
