@@ -21,6 +21,7 @@ PROGRAMS = {
     "lettuce": ["java", "-cp", f"{BUILT}/lettuce:{BUILT}/lettuce/lib/*", "Cluster"],
 } | {language: [*program, "--routed"] for language, program in PACKAGES.items()}
 ROUTE_TRADES = set(PROGRAMS) - {"ioredis-call"}
+REFRESH_BY_DEFAULT = {"go-redis", *PACKAGES}
 
 
 def routes(traders, programs):
@@ -48,23 +49,27 @@ def await_routing_by_id(traders):
     eventually(are_routed)
 
 
-def await_routing_to_leaders(traders):
-    """Waits until the packages, which refresh their maps, send every trade to its ID's leader, and some to each node."""
+def await_routing_to_leaders(traders, programs):
+    """Waits until these programs, which refresh their maps, send every trade to its ID's leader, and some to each node."""
     node = redis.Redis(port=traders.cluster.ports[0], decode_responses=True)
 
     def are_routed():
-        seen = routes(traders, PACKAGES)
+        seen = routes(traders, programs)
         found = {(program, node.execute_command("LOCATE", tag)[1], host) for program, tag, host in seen}
-        return found == {(program, host, host) for program in PACKAGES for host in traders.cluster.hosts}
+        return found == {(program, host, host) for program in programs for host in traders.cluster.hosts}
 
     eventually(are_routed)
 
 
-def test_clients_that_know_one_node_trade_through_its_death_and_a_rolling_restart():
+@pytest.mark.parametrize("all_refresh", [False, True], ids=["defaults", "refreshing"])
+def test_clients_that_know_one_node_trade_through_its_death_and_a_rolling_restart(all_refresh, monkeypatch):
+    if all_refresh:
+        monkeypatch.setenv("REFRESH_SECONDS", "5")
+    refreshing = ROUTE_TRADES if all_refresh else REFRESH_BY_DEFAULT
     # With these few shards, the callers' hash tags fall on every one.
     with Cluster(shards=6) as cluster, Traders(cluster, PROGRAMS, cluster.cluster_mode_hosts[:1]) as traders:
         await_routing_by_id(traders)
-        await_routing_to_leaders(traders)
+        await_routing_to_leaders(traders, refreshing)
         cluster.kill(0)
         traders.await_trades()
         cluster.restart(0)
@@ -73,7 +78,7 @@ def test_clients_that_know_one_node_trade_through_its_death_and_a_rolling_restar
             os.kill(cluster.pids[node], signal.SIGTERM)
             cluster.restart(node)
             traders.await_trades()
-        await_routing_to_leaders(traders)
+        await_routing_to_leaders(traders, refreshing)
 
 
 def test_redis_py_runs_pipelines_and_blocks(cluster):

@@ -3,7 +3,9 @@ const { setTimeout: sleep } = require("node:timers/promises");
 const { Cluster, Command, ReplyError } = require("ioredis");
 
 const [name, callers, host] = process.argv.slice(2);
-const cluster = new Cluster([`redis://${host}`]);
+// No node says that a map is stale, so only a client that refreshes it follows the leaders.
+const refresh = process.env.REFRESH_SECONDS;
+const cluster = new Cluster([`redis://${host}`], refresh ? { slotsRefreshInterval: 1000 * refresh } : {});
 let isDone = false;
 process.stdin.on("end", () => (isDone = true)).resume();
 

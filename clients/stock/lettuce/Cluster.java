@@ -1,11 +1,14 @@
 import io.lettuce.core.RedisCommandExecutionException;
 import io.lettuce.core.RedisException;
+import io.lettuce.core.cluster.ClusterClientOptions;
+import io.lettuce.core.cluster.ClusterTopologyRefreshOptions;
 import io.lettuce.core.cluster.RedisClusterClient;
 import io.lettuce.core.cluster.api.sync.RedisAdvancedClusterCommands;
 import io.lettuce.core.codec.StringCodec;
 import io.lettuce.core.output.ArrayOutput;
 import io.lettuce.core.protocol.CommandArgs;
 import io.lettuce.core.protocol.ProtocolKeyword;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -45,9 +48,20 @@ public class Cluster {
     return null;
   }
 
+  /** No node says that a map is stale, so only a client that refreshes it follows the leaders. */
+  static RedisClusterClient create(String host) {
+    var client = RedisClusterClient.create("redis://" + host);
+    String seconds = System.getenv("REFRESH_SECONDS");
+    if (seconds != null) {
+      var refresh = ClusterTopologyRefreshOptions.builder().enablePeriodicRefresh(Duration.ofSeconds(Long.parseLong(seconds)));
+      client.setOptions(ClusterClientOptions.builder().topologyRefreshOptions(refresh.build()).build());
+    }
+    return client;
+  }
+
   public static void main(String[] arguments) throws Exception {
     var threads = Executors.newCachedThreadPool();
-    try (var client = RedisClusterClient.create("redis://" + arguments[1]); var connection = client.connect()) {
+    try (var client = create(arguments[1]); var connection = client.connect()) {
       var callers = new ArrayList<Future<Void>>();
       for (int caller = 0; caller < Integer.parseInt(arguments[0]); caller++) {
         int number = caller;

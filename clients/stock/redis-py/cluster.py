@@ -1,10 +1,12 @@
 """redis-py in cluster mode, with its default settings. ../README.md explains what it does."""
 
 import itertools
+import os
 import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import redis
 from redis.exceptions import RedisClusterException
@@ -36,6 +38,15 @@ def trade(caller):
         time.sleep(0.01)
 
 
+def refresh(seconds):
+    """No node says that a map is stale, so only a client that refreshes it follows the leaders."""
+    while not done.wait(seconds):
+        with suppress(redis.RedisError, RedisClusterException):
+            client.nodes_manager.initialize()
+
+
+if "REFRESH_SECONDS" in os.environ:
+    threading.Thread(target=refresh, args=[int(os.environ["REFRESH_SECONDS"])], daemon=True).start()
 with ThreadPoolExecutor(callers) as pool:
     results = pool.map(trade, range(callers))
     sys.stdin.read()
