@@ -67,12 +67,17 @@ pub fn check(history: &History) -> Verdict {
     strict::check(&history.calls, replay.events)
 }
 
-/// For a run in which nothing failed. Overload and moves may refuse a request, and no more.
-pub fn nothing_is_unknown(history: &History) -> Verdict {
-    let call = history.calls.iter().position(|call| call.answer() == Some(&Answer::Unknown));
+/// For a run in which nothing has failed since the cluster was whole. Overload and moves may refuse
+/// a request, and no more.
+pub fn nothing_is_unknown(history: &History, since: Time) -> Verdict {
+    let is_recent = |&call: &usize| history.calls[call].sent >= since;
+    let mut calls = (0..history.calls.len()).filter(is_recent);
+    let call = calls.find(|&call| history.calls[call].answer() == Some(&Answer::Unknown));
     ensure!(call.is_none(), NoNeedlessUnknown, "call {call:?} heard UNKNOWN, with no fault");
     let is_unknown = |reply: &Reply| reply.error_code() == Some("UNKNOWN");
-    let exchange = history.exchanges.iter().position(|it| it.replies.iter().any(is_unknown));
+    let mut exchanges = history.exchanges.iter();
+    let exchange = exchanges
+        .position(|it| it.calls.iter().all(is_recent) && it.replies.iter().any(is_unknown));
     ensure!(exchange.is_none(), NoNeedlessUnknown, "exchange {exchange:?} heard UNKNOWN");
     Ok(())
 }
@@ -133,6 +138,10 @@ impl<'a> Replay<'a> {
         let answered = acknowledged.unwrap_or(Time::NEVER);
         let known = stored.min(answered);
         let (mut outputs, mut accesses) = (Vec::new(), Vec::new());
+        let receipt = match call.id().and_then(|id| self.outcomes.get(id)) {
+            Some((_, Outcome::Committed { outputs, .. })) => Some(outputs),
+            _ => None,
+        };
         let mut versions: HashMap<&Blob, Version> = HashMap::default();
         for step in call.steps() {
             let timeline = &self.keys[&step.key];
@@ -154,7 +163,8 @@ impl<'a> Replay<'a> {
             });
             let is_set_bit = matches!(&step.op, Op::WriteOp { edit, .. } if matches!(**edit, WriteOp::SetBit { .. }));
             let before_set_bit = is_set_bit.then(|| version.value.clone());
-            let output = version.value.apply(&step.op).map_err(|reason| {
+            let told = receipt.and_then(|told| told.get(outputs.len()));
+            let output = version.value.apply_as_told(&step.op, told).map_err(|reason| {
                 Promise::Serializable.broken(format!(
                     "call {number} committed at {at:?} as {attempt:?}, where {step:?} fails with \
                      {reason:?} after {:?}",
@@ -167,6 +177,7 @@ impl<'a> Replay<'a> {
             };
             let idle = match before_set_bit {
                 Some(before) => before == version.value,
+                None if matches!(&output, Output::Fields(popped) if popped.is_empty()) => may_idle,
                 None => may_idle && output == Output::Integer(0),
             };
             let mut access = Access::Read;

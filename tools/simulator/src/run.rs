@@ -12,7 +12,7 @@ use tallyport_model::{
     placement::{AdminAnswer, AdminRequest},
     request::{Answer, Request, Ticket},
 };
-use tallyport_node::Stop;
+use tallyport_node::{Stop, Tuning};
 
 use crate::{
     check,
@@ -141,8 +141,10 @@ impl Run {
             .into_iter()
             .try_for_each(|request| self.retry_until_final(request))?;
         self.run_storms()?;
+        let mut whole_since = Time::default();
         if self.cluster.setup.features.faults {
             self.run_single_faults()?;
+            whole_since = self.cluster.now;
         }
         if self.cluster.setup.features.expiry {
             self.read_keys_as_they_expire()?;
@@ -152,8 +154,9 @@ impl Run {
         }
         self.conclude()?;
         // A restore counts as a fault, since the shards are out of service while it lasts.
-        if !self.cluster.setup.features.faults {
-            check::nothing_is_unknown(&self.cluster.history)?;
+        // An anchor that forgets attempts while their requests still live must answer `UNKNOWN`.
+        if self.cluster.setup.tuning.shard.gc_delay == Tuning::default().shard.gc_delay {
+            check::nothing_is_unknown(&self.cluster.history, whole_since)?;
         }
         if self.rng.chance(0.15) {
             self.restore_into_a_new_cluster()?;

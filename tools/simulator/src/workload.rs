@@ -218,7 +218,12 @@ impl Workload {
     }
 
     fn write(&mut self, steps: Vec<Step>) -> Request {
-        let idempotency_key = self.rng.chance(self.id_share).then(|| {
+        self.write_with_id(steps, self.id_share)
+    }
+
+    /// It has an ID with this probability.
+    fn write_with_id(&mut self, steps: Vec<Step>, probability: f64) -> Request {
+        let idempotency_key = self.rng.chance(probability).then(|| {
             self.serial += 1;
             let home = if self.rng.chance(0.5) { self.player() as u64 } else { self.serial };
             let id = self.dated(format!("{{{home}}}order-{}", self.serial));

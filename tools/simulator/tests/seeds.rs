@@ -13,8 +13,9 @@ fn assert_passed(seed: u64, report: Report) {
 
 /// Paths that only several features together, or a shrunken threshold, lead to. If no seed reaches
 /// one any more, then the seeds pass for want of trying.
-const MUST_BE_REACHED: [&str; 11] = [
+const MUST_BE_REACHED: [&str; 12] = [
     "feature: no fault",
+    "a key that was in use is tried after a fault",
     "a request serves several statements",
     "a batch of writes is split",
     "merged reads are retried singly",

@@ -119,6 +119,8 @@ impl Value {
                 *self = if members.is_empty() { Value::Missing } else { Value::Set(members) };
                 (done, Lifetime::Unchanged)
             }
+            // What a pop takes is known only once it has committed. Here it can only fail.
+            WriteOp::Pop { .. } => return self.members().map(|_| Output::Nil),
             WriteOp::Expire { lifetime, only } => {
                 let new = match lifetime {
                     Lifetime::Until(at) | Lifetime::Over(at) => Some(*at),
@@ -133,7 +135,6 @@ impl Value {
                 let is_wanted = only.expiring != Some(expires.is_none());
                 (*self != Value::Missing && is_ordered && is_wanted, *lifetime)
             }
-            _ => panic!("the workload never asks for {edit:?}"),
         };
         match lifetime {
             Lifetime::Forever if done => *expires = None,

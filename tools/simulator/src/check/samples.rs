@@ -1,12 +1,29 @@
-//! Reads that have many right answers: random samples, and the slices of a scan.
+//! Steps that have many right answers: random samples and pops, and the slices of a scan.
 
 use std::collections::BTreeMap;
 
-use tallyport_model::step::{self, Kind, Op, Output, ReadOp, Reason};
+use tallyport_model::step::{self, Kind, Op, Output, ReadOp, Reason, WriteOp};
 
 use super::sequential::Value;
 
 impl Value {
+    /// Applies a step of a commit whose receipt says that it returned `told`. A pop removes the members
+    /// that were handed out, and fails with `Error` unless they are as many different ones as it should take.
+    pub fn apply_as_told(&mut self, op: &Op, told: Option<&Output>) -> Result<Output, Reason> {
+        let Op::WriteOp { edit, .. } = op else { return self.apply(op) };
+        let WriteOp::Pop { count, .. } = **edit else { return self.apply(op) };
+        let size = distinct(&self.apply(&Op::ReadOp(ReadOp::Members))?).len();
+        let Some(Output::Fields(popped)) = told else { return Err(Reason::Error) };
+        for (member, _) in popped.iter() {
+            let edit = Box::new(WriteOp::Remove(member.into()));
+            if self.apply(&Op::WriteOp { field: None, edit })? == Output::Integer(0) {
+                return Err(Reason::Error);
+            }
+        }
+        let is_whole = popped.len() == size.min(count as usize);
+        is_whole.then(|| Output::Fields(popped.clone())).ok_or(Reason::Error)
+    }
+
     /// What a read's step should have returned, given that it returned `output` and that the step
     /// before it returned `previous`.
     pub fn expected(
@@ -51,4 +68,23 @@ impl Value {
 
 fn distinct(output: &Output) -> BTreeMap<&[u8], &[u8]> {
     if let Output::Fields(pairs) = output { pairs.iter().collect() } else { BTreeMap::new() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pop_must_hand_out_as_many_different_members_as_it_was_asked_for() {
+        let left_after = |told: &[&str]| {
+            let mut set = Value::Set(["a", "b", "c"].map(Into::into).into());
+            let edit = Box::new(WriteOp::Pop { count: 2, seed: 0 });
+            let told = Output::Fields(told.iter().map(|it| (it.as_bytes(), &[][..])).collect());
+            set.apply_as_told(&Op::WriteOp { field: None, edit }, Some(&told)).ok().map(|_| set)
+        };
+        assert_eq!(left_after(&["c", "a"]), Some(Value::Set(["b".into()].into())));
+        for wrong in [&["a"][..], &["a", "a"], &["a", "d"], &["a", "b", "c"]] {
+            assert_eq!(left_after(wrong), None);
+        }
+    }
 }

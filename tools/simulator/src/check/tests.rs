@@ -247,7 +247,10 @@ fn a_command_that_runs_twice_or_is_said_to_have_been_refused() {
     let (unknown, refusal) = (Reply::Error("UNKNOWN".into()), Reply::Error("OVERLOADED".into()));
     let mut story = Story::new();
     assert_eq!(story.increments(&[unknown]).batch(&[0], &[1], 20).breaks(), None);
-    assert_eq!(nothing_is_unknown(&story.history).unwrap_err().promise, Promise::NoNeedlessUnknown);
+    assert_eq!(
+        nothing_is_unknown(&story.history, Time::default()).unwrap_err().promise,
+        Promise::NoNeedlessUnknown
+    );
     assert_eq!(story.batch(&[0], &[1], 30).breaks(), Some(Promise::OneOutcome));
     let broken = Story::new().increments(&[refusal]).batch(&[0], &[1], 20).breaks();
     assert_eq!(broken, Some(Promise::NoEffect));

@@ -35,6 +35,7 @@ impl Run {
         let most = self.rng.pick(&[1, 1, 3, usize::MAX]);
         let cuts = self.draw_cuts(most);
         let Some(&(end, _)) = cuts.first() else { return Ok(()) };
+        let began = self.cluster.now;
         self.run_clients_for(millis(800));
         self.pass(millis(300))?;
         say!(self.cluster, "== links break: {cuts:?}");
@@ -47,6 +48,8 @@ impl Run {
             self.expect_true_status(machine, &cuts)?;
             self.expect_service(machine, &self.cluster.running())?;
         }
+        let shards: Vec<_> = (0..self.cluster.setup.shards).map(GroupId).collect();
+        self.check_keys_in_use(began, &shards, &self.cluster.running())?;
         self.mend_links()
     }
 

@@ -3,10 +3,10 @@
 //! Overlapping faults can delay anything, so a storm says little about time. Here nothing else
 //! fails, and the promises about time are checked exactly.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use tallyport_model::{
-    Blob, GroupId, Slot, Timestamp,
+    Blob, GroupId, Slot, Timestamp, coverage,
     placement::LeaderStatus,
     request::{Answer, IdempotencyKey, Outcome, Request},
     step::{Lifetime, Op, Output, Step, Test, UnixMillis, WriteOp},
@@ -25,6 +25,8 @@ use crate::{
 };
 
 const SETTLE_WITHIN: Duration = seconds(5);
+/// How many of the workload's keys are tried after a fault.
+const KEYS_IN_USE: usize = 12;
 /// Longer than any drill; the calm that follows repairs the fault.
 const THROUGHOUT: Duration = seconds(600);
 
@@ -83,6 +85,7 @@ impl Run {
     /// Promise 4. On each side of a partition, just the shards with a majority there serve.
     fn split_the_cluster(&mut self) -> Verdict {
         say!(self.cluster, "== single fault: a lost majority");
+        let began = self.cluster.now;
         self.run_clients_for(millis(600));
         self.pass(millis(300))?;
         let (leaders, map) =
@@ -110,6 +113,7 @@ impl Run {
             }
         }
         self.check_keys_of(under_way, &serving, &near)?;
+        self.check_keys_in_use(began, &serving, &near)?;
         let mut doomed = Vec::new();
         for &shard in &refusing {
             let key = [self.unused_key(shard)];
@@ -192,10 +196,56 @@ impl Run {
         Ok(())
     }
 
+    /// Tries some of the keys that the workload has named since `began`, on the shards that serve. A
+    /// key is excused only by a write that needs a shard which does not serve, and whose coordinator
+    /// is out of reach or does not know how it ended.
+    pub fn check_keys_in_use(
+        &mut self,
+        began: Time,
+        serving: &[GroupId],
+        machines: &[usize],
+    ) -> Verdict {
+        // Clients that still have commands in their pipelines could crowd the probes out.
+        self.pass_until(seconds(60), |run| run.connections.unanswered(&run.cluster).is_none())?;
+        let (calls, shards) = (&self.cluster.history.calls, self.cluster.setup.shards);
+        let serves = |key: &Blob| serving.contains(&Slot::of(key).shard(shards));
+        let keys_of = |call: &Call| Vec::from_iter(call.steps().iter().map(|it| it.key.clone()));
+        let may_block = |call: &&Call| {
+            let is_known = call.machine.is_some_and(|machine| machines.contains(&machine))
+                && call.answer().is_some_and(|answer| *answer != Answer::Unknown);
+            let needs_lost_shard = !keys_of(call).iter().chain(call.id()).all(serves);
+            matches!(call.request, Request::Write { .. }) && needs_lost_shard && !is_known
+        };
+        // Whatever was sent earlier than that had been settled when the fault struck.
+        let unsettled = calls.iter().filter(|call| call.sent + SETTLE_WITHIN * 2 >= began);
+        let excused: BTreeSet<_> = unsettled.filter(may_block).flat_map(keys_of).collect();
+        let used: BTreeSet<_> =
+            calls.iter().filter(|it| it.sent >= began).flat_map(keys_of).collect();
+        let mut keys: Vec<_> =
+            used.difference(&excused).filter(|key| serves(key)).cloned().collect();
+        self.rng.shuffle(&mut keys);
+        for key in keys.into_iter().take(KEYS_IN_USE) {
+            coverage::reached("a key that was in use is tried after a fault");
+            // Both need the whole key, and neither changes it.
+            let look = Request::Read(vec![answered(&key, Op::Exists { field: None })]);
+            let edit = WriteOp::Expire { lifetime: Lifetime::Unchanged, only: Default::default() };
+            let steps = vec![step(&key, Op::WriteOp { field: None, edit: Box::new(edit) })];
+            let mut requests = [look, Request::Write { steps, idempotency_key: None }];
+            self.rng.shuffle(&mut requests);
+            self.expect_served(&key, requests, machines)?;
+        }
+        Ok(())
+    }
+
     /// The key can be written and read through any of these machines.
     fn check_served(&mut self, key: Blob, machines: &[usize]) -> Verdict {
-        let shard = Slot::of(&key).shard(self.cluster.setup.shards);
-        for request in [write, read].map(|request| request(std::slice::from_ref(&key))) {
+        let requests = [write, read].map(|request| request(std::slice::from_ref(&key)));
+        self.expect_served(&key, requests, machines)
+    }
+
+    fn expect_served(&mut self, key: &Blob, requests: [Request; 2], machines: &[usize]) -> Verdict {
+        let shard = Slot::of(key).shard(self.cluster.setup.shards);
+        for request in requests {
             let machine = self.rng.pick(machines);
             let answer = self.call(machine, request)?;
             let served = matches!(

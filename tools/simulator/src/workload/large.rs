@@ -24,6 +24,11 @@ impl Workload {
     }
 
     pub(super) fn large_write(&mut self) -> Request {
+        // The checker learns from its receipt what a pop took, so that must never be retired.
+        if !self.retires && self.rng.chance(0.15) {
+            let steps = self.pop_members();
+            return self.write_with_id(steps, 1.0);
+        }
         let mut steps = match self.rng.below(20) {
             0..=10 => self.move_between_accounts(),
             11..=14 => self.change_many_fields(),
@@ -82,6 +87,24 @@ impl Workload {
         if is_hash(&key) && self.rng.chance(0.3) {
             steps.push(set(&key, Some("statement".into()), self.long_value(9000)));
         }
+        steps
+    }
+
+    /// Pops from a set that is large enough to draw from a pool, which the other steps make larger.
+    /// The wallet is usually on another shard, so that the pops are an intent that may be replayed.
+    fn pop_members(&mut self) -> Vec<Step> {
+        let key = self.key("roster", 0);
+        let mut steps = vec![add(&self.owned("wallet"), None, 1)];
+        for _ in 0..self.rng.pick(&[1, 1, 2]) {
+            let (number, count) = (self.rng.below(FIELDS), self.rng.pick(&[1, 1, 5, 70]));
+            steps.extend(self.rng.pick(&[
+                None,
+                Some(remove(&key, number)),
+                Some(insert(&key, number)),
+            ]));
+            steps.push(answered(&key, whole(WriteOp::Pop { count, seed: self.rng.bits() })));
+        }
+        steps.push(answered(&key, Op::ReadOp(ReadOp::Cardinality)));
         steps
     }
 
