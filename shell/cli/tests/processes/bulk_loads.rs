@@ -6,6 +6,7 @@ use std::{
     net::TcpStream,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
     thread,
+    time::Instant,
 };
 
 use crate::harness::{Cluster, TIMEOUT};
@@ -16,8 +17,12 @@ const PIPELINE: usize = 3;
 
 static WRITES: AtomicUsize = AtomicUsize::new(0);
 
+/// What a write may be told while nothing fails, and while a node is leaving or coming back.
+const WHEN_HEALTHY: &[&str] = &["+OK", "-OVERLOADED"];
+const IN_A_FAULT: &[&str] = &["+OK", "-OVERLOADED", "-UNAVAILABLE", "-UNKNOWN"];
+
 /// Pipelines a few values of 1 MiB, and counts those that were stored.
-fn write_large_values(host: &str, client: usize) -> usize {
+fn write_large_values(host: &str, client: usize, allowed: &[&str]) -> usize {
     let mut stream = TcpStream::connect(host).unwrap();
     stream.set_read_timeout(Some(TIMEOUT)).unwrap();
     for _ in 0..PIPELINE {
@@ -28,19 +33,23 @@ fn write_large_values(host: &str, client: usize) -> usize {
     }
     let replies: Vec<_> = BufReader::new(stream).lines().take(PIPELINE).flatten().collect();
     assert_eq!(replies.len(), PIPELINE, "the connection was closed");
-    let allowed = ["+OK", "-OVERLOADED", "-UNAVAILABLE", "-UNKNOWN"];
     assert!(replies.iter().all(|it| allowed.iter().any(|ok| it.starts_with(ok))), "{replies:?}");
     replies.iter().filter(|reply| *reply == "+OK").count()
 }
 
-fn bulk_load(cluster: &Cluster, nodes: usize) {
-    let hosts = &cluster.hosts()[..nodes];
-    let stored: usize = thread::scope(|scope| {
-        let start = |client| scope.spawn(move || write_large_values(hosts[client % nodes], client));
-        let clients: Vec<_> = (0..nodes * CLIENTS_A_NODE).map(start).collect();
-        clients.into_iter().map(|client| client.join().unwrap()).sum()
+/// Each client goes on until it has stored a pipeline's worth, so none may be starved.
+fn bulk_load(cluster: &Cluster, nodes: usize, allowed: &[&str]) {
+    let (hosts, deadline) = (&cluster.hosts()[..nodes], Instant::now() + TIMEOUT);
+    let load = |client: usize| {
+        let mut stored = 0;
+        while stored < PIPELINE {
+            assert!(Instant::now() < deadline, "client {client} has stored only {stored} values");
+            stored += write_large_values(hosts[client % nodes], client, allowed);
+        }
+    };
+    thread::scope(|scope| {
+        (0..nodes * CLIENTS_A_NODE).for_each(|client| _ = scope.spawn(move || load(client)));
     });
-    assert!(stored > 0, "nothing was stored");
 }
 
 #[test]
@@ -49,10 +58,11 @@ fn pipelines_of_large_values_stay_within_memory_while_a_follower_catches_up() {
     let mut cluster = Cluster::start(3);
     cluster.kill(&[2]);
     cluster.await_status("two nodes to serve", |status| status["shards"]["unavailable"] == 0);
-    bulk_load(&cluster, 2);
+    bulk_load(&cluster, 2, IN_A_FAULT);
     cluster.restart(2);
-    bulk_load(&cluster, 2);
+    bulk_load(&cluster, 2, IN_A_FAULT);
     cluster.await_calm();
+    bulk_load(&cluster, 2, WHEN_HEALTHY);
     for node in 0..3 {
         let peak = cluster.peak_memory(node);
         assert!(peak < MEMORY, "node {node} grew to {peak} bytes");

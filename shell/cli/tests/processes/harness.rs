@@ -99,6 +99,11 @@ impl Cluster {
         self.nodes[node].command += &format!(" {flags}");
     }
 
+    /// Sets a variable, given as `NAME=value`, for the node's next restart.
+    pub fn add_variable(&mut self, node: usize, variable: &str) {
+        self.nodes[node].command.insert_str(0, &format!("env {variable} "));
+    }
+
     pub fn remove_flags(&mut self, node: usize, flags: &str) {
         self.nodes[node].command = self.nodes[node].command.replace(flags, "");
     }

@@ -62,6 +62,26 @@ fn a_bad_setting_is_named_in_one_line() {
 }
 
 #[test]
+fn an_open_node_listens_beyond_loopback_on_no_port() {
+    let scratch = tempfile::tempdir().unwrap();
+    let options = ["--listen", "--peer-listen", "--cluster-listen", "--http"];
+    for exposed in options {
+        let mut node =
+            tallyport("node --advertise db1:1 --peer-advertise db1:2 --cluster-advertise db1:3");
+        for (port, option) in (1..).zip(options) {
+            let host = if option == exposed { "0.0.0.0" } else { "127.0.0.1" };
+            node.args([option, &format!("{host}:{port}")]);
+        }
+        node.arg("--dir").arg(scratch.path());
+        let line = fails(node);
+        assert!(
+            line.contains(&format!("{exposed} 0.0.0.0")) && line.contains("--insecure"),
+            "{line}"
+        );
+    }
+}
+
+#[test]
 fn completions_know_the_flags() {
     for shell in ["bash", "zsh", "fish"] {
         let script = tallyport(&format!("completions {shell}")).output().unwrap().stdout;

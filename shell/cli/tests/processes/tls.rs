@@ -236,3 +236,47 @@ fn a_nodes_files_are_private_to_their_owner() {
     Session::open(&listen).expect("PING", "PONG");
     assert_private(&dir);
 }
+
+#[test]
+fn no_password_key_or_value_reaches_the_logs_or_the_metrics() {
+    let mut cluster = Cluster::start_secure(3);
+    for node in 0..3 {
+        cluster.kill(&[node]);
+        cluster.add_variable(node, "TALLYPORT_LOG=trace");
+        cluster.restart(node);
+    }
+    let mut admin = Session::admin(&cluster, 0);
+    admin.expect("CONFIG SET slowlog-log-slower-than 0", "OK");
+    admin.expect("ACL SETUSER shop on >hush-password ~shop:* +@read +@write", "OK");
+    admin.expect("TXN one SET a hush-string HSET b f hush-field", "[committed []]");
+    // Whatever goes wrong is the likeliest to be logged.
+    for wrong in ["INCR a", "SET a hush-syntax oops", "ACL SETUSER shop >hush-unused oops"] {
+        admin.expect(wrong, "-ERR");
+    }
+    Session::stranger(&cluster, 1).expect("AUTH shop hush-guess", "-WRONGPASS");
+    Session::log_in(&cluster, 1, "shop hush-password").expect("SET a hush-denied", "-NOPERM");
+    let tls = showing(&cluster, None);
+    converse(&tls, cluster.host(2), "127.0.0.1", b"*2\r\n$4\r\nAUTH\r\n$hush-broken\r\n");
+    cluster.kill(&[0]);
+    cluster.restart(0);
+    Session::admin(&cluster, 0).expect("GET a", "hush-string");
+
+    let login = BASE64_STANDARD.encode("shop:hush-password");
+    let request = format!("GET /metrics HTTP/1.1\r\nAuthorization: Basic {login}\r\n\r\n");
+    let key = fs::read_to_string(cluster.path("certs/nodes/localhost/node.key")).unwrap();
+    // The third is how a list of bytes that began with "hush" would be printed.
+    let secrets = ["hush", &login, "104, 117, 115, 104", &admin_password(&cluster)];
+    for node in 0..3 {
+        let address = cluster.http_address(node);
+        let metrics = eventually("the metrics", || {
+            let page = converse(&tls, address, address, request.as_bytes());
+            page.contains("tallyport_").then_some(page)
+        });
+        let log = fs::read_to_string(cluster.path(&format!("node{}.log", node + 1))).unwrap();
+        assert!(log.contains("started"), "{log}");
+        for line in log.lines().chain(metrics.lines()) {
+            let mut secrets = secrets.into_iter().chain(key.lines());
+            assert!(!secrets.any(|secret| line.contains(secret)), "node {node} gave away: {line}");
+        }
+    }
+}
