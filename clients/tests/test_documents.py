@@ -30,6 +30,21 @@ def test_every_test_that_the_guarantees_cite_exists():
     assert cited and not [name for name in cited if f"fn {name}(" not in code]
 
 
+def test_every_promise_has_a_check_or_names_tests_that_exist():
+    rows = re.findall(r"^\| (P\d+) \| .* \| [^|]* \| ([^|]*) \|([^|]*)\|$", (REPO / "tools/PROMISES.md").read_text().partition("## The brief")[2], re.MULTILINE)
+    assert sorted(int(number[1:]) for number, _, _ in rows) == list(range(1, max(len(rows), 104) + 1))
+    rust = "".join(file.read_text() for layer in ("core", "shell", "tools") for file in (REPO / layer).rglob("*.rs"))
+    python = "".join(file.read_text() for file in REPO.glob("clients/tests/test_*.py"))
+    tests = {*re.findall(r"#\[test\]\s+(?:#\[.*\]\s+)*fn (\w+)", rust), *re.findall(r"^def (test_\w+)", python, re.MULTILINE)}
+    scenarios = set(re.findall(r'\("([a-z-]+)", ', (REPO / "tools/faults/src/scenarios.rs").read_text()))
+    for number, check, cited in rows:
+        names, played = re.findall(r"`([^`]+)`", cited), set(re.findall(r"\*([a-z-]+)\*", cited))
+        # The auditor's own tests see that its checks exist.
+        assert check.startswith("`") or tests.intersection(names), number
+        assert played <= scenarios, number
+        assert not [name for name in names if name not in tests and not (REPO / name).is_file()], number
+
+
 def test_every_setting_is_in_the_table_and_nothing_else_is():
     usage = subprocess.check_output([BINARY, "node", "--help"], text=True)
     flags = set(re.findall(r"^ +--([a-z-]+)", usage, re.MULTILINE)) - {"config"}

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from prometheus_client.parser import text_string_to_metric_families
 
-from rig import eventually
+from rig import eventually, is_open
 
 
 def scrape(cluster):
@@ -60,3 +60,15 @@ def test_a_node_left_alone_is_healthy_but_not_ready(own_cluster):
 def test_bad_questions_are_refused(cluster):
     paths = ["api/transaction", "api/transaction?id=", f"api/transaction?id={'x' * 129}", "../etc/passwd"]
     assert [cluster.get(path)[0] for path in paths] == [400, 400, 400, 404]
+
+
+def test_a_node_that_is_in_no_cluster_is_healthy_but_not_ready(own_cluster):
+    own_cluster.kill(1)
+    own_cluster.kill(2)
+    own_cluster.kill(0)
+    command = own_cluster.commands[0]
+    command[command.index("--dir") + 1] += "-empty"
+    own_cluster.restart(0)
+    eventually(lambda: is_open(own_cluster.ports[0] + 5))
+    eventually(lambda: own_cluster.get("ready") == (503, "not in a cluster yet\n"))
+    assert own_cluster.get("health") == (200, "ok\n")
