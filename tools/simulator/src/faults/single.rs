@@ -230,7 +230,10 @@ impl Run {
             let look = Request::Read(vec![answered(&key, Op::Exists { field: None })]);
             let edit = WriteOp::Expire { lifetime: Lifetime::Unchanged, only: Default::default() };
             let steps = vec![step(&key, Op::WriteOp { field: None, edit: Box::new(edit) })];
-            let mut requests = [look, Request::Write { steps, idempotency_key: None }];
+            // Without an ID, it could not be tried again if a shrunken `gc_delay` made it too old.
+            let id = self.unused_key(Slot::of(&key).shard(shards));
+            let id = IdempotencyKey { id, fingerprint: 1, memo: Blob::default() };
+            let mut requests = [look, Request::Write { steps, idempotency_key: Some(id) }];
             self.rng.shuffle(&mut requests);
             self.expect_served(&key, requests, machines)?;
         }
