@@ -197,7 +197,8 @@ impl Run {
     }
 
     /// Tries some of the keys that the workload has named since `began`, on the shards that serve. A
-    /// key is excused only by a write that needs a shard which does not serve, and whose coordinator
+    /// key that has had no lifetime is excused only by a
+    /// write that needs a shard which does not serve, and whose coordinator
     /// is out of reach or does not know how it ended.
     pub fn check_keys_in_use(
         &mut self,
@@ -218,7 +219,10 @@ impl Run {
         };
         // Whatever was sent earlier than that had been settled when the fault struck.
         let unsettled = calls.iter().filter(|call| call.sent + SETTLE_WITHIN * 2 >= began);
-        let excused: BTreeSet<_> = unsettled.filter(may_block).flat_map(keys_of).collect();
+        let mut excused: BTreeSet<_> = unsettled.filter(may_block).flat_map(keys_of).collect();
+        // The fault may leave a leader with two clocks that differ about whether a key has expired.
+        let steps = calls.iter().flat_map(Call::steps);
+        excused.extend(steps.filter(|step| gives_lifetime(step)).map(|step| step.key.clone()));
         let used: BTreeSet<_> =
             calls.iter().filter(|it| it.sent >= began).flat_map(keys_of).collect();
         let mut keys: Vec<_> =
@@ -359,6 +363,14 @@ impl Run {
             }
         }
     }
+}
+
+fn gives_lifetime(step: &Step) -> bool {
+    let Op::WriteOp { edit, .. } = &step.op else { return false };
+    let (WriteOp::Store { lifetime, .. } | WriteOp::Expire { lifetime, .. }) = **edit else {
+        return false;
+    };
+    matches!(lifetime, Lifetime::Until(_))
 }
 
 pub fn write(keys: &[Blob]) -> Request {
