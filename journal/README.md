@@ -110,8 +110,9 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | bugs, one to a file | |
 |---|---|
 | [abandoned-learner](bug-abandoned-learner.md) | A node that had failed while it was being filled kept its half-made replica until the whole repair was over, so the repair could not use that node and might never end. |
+| [acked-far-anchor](bug-acked-far-anchor.md) | This bug is open: an acknowledged trade blocks its keys on healthy shards, even on its ID's, if its coordinator dies together with the majority of an anchor that is another shard. |
 | [acked-hostage](bug-acked-hostage.md) | An acknowledged trade blocked its keys on a healthy shard, if its anchor lost its majority just after the reply. |
-| [advice-after-restart](bug-advice-after-restart.md) | This bug is open: once a node that was proved old has restarted, `status` may name its disk as the one to trust, although a current one waits too. |
+| [advice-after-restart](bug-advice-after-restart.md) | After a restart, `status` could name a disk that was proved old as the one to trust, so each replica now reports that it was rolled back, and such a disk is named last and is called old. |
 | [archive-clock](bug-archive-clock.md) | An order may now name only a timestamp that some shard has reached, and a node drops any message whose timestamps are absurd. |
 | [archive-memory](bug-archive-memory.md) | `ARCHIVE` now checks rights first, and stops decoding an order that has too many parts. |
 | [backup-among-expiries](bug-backup-among-expiries.md) | The sweep of expired keys deleted large hashes while pins were being made, and now waits a moment for them. |
@@ -121,16 +122,20 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [backup-never-ends](bug-backup-never-ends.md) | Deleting a large hash lost every pin that was being made on its shard, so such a write now waits a moment for them. |
 | [backup-older-disks](bug-backup-older-disks.md) | A backup went on after every node went back to older disks, so each checkpoint now waits until every shard has confirmed the seals that came with its data. |
 | [backup-run-twice](bug-backup-run-twice.md) | The slower of two runs wrote its unfinished manifest over the finished one, which compare-and-swap now prevents in directories too. |
+| [block-behind-moved](bug-block-behind-moved.md) | A redirected connection was closed in the middle of a `MULTI` block, and the half that its client sent again ran by itself. |
 | [block-memory](bug-block-memory.md) | The steps of a command now share its key, and a block that outgrows the clients' memory is refused. |
 | [blocked-last-words](bug-blocked-last-words.md) | The error with which a node ends was written straight to standard error, and waited for ever on a full pipe. |
 | [blocked-log](bug-blocked-log.md) | The thread that accepts connections and acts on signals also wrote log lines, and waited for ever on a full pipe. |
 | [cached-password-guesses](bug-cached-password-guesses.md) | The cache of passwords answered a right guess at once, so a guesser could skip the slow hash by never waiting for the wrong ones. |
 | [called-off-move](bug-called-off-move.md) | A leader with an old map could carry out a move that the planner had called off, and the newcomer's node then deleted a voter's data, which lost acknowledged commits if one more disk failed. |
+| [certificate-not-yet-valid](bug-certificate-not-yet-valid.md) | A node whose wall clock was more than a day before its certificate was made refused its peers, and would not restart. |
+| [clock-behind-and-slow](bug-clock-behind-and-slow.md) | A node with a wrong wall clock that had just lost its witnesses could start a lifetime, or date a commit, up to a fifth of a second early. |
 | [clock-counter-leap](bug-clock-counter-leap.md) | A node believed its own wall clock if that had kept time with its monotonic clock, although one counter drives them both. |
-| [clock-dispute-since](bug-clock-dispute-since.md) | This bug is open: if history is turned on while only two nodes run and one's clock is fast, `--since` gets `TOOOLD` until the time that this clock showed. |
+| [clock-dispute-since](bug-clock-dispute-since.md) | The start of history kept the date of a fast clock, and a leader now brings it back as soon as clocks agree. |
 | [clock-erases-history](bug-clock-erases-history.md) | A page that was dated far ahead counted as old once the hybrid clock had leapt, and is now kept for a whole period from when that is noticed. |
 | [clock-expiry](bug-clock-expiry.md) | A fast leader expired keys early and a slow node gave them too short a life, and both now go by a majority of clocks. |
 | [clock-history-period](bug-clock-history-period.md) | Setting history's period moved its cutoff by the leader's own clock, and now moves it by the time that a majority of clocks have reached. |
+| [clock-lone-dates](bug-clock-lone-dates.md) | `--since` believed the dates of commits that only one clock vouched for, so it could leave some out or take in old ones, and it now goes by the moment at which clocks agreed again. |
 | [clock-lone-memory](bug-clock-lone-memory.md) | A node's memory of the time settled a dispute between two clocks, and now only a third clock does. |
 | [clock-near-until](bug-clock-near-until.md) | Two clocks that were up to two seconds apart counted as agreed, so a restore believed dates that were that much too late. |
 | [clock-outage-until](bug-clock-outage-until.md) | A participant dated its part of a commit by the hybrid clock, which stands still through an outage once a fast clock has put it ahead. |
@@ -139,9 +144,10 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [clock-retention](bug-clock-retention.md) | Every use of wall time went by one node's clock, and now goes by a majority of several nodes' clocks. |
 | [clock-since-gap](bug-clock-since-gap.md) | The search for `--since` was sent past rightly dated commits by pages that a slow clock had dated, and no page is now dated earlier than it was written. |
 | [clock-since](bug-clock-since.md) | History began at a date from one node's clock, which never fell, and now begins at the agreed time. |
-| [clock-slow-outlives](bug-clock-slow-outlives.md) | This bug is open: while only two nodes run and one's clock is slow, keys are still read after their lifetimes have ended. |
-| [clock-small-leap](bug-clock-small-leap.md) | This bug is open: a leap of a node's time counter by under two seconds can expire a key that much early. |
+| [clock-slow-outlives](bug-clock-slow-outlives.md) | While only two clocks ran and differed, a key was served until the earlier said that its time had come, and it is now refused once either does. |
+| [clock-small-leap](bug-clock-small-leap.md) | A node deleted by readings of other clocks that its own counter had carried forward, and now deletes only by what those clocks have shown. |
 | [clock-stopped-expiry](bug-clock-stopped-expiry.md) | A write that sets an expiry now waits until another node has confirmed the time, and is refused if its lifetime counts from too early. |
+| [clock-stopped-read](bug-clock-stopped-read.md) | This bug is open: a leader whose clocks were all stopped goes by the old time until its next reading, at most half a second later. |
 | [colliding-fields](bug-colliding-fields.md) | A scan could not end among fields that share a place, so one `HSCAN` of colliding names loaded a whole hash of 300 MiB. |
 | [colliding-keys](bug-colliding-keys.md) | One `MGET` of 200,000 colliding keys ended the shard's leader, and then its successor. |
 | [colliding-names](bug-colliding-names.md) | Every hash table had the same public seed, so one command with 200,000 colliding names kept a worker busy until the watchdog ended the node. |
@@ -149,25 +155,31 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [crash-after-recover](bug-crash-after-recover.md) | One crash after `tallyport recover` could leave the shard map's new group with no members, so that no node could join and every shard stayed at one copy. |
 | [crash-after-refounding](bug-crash-after-refounding.md) | One crash after `tallyport recover` could leave a group that it had founded anew with no members, so that it never had a leader again and a second recovery deleted its log. |
 | [crowded-backlog](bug-crowded-backlog.md) | In a crowd, a resumed node came back to an abandoned pipeline too late to know that its end was stale, and ran it. |
+| [crowded-cursor](bug-crowded-cursor.md) | This bug is open: a writer can crowd one cursor so that `SCAN`, `HSCAN` or `SSCAN` gets an error there. |
+| [crowded-scans](bug-crowded-scans.md) | A scan now returns no more keys from one cursor than it has taken room for. |
+| [cursor-without-fingerprint](bug-cursor-without-fingerprint.md) | A cursor that a key's history gave while some shard was down was accepted if any part of its transaction still existed, and it is now refused. |
 | [damaged-last-write](bug-damaged-last-write.md) | This lead is ruled out: storage does take such damage for a tear after a power cut, but the replica then has no evidence, and waits for the peer that holds the commit. |
 | [damaged-source](bug-damaged-source.md) | With one node `WAITING` and one `DAMAGED`, adding nodes and decommissioning stopped the shards that the damaged node led, and `decommission` never returned. |
 | [damaged-while-refilled](bug-damaged-while-refilled.md) | A node whose new disk was damaged while it was being filled waited for a majority that its own unfinished learners denied it, so every shard stayed at two copies. |
 | [deep-pipelines](bug-deep-pipelines.md) | This bug is open: a connection that gets fewer than 256 commits in two seconds has its whole pipeline refused, although its commands are succeeding. |
+| [deleted-admin-recovers](bug-deleted-admin-recovers.md) | This bug is open: a node that missed an admin's deletion, and can reach no node that knows of it, lets that admin run `recover` or `trust-disk`. |
 | [deleted-admin-returns](bug-deleted-admin-returns.md) | An edit of the users was applied to the newest table without asking whether its sender was still an admin there, so a revocation could be undone for good. |
+| [deleted-admin-trusts](bug-deleted-admin-trusts.md) | A node that had not yet heard of an admin's deletion carried out that admin's `trust-disk` at once, even beside nodes that knew. |
 | [early-deletion](bug-early-deletion.md) | This lead is ruled out: files in quarantine go early only when a majority of every shard holds all that they held. |
 | [effect-before-cause](bug-effect-before-cause.md) | A new leader now waits for its clock to reach its predecessor's read-timestamp bound, where it used to leap there. |
 | [empty-node-damaged](bug-empty-node-damaged.md) | A node that had given up its last replica could refuse its own sound files at the next start, because a compaction had made its engine look as if it had lost a table. |
 | [fast-start-reorders](bug-fast-start-reorders.md) | A node's hybrid clock no longer starts at its own wall time, but follows its peers or the time that several clocks agree on. |
+| [feed-crowd-memory](bug-feed-crowd-memory.md) | This bug is open: each worker fetches its own copy of a large transaction, although its node will send only one. |
 | [feed-large-transaction](bug-feed-large-transaction.md) | A long line now uses base64 wherever that is shorter, and a transaction whose old values cannot fit in a reply is given without them. |
 | [feed-long-line](bug-feed-long-line.md) | A line that no reply could hold now shows each deleted hash as one change, as it always did a large one. |
-| [feed-long-values](bug-feed-long-values.md) | This bug is open: on nodes with less than about 512 MiB, one legal block can make a line that no consumer gets past. |
+| [feed-long-values](bug-feed-long-values.md) | A long line is now written only as fast as its client reads it, and each node makes room for one such line at a time. |
 | [feed-older-disks](bug-feed-older-disks.md) | After every node went back to older disks, a consumer's cursor was still accepted, so cursors now carry a fingerprint of the leaders that sealed what they have seen. |
 | [fenced-auction](bug-fenced-auction.md) | Recipes that named their ID after the event could never be tried again once `OUTCOME` had fenced it. |
 | [first-password-returns](bug-first-password-returns.md) | A node with an empty disk let the first admin password queue edits of the users, and committed those that were still queued when it joined. |
 | [forgotten-commit](bug-forgotten-commit.md) | An acknowledged trade blocked its keys on a healthy anchor, if that shard changed leaders just as a participant lost its majority. |
 | [full-follower-wiped](bug-full-follower-wiped.md) | A follower on a full disk gave up its rows for a smaller snapshot and then had no room to fetch it, so its shard stopped when one more node failed. |
 | [guard-crowd](bug-guard-crowd.md) | In a long queue for memory, the newest request now gets every other turn. |
-| [guard-memory](bug-guard-memory.md) | A cache now lets go of a long string although requests pin its key. |
+| [guard-memory](bug-guard-memory.md) | A cache now lets go of a long string although requests pin its key, and the threads that read such strings share their free memory. |
 | [half-mended-link](bug-half-mended-link.md) | A node that had adopted a relay for mere silence was never told what its peer had found, so small pongs brought it back to the bad link. |
 | [head-never-reached](bug-head-never-reached.md) | A reply's `head` is now the newest commit and not the fastest clock, so `next` equals it once a consumer has caught up. |
 | [history-erased](bug-history-erased.md) | A record's size no longer depends on the cache, and nothing gives up history to make room for a record. |
@@ -175,48 +187,63 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [history-memory](bug-history-memory.md) | A coordinator now learns the size of a transaction's old values before it fetches them. |
 | [key-history-no-ops](bug-key-history-no-ops.md) | A page of a key's history now ends after a bounded number of fruitless reads, and a run of writes that change nothing is skipped in one step. |
 | [keys-memory](bug-keys-memory.md) | A long key scan now takes room among the large reads, and ends when its names would fill a reply. |
-| [killed-at-once](bug-killed-at-once.md) | This bug is open: after `trust-disk` on an old disk, commits from the last quarter of a second before their only holder was killed are overwritten with no `DIVERGED`. |
+| [killed-and-rebooted](bug-killed-and-rebooted.md) | This bug is open: after `trust-disk` on an old disk that nothing knew to be old, commits from the last quarter of a second before their only holder was killed are overwritten with no `DIVERGED`. |
+| [killed-at-once](bug-killed-at-once.md) | A replica that had not heard of its last commits let them be overwritten after `trust-disk`, so it now keeps its last entries and says `DIVERGED` if the trusted disk was known to be old. |
 | [killed-witness](bug-killed-witness.md) | A replica that was killed forgot how much was committed and so could not say `DIVERGED`, and it now saves its commit index with every write, and once more when its log falls quiet. |
 | [known-rollbacks](bug-known-rollbacks.md) | Two nodes logged that they had been rolled back and then voted on each other's word, so a replica that knows this is now no witness, and believes only disks that are known to be current. |
 | [large-between-waits](bug-large-between-waits.md) | Waits for lost shards added up along a pipeline, to 8 seconds, when large commands kept the rest of it in the socket. |
 | [large-packets](bug-large-packets.md) | Two nodes whose link carried small packets but not large ones refused all work for each other's shards, although a third node reached both. |
 | [last-timestamp](bug-last-timestamp.md) | A pin from a client is now refused unless some shard has reached its timestamp. |
-| [late-after-stutter](bug-late-after-stutter.md) | This bug is open: if a node stands still for one to two seconds while a stale backlog is arriving, it takes the rest for new. |
+| [late-after-stutter](bug-late-after-stutter.md) | A node that stood still for one to two seconds while a stale backlog was arriving took that time for its client's silence, and the rest for new. |
 | [late-backlog](bug-late-backlog.md) | Writes that a paused node's closed window had kept in the client's kernel passed for new ones, and replaced values that had been acknowledged meanwhile. |
+| [late-behind-proxy](bug-late-behind-proxy.md) | This bug is open: a proxy that decrypts a slow client's abandoned backlog hands it to a resumed node in whole commands, which the node takes for new and runs. |
 | [late-bursts](bug-late-bursts.md) | When 3,000 connections each sent a burst, the node read them all at once, and answered the last 14 seconds later. |
-| [late-huge-backlog](bug-late-huge-backlog.md) | This bug is open: whatever follows the first 16 MiB of a paused node's backlog is taken for new, so an abandoned write without an ID can replace a newer value. |
+| [late-huge-backlog](bug-late-huge-backlog.md) | A paused node judged by counts of bytes and seconds where a backlog ended, and now waits for evidence that its client has nothing left to send. |
 | [late-lease](bug-late-lease.md) | A late request hid what a shard had granted since, and the check that it confused has been removed. |
 | [late-on-the-wire](bug-late-on-the-wire.md) | This bug is open: a write without an ID that is held up between its client and the node can replace a newer value long afterwards. |
 | [late-slow-backlog](bug-late-slow-backlog.md) | Only the first second of a backlog was taken for stale, so over a slow link an abandoned write still replaced a newer value. |
-| [late-small-window](bug-late-small-window.md) | This bug is open: if a paused node's sockets hold less than 32 KiB, an abandoned write without an ID that comes over a slow link can replace a newer value. |
+| [late-small-window](bug-late-small-window.md) | If a paused node's sockets held less than 32 KiB, an abandoned write without an ID that came over a slow link could replace a newer value. |
+| [late-under-tls](bug-late-under-tls.md) | TLS hid from a node that its input had been cut in the middle of a command, so it took an abandoned backlog for new writes and ran it. |
 | [late-witness](bug-late-witness.md) | A replica that was sent a snapshot, or had been replaced, never saw the entries that contradicted its own, so a group now remembers where it went on from a trusted disk and tells such replicas. |
 | [late-write](bug-late-write.md) | A node that was resumed after a pause ran the writes that had waited for it, over newer values that had been acknowledged meanwhile. |
 | [lease-never-lapses](bug-lease-never-lapses.md) | Each new leader gave a lease its full five minutes again, so leaders now log what is left. |
 | [long-hostage](bug-long-hostage.md) | This bug is open: a long or backlogged pipeline of plain writes shares transactions across shards, so a lost shard can block its keys on healthy ones. |
 | [lost-anchor](bug-lost-anchor.md) | A transaction's keys on a healthy shard stayed blocked for the whole outage of its anchor, although its coordinator was running and had already answered the client. |
+| [lost-users-return](bug-lost-users-return.md) | After `trust-disk`, a returning node's table of users could pass for the later one, so the edition now leaps whenever the map's group goes on from a trusted disk. |
+| [many-broken-links](bug-many-broken-links.md) | A node that lost more than about 80 links at once left some shards unserved for far longer than 5 seconds, because its bounded pings ran out. |
 | [moved-pipeline](bug-moved-pipeline.md) | A read in a pipeline that TCP had cut was answered `MOVED` although a write beside it ran, so a client that resends whole pipelines made that write twice. |
-| [newer-map-returns](bug-newer-map-returns.md) | This bug is open: after `trust-disk` on two old disks, a third node that returns with a newer shard map keeps any user from being revoked. |
+| [newer-map-returns](bug-newer-map-returns.md) | After `trust-disk`, a map that the map's own group had lost made the planner take itself for superseded for ever, so the planner now merges such a map and commits the result under a higher version. |
 | [no-descriptors](bug-no-descriptors.md) | Clients got three quarters of the limit on open files, whatever the rest of the node held, so the log could fail to open its next file. |
-| [old-machines-return](bug-old-machines-return.md) | This bug is open: if two nodes move together to other machines, their leftovers can start again on the old ones and miss acknowledged writes. |
+| [old-machines-return](bug-old-machines-return.md) | Two nodes that moved together vouched for each other and left behind a majority that knew nothing of it, so a replica that has moved is now no witness, and believes only disks that are known to be current. |
+| [old-machines-same-address](bug-old-machines-same-address.md) | This bug is open, and no design can fix it: if two nodes move together to other machines and keep their peer addresses, their leftovers can start again and miss acknowledged writes. |
+| [old-map-rebuilds-again](bug-old-map-rebuilds-again.md) | A survivor that was put back to a copy from before `tallyport recover` obeyed it again if a peer still had the recovery's map, so the instruction now holds only under the evidence that the survivor had when it was chosen. |
 | [original-never-told](bug-original-never-told.md) | The planner's verdict on an old copy was addressed by the node's ID, which could lead to the moved node instead, so it now goes to the copy's own address as well. |
 | [originals-return](bug-originals-return.md) | Two nodes that had moved to new directories missed acknowledged keys when they were started on the old ones, so a directory that runs as a node now marks that node's other directories on the machine as rolled back. |
 | [overflow-oracle](bug-overflow-oracle.md) | `TXN`'s `ADD` needed only the right to write, although whether it overflows tells what the counter holds. |
 | [overload-never-ends](bug-overload-never-ends.md) | After two seconds of overload, a connection had 97% of its later pipelines refused, for good. |
+| [overtaken-expiry](bug-overtaken-expiry.md) | While a stuck intent held an overdue key, a write that could share the key was acknowledged, and it vanished when the key was at last deleted. |
+| [overtaken-redirect](bug-overtaken-redirect.md) | A write that was on its way behind a redirected read got no reply, so its client sent it again, and it could land before the read did. |
 | [parallel-commits](bug-parallel-commits.md) | A transaction that committed in one round could keep a healthy shard's keys blocked for a whole outage of another shard, so the protocol was removed. |
 | [partial-backup-late-commit](bug-partial-backup-late-commit.md) | A partial backup could hold a change without the commit on which it was built, and now fails instead of reporting success. |
 | [partial-backup-stuck](bug-partial-backup-stuck.md) | A backup of the healthy shards never ended, if one of them held a vote of a transaction that also touched a lost shard. |
-| [paused-bursts](bug-paused-bursts.md) | This bug is open: after a standstill a node reads every connection's burst at once, and answers some up to 15 seconds later. |
+| [paused-bursts](bug-paused-bursts.md) | After a standstill a node read every connection's burst at once, and answered some up to 15 seconds later. |
+| [paused-original](bug-paused-original.md) | An original that was only paused wrote over the file that said it was rolled back, so its copy now replaces that file with a new one. |
 | [ping-storm](bug-ping-storm.md) | After a short outage of a limited network, idle nodes kept that network full for good with their pings, and shards with a majority refused work. |
 | [pipelined-locate](bug-pipelined-locate.md) | Sixty pipelined `LOCATE`s took 6 seconds during an outage, because only requests to the coordinator had their command's deadline. |
 | [planned-reboot](bug-planned-reboot.md) | This bug is open: the shard waits for `trust-disk`, because every way to end the wait either admits an old disk that is refused today or makes an ordinary restart wait instead. |
 | [pooled-block](bug-pooled-block.md) | A pipeline of the Python client could put a connection back in mid-block, so that another thread's `GET` returned `QUEUED` as if it were the value. |
 | [pooled-snapshot](bug-pooled-snapshot.md) | The Python client let one thread pin a connection that another thread then read stale values from. |
 | [power-cut-bad-disk](bug-power-cut-bad-disk.md) | This bug is open: the two sound nodes wait for `trust-disk`, because they cannot be told from a pair in which one disk is old. |
+| [preferred-old-disk](bug-preferred-old-disk.md) | With `--prefer-availability`, a node that had found its disk rolled back voted after half a second, so the flag no longer covers a disk that is known to be old. |
 | [proved-old-witness](bug-proved-old-witness.md) | A node that a leader had proved old answered as if it had merely rebooted, so a second old disk took part on its word; the proof now counts as a known rollback. |
+| [quit-after-pause](bug-quit-after-pause.md) | A node that had stood still kept the last byte of its replies, and the connection, for good if the client had sent `QUIT` and closed its sending side. |
 | [read-hostage](bug-read-hostage.md) | Reads between pipelined writes joined their transaction, so the loss of its anchor left read locks on healthy shards. |
 | [readable-data-files](bug-readable-data-files.md) | A node's files and a backup's were made with the usual mode, which lets anyone read them. |
 | [rebuilt-again](bug-rebuilt-again.md) | A survivor that was put back to a copy from before `tallyport recover` obeyed the recovery again and answered without later commits, so the instruction now lapses as soon as its group begins to grow. |
+| [recover-dates](bug-recover-dates.md) | `tallyport recover` printed readings of the logical clock as if they were dates, and now says what they are and how far that clock is from the wall time. |
 | [recover-denies-recorded-commit](bug-recover-denies-recorded-commit.md) | The listing of `tallyport recover` could disagree with a commit that an anchor had recorded, so an operator who followed it would have made writes twice, or not at all. |
+| [recover-stalled-coordinator](bug-recover-stalled-coordinator.md) | A coordinator could have a write applied that `tallyport recover` had listed as not applied, or leave a transaction half applied that was not listed at all. |
+| [recover-waits-for-ever](bug-recover-waits-for-ever.md) | `tallyport recover` waited without end if its source had stopped as old, was found damaged or had rebooted, and running it again did not always help. |
 | [refused-block-id](bug-refused-block-id.md) | A block with a malformed or forbidden `WATCH`, or with an overlong key in some commands, stored an abort under its ID, so the corrected block could never run under it. |
 | [resent-after-hang-up](bug-resent-after-hang-up.md) | A node that hung up on a long pipeline after a standstill made its client send the whole of it again, with the writes that had committed. |
 | [resent-large-pipeline](bug-resent-large-pipeline.md) | A pipeline that filled its queue with fewer than 1,024 commands went shard by shard to its end, so its client timed out and its writes were repeated. |
@@ -233,27 +260,38 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [s3-outage](bug-s3-outage.md) | A failed upload ended the command within seconds, and is now tried again for as long as an outage of the cluster is waited out. |
 | [salvage-understates](bug-salvage-understates.md) | `tallyport salvage` counted losses only against the records that survived, and it now also reports the writes that are missing from the log's end, and any record that is lost from within it. |
 | [salvage-without-map](bug-salvage-without-map.md) | A quiet node had a single copy of its own record, without which `tallyport salvage` gave up, so the log now always holds spare copies. |
+| [salvage-without-witness](bug-salvage-without-witness.md) | With `WITNESS` lost, a salvage said that any amount might be missing and yet did not mark the replicas as rolled back, and it now does. |
+| [second-slow-node](bug-second-slow-node.md) | A node that was well again still counted as its copyset's one slow node, so a second that became slow kept its leaders for up to five minutes. |
 | [shared-hostage](bug-shared-hostage.md) | Pipelined writes without IDs shared one transaction across shards, so the loss of its anchor blocked keys on healthy shards that had each been written alone. |
 | [shared-outage](bug-shared-outage.md) | A shared connection whose callers kept resending for a lost shard was taken to be overloaded, and then refused the commands for healthy shards too. |
 | [shop-negative-price](bug-shop-negative-price.md) | A listing at a negative price gave its buyer coins that were never in the game. |
+| [simulator-checks](bug-simulator-checks.md) | Nine seeds failed through faults of the simulator and not of the system, and two of its checks asked less than is promised. |
 | [since-after-recovery](bug-since-after-recovery.md) | A start by time is no longer moved up to where history is whole, and a shard that was rebuilt notes when its history begins. |
+| [slow-disk-bursts](bug-slow-disk-bursts.md) | A node with a slow disk could keep its leaders for over five seconds, because each large write made its disk look busy and not slow. |
+| [snapshot-writes](bug-snapshot-writes.md) | Inside a snapshot, a write that reads first was answered from the old moment if it found nothing to do there, so `FLUSHALL` could say `OK` and delete nothing. |
 | [spinning-expiry](bug-spinning-expiry.md) | A worker could spin while a snapshot was beginning, if an overdue key's lock had a full queue. |
 | [spop-then-copy](bug-spop-then-copy.md) | A block that popped from a large set and then copied it duplicated one member and lost another, because its trial read and its transaction each made their own draw. |
-| [stale-for-good](bug-stale-for-good.md) | A connection whose socket never emptied stayed stale for as long as it lasted, and is now closed after 3 seconds or served again after 16 MiB. |
-| [stale-for-minutes](bug-stale-for-minutes.md) | This bug is open: after a node has stood still, a busy connection that has written without an ID has its writes refused until it has sent 16 MiB. |
+| [stale-among-many](bug-stale-among-many.md) | This bug is open: after a node has stood still, a shared connection whose callers wait for more replies than the node can withhold has its writes refused until it is idle for a moment or connects again. |
+| [stale-for-callers](bug-stale-for-callers.md) | After a node had stood still, a connection that was shared by a few callers with long pipelines had every write refused for as long as it was busy. |
+| [stale-for-good](bug-stale-for-good.md) | This bug is open: after a node has stood still, a connection that streams writes without IDs, and never waits, has them refused until it is idle for a moment or connects again. |
+| [stale-for-minutes](bug-stale-for-minutes.md) | After a node had stood still, a connection that was never quiet for a second had its writes refused until it had sent 16 MiB. |
 | [stalled-disk-hang](bug-stalled-disk-hang.md) | Measuring the disk takes the engine's lock, and both `INFO` and the main thread measured it for themselves. |
 | [stalled-disk-read](bug-stalled-disk-read.md) | RocksDB wrote to its own log file with its mutex held, and a worker's look into the engine's caches may need that mutex. |
+| [starved-rename](bug-starved-rename.md) | This bug is open: a command that reads before it writes gets `OVERLOADED` from a healthy shard, if its source is written once in each round trip. |
+| [stored-abort-refused](bug-stored-abort-refused.md) | If the reply to a stored fence or abort was lost and the shard was then busy, the request got `OVERLOADED` or `UNAVAILABLE`, although it had settled its ID for good. |
 | [stranger-files](bug-stranger-files.md) | Connections that never logged in could hold so many descriptors that a secure node exited when its log needed a file. |
 | [stranger-memory](bug-stranger-memory.md) | What TLS holds now counts against the clients' memory, and unfinished handshakes have a bound in bytes. |
 | [throttled-key](bug-throttled-key.md) | A slow node refused most writes to a key that had once been contended, for as long as anybody wrote it. |
 | [trusted-twice](bug-trusted-twice.md) | No design can tell which of two such histories is the later, but whichever gives way is now kept and reported as `DIVERGED`. |
-| [unanswered-racers](bug-unanswered-racers.md) | This bug is open: with 240 coordinators, a surge of races for hot keys falls to a hundredth of its rate of final answers, although its winners go on committing. |
+| [unanswered-racers](bug-unanswered-racers.md) | With 240 coordinators, a surge of races for hot keys fell to a hundredth of its rate of final answers; that livelock is fixed, but its seed still fails for its latency. |
 | [unavailable-beside-giants](bug-unavailable-beside-giants.md) | Beside huge `HSET`s, requests got `UNAVAILABLE` and `UNKNOWN` with no fault, and on starved cores a few still do. |
+| [unbounded-turn](bug-unbounded-turn.md) | A turn took every message that had arrived, so links that cleared after congestion could make a reply miss the 3 seconds. |
 | [undo-drops-expiry](bug-undo-drops-expiry.md) | `undo.py` made keys anew, without their expiry times. |
 | [undo-repeats-serial](bug-undo-repeats-serial.md) | `undo.py` wound back a counter of serial numbers as if it were a balance. |
 | [undo-rounded](bug-undo-rounded.md) | The feed printed amounts beyond 2^53 as JSON numbers, which jq and JavaScript round. |
 | [undo-strands-auction](bug-undo-strands-auction.md) | A reversed transaction keeps its outcome, so a recipe with a fixed ID answered `committed` and did nothing. |
 | [unknown-at-a-transfer](bug-unknown-at-a-transfer.md) | A request could be answered `UNKNOWN` with no fault, if the shard of its ID changed leaders just as its 2 seconds ran out. |
+| [unknown-in-bulk-load](bug-unknown-in-bulk-load.md) | This bug is open: on disks that are saturated, a few writes of a bulk load get `UNKNOWN` or `UNAVAILABLE` although nothing has failed. |
 | [unsent-withdrawal](bug-unsent-withdrawal.md) | A trade for a shard that was already lost blocked its keys on a healthy shard, if its coordinator paused past the deadline. |
 | [wound-thrashing](bug-wound-thrashing.md) | Transactions on several hot keys aborted each other with no deadlock, so after a stall the cluster served fewer than it was offered and never recovered. |
 | [write-after-moved](bug-write-after-moved.md) | A connection that had been answered `MOVED` had its next write refused with `OVERLOADED`, although nothing was wrong with the cluster. |
