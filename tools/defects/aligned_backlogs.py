@@ -1,8 +1,9 @@
 """As in late_backlog.py, clients abandon pipelines to a paused node, and set their last keys to newer values through
 another node. But their commands divide TCP's segments or its window, so that every part of a backlog may end with a
 command, and the node's windows are small at first and then grow. The acknowledged values must stay.
-A node takes commands that keep arriving whole for new ones (shell/server/src/clients/backlog.rs), and must not be
-misled by these. The control sends the last writes by themselves."""
+A node must not take commands that keep arriving whole for new ones (shell/server/src/clients/backlog.rs). Loopback
+delivers bursts of 60 KB at any rate, so all is done again with one segment at a time. The control sends the last
+writes by themselves."""
 
 import itertools
 import signal
@@ -29,6 +30,12 @@ def check():
     subprocess.run(["ip", "link", "set", "lo", "up", "mtu", "9000"], check=True)
     Path("/proc/sys/net/ipv4/tcp_wmem").write_text("4096 4194304 4194304")
     Path("/proc/sys/net/ipv4/tcp_rmem").write_text("4096 16384 6291456")
+    abandon("in bursts")
+    subprocess.run(["ip", "link", "set", "lo", "gso_max_segs", "1"], check=True)
+    abandon("in single segments")
+
+
+def abandon(how):
     with Cluster(memory_mib=1024) as cluster:
         cluster.settle()
         other, node = cluster.client(1), cluster.processes[0]
@@ -54,7 +61,7 @@ def check():
         node.send_signal(signal.SIGCONT)
         at_once(lambda case: [writers[case].receive() for _ in range(BACKLOG_BYTES // case[0] + 1)], CASES)
         late = [case for case in CASES if other.insist("GET", f"owner:{case}") != b"bob"]
-        require(not late, f"{len(late)} of {len(CASES)} abandoned writes replaced newer ones: {late[:3]}")
+        require(not late, f"{len(late)} of {len(CASES)} abandoned writes {how} replaced newer ones: {late[:3]}")
 
 
 judge(check)
