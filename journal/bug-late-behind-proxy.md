@@ -1,12 +1,17 @@
-# Behind a proxy that ends TLS, a backlog passes for new writes
+# Behind a proxy that ends TLS, a backlog passed for new writes
 
-This bug is open: a proxy that decrypts a slow client's abandoned backlog hands it to a resumed node in whole commands, which the node takes for new and runs.
+A proxy that decrypted a slow client's abandoned backlog handed it to a resumed node in whole commands, which the node took for new and ran.
 
-**How it shows.** In `tools/defects/late_behind_proxy.py`, HAProxy ends the client's TLS. Thousands of abandoned writes are run, and the last replaces a newer value. The script is expected to fail. It held before [backlogs were ended on evidence](bug-late-huge-backlog.md).
+**How it showed.** In `tools/defects/late_behind_proxy.py`, HAProxy ends the client's TLS. Thousands of abandoned writes were run, and the last replaced a newer value.
 
-**The cause.** Eight short arrivals that end with commands end a backlog. A proxy passes on whole records, and a client that writes each command by itself puts one in each. The configuration in `deploy/` lets TLS pass through, and does not do this.
+**The cause.** Eight short arrivals that ended with commands [ended a backlog](bug-late-huge-backlog.md). A proxy passes on whole records, and a client that writes each command by itself puts one in each.
 
-**Why no design has both.** The node gets the same segments at the same times from a busy client whose writes are all new. It must run both or refuse both.
+**The fix.** That rule is gone, and so is the estimate of a full segment that it needed. How the input is cut up no longer counts as evidence.
 
-**What was tried.** Without that kind of evidence the script holds, but `tools/defects/stale_for_minutes.py` does not: every shared connection that is never quiet for a second is then refused for good after a pause.
-The rule was kept, since a proxy can [hold a write back](bug-late-on-the-wire.md) without any pause.
+**The tests** are `nor_does_a_proxy_that_hands_it_on_in_whole_commands` and `a_backlog_that_arrives_in_whole_commands_is_neither_run_nor_hung_up_on`.
+
+**Wrong guesses.** The rule was kept at first, since without it a busy connection is refused for good. But a refusal has no effect, and this was a wrong answer.
+
+**The cost.** A shared connection that is never quiet [has its writes without IDs refused](bug-stale-for-minutes.md) after a pause, until it connects again. No format changed.
+
+**What no node can see.** Such a proxy also hides that its input has stopped in the middle of a record. If nothing passes it for over a second, what follows is [a write that the network has held back](bug-late-on-the-wire.md).

@@ -3,8 +3,7 @@
 This bug is open: after a node has stood still, a connection that streams writes without IDs, and never waits, has them refused until it is idle for a moment or connects again.
 
 **How it shows.** In `tools/defects/stale_for_good.py`, a client streams writes as fast as its node takes them. Ten seconds after a pause of three, the healthy node still refuses every one. The script is expected to fail.
-The same goes for a client that is never quiet for a second and does not wait for its replies, if it sends only pieces of over a quarter of its first window, which is usually 16 KiB, or only pieces of one length that could be a full segment.
-The argument below is about streams. For those others a finer rule may exist, but their pieces also arrive from a backlog on a slow or long link. Their expected failure is `so_do_those_that_are_as_long_as_a_segment_or_much_of_a_window`.
+The same goes for [any other connection that is never quiet](bug-stale-for-minutes.md).
 
 **The cause.** Input is stale until there is [evidence that its backlog has ended](bug-late-huge-backlog.md), and such a stream gives none.
 

@@ -2,7 +2,8 @@
 to a newer value through another node. But its TLS ends at HAProxy, which passes on the plain text. When the node is
 resumed, the acknowledged value must stay.
 The proxy decrypts whole records, so the backlog reaches the node in short pieces that end with commands, just as new
-writes do (shell/server/src/clients/backlog.rs). The control's proxy passes on plain TCP."""
+writes do, and eight of those ended it (shell/server/src/clients/backlog.rs).
+The control's proxy passes on plain TCP."""
 
 import signal
 import socket

@@ -1,8 +1,8 @@
 """A shared connection carries two writes of 20 KB a second, on a link of 1 Mbit/s that it fills to a third. Its
 node is paused for three seconds, and is then healthy. The writes that waited may be refused, but within ten
 seconds new ones must be taken again, as in stale_for_good.py.
-The node could not tell its new input from its backlog, and must not hang up on it, so it refused its writes until
-it had sent 16 MiB (shell/server/src/clients.rs). That takes seven minutes. The control leaves out the pause."""
+The node cannot tell this input from the backlog of late_behind_proxy.py, and must not hang up on it, so it refuses
+its writes until it is quiet (shell/server/src/clients/backlog.rs). The control leaves out the pause."""
 
 import signal
 import socket

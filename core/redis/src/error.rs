@@ -24,7 +24,7 @@ pub const NOT_FLOAT: &str = "ERR value is not a valid float";
 pub const SYNTAX: &str = "ERR syntax error";
 pub const NO_AGREED_TIME: &str =
     "UNAVAILABLE no other node confirms this node's wall clock; the command had no effect";
-pub const STALE: &str = "OVERLOADED this request may have waited while the node stood still, and had no effect; send it again after 2 idle seconds or on a new connection";
+pub const STALE: &str = "OVERLOADED this request may have waited while the node stood still, and had no effect; send it again with an ID, on a new connection, or after 2 idle seconds";
 pub const REDIRECTED: &str = "UNAVAILABLE this node is cut off, and has redirected an earlier command; this request had no effect, so send it again later";
 const OUT_OF_MEMORY: &str = "OVERLOADED too many large requests are under way; this one had no effect, so back off and send it again";
 

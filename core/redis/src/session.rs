@@ -170,11 +170,6 @@ impl Session {
         self.parser.backlog() == 0
     }
 
-    /// Where in the input the next command begins, unless that command has arrived in full.
-    pub fn next_command_at(&self) -> Option<u64> {
-        self.needs_input().then(|| self.arrivals.received() - self.parser.backlog() as u64)
-    }
-
     /// Whether the connection acts as some user. Until it does, it is allowed very little memory.
     pub fn is_logged_in(&self) -> bool {
         self.client.access.user_name().is_some()

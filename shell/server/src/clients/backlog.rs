@@ -2,13 +2,14 @@
 //!
 //! A socket holds one window. Any amount more may have waited behind that, in the client's kernel, and
 //! may take any time to arrive. So no count of bytes or of seconds ends a backlog. It ends only on
-//! evidence that the client's kernel has had nothing left to send, of which there are three kinds.
+//! evidence that the client's kernel has had nothing left to send, of which there are two kinds.
 //!
 //! - All that had gathered in the socket was far less than its window, so nothing was held back.
 //! - The input ends with a whole command, and the socket has stayed empty for a second. A client whose
 //!   callers wait for their replies is made to show this, since those are withheld meanwhile.
-//! - Commands keep arriving just as they were written. TCP cuts a backlog into full segments, or where
-//!   the window ends, with no regard for its commands.
+//!
+//! How the input is cut up is no evidence, since a proxy may hand on a backlog one command at a time.
+//! Nor is a connection that gives none ever closed, since its client might then repeat its writes.
 
 use std::time::Duration;
 
@@ -25,8 +26,6 @@ pub(super) const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 const QUIET_LOOKS: u8 = 5;
 /// All replies may be withheld for so many looks after a standstill, which leaves them in time.
 const WITHHOLDING_LOOKS: u8 = 8;
-/// One arrival may pass for a whole write by chance, so this many in a row must.
-const WHOLE_WRITES: u8 = 8;
 
 /// An *arrival* is what is read between two moments at which the socket is empty.
 #[derive(Default)]
@@ -35,9 +34,6 @@ pub(super) struct Backlog {
     received: u64,
     /// Whether that arrival is what gathered during the standstill, with no backlog before it.
     is_first: bool,
-    /// Where in the input the next command began, after the last arrival.
-    next_command_at: Option<u64>,
-    whole_writes: u8,
     looks: u8,
     quiet_looks: u8,
 }
@@ -84,25 +80,16 @@ impl Backlog {
     ) -> bool {
         let bytes = received - std::mem::replace(&mut self.received, received);
         let is_first = std::mem::take(&mut self.is_first);
-        if bytes == 0 && self.quiet_looks < QUIET_LOOKS {
-            return is_first;
+        if bytes > 0 {
+            self.quiet_looks = 0;
         }
-        let Inflow { segment, window, is_within_record } = inflow();
-        let is_whole = session.is_between_commands() && !is_within_record;
-        if bytes == 0 {
-            return is_first || is_whole;
+        if is_first {
+            // A sender may stop short of the window's end, and may take half a window for its segment.
+            return bytes == 0 || bytes < inflow().window / 4;
         }
-        // A sender may stop short of the window's end, and may take half a window for its segment.
-        let had_room = bytes < window / 4;
-        let before = std::mem::replace(&mut self.next_command_at, session.next_command_at());
-        let is_within_command = before.is_some() && before == self.next_command_at;
-        if had_room && !bytes.is_multiple_of(segment) && is_whole {
-            self.whole_writes += 1;
-        } else if !is_within_command {
-            self.whole_writes = 0;
-        }
-        self.quiet_looks = 0;
-        is_first && had_room || self.whole_writes >= WHOLE_WRITES
+        self.quiet_looks >= QUIET_LOOKS
+            && session.is_between_commands()
+            && !inflow().is_within_record
     }
 }
 
@@ -112,7 +99,7 @@ mod tests {
 
     use super::*;
 
-    const INFLOW: Inflow = Inflow { segment: 1400, window: 64_000, is_within_record: false };
+    const INFLOW: Inflow = Inflow { window: 64_000, is_within_record: false };
 
     /// Commands of so many bytes each.
     fn commands(bytes: usize, count: usize) -> Vec<u8> {
@@ -157,20 +144,11 @@ mod tests {
     }
 
     #[test]
-    fn commands_that_arrive_as_they_were_written_end_a_backlog() {
+    fn nor_does_a_proxy_that_hands_it_on_in_whole_commands() {
         for bytes in [30, 2000, 20_036] {
             let command = commands(bytes, 1);
-            let arrivals = command.chunks(1400).cycle().take(1000);
-            assert_eq!(end(false, arrivals), Some(8 * bytes.div_ceil(1400)));
+            assert_eq!(end(false, command.chunks(1400).cycle().take(1000)), None, "{bytes}");
         }
-    }
-
-    /// An expected failure: journal/bug-stale-for-good.md says why these are refused.
-    #[test]
-    #[should_panic(expected = "it never ended")]
-    fn so_do_those_that_are_as_long_as_a_segment_or_much_of_a_window() {
-        let ends = |bytes| end(false, commands(bytes, 100).chunks(bytes)).is_some();
-        assert!(ends(1400) && ends(20_036), "it never ended");
     }
 
     #[test]

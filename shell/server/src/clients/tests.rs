@@ -564,14 +564,15 @@ fn nothing_is_withheld_from_a_client_that_has_quit() {
 }
 
 #[test]
-fn a_busy_client_is_neither_hung_up_on_nor_refused_for_long() {
+fn a_backlog_that_arrives_in_whole_commands_is_neither_run_nor_hung_up_on() {
     for bytes in [3, 800, 2000] {
         let mut resumed = Resumed::with_backlog();
-        let mut is_run = |_| {
+        for _ in 0..100 {
             resumed.wait(5, 100);
-            resumed.runs(&format!("SET owner {}\r\n", "b".repeat(bytes)))
-        };
-        assert_eq!((0..100).position(&mut is_run), Some(8), "with values of {bytes} bytes");
+            assert!(!resumed.runs(&format!("SET owner {}\r\n", "a".repeat(bytes))), "{bytes}");
+        }
+        assert_eq!(resumed.node.clients.connection_count(), 1);
+        assert!(resumed.runs("TXN id SET owner bob\r\n"));
     }
 }
 

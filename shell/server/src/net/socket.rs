@@ -17,9 +17,7 @@ const TLS_STATE_BYTES: usize = 12 << 10;
 /// How input reaches a socket, in bytes.
 #[derive(Clone, Copy)]
 pub struct Inflow {
-    /// The size of the other end's full segments.
-    pub segment: u64,
-    /// The least window that it has been known to be offered while the socket is empty.
+    /// The least window that the other end is known to be offered while the socket is empty.
     pub window: u64,
     /// Whether TLS holds back the last of it, which is only part of a record.
     pub is_within_record: bool,
@@ -29,14 +27,6 @@ pub struct Inflow {
 const MAX_FIRST_WINDOW: u64 = 64 << 10;
 /// This is supposed where the kernel does not say.
 const SMALL_WINDOW: u64 = 4 << 10;
-
-/// The size of the other end's full segments, from the kernel's estimate of it and the size of our own.
-/// Any two writes of one length become the estimate. So it is believed only if it is about what the two
-/// ends agreed, or what is left of an Ethernet frame in a tunnel that only the other end has noticed.
-#[cfg(target_os = "linux")]
-fn full_segment(estimate: u32, own: u32) -> u32 {
-    if estimate >= own - own / 8 || (1200..=1460).contains(&estimate) { estimate } else { own }
-}
 
 /// A TCP stream, its TLS state if any, and what edge-triggered events have said of its readiness.
 pub struct Socket {
@@ -125,14 +115,9 @@ impl Socket {
         #[cfg(target_os = "linux")]
         if let Some(info) = self.tcp_info() {
             self.least_window = self.least_window.min(info.tcpi_rcv_ssthresh.into());
-            let segment = full_segment(info.tcpi_rcv_mss, info.tcpi_snd_mss);
-            return Inflow {
-                segment: segment.max(1).into(),
-                window: self.least_window,
-                is_within_record,
-            };
+            return Inflow { window: self.least_window, is_within_record };
         }
-        Inflow { segment: 1, window: self.least_window.min(SMALL_WINDOW), is_within_record }
+        Inflow { window: self.least_window.min(SMALL_WINDOW), is_within_record }
     }
 
     /// How many bytes have been read from the kernel, before any decryption.
