@@ -1,12 +1,20 @@
-# Callers that wait are refused after a pause, if their replies do not fit
+# Idle connections kept waiting callers refused after a pause
 
-This bug is open: after a node has stood still, a shared connection whose callers wait for more replies than the node can withhold has its writes refused until it is idle for a moment or connects again.
+The memory for withholding replies was shared among all of a node's connections, so among many idle ones a shared connection's callers never fell quiet, and were refused for good.
 
-**How it shows.** In `tools/defects/stale_among_many.py`, four callers with pipelines of a thousand writes share a connection to a node that has nine hundred others. Ten seconds after a pause, every write is still refused. The script is expected to fail.
+**How it showed.** In `tools/defects/stale_among_many.py`, four callers with pipelines of a thousand writes share a connection to a node that has nine hundred others. Ten seconds after a pause, every write was still refused.
 
-**The cause.** [Such callers fall quiet](bug-stale-for-callers.md) only if all their replies are withheld, and a connection may hold only its share of the node's spare memory.
-The same must happen if their backlog takes more than about three quarters of a second to arrive, since replies are withheld for only 2 seconds, and over a second of those must be quiet.
+**The cause.** [Such callers fall quiet](bug-stale-for-callers.md) only if all their replies are withheld, and a connection could hold only an even share of the node's spare memory.
 
-**What was tried.** Raising the limit from 64 KiB to that share cured the case of few connections. With no limit, a node that is short of memory would close connections, and [some clients then repeat their writes](bug-resent-after-hang-up.md).
+**The fix.** That memory is shared among the connections that still have backlogs. Such a connection may now hold more than an even share, so what is withheld does not count when one is chosen to be closed for want of memory.
+Its client [might repeat its writes](bug-resent-after-hang-up.md) if it were. The evidence that ends a backlog is the same.
 
-**What may work.** [The argument about streams](bug-stale-for-good.md) does not cover these callers, since they do fall quiet. A node could note the offset at which the input stopped for a second, while it runs nothing, and end the backlog there if that proves to be the end of a command.
+**The tests** are `connections_without_a_backlog_take_no_share_of_the_memory_for_that` and `a_connection_is_not_closed_for_what_is_withheld_from_it`.
+
+**Wrong guesses.** A node could run nothing, and note where the input stops for a second. But it must read all the input to see that, since silence behind a closed window shows nothing, and that takes about as much memory as the replies.
+
+**The cost.** For 2 seconds, withheld replies may take up to half of the clients' spare memory, however few connections they are for. Once they are let go, those that a client does not take count like any other unread replies. No format changed.
+
+**What is still open.** Callers are still refused until they are idle or connect again if their replies exceed that share or 4 MiB, or if their backlog takes more than about three quarters of a second to arrive.
+Replies are withheld for only 2 seconds, and over a second of those must be quiet. Any bound on the bytes or the time leaves some such callers, and with none a node would run out of memory, or never answer a client that does not wait.
+The expected failure is `replies_are_withheld_however_many_they_are_and_however_late_their_commands_come`.

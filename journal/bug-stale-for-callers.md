@@ -10,4 +10,4 @@ After a node had stood still, a connection that was shared by a few callers with
 
 **The test** is `so_do_callers_whose_refusals_fill_many_buffers`.
 
-**The cost.** That memory, and a wait of up to 2 seconds for more replies than before. No format changed. A node with many connections [still has the bug](bug-stale-among-many.md).
+**The cost.** That memory, and a wait of up to 2 seconds for more replies than before. No format changed. A node with many connections [still had the bug](bug-stale-among-many.md).

@@ -1,7 +1,7 @@
 """As in stale_for_callers.py, four callers that share a connection each wait for the replies to a long pipeline, and
 their node is paused. But it has nine hundred other connections. Within ten seconds new writes must be taken again.
-The node withholds no more replies than a connection's share of its spare memory (shell/server/src/clients.rs), so
-these callers never fall quiet. The control leaves out the pause."""
+The node withheld no more replies than an even share of its spare memory, counting the idle connections too
+(shell/server/src/clients.rs), so these callers never fell quiet. The control leaves out the pause."""
 
 import signal
 import threading

@@ -129,6 +129,8 @@ struct Connection {
     last_read: (Option<Instant>, u64),
     /// Set while its input may have waited during a standstill.
     backlog: Option<Backlog>,
+    /// How much of its output is being kept from the client because of that.
+    withheld: usize,
     /// Whether its socket has left some output untaken, all of which must be offered again.
     is_backed_up: bool,
     /// No more will be read, but the client may still be waiting for replies.
@@ -208,6 +210,8 @@ pub struct Clients {
     pipelining: usize,
     /// When the worker last showed that it was running.
     awake_at: Option<Instant>,
+    /// How many connections have backlogs.
+    backlogs: usize,
     /// When next to look at the connections that have backlogs or are redirected, if there may be any.
     look_at: Option<Instant>,
     calls: u64,
@@ -245,6 +249,7 @@ impl Clients {
             coalescing: Vec::new(),
             pending_unpins: Vec::new(),
             awake_at: None,
+            backlogs: 0,
             look_at: None,
             calls: 0,
             evicted: 0,
@@ -267,6 +272,7 @@ impl Clients {
             was_read: false,
             last_read: (None, 0),
             backlog: None,
+            withheld: 0,
             is_backed_up: false,
             ended: false,
             buffered: 0,
@@ -304,6 +310,7 @@ impl Clients {
     /// `received` is what the socket had received before the standstill.
     fn begin_backlog(&mut self, key: usize, received: u64) {
         let connection = &mut self.connections[key];
+        self.backlogs += usize::from(connection.backlog.is_none());
         connection.backlog = Some(Backlog::new(received, connection.backlog.is_none()));
         // The event that says so may not have been collected yet.
         connection.socket.presume_readable();
@@ -423,9 +430,9 @@ impl Clients {
         (max_buffered - max_buffered / HEADROOM_DIVISOR).saturating_sub(buffered.load(Relaxed))
     }
 
-    /// What every connection could add to its output at once, although a buffer may double as it grows.
+    /// What each connection with a backlog may add to its output, although a buffer may double as it grows.
     fn spare_share(&self) -> usize {
-        self.room_for_blocks() / self.load.total_connections().max(1) / 4
+        self.room_for_blocks() / self.load.connections.len() / self.backlogs.max(1) / 4
     }
 
     fn report_buffered(&mut self) {
@@ -558,6 +565,8 @@ impl Clients {
         let spare = if has_backlog { self.spare_share() } else { 0 };
         let Some(connection) = self.connections.get_mut(key) else { return };
         let withheld = connection.review_backlog(spare);
+        connection.withheld = withheld;
+        self.backlogs -= usize::from(has_backlog && connection.backlog.is_none());
         let Connection { socket, session, .. } = connection;
         let coalesces = connection.calls.len() >= BURST
             && now < connection.write_at
@@ -635,7 +644,9 @@ impl Clients {
             let all = self.connections.iter();
             let chosen = all
                 .filter(move |(_, connection)| connection.session.is_logged_in() == is_logged_in);
-            chosen.map(|(key, connection)| (connection.buffered, key))
+            // What is withheld is no fault of a user's, and its buffer may be twice as large.
+            let excused = move |it: &Connection| if is_logged_in { 2 * it.withheld } else { 0 };
+            chosen.map(move |(key, it)| (it.buffered.saturating_sub(excused(it)), key))
         };
         let allowed =
             self.load.max_buffered / UNAUTHENTICATED_DIVISOR / self.load.connections.len();
@@ -664,7 +675,9 @@ impl Clients {
         if self.connections[key].has_large_page {
             self.release_large_page();
         }
-        let Connection { session, buffered, is_pipelining, .. } = self.connections.remove(key);
+        let Connection { session, buffered, is_pipelining, backlog, .. } =
+            self.connections.remove(key);
+        self.backlogs -= usize::from(backlog.is_some());
         self.pipelining -= usize::from(is_pipelining);
         self.pending_unpins.extend(session.close());
         self.buffered -= buffered;

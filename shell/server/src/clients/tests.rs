@@ -437,7 +437,10 @@ struct Resumed {
 impl Resumed {
     /// The client has sent enough to fill the window, and the node has refused that.
     fn with_backlog() -> Resumed {
-        let mut node = Node::new(usize::MAX);
+        Resumed::with_backlog_on(Node::new(usize::MAX))
+    }
+
+    fn with_backlog_on(mut node: Node) -> Resumed {
         node.clients.note_time(Instant(0));
         let client = node.connect();
         client.set_nodelay(true).unwrap();
@@ -470,6 +473,14 @@ impl Resumed {
             is_run |= !self.node.turn(self.now).is_empty();
         }
         is_run
+    }
+
+    /// Callers send so many thousand writes, and wait. Says whether all their replies are withheld.
+    fn withholds(&mut self, thousands: usize) -> bool {
+        (1..=thousands).all(|sent| {
+            assert!(!self.runs(&"SET owner ann\r\n".repeat(1000)));
+            self.node.clients.connections[0].withheld > sent * 1000 * 100
+        })
     }
 
     /// The node runs for so many steps of so many milliseconds.
@@ -545,6 +556,39 @@ fn so_do_callers_whose_refusals_fill_many_buffers() {
     assert!(resumed.node.clients.connections[0].session.output().len() > 4000 * 100);
     resumed.wait(6, 100);
     assert!(resumed.node.clients.connections[0].backlog.is_none());
+}
+
+#[test]
+fn connections_without_a_backlog_take_no_share_of_the_memory_for_that() {
+    let mut resumed = Resumed::with_backlog_on(Node::new(8 << 20));
+    let _idle: Vec<_> = (0..100).map(|_| resumed.node.connect()).collect();
+    resumed.now = resumed.now + STANDSTILL;
+    assert!(!resumed.runs(""));
+    assert!(resumed.withholds(4));
+    resumed.wait(15, 100);
+    assert_eq!(resumed.node.clients.backlogs, 0);
+}
+
+#[test]
+fn a_connection_is_not_closed_for_what_is_withheld_from_it() {
+    let mut resumed = Resumed::with_backlog_on(Node::new(8 << 20));
+    let _idle: Vec<_> = (0..30).map(|_| resumed.node.connect()).collect();
+    assert!(resumed.withholds(4));
+    resumed.node.clients.load.buffered.fetch_add(8 << 20, Relaxed);
+    resumed.node.clients.keep_within_budget();
+    assert_eq!(resumed.node.clients.evicted, 0);
+}
+
+/// An expected failure: journal/bug-stale-among-many.md says why these callers never fall quiet.
+#[test]
+#[should_panic(expected = "some were let go")]
+fn replies_are_withheld_however_many_they_are_and_however_late_their_commands_come() {
+    let (mut many, mut late) = (Resumed::with_backlog(), Resumed::with_backlog());
+    for _ in 0..3 {
+        late.wait(9, 100);
+        assert!(!late.runs("SET owner ann\r\n"));
+    }
+    assert!(many.withholds(40) || late.withholds(4), "some were let go");
 }
 
 #[test]
