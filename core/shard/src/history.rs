@@ -124,6 +124,8 @@ impl History {
     pub fn recover(&mut self, row: &[u8], clock: &mut Clock) -> Result<(), Malformed> {
         self.settings = codec::decode(row)?;
         clock.observe(self.settings.kept_after.max(self.settings.complete_after));
+        // A search by time would pass over a commit that was in one of these buckets.
+        self.settings.spells_ended.iter().for_each(|(bucket, _)| clock.observe(bucket.end()));
         Ok(())
     }
 

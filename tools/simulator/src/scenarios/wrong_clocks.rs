@@ -380,3 +380,23 @@ fn no_snapshot_is_pinned_with_a_key_that_may_have_expired() {
     let answer = drill.run.call(1, Request::Pin).unwrap();
     assert_eq!(answer, Some(Answer::Overloaded));
 }
+
+#[test]
+fn a_feed_misses_nothing_when_every_node_restarts_just_after_a_dispute() {
+    let mut drill = Drill::with_history();
+    drill.run.cluster.crash(2);
+    // The hybrid clocks follow this, so a restart cannot set them by the wall time.
+    (0..100).for_each(|_| drill.run.cluster.leap(0));
+    drill.pass(seconds(4));
+    drill.trade(1);
+    drill.pass(seconds(30));
+    drill.set_clock(0);
+    drill.pass(seconds(2));
+    (0..2).for_each(|machine| drill.run.cluster.crash(machine));
+    (0..2).for_each(|machine| drill.run.cluster.start(machine));
+    drill.pass(seconds(5));
+    let since = drill.now();
+    drill.trade(1);
+    drill.pass(seconds(1));
+    assert_eq!(drill.feed(Start::Since(since)), 1);
+}
