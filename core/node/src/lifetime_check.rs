@@ -5,7 +5,8 @@
 //! can show that the command's lifetime does not count from some time long before it.
 //!
 //! A write that deletes a key because a given time has passed waits too, until another clock has shown
-//! that time. This node's clocks may have leapt past it.
+//! that time. This node's clocks may have leapt past it. So does a request that reads a key's expiry
+//! time, since `TTL` counts from the time at which it came.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -13,7 +14,7 @@ use tallyport_model::{
     Address, Clock, Endpoint, Instant, Message, Slot, Timestamp, coverage,
     placement::ShardMap,
     request::{Answer, Request, Ticket},
-    step::{Lifetime, Op, Step, WriteOp},
+    step::{Lifetime, Op, ReadOp, Step, WriteOp},
     wall_time::{self, Witnesses},
 };
 
@@ -81,11 +82,17 @@ impl LifetimeCheck {
         while let Request::Continuation { begun: earlier, request, .. } = inner {
             (begun, inner) = (begun.min(*earlier), request);
         }
-        let Request::Write { steps, .. } = inner else { return Some(request) };
+        let (Request::Write { steps, .. } | Request::Read(steps) | Request::MergedRead(steps)) =
+            inner
+        else {
+            return Some(request);
+        };
         let needs_check = |step: &&Step| match lifetime_of(step) {
             Lifetime::Until(_) => true,
             Lifetime::Over(at) => at > clock.wall_reached(),
-            Lifetime::Unchanged | Lifetime::Forever => false,
+            Lifetime::Unchanged | Lifetime::Forever => {
+                matches!(step.op, Op::ReadOp(ReadOp::Expiry))
+            }
         };
         let Some(step) = steps.iter().find(needs_check).filter(|_| !clock.witnesses().is_alone)
         else {

@@ -97,7 +97,10 @@ impl Supervisor {
         match report {
             WorkerReport::Silent(peer) => self.links.note_silence(peer, router.now()),
             WorkerReport::Stalled(peer) => self.links.note_stall(peer, router.now()),
-            WorkerReport::NeedsTime => self.wall_clocks.ask_again(router),
+            WorkerReport::NeedsTime(reading) => {
+                router.clock.observe(reading);
+                self.wall_clocks.ask_again(router);
+            }
             WorkerReport::OldUsers(peer) => self.agent().update_users_of(peer, router.now()),
             WorkerReport::Lost(group, replica) => self.agent().lose(group, replica),
             WorkerReport::NodeMetrics(samples) => {

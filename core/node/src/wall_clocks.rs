@@ -124,7 +124,14 @@ impl WallClocks {
         }
     }
 
-    pub fn receive(&mut self, from: Address, message: wall_time::Message, router: &mut Router) {
+    /// `stamp` is the sender's hybrid clock.
+    pub fn receive(
+        &mut self,
+        from: Address,
+        stamp: Timestamp,
+        message: wall_time::Message,
+        router: &mut Router,
+    ) {
         let (now, own) = (router.now(), router.clock.own_wall());
         match message {
             wall_time::Message::Ask { token, askers } => {
@@ -135,8 +142,14 @@ impl WallClocks {
                 let asked = Instant(token.wrapping_sub(self.token_offset));
                 if asked <= now && now - asked <= MAX_ROUND_TRIP && from.node != router.node {
                     let (time, own_when_asked) = (Timestamp(theirs), Timestamp(askers));
-                    let reading =
-                        Reading { node: from.node, time, asked, own_when_asked, answered: now };
+                    let reading = Reading {
+                        node: from.node,
+                        time,
+                        stamp,
+                        asked,
+                        own_when_asked,
+                        answered: now,
+                    };
                     self.witnesses.add(reading, own);
                     self.answered.insert(from.node);
                     self.answered.retain(|&it| self.witnesses.fresh(own, now).any(|one| one == it));

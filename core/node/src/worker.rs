@@ -549,7 +549,7 @@ impl Worker {
                 Message::WallTime(message),
             ) => {
                 let (supervisor, router) = ctx.supervisor();
-                supervisor.wall_clocks.receive(from, message, router);
+                supervisor.wall_clocks.receive(from, clock, message, router);
             }
             (Endpoint::Agent, Endpoint::Coordinator(_), Message::WallTime(message)) => {
                 ctx.coordinator_host.receive_time(message, &mut ctx.router);

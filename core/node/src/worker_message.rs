@@ -55,8 +55,9 @@ pub(crate) enum WorkerReport {
     OldUsers(NodeId),
     /// A connection to this peer has stopped carrying what is written to it.
     Stalled(NodeId),
-    /// A key waits for other nodes' clocks to show that its time has come.
-    NeedsTime,
+    /// A key waits for other nodes' clocks to show that its time has come. The question must carry this
+    /// reading of the worker's hybrid clock, so that the answer is stamped later.
+    NeedsTime(tallyport_model::Timestamp),
 }
 
 /// All that the supervisor needs to know of one worker.

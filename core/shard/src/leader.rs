@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tallyport_model::{
-    Address, Blob, Clock, HashMap, Instant, TimeLeft, Timestamp,
+    Address, Blob, Clock, HashMap, Instant, NodeId, TimeLeft, Timestamp,
     codec::{self, Malformed},
     consistency::Consistency,
     cpu_cost::CpuCost,
@@ -47,6 +47,8 @@ use crate::{
 /// [batch](Leader::take_batch), its [round](Leader::take_round) and its [effects](Leader::effects).
 /// The node counts batches and rounds from 1, in the order in which it takes them.
 pub struct Leader {
+    /// The node that it runs on, if it has been told.
+    pub(crate) node: Option<NodeId>,
     pub(crate) tuning: Tuning,
     pub(crate) cache: Cache,
     pub(crate) txn_records: TxnRecords,
@@ -122,6 +124,7 @@ impl Leader {
         txn_records.become_leader();
         clock.observe(txn_records.start());
         let mut leader = Leader {
+            node: None,
             delegated_sums: DelegatedSums::new(txn_records.marks().highest_commit),
             locks: LockTable::new(&tuning),
             rank: ShardRank::default(),
@@ -324,7 +327,7 @@ impl Leader {
             at_once,
             self.turn_budget.deadline(),
             expiry_index,
-            self.awaiting_clocks.deadline(),
+            self.awaiting_clocks.deadline(&self.outbox),
             self.receipt_gc.deadline(),
             self.history.deadline(),
             self.batch_due,
@@ -395,6 +398,11 @@ impl Leader {
     /// Some of the keys in memory, for an [`Standby`] to load.
     pub fn warmup_keys(&self, from: u32) -> WarmupKeys {
         self.cache.warmup_keys(from)
+    }
+
+    /// Tells which node it runs on. A request from any other shows whether this one has slept.
+    pub fn set_node(&mut self, node: NodeId) {
+        self.node = Some(node);
     }
 
     /// How much memory cached keys and their recent versions may take.

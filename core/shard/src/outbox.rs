@@ -127,6 +127,20 @@ impl Outbox {
         self.awaiting_batch[place].push(effect);
     }
 
+    /// The first round that will begin after now, if anybody asks for one.
+    pub fn next_round(&self) -> RoundId {
+        self.rounds_begun.next()
+    }
+
+    pub fn has_confirmed(&self, round: RoundId) -> bool {
+        round <= self.rounds_confirmed
+    }
+
+    /// Sees to it that this round, which is no later than the next, is begun.
+    pub fn want_round(&mut self, round: RoundId) {
+        self.rounds_wanted = self.rounds_wanted.max(round);
+    }
+
     /// A round that will begin after now.
     pub fn ask_for_round(&mut self) -> RoundId {
         self.rounds_wanted = self.rounds_begun.next();

@@ -62,6 +62,9 @@ pub struct Timestamp(
     pub u64,
 );
 
+/// A suspension that is shorter than this is not told from drift.
+const LEAST_SLEEP: Duration = Duration::from_millis(100);
+
 /// No clock starts later than this, the year 2116, so none runs out of timestamps.
 const LATEST_START: Timestamp = Timestamp(1 << 62);
 
@@ -198,6 +201,15 @@ impl Clock {
             && time >= (self.agreed_wall.earliest.0 / 1_000_000) as UnixMillis
     }
 
+    /// Whether the hybrid clock, which follows other nodes', had got further at this reading than the
+    /// wall time explains. Either it has leapt, or this machine was suspended with its clocks
+    /// stopped. New readings of the other clocks will tell, unless they have long failed to agree.
+    pub fn may_have_slept(&self, reading: Timestamp) -> bool {
+        let allowed = self.agreed_wall(self.now).latest + LEAST_SLEEP;
+        !self.is_disputed(UnixMillis::MAX)
+            && self.witnesses.time_at(reading).is_some_and(|time| time > allowed)
+    }
+
     /// The latest that the wall time can be now, which is how things are dated.
     pub fn wall(&self) -> UnixMillis {
         (self.agreed_wall(self.now).latest.0 / 1_000_000) as UnixMillis
@@ -317,7 +329,14 @@ mod tests {
     fn a_leap_of_both_of_a_nodes_clocks_makes_nothing_old() {
         let (wall, now, leap) = (Timestamp(1 << 60), Instant(0), Duration::from_secs(7200));
         let (node, mut witnesses) = (crate::NodeId(1), Witnesses::default());
-        let reading = Reading { node, time: wall, asked: now, own_when_asked: wall, answered: now };
+        let reading = Reading {
+            node,
+            time: wall,
+            stamp: wall,
+            asked: now,
+            own_when_asked: wall,
+            answered: now,
+        };
         witnesses.add(reading, wall);
         let mut clock = Clock::new(now, wall);
         clock.set_witnesses(witnesses.clone());
@@ -337,7 +356,10 @@ mod tests {
         let (mut clock, mut witnesses) = (Clock::new(now, wall), Witnesses::default());
         for node in [1, 2].map(crate::NodeId) {
             let (time, own_when_asked) = (wall, wall);
-            witnesses.add(Reading { node, time, asked: now, own_when_asked, answered: now }, wall);
+            witnesses.add(
+                Reading { node, time, stamp: wall, asked: now, own_when_asked, answered: now },
+                wall,
+            );
         }
         clock.set_witnesses(witnesses);
         let before = clock.wall_reached();

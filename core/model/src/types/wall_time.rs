@@ -94,6 +94,8 @@ pub struct Reading {
     pub node: NodeId,
     /// What it showed.
     pub time: Timestamp,
+    /// What that node's hybrid clock read then.
+    pub stamp: Timestamp,
     /// When the question was sent.
     pub asked: Instant,
     /// What this node's own wall clock showed then.
@@ -195,6 +197,13 @@ impl Witnesses {
         })
     }
 
+    /// The wall time at which the other nodes' hybrid clocks read `stamp`, unless those have leapt
+    /// since they were asked. This node's own clocks play no part in it.
+    pub(crate) fn time_at(&self, stamp: Timestamp) -> Option<Timestamp> {
+        let since = |it: &Reading| Duration::from_nanos(stamp.0.saturating_sub(it.stamp.0));
+        self.readings.iter().map(|it| it.time + since(it)).min()
+    }
+
     fn clocks(&self, own: Timestamp, now: Instant) -> impl Iterator<Item = Interval> {
         let fresh = self.readings.iter().filter(move |it| !self.is_alone && it.is_fresh(now, own));
         [Interval::exactly(own)].into_iter().chain(fresh.map(move |it| it.carried_to(now, own)))
@@ -247,8 +256,10 @@ mod tests {
         let now = after(passed);
         for (node, &other) in (1..).zip(others) {
             let (node, own, time) = (NodeId(node), time(own + passed), time(other + passed));
-            witnesses
-                .add(Reading { node, time, asked: now, own_when_asked: own, answered: now }, own);
+            witnesses.add(
+                Reading { node, time, stamp: time, asked: now, own_when_asked: own, answered: now },
+                own,
+            );
         }
         witnesses.agree(time(own + passed), now)
     }

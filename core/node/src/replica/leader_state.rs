@@ -175,7 +175,8 @@ impl LeaderState {
     fn succeed(&mut self, standby: Box<Standby>, ctx: &mut WorkerContext) -> Result<(), Malformed> {
         let wait = standby.wait_to_succeed(&mut ctx.router.clock);
         self.machine = if wait.is_zero() {
-            let leader = Leader::succeed(*standby, ctx.seeds.u64(..), &mut ctx.router.clock)?;
+            let mut leader = Leader::succeed(*standby, ctx.seeds.u64(..), &mut ctx.router.clock)?;
+            leader.set_node(ctx.router.node);
             ctx.leader_states_changed = true;
             Machine::Shard(Box::new(leader))
         } else {
@@ -298,7 +299,9 @@ impl LeaderState {
                 }
                 shard::Effect::Load { load, query } => self.wanted.push((load, query)),
                 shard::Effect::Event(event) => ctx.router.record(event),
-                shard::Effect::ReadClocks => ctx.router.tell_supervisor(WorkerReport::NeedsTime),
+                shard::Effect::ReadClocks => {
+                    ctx.router.tell_supervisor(WorkerReport::NeedsTime(ctx.router.clock.reading()))
+                }
                 shard::Effect::OpenView { view } => {
                     self.last_load += 1;
                     self.views.insert(view, self.last_load);

@@ -28,6 +28,7 @@ use crate::{
     Effect,
     context::{Caller, Context},
     ids::BatchId,
+    keyspace::expiry::Arrival,
     mvcc::{
         cache::{BlockedRequest, Cache},
         header::Value,
@@ -62,8 +63,8 @@ struct PinEntry {
     opened_in: BatchId,
     /// The clock's reading then. Every commit that was applied earlier is at or below it.
     opened_clock: Timestamp,
-    /// The latest that the wall time can have been then. No key that expires earlier may be in it.
-    opened_by: UnixMillis,
+    /// No key that expires before this may be in it.
+    arrival: Arrival,
     expires_at: Instant,
     /// Who waits to hear this leader's clock, until the overdue keys have been deleted.
     opener: Option<Caller>,
@@ -129,7 +130,7 @@ impl Pins {
             opened_at: clock.now(),
             opened_in: ctx.outbox.open_batch(),
             opened_clock: clock.reading(),
-            opened_by: clock.wall_limit(),
+            arrival: Arrival::now(clock, ctx.outbox),
             expires_at: clock.now() + FIRST_LEASE,
             opener: None,
             fixed: None,
@@ -150,7 +151,15 @@ impl Pins {
     pub fn report_clock(&mut self, clock: &Clock, ctx: &mut Context) {
         for held in self.held.values_mut() {
             let Some(opener) = held.opener else { continue };
-            let opened_by = held.opened_by.min(clock.wall_limit());
+            let limit = match ctx.cache.expiry_index.may_have_rows() {
+                true => held.arrival.limit(clock, ctx.outbox),
+                false => Some(clock.wall_limit()),
+            };
+            let Some(opened_by) = limit else {
+                ctx.outbox.expedite(held.opened_in);
+                ctx.outbox.send(Effect::ReadClocks);
+                continue;
+            };
             if ctx.cache.expiry_index.has_reported_all(held.opened_in, opened_by) {
                 held.opener = None;
                 // A deposed leader's clock may be below its successor's commits.

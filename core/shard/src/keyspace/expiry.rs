@@ -10,14 +10,15 @@
 //!
 //! A key is overdue once a majority of clocks have shown a later time. A request never sees a key
 //! whose time *may* have passed when it came. It waits while the clocks are read again, and is refused
-//! if they differ about that key.
+//! if they differ about that key. This machine may have slept without knowing it, so a request that
+//! meets a key with a lifetime first waits to [hear from another](Arrival).
 //!
 //! Nothing can be deleted from a pinned snapshot, so a pin waits for a whole pass over that index.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
-    Blob, Clock, Instant, Slot, Threshold, Timestamp,
+    Address, Blob, Clock, Instant, Slot, Threshold, Timestamp,
     codec::Malformed,
     coverage,
     protocol::{Attempt, Refusal, WriteResult},
@@ -30,8 +31,13 @@ use crate::{
     backup::pin::MAX_HOLD_BACK,
     eval::plan::{Evaluation, Limits, Plan},
     history::Origin,
+    ids::RoundId,
     locks::{LockId, LockRequest, Mode},
-    mvcc::{cache::BlockedRequest, header},
+    mvcc::{
+        cache::{BlockedRequest, Cache},
+        header,
+    },
+    outbox::Outbox,
     row_keys::{self, Space},
     txn::records::{EXPIRY_INCARNATION, Record},
 };
@@ -41,45 +47,109 @@ const MAX_OVERDUE_LOADS: Threshold = Threshold::new(32, 1);
 /// How often the clocks are read while a request waits for them.
 const CLOCK_INTERVAL: Duration = Duration::from_millis(4);
 
-/// The requests that have met a key whose time may have passed, each with the last such time.
+/// What is known of the wall time at which a request came.
+///
+/// A machine that was suspended with its clocks stopped goes by the old time. But the answers to a
+/// round bring the hybrid clock up to those of nodes that have kept running, which shows the sleep.
+#[derive(Clone, Copy)]
+pub enum Arrival {
+    /// It came before this round began.
+    BeforeRound(RoundId),
+    /// It came before some other node's hybrid clock read this.
+    BeforeStamp(Timestamp),
+    /// The wall time can have been no later than this.
+    By(UnixMillis),
+}
+
+impl Arrival {
+    #[inline]
+    pub fn now(clock: &Clock, outbox: &Outbox) -> Arrival {
+        match clock.witnesses().is_alone {
+            true => Arrival::By(clock.wall_limit()),
+            false => Arrival::BeforeRound(outbox.next_round()),
+        }
+    }
+
+    /// The latest that the wall time can have been. If that is not yet known, it asks for what is needed.
+    pub fn limit(&mut self, clock: &Clock, outbox: &mut Outbox) -> Option<UnixMillis> {
+        loop {
+            *self = match *self {
+                Arrival::BeforeRound(round) if !outbox.has_confirmed(round) => {
+                    outbox.want_round(round);
+                    return None;
+                }
+                Arrival::BeforeRound(_) => Arrival::BeforeStamp(clock.reading()),
+                Arrival::BeforeStamp(stamp) if clock.may_have_slept(stamp) => return None,
+                Arrival::BeforeStamp(_) => Arrival::By(clock.wall_limit()),
+                Arrival::By(time) => return Some(time.min(clock.wall_limit())),
+            }
+        }
+    }
+}
+
+/// What a request needs new readings of the clocks to show.
+#[derive(Clone, Copy)]
+enum Question {
+    /// Whether this time, which is a key's, has passed.
+    HasPassed(UnixMillis),
+    /// Whether this machine had slept when the hybrid clock read this.
+    HasSlept(Timestamp),
+}
+
+/// The requests that wait to learn the time.
 #[derive(Default)]
 pub struct AwaitingClocks {
-    requests: Vec<(BlockedRequest, UnixMillis)>,
+    by_round: BTreeMap<RoundId, Vec<BlockedRequest>>,
+    requests: Vec<(BlockedRequest, Question)>,
     due: Instant,
 }
 
 impl AwaitingClocks {
     #[inline]
-    pub fn deadline(&self) -> Option<Instant> {
+    pub fn deadline(&self, outbox: &Outbox) -> Option<Instant> {
+        if self.by_round.keys().next().is_some_and(|&round| outbox.has_confirmed(round)) {
+            return Some(Instant(0));
+        }
         (!self.requests.is_empty()).then_some(self.due)
     }
 }
 
 impl Leader {
+    /// A request from another node has brought that node's hybrid clock with it, and needs no round.
+    #[inline]
+    pub(crate) fn arrival_from(&self, from: Address, clock: &Clock) -> Arrival {
+        match self.node.is_some_and(|node| node != from.node) {
+            true => Arrival::BeforeStamp(clock.reading()),
+            false => Arrival::now(clock, &self.outbox),
+        }
+    }
+
     /// Loads a plan's keys, and expires those whose time has passed, at once unless an intent holds
     /// them. Returns how many times `blocked_request` will be woken; none means that the plan can run.
     ///
-    /// `came_by` is the [`Clock::wall_limit`] at the request's arrival. Keys that expire later do not
-    /// hold it up, or one that names many might wait for ever.
+    /// Keys that expire after its `arrival` do not hold it up, or one that names many might wait for ever.
     #[inline]
     pub(crate) fn load_and_expire(
         &mut self,
         plan: &mut Plan,
         blocked_request: BlockedRequest,
         limits: Limits,
-        came_by: UnixMillis,
+        arrival: &mut Arrival,
         clock: &mut Clock,
     ) -> Result<usize, Refusal> {
         let loads = plan.load(blocked_request, limits, &mut self.cache, &mut self.outbox);
         if loads > 0 || !self.cache.expiry_index.may_have_rows() {
             return Ok(loads);
         }
-        let times = plan.keys().filter_map(|id| self.cache[id].meta.expires).map(|at| at.get());
-        let may_have_passed = |&at: &UnixMillis| at < came_by.min(clock.wall_limit());
-        if let Some(at) = times.filter(may_have_passed).max()
-            && at >= clock.wall_reached()
-        {
-            return self.await_clocks(blocked_request, at, clock).map(|()| 1);
+        if expiry_times(plan, &self.cache).any(|at| at >= clock.wall_reached()) {
+            let Some(came_by) = self.await_arrival(blocked_request, arrival, clock) else {
+                return Ok(1);
+            };
+            if let Some(at) = expiry_times(plan, &self.cache).filter(|&at| at < came_by).max()
+                && at >= clock.wall_reached()
+            {
+                return self.await_clocks(blocked_request, at, clock).map(|()| 1);
+            }
         }
         if !plan.keys().any(|id| self.cache[id].meta.is_overdue(clock)) {
             return Ok(0);
@@ -89,6 +159,27 @@ impl Leader {
             0 => plan.load(blocked_request, limits, &mut self.cache, &mut self.outbox),
             loads => loads,
         })
+    }
+
+    /// The latest that the wall time can have been when a request came. Until that is known the
+    /// request is parked, and will be woken once.
+    pub(crate) fn await_arrival(
+        &mut self,
+        blocked_request: BlockedRequest,
+        arrival: &mut Arrival,
+        clock: &Clock,
+    ) -> Option<UnixMillis> {
+        let limit = arrival.limit(clock, &mut self.outbox);
+        match *arrival {
+            Arrival::BeforeRound(round) => {
+                self.awaiting_clocks.by_round.entry(round).or_default().push(blocked_request)
+            }
+            Arrival::BeforeStamp(stamp) => {
+                self.ask_clocks(blocked_request, Question::HasSlept(stamp), clock)
+            }
+            Arrival::By(_) => {}
+        }
+        limit
     }
 
     /// Parks a request until it is known whether this time has passed, unless waiting will not tell.
@@ -103,37 +194,53 @@ impl Leader {
             return Err(Refusal::Blocked);
         }
         coverage::reached("a request waits for clocks to show that a key has expired");
+        self.ask_clocks(blocked_request, Question::HasPassed(at), clock);
+        Ok(())
+    }
+
+    fn ask_clocks(&mut self, blocked_request: BlockedRequest, question: Question, clock: &Clock) {
         if self.awaiting_clocks.requests.is_empty() {
             self.awaiting_clocks.due = clock.now() + CLOCK_INTERVAL;
             self.outbox.send(Effect::ReadClocks);
         }
-        self.awaiting_clocks.requests.push((blocked_request, at));
-        Ok(())
+        self.awaiting_clocks.requests.push((blocked_request, question));
     }
 
     /// Wakes the requests for which the clocks have spoken, and reads them again for the others.
     pub(crate) fn resume_awaiting_clocks(&mut self, clock: &mut Clock) {
-        if self.awaiting_clocks.deadline().is_none_or(|due| due > clock.now()) {
+        while let Some(first) = self.awaiting_clocks.by_round.first_entry()
+            && self.outbox.has_confirmed(*first.key())
+        {
+            first.remove().into_iter().for_each(|request| self.wake(request, clock));
+            self.wake_waiters(clock);
+        }
+        if self.awaiting_clocks.deadline(&self.outbox).is_none_or(|due| due > clock.now()) {
             return;
         }
         let (mut waiting, mut ready) = (Vec::new(), Vec::new());
-        for (request, at) in std::mem::take(&mut self.awaiting_clocks.requests) {
-            let is_open = (clock.wall_reached()..clock.wall_limit()).contains(&at);
+        for (request, question) in std::mem::take(&mut self.awaiting_clocks.requests) {
+            let is_open = match question {
+                Question::HasPassed(at) => {
+                    (clock.wall_reached()..clock.wall_limit()).contains(&at)
+                        && !clock.is_disputed(at)
+                }
+                Question::HasSlept(stamp) => clock.may_have_slept(stamp),
+            };
             let has_ended = match request {
                 BlockedRequest::Job(attempt) => !self.jobs.contains_key(&attempt),
                 BlockedRequest::Reader(request_id) => !self.readers.contains_key(&request_id),
                 _ => false,
             };
-            match is_open && !has_ended && !clock.is_disputed(at) {
-                true => waiting.push((request, at)),
+            match is_open && !has_ended {
+                true => waiting.push((request, question)),
                 false => ready.push(request),
             }
         }
         if !waiting.is_empty() {
             self.outbox.send(Effect::ReadClocks);
         }
-        self.awaiting_clocks =
-            AwaitingClocks { requests: waiting, due: clock.now() + CLOCK_INTERVAL };
+        self.awaiting_clocks.requests = waiting;
+        self.awaiting_clocks.due = clock.now() + CLOCK_INTERVAL;
         ready.into_iter().for_each(|request| self.wake(request, clock));
         self.wake_waiters(clock);
     }
@@ -263,6 +370,10 @@ impl Leader {
         }
         Ok(())
     }
+}
+
+fn expiry_times<'a>(plan: &'a Plan, cache: &'a Cache) -> impl Iterator<Item = UnixMillis> + 'a {
+    plan.keys().filter_map(|id| cache[id].meta.expires).map(|at| at.get())
 }
 
 /// The keys whose expiry a logged row records, for tools that follow a shard's log.

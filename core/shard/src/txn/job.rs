@@ -13,7 +13,7 @@ use tallyport_model::{
     cpu_cost::CpuCost,
     protocol::{Attempt, Decide, Refusal, RequestId, ToCoordinator, TxnMeta, WriteResult},
     request::{Outcome, Receipt, max_reply_bytes},
-    step::{Output, Reason, Step, StepError, UnixMillis},
+    step::{Output, Reason, Step, StepError},
 };
 
 use crate::{
@@ -21,6 +21,7 @@ use crate::{
     backup::pin::MAX_HOLD_BACK,
     eval::plan::{Evaluation, Limits, Plan},
     history::Origin,
+    keyspace::expiry::Arrival,
     locks::{EXPIRY_PRIORITY, Lock, LockRequest, LockWaiter, Mode, Owner},
     mvcc::cache::{BlockedRequest, Cache, Stamp},
     txn::{
@@ -50,8 +51,7 @@ pub struct Job {
     /// The locks that it needs, once its keys are loaded.
     requests: Vec<LockRequest>,
     arrived: Instant,
-    /// The latest that the wall time can have been then.
-    came_by: UnixMillis,
+    arrival: Arrival,
     loads: usize,
     /// Whether it is in the queues of all of its locks.
     is_queued: bool,
@@ -85,6 +85,7 @@ impl Job {
         priority: Attempt,
         task: Task,
         plan: Plan,
+        arrival: Arrival,
         clock: &Clock,
     ) -> Job {
         Job {
@@ -96,7 +97,7 @@ impl Job {
             plan,
             requests: Vec::new(),
             arrived: clock.now(),
-            came_by: clock.wall_limit(),
+            arrival,
             loads: 0,
             is_queued: false,
             sleeps_on: None,
@@ -221,7 +222,8 @@ impl Leader {
     pub(crate) fn expire(&mut self, attempt: Attempt, plan: Plan, clock: &mut Clock) {
         let from = Address { node: NodeId(0), endpoint: Endpoint::Agent };
         let nobody = Requester { from, deadline: clock.now() + self.tuning.coordinator_timeout };
-        let job = Job::new(nobody, attempt, EXPIRY_PRIORITY, Task::Expire, plan, clock);
+        let arrival = Arrival::By(clock.wall_limit());
+        let job = Job::new(nobody, attempt, EXPIRY_PRIORITY, Task::Expire, plan, arrival, clock);
         self.advance(job, clock);
     }
 
@@ -238,7 +240,8 @@ impl Leader {
             return plan.finish(&mut self.cache);
         }
         clock.observe(attempt.start_ts);
-        let job = Job::new(requester, attempt, priority, task, plan, clock);
+        let arrival = self.arrival_from(requester.from, clock);
+        let job = Job::new(requester, attempt, priority, task, plan, arrival, clock);
         if self.is_busy() {
             coverage::reached("a shard is too busy to write");
             return self.refuse(job, Refusal::Busy, clock);
@@ -336,12 +339,24 @@ impl Leader {
             Task::Expire => {
                 Ok(job.plan.load(blocked_request, limits, &mut self.cache, &mut self.outbox))
             }
-            _ => self.load_and_expire(&mut job.plan, blocked_request, limits, job.came_by, clock),
+            _ => self.load_and_expire(
+                &mut job.plan,
+                blocked_request,
+                limits,
+                &mut job.arrival,
+                clock,
+            ),
         };
         job.loads = match loads {
             Ok(loads) => loads,
             Err(refusal) => return self.refuse(job, refusal, clock),
         };
+        // A commit that is recorded must not be dated from before its request came.
+        let is_dated = matches!(job.task, Task::Decide(_) | Task::FinalizeOutcome(Some(_)));
+        if job.loads == 0 && is_dated && self.history.is_recording() {
+            let came_by = self.await_arrival(blocked_request, &mut job.arrival, clock);
+            job.loads = came_by.is_none().into();
+        }
         // An expiry is never deferred, since the request that began it expects its key to be gone.
         if job.loads == 0 && !matches!(job.task, Task::Expire) {
             job.loads = self.defer_if_over_budget(blocked_request, clock.now()).into();

@@ -14,13 +14,14 @@ use tallyport_model::{
     coverage,
     cpu_cost::CpuCost,
     protocol::{Confirmation, LeaderAck, ReadPass, ReadResult, Refusal, RequestId, ToCoordinator},
-    step::{Output, Step, UnixMillis},
+    step::{Output, Step},
 };
 
 use crate::{
     Effect, Leader,
     eval::plan::{Limits, Plan, RequestOutputs},
     ids::RoundId,
+    keyspace::expiry::Arrival,
     locks::{LockId, Mode},
     mvcc::cache::BlockedRequest,
 };
@@ -50,8 +51,7 @@ pub struct Reader {
     plan: Plan,
     /// The round that confirms this leader, if one is needed.
     round: RoundId,
-    /// The latest that the wall time can have been when it came.
-    came_by: UnixMillis,
+    arrival: Arrival,
     loads: usize,
     /// Set once it has met the intents. It waits for those that could commit at or below this. In a
     /// first pass that is the clock when it met them, which is above all that is known of any.
@@ -68,11 +68,16 @@ impl Leader {
         }
         let plan = Plan::new(steps, None, &mut self.cache);
         let (position, locks) = (None, Vec::new());
+        // A second pass must not need a round, and its first has seen to the time.
+        let arrival = match request.pass {
+            ReadPass::Second => Arrival::By(clock.wall_limit()),
+            _ => self.arrival_from(request.from, clock),
+        };
         let mut reader = Reader {
             request,
             plan,
             round: RoundId::NONE,
-            came_by: clock.wall_limit(),
+            arrival,
             loads: 0,
             position,
             locks,
@@ -102,8 +107,8 @@ impl Leader {
         // Load its keys. If it must wait for them or for a later turn, it starts again from the top.
         let room = if reader.request.large { usize::MAX } else { self.tuning.large };
         let blocked_request = BlockedRequest::Reader(reader.request.request_id);
-        let (limits, came_by) = (Limits::Read { room }, reader.came_by);
-        match self.load_and_expire(&mut reader.plan, blocked_request, limits, came_by, clock) {
+        let (limits, arrival) = (Limits::Read { room }, &mut reader.arrival);
+        match self.load_and_expire(&mut reader.plan, blocked_request, limits, arrival, clock) {
             Ok(loads) => reader.loads = loads,
             Err(refusal) => return self.refuse_read(reader, refusal),
         }

@@ -93,7 +93,14 @@ fn a_backup_does_not_believe_a_date_from_clocks_in_dispute() {
     let (node, time) = (NodeId(2), own + Duration::from_secs(15));
     // A dispute counts once the other node has answered twice.
     for asked in [tallyport_model::Instant(now.0 - 1), now] {
-        let reading = wall_time::Reading { node, time, asked, own_when_asked: own, answered: now };
+        let reading = wall_time::Reading {
+            node,
+            time,
+            stamp: clock.reading(),
+            asked,
+            own_when_asked: own,
+            answered: now,
+        };
         witnesses.add(reading, own);
     }
     clock.set_witnesses(witnesses);
@@ -115,7 +122,14 @@ fn a_backup_does_not_believe_a_date_from_clocks_that_are_a_second_apart() {
         (clock.now(), clock.own_wall(), wall_time::Witnesses::default());
     let (node, time) = (NodeId(2), own + Duration::from_secs(1));
     witnesses.add(
-        wall_time::Reading { node, time, asked: now, own_when_asked: own, answered: now },
+        wall_time::Reading {
+            node,
+            time,
+            stamp: clock.reading(),
+            asked: now,
+            own_when_asked: own,
+            answered: now,
+        },
         own,
     );
     clock.set_witnesses(witnesses);
@@ -414,7 +428,14 @@ fn a_backup_is_not_told_of_a_time_that_only_one_nodes_clocks_have_leapt_to() {
         (clock.now(), clock.own_wall(), wall_time::Witnesses::default());
     let (node, time) = (NodeId(2), own);
     witnesses.add(
-        wall_time::Reading { node, time, asked: now, own_when_asked: own, answered: now },
+        wall_time::Reading {
+            node,
+            time,
+            stamp: clock.reading(),
+            asked: now,
+            own_when_asked: own,
+            answered: now,
+        },
         own,
     );
     clock.set_witnesses(witnesses);

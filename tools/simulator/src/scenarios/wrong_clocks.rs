@@ -7,7 +7,7 @@ use tallyport_model::{
     control::{ControlRequest, Retention},
     history::{HistoryAnswer, HistoryRequest, Partition, Start},
     request::{Answer, IdempotencyKey, Outcome, Request},
-    step::{Lifetime, Op, Output, UnixMillis, WriteOp},
+    step::{Lifetime, Op, Output, ReadOp, UnixMillis, WriteOp},
 };
 
 use super::{SHARDS, cluster_with};
@@ -118,13 +118,17 @@ impl Drill {
 
     /// Both clocks of the first node leap, just after it has read the others.
     fn leap(&mut self) {
+        self.await_reading();
+        self.run.cluster.leap(0);
+    }
+
+    fn await_reading(&mut self) {
         let asked = |run: &Run| run.cluster.network.time_questions[0];
         let before = asked(&self.run);
         while asked(&self.run) == before {
             self.pass(millis(1));
         }
         self.pass(millis(20));
-        self.run.cluster.leap(0);
     }
 }
 
@@ -398,5 +402,73 @@ fn a_feed_misses_nothing_when_every_node_restarts_just_after_a_dispute() {
     let since = drill.now();
     drill.trade(1);
     drill.pass(seconds(1));
+    assert_eq!(drill.feed(Start::Since(since)), 1);
+}
+
+impl Drill {
+    /// Suspends the first node with all of its clocks stopped, while no other can take over. It has
+    /// just read the other's clock, and the next thing that it does is to take a request.
+    fn sleep(&mut self, asleep: u64) {
+        self.run.cluster.crash(2);
+        self.pass(seconds(3));
+        self.await_reading();
+        let now = self.run.cluster.now;
+        let process = self.run.cluster.machines[0].process.as_mut().unwrap();
+        process.suspend(now, seconds(asleep));
+        process.wall_fault = -(asleep as i64);
+        // The simulator's own check allows no node to go by a wrong time, even for a moment.
+        self.run.cluster.setup.skew = seconds(asleep);
+        self.pass(seconds(asleep) - millis(1));
+    }
+}
+
+#[test]
+fn a_leader_that_was_suspended_with_all_of_its_clocks_serves_no_key_that_expired_meanwhile() {
+    for (machine, kind) in (0..2).flat_map(|machine| (0..3).map(move |kind| (machine, kind))) {
+        let mut drill = Drill::new();
+        drill.set_until(drill.now() + 6000);
+        drill.sleep(6);
+        let keys = std::slice::from_ref(&drill.key);
+        let request = [read(keys), write(keys), Request::Pin][kind].clone();
+        let answer = drill.run.call(machine, request).unwrap();
+        let is_refused = matches!(answer, Some(Answer::Unavailable | Answer::Overloaded));
+        assert!(is_refused, "request {kind} through machine {machine} got {answer:?}");
+        drill.set_clock(0);
+        drill.pass(seconds(3));
+        assert!(!drill.has_key());
+    }
+}
+
+#[test]
+fn a_leader_that_was_suspended_serves_a_key_that_is_still_alive() {
+    let mut drill = Drill::new();
+    drill.set_until(drill.now() + 60_000);
+    drill.sleep(6);
+    let answer = drill.run.call(0, read(std::slice::from_ref(&drill.key))).unwrap();
+    assert!(matches!(answer, Some(Answer::Snapshot { outputs, .. }) if outputs != [Output::Nil]));
+}
+
+#[test]
+fn no_time_to_live_counts_from_before_a_node_was_suspended() {
+    let mut drill = Drill::new();
+    drill.set_until(drill.now() + 60_000);
+    let now = drill.run.cluster.now;
+    let process = drill.run.cluster.machines[0].process.as_mut().unwrap();
+    process.suspend(now, seconds(6));
+    process.wall_fault = -6;
+    drill.run.cluster.setup.skew = seconds(6);
+    drill.pass(seconds(6));
+    let steps = vec![step(&drill.key, Op::ReadOp(ReadOp::Expiry))];
+    assert_eq!(drill.run.call(0, Request::Read(steps)).unwrap(), Some(Answer::Unavailable));
+}
+
+#[test]
+fn a_commit_is_not_dated_from_before_its_leader_was_suspended() {
+    let mut drill = Drill::with_history();
+    drill.sleep(6);
+    let since = drill.now();
+    let answer = drill.run.call(0, write(std::slice::from_ref(&drill.key))).unwrap();
+    assert!(matches!(answer, Some(Answer::Final(Outcome::Committed { .. }))), "{answer:?}");
+    drill.pass(seconds(3));
     assert_eq!(drill.feed(Start::Since(since)), 1);
 }
