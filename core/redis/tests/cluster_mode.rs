@@ -231,6 +231,14 @@ fn no_change_to_the_users_follows_a_moved() {
 }
 
 #[test]
+fn a_block_whose_watch_is_refused_behind_a_redirect_is_not_told_of_a_final_failure() {
+    let mut connection = Connection::new(true);
+    assert_eq!(connection.moved("GET foo", 8), [8]);
+    let replies = connection.send("WATCH foo; MULTI; TXID sale; SET foo 1; EXEC");
+    assert_eq!(replies.matches("-UNAVAILABLE").count(), 2, "{replies}");
+}
+
+#[test]
 fn no_write_follows_a_moved_that_would_repeat_or_reorder_it() {
     for command in ["GET foo", "TXN foo DEL a"] {
         for write in PLAIN_WRITES.into_iter().chain(["TXN 1 DEL foo"]) {

@@ -30,7 +30,11 @@ impl Client {
             }
             (awaited, Response::Refused(line)) => {
                 if let Awaited::Watch(_) = awaited {
-                    (self.block.watch_failed, self.block.watch_was_invalid) = (true, true);
+                    // `EXECABORT` reads as final, so it must not follow a refusal that will pass.
+                    let will_pass =
+                        line.starts_with("UNAVAILABLE") || line.starts_with("OVERLOADED");
+                    self.block.watch_failed = true;
+                    self.block.watch_was_invalid |= !will_pass;
                 }
                 return Err(line.into());
             }

@@ -91,12 +91,7 @@ impl Replay<'_> {
                 return wrong(Promise::NoEffect, "and was run");
             }
         }
-        // A block is discarded unrun if its `WATCH` was refused behind a redirect.
-        let is_discarded = reply.error_code() == Some("EXECABORT")
-            && exchange.calls.is_empty()
-            && !statement.watched().is_empty()
-            && replies[0].is_transient();
-        if reply.is_transient() || is_discarded {
+        if reply.is_transient() {
             return if has_committed { wrong(Promise::NoEffect, "and committed") } else { Ok(()) };
         }
         if let Some(expected) = self.right_reply(number) {
