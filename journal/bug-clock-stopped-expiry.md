@@ -16,4 +16,4 @@ A command that was dated before the node learnt the time, and had to read first,
 Refusing a key that is overdue at birth misses every suspension that is shorter than the lifetime.
 
 **The cost.** A write that sets an expiry takes one more round trip between nodes. Each turn that has such writes sends a question to two to four nodes. No message has a new form, but coordinators now ask the time too.
-A suspension of less than a quarter of a second, plus that round trip, still shortens a lifetime by its length, as the allowance for drift already could. `TTL` is not held, so it can be too high until the next reading.
+A suspension of less than a quarter of a second, plus that round trip, still shortens a lifetime by its length, as the allowance for drift already could. `TTL` is [now held too](bug-clock-stopped-read.md).

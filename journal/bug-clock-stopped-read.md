@@ -1,11 +1,20 @@
-# A leader that had been suspended serves expired keys
+# A leader that had been suspended served expired keys
 
-This bug is open: a leader whose clocks were all stopped goes by the old time until its next reading, at most half a second later.
+A leader whose clocks had all been stopped went by the old time, and it now hears from another node before it judges a lifetime or dates a commit.
 
-**How it shows.** One node is down, so no other can take over. The leader is suspended for six seconds, and then returns a key that had three to live. `tools/defects/clock_stopped_read.py` is its test, and is expected to fail.
-For the same reason `TTL` is too high, and a commit is dated too early. Nothing is deleted early.
+**How it showed.** One node is down, so no other can take over, and the leader is suspended for six seconds. In `tools/defects/clock_stopped_read.py` it then returned a key that had three to live.
+In `tools/defects/clock_stopped_date.py` it dated a trade too early, and `--since` left it out. `TTL` was too high as well.
 
-**The cause.** [Nothing inside such a node shows that it has slept](bug-clock-stopped-expiry.md). Only a question that is sent after a request came can tell.
+**The cause.** [Nothing inside such a node shows that it has slept](bug-clock-stopped-expiry.md). Only a message that another node sent after the client's request can tell.
 
-**What can be done.** No fix has been tried. Every request that meets a key with a lifetime could [wait for the clocks](bug-clock-small-leap.md), which would cost each a round trip before it runs, and so could every commit that is dated.
-The peer's timestamp on the reply that confirms a read or a commit shows the sleep for nothing, but only after the request has been evaluated.
+**The fix.** Every message carries its sender's hybrid clock, which has kept running. Each reading of another wall clock now notes that node's hybrid clock too, so a leader can tell when the hybrid clock has got further than the wall time explains.
+A request from another node is itself such a message. One from the leader's own node waits for a round of ReadIndex. If the hybrid clock is then more than 100 ms too far on, the request waits until the wall clocks have been read again.
+This is done for a request that meets a key with a lifetime, for a snapshot of a shard that has such keys, and for a commit that is recorded for history or a backup. `TTL` is [held](bug-clock-stopped-expiry.md) like a write that sets a lifetime.
+
+**The tests.** `a_leader_that_was_suspended_with_all_of_its_clocks_serves_no_key_that_expired_meanwhile`, `a_leader_that_was_suspended_serves_a_key_that_is_still_alive`,
+`a_commit_is_not_dated_from_before_its_leader_was_suspended` and `no_time_to_live_counts_from_before_a_node_was_suspended`.
+
+**Wrong guesses.** The reply that confirms a read or a commit shows the sleep for nothing, but a write has been logged by then. The hybrid clock cannot simply be believed, since it also leaps when any one node's counter does.
+
+**The cost.** Such a request takes one more round trip if its coordinator is on the leader's node. So do `TTL`, `RENAME` and `COPY`, which read a key's time, wherever they run. No format has changed.
+A suspension of less than 100 ms goes unseen, as drift of that size does. A shard's only voter needs no other node, so its round shows nothing, as in a cluster of one.
