@@ -293,6 +293,11 @@ impl Cluster {
     /// Puts the wall clocks in step if some node has no majority of them to go by. Until then it
     /// rightly refuses the keys that they differ about.
     pub fn end_disputes_about_time(&mut self) {
+        // Three members whose clocks are otherwise in step must outvote a wrong one by themselves.
+        let members = self.running().into_iter().filter(|&index| self.is_member(index)).count();
+        if members >= 3 && self.worst_wall_error < Duration::from_millis(100) {
+            return;
+        }
         let (now, error) = (self.now, self.worst_wall_error);
         let is_in_dispute = |process: &Process| {
             process.threads[0].worker.agreed_wall(process.clock.read(now)).if_agreed().is_none()

@@ -107,6 +107,13 @@ impl Drill {
         self.look_for_key().expect("the read is served")
     }
 
+    /// This shows that a key which cannot be read has not been deleted either.
+    fn stores_an_expiring_key(&self) -> bool {
+        let shard = tallyport_model::Slot::of(&self.key).shard(SHARDS);
+        let rows = &self.run.cluster.machines[0].disk.rows(shard).unwrap().rows;
+        rows.iter().any(|(name, value)| tallyport_shard::expiry_of(name, value).is_some())
+    }
+
     /// It is `None` if the read is refused.
     fn look_for_key(&mut self) -> Option<bool> {
         match self.run.call(1, read(std::slice::from_ref(&self.key))).unwrap() {
@@ -206,6 +213,7 @@ fn a_key_expires_on_time_although_its_leader_has_a_wrong_clock() {
         drill.pass(seconds(4));
         // While only one of two clocks says that the time has come, nobody can know.
         assert_eq!(drill.look_for_key(), (!is_third_down || error < 0).then_some(true));
+        assert!(drill.stores_an_expiring_key());
         drill.pass(millis(1300));
         if is_third_down && error < 0 {
             assert_eq!(drill.look_for_key(), None);
@@ -231,8 +239,7 @@ fn a_node_that_has_kept_running_is_not_believed_over_one_that_starts() {
     drill.key = drill.run.unused_key(shard);
     drill.trade(1);
     drill.pass(seconds(10));
-    let rows = &drill.run.cluster.machines[0].disk.rows(shard).unwrap().rows;
-    assert!(rows.iter().any(|(name, value)| tallyport_shard::expiry_of(name, value).is_some()));
+    assert!(drill.stores_an_expiring_key());
 }
 
 #[test]
