@@ -89,6 +89,8 @@ pub struct Cluster {
     /// those pieces. A copy that really takes a few round trips can then take many hundreds.
     pub last_small_piece: Time,
     worst_wall_error: Duration,
+    /// When each process ended, and what its wall clock showed then. Others go by that for a while.
+    pub stopped_clocks: Vec<(Time, Timestamp)>,
     /// The [`Process::wall_fault`] with which the next process starts.
     pub next_wall_fault: i64,
     leaps: ClockLeaps,
@@ -134,6 +136,7 @@ impl Cluster {
             unchecked_answers: None,
             last_small_piece: Time::default(),
             worst_wall_error: Duration::ZERO,
+            stopped_clocks: Vec::new(),
             next_wall_fault: 0,
             leaps: ClockLeaps::default(),
             deletions: Deletions::default(),
@@ -323,6 +326,7 @@ impl Cluster {
     pub fn crash(&mut self, index: usize) {
         let Some(process) = self.machines[index].process.take() else { return };
         say!(self, "m{index} stops");
+        self.stopped_clocks.push((self.now, process.wall(self.now)));
         self.machines[index].close_disk();
         self.notices.extend(process.calls.into_keys().map(Notice::Ended));
     }

@@ -27,6 +27,8 @@ use crate::{
 const SETTLE_WITHIN: Duration = seconds(5);
 /// How many of the workload's keys are tried after a fault.
 const KEYS_IN_USE: usize = 12;
+/// How long a reading of another node's clock counts, by the slowest clock that times it.
+const READING_LIFE: Duration = millis(2200);
 /// Longer than any drill; the calm that follows repairs the fault.
 const THROUGHOUT: Duration = seconds(600);
 
@@ -337,6 +339,8 @@ impl Run {
             |machine: usize| Some(self.cluster.machines[machine].process.as_ref()?.wall(moment));
         let own = wall(machine).expect("it is running");
         let mut all: Vec<_> = self.cluster.running().into_iter().filter_map(wall).collect();
+        let stopped = self.cluster.stopped_clocks.iter().map(|&(at, shown)| (moment - at, shown));
+        all.extend(stopped.filter(|(age, _)| *age <= READING_LIFE).map(|(age, shown)| shown + age));
         all.sort_unstable();
         let second = all.get(1).copied().unwrap_or(own);
         // A reading that may be the same as the machine's own time is taken to be.
