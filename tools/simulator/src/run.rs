@@ -353,7 +353,10 @@ impl Run {
         ids.dedup();
         let outcomes = ids.into_iter().map(|id| Request::Outcome { id });
         let requests: Vec<_> = self.workload.audit().into_iter().chain(outcomes).collect();
-        requests.into_iter().try_for_each(|request| self.retry_until_final(request))?;
+        // A dispute may begin only now, when the last reading of a node that has left runs out.
+        for request in requests {
+            self.retry_between(request, Cluster::end_disputes_about_time)?;
+        }
         // The retention cutoff must stand still for the replicas' rows to be compared.
         self.retry_until_final(self.workload.retain(0))?;
         self.enable_history()?;
@@ -415,6 +418,11 @@ impl Run {
 
     /// Sends a request until it is served.
     pub fn retry_until_final(&mut self, request: Request) -> Verdict {
+        self.retry_between(request, |_| {})
+    }
+
+    /// The same, but it calls `after_refusal` between tries.
+    fn retry_between(&mut self, request: Request, after_refusal: fn(&mut Cluster)) -> Verdict {
         self.eventually(|run| {
             let machine = run.rng.pick(&run.cluster.running());
             let answer = run.call(machine, request.clone())?;
@@ -427,6 +435,9 @@ impl Run {
                     Some(Answer::Final(_) | Answer::Snapshot { .. } | Answer::Expired)
                 ),
             };
+            if !served {
+                after_refusal(&mut run.cluster);
+            }
             Ok((!served).then(|| format!("{request:?} gets {answer:?}")))
         })
     }
