@@ -45,6 +45,10 @@ struct Disaster<'a> {
     lost: Vec<usize>,
     /// Of every run of the command that was allowed to change something.
     reports: Vec<RecoveryReport>,
+    /// The groups' generations when each of those reports was asked for.
+    generations_before: Vec<Vec<u16>>,
+    /// The places of the reports whose commands were interrupted before they had rebuilt any shard.
+    abandoned: BTreeSet<usize>,
 }
 
 impl Run {
@@ -64,8 +68,16 @@ impl Run {
         }
         self.commit_on_every_shard()?;
 
-        let (trades, lost, reports) = Default::default();
-        let mut disaster = Disaster { run: self, trades, replicated: 0, lost, reports };
+        let (trades, lost, reports, generations_before, abandoned) = Default::default();
+        let mut disaster = Disaster {
+            run: self,
+            trades,
+            replicated: 0,
+            lost,
+            reports,
+            generations_before,
+            abandoned,
+        };
         disaster.inject()?;
         disaster.operate()?;
         disaster.bring_back_the_lost()?;
@@ -179,7 +191,9 @@ impl Disaster<'_> {
         match self.poll(asked, &request, MAX_POLLS)? {
             Some(AdminAnswer::RecoveryReport(report)) => {
                 self.check_nothing_survives(&report)?;
+                self.note_abandoned_reports();
                 self.reports.push(*report);
+                self.generations_before.push(before.clone());
             }
             other => return Err(Promise::Recovers.broken(format!("recover says {other:?}"))),
         }
@@ -196,9 +210,22 @@ impl Disaster<'_> {
         {
             coverage::reached("disaster: the planner overtakes a recovery");
             self.reports.pop();
+            self.generations_before.pop();
             return self.recover_within(polls);
         }
         Ok(answer)
+    }
+
+    fn note_abandoned_reports(&mut self) {
+        let now = self.generations();
+        for (place, (report, before)) in
+            self.reports.iter().zip(&self.generations_before).enumerate()
+        {
+            let mut shards = report.shards.iter().map(|loss| usize::from(loss.shard));
+            if self.rebuilds() == 0 && shards.all(|shard| before[shard] == now[shard]) {
+                self.abandoned.insert(place);
+            }
+        }
     }
 
     /// A shard may be started empty only if the map gives no running node a copy of its rows.
@@ -325,12 +352,25 @@ impl Disaster<'_> {
         is_present: bool,
         was_replicated: bool,
     ) -> Verdict {
-        let listed = self.reports.iter().flat_map(|report| &report.transactions);
-        let parts = listed.flat_map(|it| &it.parts).filter(|part| {
-            let mut words = part.writes.iter().flat_map(|write| write.split(' '));
-            words.any(|word| *word.as_bytes() == **key)
-        });
-        let states: Vec<_> = parts.map(|part| part.state).collect();
+        let mut lines = Vec::new();
+        for (place, report) in self.reports.iter().enumerate() {
+            for listed in &report.transactions {
+                let parts = listed.parts.iter().filter(|part| {
+                    let mut words = part.writes.iter().flat_map(|write| write.split(' '));
+                    words.any(|word| *word.as_bytes() == **key)
+                });
+                lines.extend(
+                    parts.map(|part| (self.abandoned.contains(&place), listed.fate, part.state)),
+                );
+            }
+        }
+        // A command that changed nothing has applied nothing. By the next one the anchor's log may have
+        // lost the commit, and that command must then say that it is in doubt.
+        if lines.iter().any(|&(is_abandoned, fate, _)| !is_abandoned && fate == TxnOutcome::InDoubt)
+        {
+            lines.retain(|&(is_abandoned, _, state)| !is_abandoned || state != PartState::Pending);
+        }
+        let states: Vec<_> = lines.into_iter().map(|(_, _, state)| state).collect();
         let is_promised = states.iter().any(|&state| state != PartState::Aborted);
         let is_true = states.is_empty() || is_promised == is_present;
         ensure!(is_true, TrueReasons, "{key:?} is listed as {states:?}, and present: {is_present}");
