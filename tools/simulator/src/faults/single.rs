@@ -13,6 +13,7 @@ use tallyport_model::{
 };
 
 use crate::{
+    cluster::Cluster,
     disk::Lane,
     history::Call,
     network::{Kind, Storm},
@@ -199,9 +200,8 @@ impl Run {
     }
 
     /// Tries some of the keys that the workload has named since `began`, on the shards that serve. A
-    /// key that has had no lifetime is excused only by a
-    /// write that needs a shard which does not serve, and whose coordinator
-    /// is out of reach or does not know how it ended.
+    /// key is excused only by a write that needs a shard which does not serve, and whose coordinator
+    /// is out of reach or does not know how it ended, or by clocks that differ about its expiry.
     pub fn check_keys_in_use(
         &mut self,
         began: Time,
@@ -221,10 +221,7 @@ impl Run {
         };
         // Whatever was sent earlier than that had been settled when the fault struck.
         let unsettled = calls.iter().filter(|call| call.sent + SETTLE_WITHIN * 2 >= began);
-        let mut excused: BTreeSet<_> = unsettled.filter(may_block).flat_map(keys_of).collect();
-        // The fault may leave a leader with two clocks that differ about whether a key has expired.
-        let steps = calls.iter().flat_map(Call::steps);
-        excused.extend(steps.filter(|step| gives_lifetime(step)).map(|step| step.key.clone()));
+        let excused: BTreeSet<_> = unsettled.filter(may_block).flat_map(keys_of).collect();
         let used: BTreeSet<_> =
             calls.iter().filter(|it| it.sent >= began).flat_map(keys_of).collect();
         let mut keys: Vec<_> =
@@ -256,7 +253,14 @@ impl Run {
         let shard = Slot::of(key).shard(self.cluster.setup.shards);
         for request in requests {
             let machine = self.rng.pick(machines);
+            let was_disputed = self.is_expiry_disputed(key, machines);
             let answer = self.call(machine, request)?;
+            if answer == Some(Answer::Unavailable)
+                && (was_disputed || self.is_expiry_disputed(key, machines))
+            {
+                coverage::reached("a key in use is refused, since clocks differ about its expiry");
+                continue;
+            }
             let served = matches!(
                 answer,
                 Some(Answer::Final(Outcome::Committed { .. }) | Answer::Snapshot { .. })
@@ -264,6 +268,23 @@ impl Run {
             ensure!(served, MajorityServes, "{shard:?} answers {answer:?} for {key:?}");
         }
         Ok(())
+    }
+
+    /// Whether the clocks that the key's leader reads do not agree, and the clocks of these machines
+    /// really lie on both sides of a time at which the key was to expire.
+    fn is_expiry_disputed(&self, key: &Blob, machines: &[usize]) -> bool {
+        let Cluster { now, history, setup, .. } = &self.cluster;
+        let process = |machine: usize| self.cluster.machines[machine].process.as_ref();
+        let leader = self.cluster.leaders().remove(&Slot::of(key).shard(setup.shards));
+        let Some(leader) = leader.and_then(|(machine, _)| process(machine)) else { return false };
+        if leader.threads[0].worker.agreed_wall(leader.clock.read(*now)).is_narrow() {
+            return false;
+        }
+        let walls = || machines.iter().filter_map(|&it| Some(millis_of(process(it)?.wall(*now))));
+        let steps = history.calls.iter().flat_map(Call::steps).filter(|step| step.key == *key);
+        steps
+            .filter_map(expiry_given_by)
+            .any(|at| walls().any(|wall| wall <= at) && walls().any(|wall| wall > at))
     }
 
     /// Strict order. Commits overtake one another on their way into the logs, while some clients
@@ -369,12 +390,13 @@ impl Run {
     }
 }
 
-fn gives_lifetime(step: &Step) -> bool {
-    let Op::WriteOp { edit, .. } = &step.op else { return false };
-    let (WriteOp::Store { lifetime, .. } | WriteOp::Expire { lifetime, .. }) = **edit else {
-        return false;
-    };
-    matches!(lifetime, Lifetime::Until(_))
+fn expiry_given_by(step: &Step) -> Option<UnixMillis> {
+    let Op::WriteOp { edit, .. } = &step.op else { return None };
+    match **edit {
+        WriteOp::Store { lifetime: Lifetime::Until(at), .. }
+        | WriteOp::Expire { lifetime: Lifetime::Until(at), .. } => Some(at),
+        _ => None,
+    }
 }
 
 pub fn write(keys: &[Blob]) -> Request {
