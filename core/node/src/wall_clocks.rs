@@ -4,11 +4,11 @@
 //! which it shares a group, so a leader that has a majority soon has a second clock, and the other
 //! members too. It takes a few of each in turn, at a rate that is the same in a cluster of any size.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tallyport_model::{
     Address, Endpoint, Instant, Message, NodeId, Timestamp,
-    placement::Role,
+    placement::{Role, ShardMap},
     transport::TokenBucket,
     wall_time::{self, MAX_ROUND_TRIP, Reading, Witnesses},
 };
@@ -29,6 +29,7 @@ const QUESTIONS: TokenBucket = TokenBucket::new(128, Duration::from_millis(50));
 
 pub(crate) struct WallClocks {
     witnesses: Witnesses,
+    map: Option<Arc<ShardMap>>,
     /// The members that share a group with this node, and all the others.
     neighbours: Vec<NodeId>,
     strangers: Vec<NodeId>,
@@ -52,6 +53,7 @@ impl WallClocks {
         let next_stranger = seed as u16 as usize;
         WallClocks {
             witnesses,
+            map: None,
             neighbours,
             strangers,
             next_neighbour: next_stranger,
@@ -67,6 +69,7 @@ impl WallClocks {
     }
 
     pub fn set_view(&mut self, view: &PlacementView, router: &mut Router) {
+        self.map = Some(view.map.clone());
         let members = view.map.members.iter().filter(|(node, member)| {
             **node != router.node && !matches!(member.role, Role::Left | Role::Lost)
         });
@@ -150,6 +153,13 @@ impl WallClocks {
                         own_when_asked,
                         answered: now,
                     };
+                    // A machine whose disk is emptied comes back as a new node, with the same clock.
+                    // So each address has one vote, and a node that the map has dropped may share any.
+                    let address = |node| Some(&self.map.as_ref()?.profile(node)?.peer);
+                    let Some(theirs) = address(from.node) else { return };
+                    self.witnesses.forget(|it| {
+                        it != from.node && address(it).is_none_or(|other| other == theirs)
+                    });
                     self.witnesses.add(reading, own);
                     self.answered.insert(from.node);
                     self.answered.retain(|&it| self.witnesses.fresh(own, now).any(|one| one == it));

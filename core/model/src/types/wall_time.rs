@@ -169,6 +169,11 @@ impl Witnesses {
         self.note_time(own, now);
     }
 
+    /// Drops the readings of these nodes' clocks.
+    pub fn forget(&mut self, is_forgotten: impl Fn(NodeId) -> bool) {
+        self.readings.retain(|it| !is_forgotten(it.node));
+    }
+
     /// Notes what is known of the time, for when no second clock can be read.
     pub fn note_time(&mut self, own: Timestamp, now: Instant) {
         self.last_known = self.majority(own, now).map(|time| (time, own, now)).or(self.last_known);

@@ -479,3 +479,24 @@ fn a_commit_is_not_dated_from_before_its_leader_was_suspended() {
     drill.pass(seconds(3));
     assert_eq!(drill.feed(Start::Since(since)), 1);
 }
+}
+
+#[test]
+fn one_machines_clock_has_one_vote_though_it_comes_back_as_a_new_node() {
+    // It matters which of the two the third node hears first.
+    for lag in (0..12).map(|step| millis(step * 100)) {
+        let mut drill = Drill::new();
+        drill.set_until(drill.now() + i64::from(DAY) * 1000);
+        drill.run.cluster.crash(1);
+        drill.set_clock(YEAR);
+        drill.pass(millis(3400));
+        drill.run.cluster.erase(0);
+        drill.run.cluster.next_wall_fault = YEAR;
+        drill.run.cluster.start(0);
+        drill.pass(lag);
+        drill.run.cluster.start(1);
+        drill.pass(seconds(3));
+        drill.run.recover().unwrap();
+        assert!(drill.has_key());
+    }
+}
