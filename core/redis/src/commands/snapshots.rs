@@ -2,7 +2,7 @@
 
 use tallyport_model::{
     ClusterId, codec,
-    control::{ControlRequest, ControlResponse, Retention},
+    control::{ControlRequest, ControlResponse, MAX_ORDER_STRUCTURE_BYTES, Retention},
     request::{Answer, Request},
 };
 
@@ -25,10 +25,6 @@ pub const COMMANDS: &[Command] = &[
         "Carries the orders of tallyport backup and tallyport restore.",
     ),
 ];
-
-/// How many bytes of an order may be numbers, tags and lengths. A restore fills a shard with about
-/// half as many at a time, strings included.
-const MAX_ORDER_STRUCTURE_BYTES: usize = 1 << 20;
 
 const NO_PIN: &str = "ERR no snapshot has begun on this connection";
 

@@ -25,7 +25,7 @@ use crate::admin::Admin;
 
 const NOT_EMPTY: &str = "the cluster is not empty: it has keys or outcomes, or part of another \
                          backup or of another moment; restore into a new one";
-/// One request fills a shard with at most so many entries, or with about so many bytes.
+/// One request fills a shard with at most so many entries and bytes, or else with a single entry.
 const FILL_ENTRIES: usize = 1024;
 const FILL_BYTES: usize = 512 << 10;
 
@@ -169,7 +169,7 @@ impl Target {
 /// Gathers entries into a batch for each of the target's shards.
 struct Filler<'a> {
     target: &'a Target,
-    batches: BTreeMap<usize, (Vec<Entry>, usize)>,
+    batches: BTreeMap<usize, Batch>,
 }
 
 impl Filler<'_> {
@@ -181,19 +181,34 @@ impl Filler<'_> {
 impl Sink for Filler<'_> {
     fn add(&mut self, entry: Entry) -> Result<()> {
         let shard = usize::from(entry.slot().shard(self.target.shards).0);
-        let (entries, bytes) = self.batches.entry(shard).or_default();
-        *bytes += codec::encoded_size(&entry);
-        entries.push(entry);
-        if entries.len() < FILL_ENTRIES && *bytes < FILL_BYTES {
-            return Ok(());
-        }
-        *bytes = 0;
-        self.target.send(shard, RestorePhase::Fill(std::mem::take(entries)))
+        let full = self.batches.entry(shard).or_default().add(entry);
+        full.map_or(Ok(()), |entries| self.target.send(shard, RestorePhase::Fill(entries)))
     }
 
     fn flush(self) -> Result<()> {
-        let mut batches = self.batches.into_iter().filter(|(_, (_, bytes))| *bytes > 0);
-        batches.try_for_each(|(shard, (all, _))| self.target.send(shard, RestorePhase::Fill(all)))
+        let mut batches = self.batches.into_iter();
+        batches.try_for_each(|(shard, it)| self.target.send(shard, RestorePhase::Fill(it.entries)))
+    }
+}
+
+/// The entries for a shard's next request.
+#[derive(Default)]
+struct Batch {
+    entries: Vec<Entry>,
+    bytes: usize,
+}
+
+impl Batch {
+    /// Returns the earlier entries if this one does not fit beside them. A node takes no order with
+    /// more than [`MAX_ORDER_STRUCTURE_BYTES`](tallyport_model::control::MAX_ORDER_STRUCTURE_BYTES),
+    /// and one outcome may need most of that.
+    fn add(&mut self, entry: Entry) -> Option<Vec<Entry>> {
+        let bytes = codec::encoded_size(&entry);
+        let fits = self.entries.len() < FILL_ENTRIES && self.bytes + bytes <= FILL_BYTES;
+        let full = (!fits && !self.entries.is_empty()).then(|| std::mem::take(self).entries);
+        self.entries.push(entry);
+        self.bytes += bytes;
+        full
     }
 }
 
@@ -206,5 +221,33 @@ impl Sink for Discard {
 
     fn flush(self) -> Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyport_model::{
+        control::{Content, MAX_ORDER_STRUCTURE_BYTES},
+        request::{Outcome, Receipt},
+        step::Output,
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_node_takes_every_batch_however_large_its_outcomes_are() {
+        let union_of = |sets| {
+            let outputs = vec![Output::Fields(Default::default()); sets];
+            let outcome = Outcome::Committed { outputs, memo: Default::default() };
+            let content = Content::Receipt(Receipt { fingerprint: 0, outcome });
+            Entry { name: "id".into(), content }
+        };
+        let (entries, mut batch) = ([250_000, 1, 170_000, 250_000].map(union_of), Batch::default());
+        let mut sent: Vec<_> = entries.iter().filter_map(|it| batch.add(it.clone())).collect();
+        sent.push(batch.entries);
+        assert!(sent.concat() == entries);
+        for order in sent.into_iter().map(RestorePhase::Fill).map(|it| codec::encode(&it)) {
+            codec::decode_bounded::<RestorePhase>(&order, MAX_ORDER_STRUCTURE_BYTES).unwrap();
+        }
     }
 }
