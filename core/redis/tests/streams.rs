@@ -77,7 +77,11 @@ impl Harness {
     fn answer(&mut self, request: Request) -> Answer {
         let outputs = |steps: &[Step]| {
             let answered = steps.iter().filter(|step| step.answered);
-            answered.map(|step| Output::String(step.key.clone())).collect()
+            let output = |step: &Step| match step.op {
+                Op::Unchanged { .. } => Output::Nil,
+                _ => Output::String(step.key.clone()),
+            };
+            answered.map(output).collect()
         };
         let answer = match &request {
             Request::Read(steps) | Request::MergedRead(steps) => {
@@ -527,5 +531,19 @@ fn an_order_that_would_grow_too_large_in_memory_is_refused() {
         session.receive(&command, NOW);
         assert_eq!(session.poll(NOW).is_some(), is_taken);
         assert_eq!(session.output().starts_with(b"-ERR malformed order"), !is_taken);
+    }
+}
+
+#[test]
+fn a_block_that_keeps_counting_its_own_keys_is_held_to_the_limit_on_steps() {
+    const KEYS: usize = 30_000;
+    for command in ["DBSIZE", "RANDOMKEY"] {
+        let mut block = format!("MULTI\r\n*{}\r\n$4\r\nMSET\r\n", 1 + 2 * KEYS);
+        (0..KEYS).for_each(|number| block += &format!("$4\r\n{number:04x}\r\n$0\r\n\r\n"));
+        block += &format!("{command}\r\n").repeat(40);
+        let harness = Harness::run(format!("{block}EXEC\r\n").as_bytes(), &[BUFFER_BYTES]);
+        assert!(harness.replies.ends_with(b"arguments\r\n"), "{command}");
+        let most = (MAX_ARGUMENTS + 2 * KEYS) * size_of::<Step>() + MAX_VALUE_BYTES;
+        assert!(harness.most_buffered < most, "{command} took {}", harness.most_buffered);
     }
 }

@@ -145,6 +145,7 @@ fn randomkey(_: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
             let mut names;
             (names, next) = candidates(from, count, plan)?;
             if !names.is_empty() {
+                plan.afford(names.len(), names.iter().map(|name| name.len()).sum())?;
                 let reads = names.iter().map(|name| (&**name, Op::Exists { field: None }));
                 let mut found = plan.consult(reads.collect())?.into_iter();
                 names.retain(|_| found.next() == Some(Output::Integer(1)));
@@ -169,6 +170,7 @@ fn dbsize(_: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     written.retain(|key| doubtful.binary_search(key).is_err());
     let others = key_scan.others.saturating_sub(plan.count_stored(&written)?);
     let read = doubtful.len() + written.len();
+    plan.afford(read, doubtful.iter().chain(&written).map(|name| name.len()).sum())?;
     doubtful
         .iter()
         .chain(&written)

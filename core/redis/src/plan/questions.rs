@@ -130,6 +130,11 @@ impl Plan {
         } else if self.steps.len() + steps > MAX_ARGUMENTS {
             Err(Limit::Arguments.into())
         } else {
+            // Doubling could take nearly twice the memory of the most steps that are allowed.
+            let (len, capacity) = (self.steps.len(), self.steps.capacity());
+            if len + steps > capacity {
+                self.steps.reserve_exact((2 * capacity).clamp(len + steps, MAX_ARGUMENTS) - len);
+            }
             Ok(())
         }
     }
