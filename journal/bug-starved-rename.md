@@ -8,4 +8,14 @@ This bug is open: a command that reads before it writes gets `OVERLOADED` from a
 
 **Why it is open.** No number of retries helps, since a source that changes between every read and its commit fails them all. The source would have to be locked from the read until the commit, which is a new phase in the commit protocol, and would let one slow client hold up a hot key's trades. That has not been tried.
 
+**An attempt that failed.** A shard that refused a command as out of date then turned away the key's other writers as busy, for four times as long as that try had taken and at most 250 ms, or until the command passed. That is safe, since the check of the source stays. It was run on three nodes, with eight connections adding to the source for four seconds.
+
+| source | as it is | with the pause | with a rest of three times its length after each pause |
+|---|---|---|---|
+| 5,000 fields, three copiers | 6 of 9 copies refused | no copy refused, but 3 adds were, and 83% fewer were served | none refused, and 33% fewer adds |
+| 5 fields, one copier | 5 copies in all | 1,007 copies, and 88% fewer adds, of which one took 1.7 s | 772 copies, and 75% fewer adds |
+| 40,000 fields, one copier | 2 of 3 copies refused | no copy refused, but an add was | 3 of 5 copies refused |
+
+So it either starves the writers in place of the command, or still starves a large command while any client that copies in a loop takes most of a hot key's rate. It was not kept.
+
 **The test.** The script is an expected failure. It depends on timing, so it may pass by chance.
