@@ -78,6 +78,8 @@ pub struct Lock {
     has_new_delegation: bool,
     /// How many waiters would go on to hold it exclusively.
     exclusive_waiters: usize,
+    /// Until this time it keeps their queue short, since it has lately had too many to serve in time.
+    pub overloaded_until: Instant,
 
     /// Each reader waits until no writer could commit at or below its position.
     readers: BTreeSet<(Timestamp, RequestId)>,

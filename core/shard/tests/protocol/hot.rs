@@ -104,19 +104,41 @@ fn a_queued_racer_whose_rights_are_gone_has_no_guard_tried() {
     assert_eq!((&*harness.answer(racer), harness.sent(Read)), (WAITING, 0));
 }
 
-#[test]
-fn a_queue_for_exclusive_holders_stays_short_once_it_is_late() {
-    for (wait, waiting) in [(10, 20), (100, 10)] {
-        let mut harness = Harness::tuned(|it| it.shard.hot = u32::MAX);
-        let holder = harness.prepare("SET a 1, SET b 1");
-        let send = |harness: &mut Harness, n| harness.send(&format!("SET a{n} 1, SET b {n}"));
-        let mut tickets = Vec::from_iter((0..10).map(|n| send(&mut harness, n)));
-        harness.pass(wait);
+/// So many transactions wait for a key for so long, and then ten more come. Returns how many then wait.
+fn queue_after_ten_more(first: usize, milliseconds: u64) -> usize {
+    let mut harness = Harness::tuned(|it| {
+        it.shard.hot = u32::MAX;
+        it.shard.coordinator_timeout *= 2;
+    });
+    let holder = harness.prepare("SET a 1, SET b 1");
+    let send = |harness: &mut Harness, n: usize| {
         harness.use_coordinator_ahead_by(0);
-        tickets.extend((10..20).map(|n| send(&mut harness, n)));
-        assert_eq!(harness.report('b').waiting, waiting);
-        assert_eq!(harness.decide(&holder), "ok");
-        assert!(tickets.into_iter().all(|ticket| harness.wait(ticket) == "ok"));
+        // A coordinator that was told of the crowd would make the key its anchor, and not hold it.
+        harness.delay(Other);
+        let ticket = harness.send(&format!("SET a{n} 1, SET b {n}"));
+        harness.intercept(Other);
+        ticket
+    };
+    let mut tickets = Vec::from_iter((0..first).map(|n| send(&mut harness, n)));
+    harness.delay(Decide);
+    harness.pass(milliseconds);
+    tickets.extend((first..first + 10).map(|n| send(&mut harness, n)));
+    let waiting = harness.report('b').waiting;
+    harness.allow(Decide);
+    assert_eq!(harness.decide(&holder), "ok");
+    tickets.into_iter().for_each(|ticket| assert_eq!(harness.wait(ticket), "ok"));
+    waiting
+}
+
+#[test]
+fn a_queue_for_exclusive_holders_takes_no_more_once_it_is_overloaded() {
+    assert_eq!(queue_after_ten_more(32, 1000), 32);
+}
+
+#[test]
+fn a_queue_that_can_serve_everybody_in_order_refuses_nobody() {
+    for (first, milliseconds) in [(10, 10), (10, 100), (20, 1000), (40, 500)] {
+        assert_eq!(queue_after_ten_more(first, milliseconds), first + 10);
     }
 }
 

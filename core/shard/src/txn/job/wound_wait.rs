@@ -6,6 +6,8 @@
 //! lock itself. Every cycle has such a member, and a holder that is merely on its way to commit is
 //! left to finish. That matters when one write waits for thousands of adds.
 
+use std::time::Duration;
+
 use tallyport_model::{
     Clock, Instant, Pressure, Slot, Threshold, coverage,
     cpu_cost::CpuCost,
@@ -25,6 +27,11 @@ const CONTENDED_QUEUE: Threshold = Threshold::new(4, 1);
 const FEW_LOCKS: Threshold = Threshold::new(16, 1);
 /// Exclusive holders go one at a time, so this many waiters keep a lock as busy as it can be.
 const EXCLUSIVE_QUEUE_TARGET: Threshold = Threshold::new(4, 2);
+/// A key is overloaded if this many wait to hold it alone and the oldest has used half of its time.
+/// It counts as such for a while after that, since its short queue can no longer show it.
+const OVERLOADED_QUEUE: Threshold = Threshold::new(32, 2);
+const OVERLOADED_AGE: Duration = Duration::from_secs(1);
+const OVERLOAD_TTL: Duration = Duration::from_secs(2);
 /// A lock's delay target is for two anchors, and grows with further ones up to this many.
 const MAX_ANCHORS_ALLOWED_FOR: usize = 20;
 
@@ -34,6 +41,19 @@ pub(super) struct Conflict {
     first: usize,
     /// Those that depend on how pending adds end.
     uncertain: Vec<usize>,
+}
+
+impl Job {
+    /// Its requests for the locks that it would go on to hold alone.
+    fn exclusive_requests(&self) -> impl Iterator<Item = &LockRequest> {
+        self.requests.iter().filter(|it| self.holds() && it.mode == Mode::Exclusive)
+    }
+}
+
+/// Whether so many wait to hold the lock alone, and the oldest transaction that waits is so old.
+fn is_long_and_late(lock: &Lock, length: usize, age: Duration, clock: &Clock) -> bool {
+    lock.exclusive_waiters() >= length
+        && lock.oldest_waiter().is_some_and(|it| it.priority.start_ts + age <= clock.reading())
 }
 
 impl Leader {
@@ -111,6 +131,7 @@ impl Leader {
         let (now, waiter) = (clock.now(), job.waiter());
         self.report_hot_keys(&job, true);
         if !job.is_queued {
+            self.note_overloaded_locks(&job, clock);
             if let Some(refusal) = self.reason_not_to_wait(&job, clock) {
                 self.outbox.ready.extend(self.wait_notice(&job, Some(conflict.first), now));
                 return self.refuse(job, refusal, clock);
@@ -159,15 +180,24 @@ impl Leader {
         None
     }
 
-    /// Whether the job would hold a key alone, whose queue for that is already long and late. More
-    /// waiters would add only delay, and each would use its turn when its client has all but left.
+    /// Notes which of the job's keys have more exclusive waiters than they can serve in time.
+    fn note_overloaded_locks(&mut self, job: &Job, clock: &Clock) {
+        for request in job.exclusive_requests() {
+            if let Some(lock) = self.locks.get_mut(&request.lock)
+                && is_long_and_late(lock, OVERLOADED_QUEUE.get(), OVERLOADED_AGE, clock)
+            {
+                lock.overloaded_until = clock.now() + OVERLOAD_TTL;
+            }
+        }
+    }
+
+    /// Whether the job would hold a key alone that is overloaded, and has enough waiters. More would
+    /// add only delay, and each would use its turn when its client has all but left. A refusal lets
+    /// newer jobs go first, so a key that can serve everybody in order of age refuses nobody.
     fn joins_slow_queue(&self, job: &Job, clock: &Clock) -> bool {
-        let exclusive = job.requests.iter().filter(|it| job.holds() && it.mode == Mode::Exclusive);
-        exclusive.filter_map(|it| self.locks.get(&it.lock)).any(|lock| {
-            lock.exclusive_waiters() >= 2 * EXCLUSIVE_QUEUE_TARGET.get()
-                && lock.oldest_waiter().is_some_and(|oldest| {
-                    oldest.priority.start_ts + self.tuning.lock_delay_target <= clock.reading()
-                })
+        let (length, age) = (2 * EXCLUSIVE_QUEUE_TARGET.get(), self.tuning.lock_delay_target);
+        job.exclusive_requests().filter_map(|it| self.locks.get(&it.lock)).any(|lock| {
+            clock.now() < lock.overloaded_until && is_long_and_late(lock, length, age, clock)
         })
     }
 
