@@ -311,7 +311,7 @@ impl SlowNodeDetector {
     fn end_period(&mut self, metrics: NodeMetrics, now: Instant) {
         self.measure_distances();
         self.peers.values_mut().for_each(|peer| peer.count_missing_answer(now));
-        let findings = self.compare_peers(metrics);
+        let findings = self.compare_peers(metrics, now);
         // Only a minority can usefully be called slow, since a majority has to do the work.
         let slow = self.watched().filter(|peer| peer.says_slow.is_some()).count();
         let may_suspect_more = 2 * (slow + 1) <= self.watched().count();
@@ -352,7 +352,11 @@ impl SlowNodeDetector {
     }
 
     /// For each watched peer that has answered in this period, why it was late, if it was.
-    fn compare_peers(&self, own_metrics: NodeMetrics) -> Vec<(NodeId, Option<Slowness>)> {
+    fn compare_peers(
+        &self,
+        own_metrics: NodeMetrics,
+        now: Instant,
+    ) -> Vec<(NodeId, Option<Slowness>)> {
         let watched = self.peers.iter().filter(|(_, peer)| peer.watched);
         let samples: Vec<_> = watched
             .filter_map(|(&node, peer)| {
@@ -363,7 +367,8 @@ impl SlowNodeDetector {
             let others = samples.iter().filter(|(other, _)| *other != node);
             let others: Vec<_> = others.map(|&(_, sample)| sample).collect();
             // A slow node's measurements say more about itself than about its neighbours.
-            let can_judge = self.slow_state.slowness().is_none() || self.slow_state.is_held_down();
+            let can_judge =
+                self.slow_state.slowness().is_none() || self.slow_state.can_make_way(now);
             (
                 node,
                 lateness::lateness(sample, &others, own_metrics, self.padded).filter(|_| can_judge),
@@ -376,7 +381,7 @@ impl SlowNodeDetector {
     fn update_slow_nodes(&mut self, now: Instant) {
         // Only a minority can be slow, so a node that is well again makes way for one that is not.
         let is_unheeded = |it: &Peer| it.history.suspicion().is_some() && it.says_slow.is_none();
-        let is_needed = self.slow_state.is_held_down() && self.watched().any(is_unheeded);
+        let is_needed = self.slow_state.can_make_way(now) && self.watched().any(is_unheeded);
         if let Some(event) = self.slow_state.update(is_needed, now) {
             if !is_needed {
                 self.peers.values_mut().for_each(|peer| peer.history = History::default());

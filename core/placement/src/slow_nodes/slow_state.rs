@@ -17,6 +17,9 @@ const FIRST_HOLD_DOWN: Duration = Duration::from_secs(3);
 const LONGEST_HOLD_DOWN: Duration = Duration::from_secs(300);
 /// The same kind of trouble within this time of a recovery is a relapse.
 const RELAPSE_INTERVAL: Duration = Duration::from_secs(60);
+/// A node ends a hold-down early only once in this time. The neighbour may be slow from the very load
+/// that it took over, which would otherwise go round the nodes as fast as it could be noticed.
+const EARLY_END_INTERVAL: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub struct SlowState {
@@ -25,6 +28,8 @@ pub struct SlowState {
     slow: Option<Episode>,
     /// The last episode that has ended, and when it did.
     recovered: Option<(Episode, Instant)>,
+    /// When a hold-down may next end early.
+    next_early_end: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -50,6 +55,11 @@ impl SlowState {
         self.slow.is_some() && self.suspicion_reports.values().all(|(it, _)| it.is_none())
     }
 
+    /// Whether it may end its hold-down now, for the sake of a neighbour that is slow.
+    pub fn can_make_way(&self, now: Instant) -> bool {
+        self.is_held_down() && now >= self.next_early_end
+    }
+
     /// Returns the event if the node has become slow, or has recovered. A hold-down ends early if
     /// the node `is_needed`.
     pub fn update(&mut self, is_needed: bool, now: Instant) -> Option<Event> {
@@ -68,6 +78,9 @@ impl SlowState {
             (None, slow) => {
                 let episode = slow.take_if(|it| is_needed || now - it.suspected >= it.hold_down)?;
                 self.recovered = Some((episode, now));
+                if is_needed {
+                    self.next_early_end = now + EARLY_END_INTERVAL;
+                }
                 Some(Event::NodeRecovered { lasted: now - episode.began })
             }
         }

@@ -225,7 +225,11 @@ fn only_one_of_three_is_ever_slow_at_once() {
 /// Node 0 has relapsed until its hold-down is long, and has then been well for so long when node 1
 /// becomes slow. Returns whether that is found within 5 seconds.
 fn is_second_slow_node_found(well_for: Duration) -> bool {
-    let mut cluster = Detectors::of(&Harness::formed(3));
+    is_found_after_relapses(&mut Detectors::of(&Harness::formed(3)), well_for)
+}
+
+fn is_found_after_relapses(cluster: &mut Detectors, well_for: Duration) -> bool {
+    cluster.events.clear();
     while cluster.found_slow().len() < 5 {
         let is_leading = cluster.recoveries() == cluster.found_slow().len();
         cluster.delays[0] = millis(if is_leading { 100 } else { 0 });
@@ -250,6 +254,17 @@ fn a_node_that_is_well_again_ends_its_hold_down_when_another_becomes_slow() {
 #[should_panic(expected = "it keeps its leaders")]
 fn a_node_that_becomes_slow_just_as_another_gets_well_is_found_within_five_seconds() {
     assert!(is_second_slow_node_found(Duration::ZERO), "it keeps its leaders");
+}
+
+/// An expected failure: journal/bug-circling-leaders.md says why.
+#[test]
+#[should_panic(expected = "it keeps its leaders")]
+fn a_node_that_has_lately_made_way_for_a_slow_neighbour_does_so_again() {
+    let cluster = &mut Detectors::of(&Harness::formed(3));
+    assert!(is_found_after_relapses(cluster, seconds(10)));
+    cluster.delays[1] = Duration::ZERO;
+    cluster.run(seconds(70));
+    assert!(is_found_after_relapses(cluster, seconds(10)), "it keeps its leaders");
 }
 
 #[test]
@@ -372,4 +387,26 @@ fn bursts_of_writes_do_not_excuse_a_disk_that_is_as_slow_between_them() {
         }
         assert_eq!(detectors.found_slow(), found);
     }
+}
+
+/// A hot shard delays whichever node leads it, and moves on whenever that node is found slow.
+#[test]
+fn a_load_that_slows_each_of_its_leaders_moves_ever_more_rarely() {
+    let mut cluster = Detectors::of(&Harness::formed(3));
+    let (mut leader, mut moves) = (0, [0; 4]);
+    for second in 0..1200 {
+        cluster.delays = (0..3).map(|node| millis(if node == leader { 100 } else { 0 })).collect();
+        cluster.run(seconds(1));
+        let is_slow = |node: usize| {
+            let changes = cluster.events.iter().filter(|(at, event)| {
+                *at == node && matches!(event, Event::NodeSlow { .. } | Event::NodeRecovered { .. })
+            });
+            changes.count() % 2 == 1
+        };
+        if is_slow(leader) {
+            leader = (1..3).map(|it| (leader + it) % 3).find(|&it| !is_slow(it)).unwrap_or(leader);
+            moves[second / 300] += 1;
+        }
+    }
+    assert!(moves[3] <= 5, "moves in each five minutes: {moves:?}");
 }
