@@ -33,9 +33,12 @@ use self::{
 use crate::{
     history::{Call, Commit, History, memo_of},
     promise::{Promise, Verdict, ensure},
-    rng::Time,
+    rng::{Time, millis_of, wall_time},
     statement::Reply,
 };
+
+/// How far behind the true time a reading of another clock can be, by its round trip and by drift.
+const MAX_CLOCK_LAG_MILLIS: i64 = 1500;
 
 pub fn check(history: &History) -> Verdict {
     let mut replay = Replay::new(history);
@@ -148,6 +151,17 @@ impl<'a> Replay<'a> {
             if let Some(wall) = call.expiry {
                 let is_due = timeline.latest().expires().is_some_and(|expires| expires < wall);
                 ensure!(is_due, Durable, "{:?} expired at {at:?}, before its time", step.key);
+            } else if let Some(expires) = timeline.latest().expires()
+                && self.history.first_slow_clock.is_none_or(|since| stored < since)
+            {
+                // Whatever it wrote would be deleted with the key.
+                let late = millis_of(wall_time(call.sent)).saturating_sub(expires);
+                ensure!(
+                    late <= MAX_CLOCK_LAG_MILLIS,
+                    Durable,
+                    "call {number} committed on {:?}, though sent {late} ms after its time",
+                    step.key
+                );
             }
             if let Op::Watch { since } | Op::Unchanged { since } = step.op {
                 let change = timeline.later_than(since).first();

@@ -526,6 +526,9 @@ impl Cluster {
             self.worst_wall_error = self.worst_wall_error.max(process.wall_error);
             self.history.has_lost_time |=
                 process.has_slept && (process.wall_fault != 0 || !process.leapt.is_zero());
+            if process.wall_fault < 0 || process.has_slept {
+                self.history.first_slow_clock.get_or_insert(self.now);
+            }
             thread.worker.set_wall(now, wall);
             let agreed = thread.worker.agreed_wall(now);
             let has_come = agreed.reached <= wall_time(self.now) + self.worst_wall_error;

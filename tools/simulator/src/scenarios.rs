@@ -3,6 +3,7 @@
 mod bad_disks;
 mod client_routes;
 mod clocks;
+mod expiries;
 mod full_disks;
 mod links;
 mod memory;
