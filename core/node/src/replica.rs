@@ -27,7 +27,7 @@ use self::{
     leader_state::LeaderState,
     leader_transfer::{OutgoingTransfer, WarmUp},
     pipelining::Pipelining,
-    quorum_recovery::Inspector,
+    quorum_recovery::{HeldInspection, Inspector},
 };
 use crate::{
     Effect, QuickLoad, ReplicaState, Stop,
@@ -54,6 +54,7 @@ pub(crate) struct Replica {
     watchdog: Watchdog,
     /// The watchdog's last verdict.
     stall: Option<StallCause>,
+    held_inspection: Option<Box<HeldInspection>>,
     inspector: Option<Box<Inspector>>,
 }
 
@@ -71,6 +72,7 @@ impl Replica {
             round_pipelining: Pipelining::default(),
             watchdog: Watchdog::default(),
             stall: None,
+            held_inspection: None,
             inspector: None,
         };
         replica.rebuild_if_chosen();
@@ -239,6 +241,7 @@ impl Replica {
         self.prepare_transferee(ctx);
         self.warm_up(ctx);
         self.replay_recovered_commits(ctx);
+        self.begin_inspection_if_due(ctx);
 
         // Run the leader's timers, and then serve what has waited for the election.
         if let Some(leader) = self.leader_state.leader_mut() {

@@ -45,6 +45,6 @@ pub use api::{Counters, Effect, Report, Tuning};
 pub use ids::LoadId;
 pub use keyspace::expiry::{expiries_in, expiry_of};
 pub use leader::Leader;
-pub use loss_scan::LogScan;
+pub use loss_scan::{Barrier, LogScan};
 pub use transferee_warm_up::Standby;
 pub use txn::records::commits_in;

@@ -24,6 +24,8 @@ use tallyport_model::{
 };
 
 use crate::{
+    Leader,
+    ids::BatchId,
     row_keys::{self, RecordRow, Space},
     txn::{
         records::{Marks, Record},
@@ -36,6 +38,30 @@ const MAX_FINDINGS: usize = 5000;
 /// A finding describes this many writes, and shows this much of each key and value.
 const MAX_WRITES: usize = 16;
 const MAX_SHOWN_BYTES: usize = 128;
+
+/// All that a leader had decided or been told at one moment. Its log may not show that yet.
+pub struct Barrier {
+    committing: Vec<Attempt>,
+    /// The batch that holds the last of it, once those intents are resolved.
+    batch: Option<BatchId>,
+}
+
+impl Leader {
+    /// A barrier at the present moment.
+    pub fn barrier(&self) -> Barrier {
+        let committing = self.intents.iter().filter(|(_, intent)| intent.is_committing());
+        Barrier { committing: committing.map(|(&attempt, _)| attempt).collect(), batch: None }
+    }
+
+    /// Whether all that came before this leader's barrier is committed.
+    pub fn has_passed(&self, barrier: &mut Barrier) -> bool {
+        barrier.committing.retain(|attempt| self.intents.contains_key(attempt));
+        let open = self.outbox.open_batch();
+        let last = if self.unlogged_bytes() > 0 { open } else { BatchId(open.0 - 1) };
+        barrier.committing.is_empty()
+            && self.outbox.has_committed(*barrier.batch.get_or_insert(last))
+    }
+}
 
 /// One pass over a replica's record table and log.
 pub struct LogScan {

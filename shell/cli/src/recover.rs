@@ -189,7 +189,10 @@ fn describe_shard(
     }
     if !loss.unaudited.is_empty() {
         let others = shards::list(&loss.unaudited);
-        writeln!(out, "  there may be more: the logs of {others} no longer reach back that far")?;
+        writeln!(
+            out,
+            "  there may be more: the logs of {others} no longer reach back that far, or cannot commit"
+        )?;
     }
     Ok(())
 }

@@ -97,6 +97,8 @@ pub struct Audit {
     pub commits: Vec<(GroupId, Attempt, Commit)>,
     /// The log no longer holds what happened before this. It is zero if the log is whole.
     pub covers_from: Timestamp,
+    /// The shard could not commit what it had begun, so its log may yet show more.
+    pub is_cut_short: bool,
     /// The findings that are open intents with no surviving record, each with its coordinator.
     pub in_doubt: Vec<(Attempt, Address)>,
 }
@@ -236,7 +238,7 @@ pub struct ShardLoss {
     pub last_entry: u64,
     /// The survivor's last commit, in milliseconds by the cluster's logical clock.
     pub last_commit_ms: Option<u64>,
-    /// The shards whose logs no longer reach back to that commit.
+    /// The shards whose logs no longer reach back to that commit, or could not be read to their end.
     pub unaudited: Vec<u16>,
 }
 

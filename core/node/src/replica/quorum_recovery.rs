@@ -2,24 +2,45 @@
 //! and carrying out a rebuild.
 //!
 //! An inspection reads only the disk, one page of the log at a time, so it works on a replica that
-//! has no leader and holds up no other work.
+//! has no leader and holds up no other work. It is held back until the disk has all that the replica
+//! knows, since a write that is stalled will still take effect.
+
+use std::{mem::discriminant, time::Duration};
 
 use tallyport_model::{
-    Address, Endpoint, GroupId, Message, NodeId,
+    Address, Endpoint, GroupId, Instant, Message, NodeId,
     codec::Malformed,
     disk::{DiskCompletion, DiskOp, DiskRequest, Entry, EntryKind, Position},
     placement,
     protocol::{Status, ToShard},
-    quorum_recovery::{Inspection, InspectionResult, Survivor, TxnSummary},
+    quorum_recovery::{Audit, Inspection, InspectionResult, Survivor, TxnSummary},
 };
 use tallyport_replication::LogState;
-use tallyport_shard::{Leader, LogScan};
+use tallyport_shard::{Barrier, Leader, LogScan};
 
 use super::Replica;
 use crate::{Effect, context::WorkerContext};
 
 const PAGE_BYTES: usize = 1 << 20;
 const PAGE_ENTRIES: u64 = 4096;
+/// A shard that cannot commit must not stop the recovery of others. So once a run has asked this
+/// often, at most once a second, it is given what there is.
+const MAX_ASKS: u32 = 20;
+/// An inspection that is not asked for again within this time is no longer wanted.
+const HOLD_LIMIT: Duration = Duration::from_secs(10);
+
+/// An inspection that is waiting for the replica's log to be complete.
+pub(super) struct HeldInspection {
+    asker: NodeId,
+    run: u64,
+    inspection: Inspection,
+    asks: u32,
+    until: Instant,
+    /// With the term of the leader whose it is.
+    barrier: Option<(u64, Barrier)>,
+    /// The entry that the disk must have, once the barrier has been passed.
+    index: Option<u64>,
+}
 
 /// An inspection that is waiting for the disk.
 pub(super) struct Inspector {
@@ -36,6 +57,8 @@ pub(super) struct Inspector {
     next: u64,
     last: Position,
     is_whole_log: bool,
+    /// Whether the log is known to show all that the shard has done.
+    is_complete: bool,
 }
 
 impl Replica {
@@ -76,6 +99,59 @@ impl Replica {
             }
             return;
         }
+        let until = ctx.router.now() + HOLD_LIMIT;
+        match &mut self.held_inspection {
+            Some(held)
+                if held.run == run
+                    && discriminant(&held.inspection) == discriminant(&inspection) =>
+            {
+                (held.asks, held.until) = (held.asks + 1, until);
+            }
+            held => {
+                let (asks, barrier, index) = Default::default();
+                *held = Some(Box::new(HeldInspection {
+                    asker,
+                    run,
+                    inspection,
+                    asks,
+                    until,
+                    barrier,
+                    index,
+                }));
+            }
+        }
+        self.begin_inspection_if_due(ctx);
+    }
+
+    /// A rebuild keeps its source's whole log, so all of that must have been written. Any
+    /// other shard is audited by its leader, once what that has decided so far is committed.
+    pub(super) fn begin_inspection_if_due(&mut self, ctx: &mut WorkerContext) {
+        let Some(mut held) = self.held_inspection.take() else { return };
+        let Some(log) = self.raft.log_state().filter(|_| ctx.router.now() < held.until) else {
+            return;
+        };
+        let (report, is_overdue) = (self.raft.report(), held.asks >= MAX_ASKS);
+        let is_complete = match &held.inspection {
+            Inspection::Audit(request) if !request.rebuilt.contains_key(&self.group) => {
+                if let Some(leader) = self.leader_state.leader().filter(|_| held.index.is_none()) {
+                    held.barrier.take_if(|(term, _)| *term != report.term);
+                    let (_, barrier) =
+                        held.barrier.get_or_insert_with(|| (report.term, leader.barrier()));
+                    held.index = leader.has_passed(barrier).then_some(report.committed);
+                }
+                held.index.is_some_and(|index| index <= log.committed)
+            }
+            _ if log.last.index < report.last_index => {
+                self.held_inspection = Some(held);
+                return;
+            }
+            _ => true,
+        };
+        if !is_complete && !is_overdue {
+            self.held_inspection = Some(held);
+            return;
+        }
+        let HeldInspection { asker, run, inspection, .. } = *held;
         let tag = ctx.seeds.u64(..);
         self.inspector = Some(Box::new(Inspector {
             asker,
@@ -88,6 +164,7 @@ impl Replica {
             next: 0,
             last: Position::default(),
             is_whole_log: false,
+            is_complete,
         }));
         let query = Leader::txn_records_query();
         self.submit_to_disk(DiskOp::OpenSnapshot { snapshot: tag }, ctx);
@@ -148,15 +225,16 @@ impl Replica {
     }
 
     fn finish_inspection(&self, inspector: Inspector, log: LogState, ctx: &mut WorkerContext) {
-        let Inspector { asker, run, inspection, scan, last, is_whole_log, .. } = inspector;
+        let Inspector { asker, run, inspection, scan, last, is_whole_log, is_complete, .. } =
+            inspector;
         let scan = scan.expect("the transaction records have been loaded");
         let result = match inspection {
             Inspection::Summarize => scan.summarize().map(|summary| {
                 InspectionResult::Survivor(self.survivor(LogState { last, ..log }, Some(summary)))
             }),
-            Inspection::Audit(request) => {
-                scan.finish(is_whole_log, &request).map(InspectionResult::Audit)
-            }
+            Inspection::Audit(request) => scan.finish(is_whole_log, &request).map(|audit| {
+                InspectionResult::Audit(Audit { is_cut_short: !is_complete, ..audit })
+            }),
         };
         if let Ok(result) = result {
             self.answer(asker, run, result, ctx);

@@ -28,7 +28,8 @@ pub(super) fn write(
         let source = survivors.get(&(shard, rebuild.source));
         let summary = source.and_then(|source| source.transactions.as_ref());
         let unaudited = audits.iter().filter(|(other, audit)| {
-            **other != shard && summary.is_some_and(|it| it.last_sure_commit < audit.covers_from)
+            let is_trimmed = summary.is_some_and(|it| it.last_sure_commit < audit.covers_from);
+            **other != shard && (is_trimmed || audit.is_cut_short)
         });
         ShardLoss {
             shard: shard.0,

@@ -59,6 +59,11 @@ pub struct Intent {
 }
 
 impl Intent {
+    /// Whether it is known to have committed, though that has yet to be logged.
+    pub fn is_committing(&self) -> bool {
+        self.commit.is_some()
+    }
+
     /// Whether it may change this key.
     pub fn writes(&self, key: &Blob) -> bool {
         self.plan.steps.iter().any(|step| step.op.writes() && step.key == *key)

@@ -1,7 +1,7 @@
 //! Faults that come during `tallyport recover`, or while its instruction is still in the shard map.
 
 use tallyport_model::{
-    Address, Blob, Endpoint, Envelope, GroupId, Message, Timestamp,
+    Address, Blob, Endpoint, Envelope, GroupId, Message, Slot, Timestamp,
     placement::{self, AdminAnswer, AdminRequest, RecoverRequest},
     quorum_recovery::{PartState, RecoveryReport},
     request::{Answer, Outcome, Request},
@@ -11,6 +11,7 @@ use tallyport_node::Input;
 
 use super::{SHARDS, cluster, cluster_with};
 use crate::{
+    disk::Lane,
     faults::single::{read, write},
     network::{Impairment, Kind, Storm},
     rng::{millis, seconds},
@@ -322,4 +323,96 @@ fn a_decide_that_arrives_during_a_recovery_leaves_nothing_half_applied_and_unlis
         assert_eq!(is_present(&mut run, &trade.key), is_applied);
         assert_eq!(listed, is_applied.then_some(PartState::Applied));
     }
+}
+
+/// From now on, no write to the logs of these machines ends for ten seconds.
+fn stall_logs(run: &mut Run, machines: &[usize]) {
+    let until = run.cluster.now + seconds(10);
+    for &machine in machines {
+        run.cluster.machines[machine].disk.slow_down(Lane::Log, seconds(10), until);
+    }
+}
+
+fn followers(run: &Run, key: &Blob) -> Vec<usize> {
+    let shard = Slot::of(key).shard(SHARDS);
+    let leader = run.cluster.leaders()[&shard].0;
+    holders(run, shard).into_iter().filter(|&machine| machine != leader).collect()
+}
+
+#[test]
+fn a_commit_that_waits_for_a_healthy_anchors_disks_is_listed() {
+    let mut run = cluster(7);
+    let trade = Trade::on(&mut run, false);
+    // The intent reaches only the nodes that are lost.
+    run.cluster.network.cuts.extend(trade.lost.iter().map(|&from| (from, trade.survivor)));
+    let stalled = followers(&run, &trade.key);
+    stall_logs(&mut run, &stalled);
+    run.cluster.request_of(trade.coordinator, 0, trade.request.clone());
+    run.pass(millis(100)).unwrap();
+    lose(&mut run, &trade.lost);
+
+    let mut command = Command::new(&mut run, trade.coordinator, &trade.lost);
+    let listed = trade.listed_state(&command.list(&mut run));
+    command.finish(&mut run);
+    assert_eq!((listed, is_present(&mut run, &trade.key)), (Some(PartState::Applied), true));
+}
+
+#[test]
+fn a_resolution_that_waits_for_a_healthy_participants_disks_is_not_listed_as_not_applied() {
+    let mut run = cluster(7);
+    let trade = Trade::on(&mut run, true);
+    // The record of the commit reaches only the nodes that are lost, and the coordinator never hears.
+    run.cluster.network.cuts.extend(trade.lost.iter().map(|&from| (from, trade.survivor)));
+    run.cluster.network.blocked = vec![(trade.coordinator, Kind::Decided)];
+    run.cluster.request_of(trade.coordinator, 0, trade.request.clone());
+    run.cluster.trigger = Some(Kind::Prepared);
+    run.pass_until(seconds(1), |run| run.cluster.trigger.is_none()).unwrap();
+    let stalled = followers(&run, &trade.key);
+    stall_logs(&mut run, &stalled);
+    run.pass(millis(100)).unwrap();
+    lose(&mut run, &trade.lost);
+
+    let mut command = Command::new(&mut run, trade.survivor, &trade.lost);
+    let listed = trade.listed_state(&command.list(&mut run));
+    run.cluster.network.blocked.clear();
+    command.finish(&mut run);
+    assert_eq!((listed, is_present(&mut run, &trade.key)), (Some(PartState::Applied), true));
+}
+
+#[test]
+fn a_commit_that_waits_for_its_survivors_disk_is_not_listed_as_not_applied() {
+    let mut run = cluster(7);
+    let trade = Trade::on(&mut run, true);
+    stall_logs(&mut run, &[trade.survivor]);
+    run.cluster.network.storm = Some(Storm::of_lost_outcomes());
+    run.cluster.request_of(trade.coordinator, 0, trade.request.clone());
+    run.pass(millis(100)).unwrap();
+    run.cluster.crash(trade.coordinator);
+    run.cluster.start(trade.coordinator);
+    lose(&mut run, &trade.lost);
+    run.cluster.network.storm = None;
+
+    let mut command = Command::new(&mut run, trade.coordinator, &trade.lost);
+    let listed = trade.listed_state(&command.list(&mut run));
+    command.finish(&mut run);
+    assert_eq!((listed, is_present(&mut run, &trade.key)), (Some(PartState::Pending), true));
+}
+
+#[test]
+fn a_shard_that_cannot_commit_is_listed_as_unread_and_does_not_stop_a_recovery() {
+    let mut run = cluster(7);
+    let trade = Trade::on(&mut run, false);
+    let until = run.cluster.now + seconds(100);
+    let mut stalled = holders(&run, Slot::of(&trade.key).shard(SHARDS));
+    stalled.retain(|&machine| machine != trade.survivor);
+    for machine in stalled {
+        run.cluster.machines[machine].disk.slow_down(Lane::Log, seconds(100), until);
+    }
+    run.cluster.request_of(trade.coordinator, 0, trade.request.clone());
+    run.pass(millis(100)).unwrap();
+    lose(&mut run, &trade.lost);
+
+    let report = Command::new(&mut run, trade.survivor, &trade.lost).list(&mut run);
+    let shard = Slot::of(&trade.key).shard(SHARDS).0;
+    assert!(report.shards[0].unaudited.contains(&shard));
 }
