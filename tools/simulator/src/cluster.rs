@@ -88,6 +88,8 @@ pub struct Cluster {
     /// When a snapshot's chunk was last stored, or a backup last read changes, if the seed has shrunk
     /// those pieces. A copy that really takes a few round trips can then take many hundreds.
     pub last_small_piece: Time,
+    /// A scenario has marked a replica as diverged, which no fault of a seed may bring about.
+    pub expects_divergence: bool,
     worst_wall_error: Duration,
     /// When each process ended, and what its wall clock showed then. Others go by that for a while.
     pub stopped_clocks: Vec<(Time, Timestamp)>,
@@ -135,6 +137,7 @@ impl Cluster {
             longest_turn: Default::default(),
             unchecked_answers: None,
             last_small_piece: Time::default(),
+            expects_divergence: false,
             worst_wall_error: Duration::ZERO,
             stopped_clocks: Vec::new(),
             next_wall_fault: 0,
@@ -665,7 +668,7 @@ impl Cluster {
                 };
                 say!(self, "== m{index}: {}", event.describe(name));
                 let has_diverged = matches!(event, Event::ReplicaDiverged { .. });
-                ensure!(!has_diverged, Durable, "m{index}: {event:?}");
+                ensure!(!has_diverged || self.expects_divergence, Durable, "m{index}: {event:?}");
                 self.events.push((self.now, index, event));
             }
             Effect::Dispose(_) | Effect::Slow(..) | Effect::Users(_) => {}

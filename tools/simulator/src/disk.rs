@@ -81,6 +81,12 @@ impl Contents {
         }
     }
 
+    #[cfg(test)]
+    pub fn mark_as_diverged(&mut self, group: GroupId) {
+        let replica = self.log.replicas.get_mut(&group).expect("the disk has that replica");
+        replica.record.verification.is_diverged = true;
+    }
+
     pub fn sync_seq(&self) -> u64 {
         self.log.sync_seq
     }

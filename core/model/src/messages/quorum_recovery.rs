@@ -178,6 +178,8 @@ pub struct GroupPlan {
     pub generations: (u16, u16),
     /// Missing for a group that has kept its majority, and needs only the new generation.
     pub rebuild: Option<Rebuild>,
+    /// The source has diverged, so its node keeps it whether or not the map lists it.
+    pub is_source_diverged: bool,
 }
 
 /// The instruction, in the shard map, that makes one replica the only voter of its group.

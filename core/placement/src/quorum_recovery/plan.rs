@@ -65,7 +65,10 @@ pub(super) fn choose(
         });
         if rebuild.is_some() || refounds_map {
             let generations = (assignment.generation, generation);
-            planned.insert(group, GroupPlan { generations, rebuild });
+            let diverged = &groups[&group].diverged;
+            let is_source_diverged =
+                rebuild.as_ref().is_some_and(|it| diverged.contains(&it.source));
+            planned.insert(group, GroupPlan { generations, rebuild, is_source_diverged });
         }
     }
     RecoveryPlan { cluster: map.cluster, version: map.version, lost, groups: planned }
@@ -133,17 +136,23 @@ pub(crate) fn amend(map: &ShardMap, plan: &RecoveryPlan) -> Option<Delta> {
         let lost = Member { profile: member.profile.clone(), role: Role::Lost };
         delta.members.insert(member.profile.id, Some(Arc::new(lost)));
     }
-    for (&group, GroupPlan { generations: (before, after), rebuild }) in &plan.groups {
+    for (&group, GroupPlan { generations: (before, after), rebuild, is_source_diverged }) in
+        &plan.groups
+    {
         let old = map.groups.get(&group).filter(|old| old.generation == *before)?;
         let mut new = Assignment { generation: *after, ..Assignment::clone(old) };
         if let Some(rebuild @ Rebuild { source, .. }) = rebuild {
             let is_new = source.generation() == *after;
             let is_listed = old.replicas().any(|replica| replica == *source);
-            if !(is_listed || is_new && map.members.contains_key(&source.node())) {
+            let needs_no_listing = is_new || *is_source_diverged;
+            if !(is_listed || needs_no_listing && map.members.contains_key(&source.node())) {
                 return None;
             }
             // The other survivors keep their data until the source leads.
-            let survives = |it: &ReplicaId| it != source && !plan.lost.contains(&it.node());
+            let survives = |it: &ReplicaId| {
+                let is_displaced = *is_source_diverged && it.node() == source.node();
+                it != source && !is_displaced && !plan.lost.contains(&it.node())
+            };
             new.leaving = old.replicas().filter(|it| !is_new && survives(it)).collect();
             new.replicas_before_loss = old.replicas_needed().min(REPLICAS) as u8;
             (new.target, new.defers_promotion) = (vec![*source], false);

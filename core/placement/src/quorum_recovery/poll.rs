@@ -35,6 +35,9 @@ pub(super) struct GroupState {
     /// The replicas that the map gives to nodes which answer, but for those that their nodes call
     /// lost. A node that has just started reports no replicas, so not being reported proves nothing.
     pub surviving: Vec<ReplicaId>,
+    /// Those of them that have diverged. Each stays on its node whatever the map says, and so stands in
+    /// for any other that the map has put there.
+    pub diverged: Vec<ReplicaId>,
     /// A leader whose majority takes part, and its term.
     pub leader: Option<(ReplicaId, u64)>,
     /// The highest generation that any leader counts among the members.
@@ -159,6 +162,12 @@ impl Poll {
             };
             let surviving = assignment.replicas().filter(survives).collect();
             groups.insert(group, GroupState { surviving, ..GroupState::default() });
+        }
+        for diverged in replicas().filter(|it| it.participation == Participation::Diverged) {
+            let Some(state) = groups.get_mut(&diverged.group) else { continue };
+            state.surviving.retain(|other| other.node() != diverged.replica.node());
+            state.surviving.push(diverged.replica);
+            state.diverged.push(diverged.replica);
         }
         for replica in replicas() {
             let (Some(leading), Some(state)) = (&replica.leading, groups.get_mut(&replica.group))

@@ -416,3 +416,39 @@ fn a_shard_that_cannot_commit_is_listed_as_unread_and_does_not_stop_a_recovery()
     let shard = Slot::of(&trade.key).shard(SHARDS).0;
     assert!(report.shards[0].unaudited.contains(&shard));
 }
+
+#[test]
+fn a_diverged_replica_in_the_place_of_its_successor_does_not_hold_up_a_recovery() {
+    for sound_survivors in [1, 0] {
+        let mut run = cluster_with(4, |setup| setup.tuning.placement.dead_timeout = seconds(10));
+        let shard = GroupId(0);
+        let keys = [run.unused_key(shard)];
+        run.retry_until_final(write(&keys)).unwrap();
+        run.pass(seconds(10)).unwrap();
+        let diverged = holders(&run, shard)[0];
+        run.cluster.crash(diverged);
+        run.cluster.machines[diverged].disk.contents.mark_as_diverged(shard);
+        run.cluster.expects_divergence = true;
+
+        // The shard moves away while the node is down, and comes back when another fails.
+        let is_listed = |run: &Run| holders(run, shard).contains(&diverged);
+        run.pass_until(seconds(60), |run| !is_listed(run)).unwrap();
+        run.cluster.start(diverged);
+        run.pass(seconds(1)).unwrap();
+        assert!(run.cluster.running().contains(&diverged));
+        let mut others = holders(&run, shard);
+        others.retain(|&machine| machine != diverged);
+        run.cluster.crash(others[0]);
+        run.pass_until(seconds(60), is_listed).unwrap();
+        run.pass(seconds(3)).unwrap();
+        assert!(is_listed(&run));
+
+        let lost = &others[..3 - sound_survivors];
+        lose(&mut run, lost);
+        let mut command = Command::new(&mut run, diverged, lost);
+        let source = others.get(lost.len()).copied().unwrap_or(diverged);
+        assert_eq!(command.list(&mut run).shards[0].survivor, Some(client_address(source)));
+        command.finish(&mut run);
+        assert!(is_present(&mut run, &keys[0]));
+    }
+}
