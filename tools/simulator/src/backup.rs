@@ -236,7 +236,7 @@ impl Run {
     /// a random one, and at the latest.
     pub fn finish_backup(&mut self, mut backup: Backup) -> Result<[RestoredState; 3], Violation> {
         let mut last = backup.checkpoint;
-        self.eventually(|run| {
+        self.eventually_copied(|run| {
             run.follow_until(&mut backup, run.cluster.now + millis(300))?;
             let is_same = mem::replace(&mut last, backup.checkpoint) == backup.checkpoint;
             Ok(is_same.then(|| "the backup reaches no checkpoint".into()))

@@ -9,7 +9,7 @@ use std::{
 };
 
 use tallyport_model::{
-    Envelope, GroupId, Message, NodeId, Threshold, Timestamp, codec,
+    Blob, Envelope, GroupId, Message, NodeId, Threshold, Timestamp, codec,
     disk::{DiskCondition, DiskEvent, DiskOp, DiskRequest, EntryKind},
     event::Event,
     placement::{AdminAnswer, AdminRequest, LeaderStatus, Role, ShardMap},
@@ -88,6 +88,9 @@ pub struct Cluster {
     /// When a snapshot's chunk was last stored, or a backup last read changes, if the seed has shrunk
     /// those pieces. A copy that really takes a few round trips can then take many hundreds.
     pub last_small_piece: Time,
+    /// The last row that each machine has been sent of each group, since that group's last election. A
+    /// chunk counts only if it goes further, so a snapshot that starts over under one leader gains no time.
+    pub furthest_rows: BTreeMap<(usize, GroupId), Blob>,
     /// A scenario has marked a replica as diverged, which no fault of a seed may bring about.
     pub expects_divergence: bool,
     worst_wall_error: Duration,
@@ -137,6 +140,7 @@ impl Cluster {
             longest_turn: Default::default(),
             unchecked_answers: None,
             last_small_piece: Time::default(),
+            furthest_rows: BTreeMap::new(),
             expects_divergence: false,
             worst_wall_error: Duration::ZERO,
             stopped_clocks: Vec::new(),
@@ -641,9 +645,13 @@ impl Cluster {
             Effect::Delivered(envelope) => self.observe_within(index, &envelope),
             Effect::Disk(request) => {
                 say!(self, "m{index} disk asked {request:?}");
-                if let DiskRequest::Replica { work: DiskOp::Ingest { .. }, .. } = &request
+                if let DiskRequest::Replica { group, work: DiskOp::Ingest { rows, .. }, .. } =
+                    &request
                     && self.setup.tuning.replication.message_bytes <= TINY_CHUNK_BYTES
+                    && let Some(row) = rows.last()
+                    && self.furthest_rows.get(&(index, *group)) < Some(&row.name)
                 {
+                    self.furthest_rows.insert((index, *group), row.name.clone());
                     self.last_small_piece = self.now;
                 }
                 if let DiskRequest::Replica { group, work: DiskOp::Append(append), .. } = &request
@@ -669,6 +677,9 @@ impl Cluster {
                 say!(self, "== m{index}: {}", event.describe(name));
                 let has_diverged = matches!(event, Event::ReplicaDiverged { .. });
                 ensure!(!has_diverged || self.expects_divergence, Durable, "m{index}: {event:?}");
+                if let Event::Elected { group, .. } = event {
+                    self.furthest_rows.retain(|&(_, other), _| other != group);
+                }
                 self.events.push((self.now, index, event));
             }
             Effect::Dispose(_) | Effect::Slow(..) | Effect::Users(_) => {}

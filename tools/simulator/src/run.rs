@@ -33,7 +33,7 @@ use crate::{
 
 /// How long a cluster that is left in peace may take to recover from anything.
 const RECOVERY_LIMIT: Duration = seconds(60);
-/// It may take up to this long while it is [working through shrunken pieces](Cluster::last_small_piece),
+/// A wait for a copy may take up to this long while it is [working through shrunken pieces](Cluster::last_small_piece),
 /// but must be done this soon after the last of them.
 const SMALL_PIECES_LIMIT: Duration = seconds(120);
 const AFTER_SMALL_PIECES: Duration = seconds(5);
@@ -272,11 +272,11 @@ impl Run {
             let wiped = self.rng.pick(&[original, copy]);
             self.wipe_given_up_disk(wiped);
         }
-        self.eventually(Run::why_unhealthy)?;
+        self.eventually_copied(Run::why_unhealthy)?;
         // Status can be a moment ahead of the news that a disk is bad.
         if self.cluster.machines.iter().any(|machine| machine.disk_spoiled) {
             self.pass(seconds(2))?;
-            self.eventually(Run::why_unhealthy)?;
+            self.eventually_copied(Run::why_unhealthy)?;
         }
         self.old_disks.clear();
         Ok(())
@@ -398,6 +398,23 @@ impl Run {
     /// Polls until there is nothing to complain of.
     pub fn eventually(
         &mut self,
+        complaint: impl FnMut(&mut Run) -> Result<Option<String>, Violation>,
+    ) -> Verdict {
+        self.poll_until_content(RECOVERY_LIMIT, complaint)
+    }
+
+    /// As [`Run::eventually`], for what cannot happen until a snapshot or a backup has been copied.
+    pub fn eventually_copied(
+        &mut self,
+        complaint: impl FnMut(&mut Run) -> Result<Option<String>, Violation>,
+    ) -> Verdict {
+        self.cluster.furthest_rows.clear();
+        self.poll_until_content(SMALL_PIECES_LIMIT, complaint)
+    }
+
+    fn poll_until_content(
+        &mut self,
+        limit_while_working: Duration,
         mut complaint: impl FnMut(&mut Run) -> Result<Option<String>, Violation>,
     ) -> Verdict {
         let began = self.cluster.now;
@@ -405,7 +422,7 @@ impl Run {
         while let Some(complaint) = complaint(self)? {
             let (now, waited) = (self.cluster.now, self.cluster.now - began);
             let is_working = now < self.cluster.last_small_piece + AFTER_SMALL_PIECES;
-            let limit = if is_working { SMALL_PIECES_LIMIT } else { RECOVERY_LIMIT };
+            let limit = if is_working { limit_while_working } else { RECOVERY_LIMIT };
             ensure!(waited < limit, Recovers, "after {waited:?}, {complaint}");
             if self.cluster.now >= operator_due {
                 self.trust_waiting_disks()?;
