@@ -66,9 +66,11 @@ fn intact_period(calls: &[Call]) -> std::ops::Range<Time> {
     let is_restore = |call: &Call| {
         matches!(call.request, Request::Control { control: ControlRequest::Restore(..), .. })
     };
-    let end_of = |call: &Call| call.heard.as_ref().map_or(call.sent, |(heard, _)| *heard);
-    let restored = calls.iter().filter(|call| is_restore(call)).map(end_of).max();
-    if calls.iter().any(|call| is_configure(&call.request) && Some(call.sent) <= restored) {
+    let restores = calls.iter().filter(|call| is_restore(call));
+    let answered = restores.filter_map(|call| Some(call.heard.as_ref()?.0)).max();
+    let earlier = calls.iter().rev().skip_while(|call| !is_restore(call));
+    let mut too_early = earlier.chain(calls.iter().filter(|call| Some(call.sent) < answered));
+    if too_early.any(|call| is_configure(&call.request)) {
         return Time::NEVER..Time::NEVER;
     }
     let mut settings = calls.iter().filter(|call| is_configure(&call.request)).peekable();
