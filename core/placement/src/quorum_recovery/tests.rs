@@ -255,3 +255,16 @@ fn a_leader_is_not_counted_on_if_it_needs_a_follower_that_cannot_verify_its_disk
     (script.leader, script.verifying) = (Some(1), [3].into());
     assert_eq!(script.listing(&[4, 5]).shards.len(), 1);
 }
+
+/// A machine that is put back to a snapshot of its memory has its old evidence again.
+#[test]
+fn an_instruction_lapses_once_its_group_grows_even_under_the_same_evidence() {
+    let mut script = Script::without(&[3, 4, 5]);
+    script.ask(&[3, 4, 5], true);
+    let plan = script.proposed.take().expect("it was accepted");
+    let map = recovered_map(&script.map, &plan, NodeId(1)).unwrap();
+    let mut assignment = Arc::unwrap_or_clone(map.groups[&GroupId(0)].clone());
+    assert!(assignment.pending_rebuild(script.evidence).is_some());
+    assignment.target.push(replica(6));
+    assert!(assignment.pending_rebuild(script.evidence).is_none());
+}
