@@ -6,9 +6,9 @@ Nine seeds failed through faults of the simulator and not of the system, and two
 
 | seeds | what was wrong | what is checked now |
 |---|---|---|
-| 317700866, 325200155, 328500631, 331200919, 323700727 | Snapshots in chunks of 100 bytes, and a backup's changes in pages of 600, were still making progress after the minute that a cluster has to recover. | Only such a seed may go on, only until five seconds after its last piece, and for two minutes at most. |
+| 317700866, 325200155, 328500631, 331200919, 323700727 | Snapshots in chunks of 100 bytes, and a backup's changes in pages of 600, were still making progress after the minute that a cluster has to recover. | Only such a seed may go on, only while it waits for health or for a checkpoint, only until five seconds after its last new piece, and for two minutes at most. A snapshot that starts over is not new, unless its group has a new leader, as in 328500631. |
 | 311700143 | An image was kept of a machine whose node lived on elsewhere, so one fault destroyed a disk and cloned a second node. | That image goes when the machine is wiped. |
-| disaster 420402459 | The planner began a repair, and `recover` rightly asked to be run again. | It is run again, but only if a group that it would rebuild has really changed, and nothing was rebuilt. |
+| disaster 420402459 | The planner began a repair, and `recover` rightly asked to be run again. | It is run again once, but only if a group that it would rebuild has changed since the plan was made, and nothing was rebuilt. |
 | 510007004 | The model started a lifetime at a session's question about outages, which carries no command. | It starts at the request that carries the command. |
 | 510010883 | History was turned on while a restore's last request was under way, and was taken to be whole from then on. | The restore ends when that request is answered, and not when it is sent. |
 
@@ -16,6 +16,6 @@ Nine seeds failed through faults of the simulator and not of the system, and two
 
 - The simulated operator trusted a waiting disk if any replica of its group was missing. The missing one must now be a voter, since nobody waits for a learner.
 - A disaster judged whole transactions only, and none that touched an emptied shard. Each write is now judged too: it is present exactly if the listing says so, and an acknowledged one on a shard that was not rebuilt is present unless the listing denies it.
-  Disasters now also reboot survivors, and [stall coordinators](bug-recover-stalled-coordinator.md).
+  Disasters now also reboot survivors, and [stall coordinators](bug-recover-stalled-coordinator.md). Those with stalled coordinators have no run that only lists, so every disaster now leaves its first listing unaccepted for a second, in which nothing may be rebuilt.
 
 **The cost.** None to the system.

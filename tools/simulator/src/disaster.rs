@@ -4,7 +4,7 @@
 //! Every transaction writes a fresh key on each of its shards. Afterwards those keys and its
 //! receipt show which transactions are whole, absent or half applied, and the recovery's report must agree.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, mem, time::Duration};
 
 use tallyport_model::{
     Blob, GroupId, Slot, coverage,
@@ -29,6 +29,9 @@ use crate::{
 const MAX_POLLS: usize = 600;
 /// Longer than a listing takes if it need not wait.
 const STALLED_POLLS: usize = 80;
+/// What a run says that it waits for before it has chosen what to rebuild.
+const BEFORE_THE_PLAN: [&str; 4] =
+    ["which nodes answer", "newest copy", "surviving replicas", "in flight"];
 
 /// One transaction of the load.
 struct Trade {
@@ -49,6 +52,9 @@ struct Disaster<'a> {
     generations_before: Vec<Vec<u16>>,
     /// The places of the reports whose commands were interrupted before they had rebuilt any shard.
     abandoned: BTreeSet<usize>,
+    /// The groups' generations in the asked node's map, when a run last said that it had no plan yet.
+    planned_from: Vec<u16>,
+    was_overtaken: bool,
 }
 
 impl Run {
@@ -69,6 +75,7 @@ impl Run {
         self.commit_on_every_shard()?;
 
         let (trades, lost, reports, generations_before, abandoned) = Default::default();
+        let (planned_from, was_overtaken) = Default::default();
         let mut disaster = Disaster {
             run: self,
             trades,
@@ -77,6 +84,8 @@ impl Run {
             reports,
             generations_before,
             abandoned,
+            planned_from,
+            was_overtaken,
         };
         disaster.inject()?;
         disaster.operate()?;
@@ -187,7 +196,6 @@ impl Disaster<'_> {
 
     fn recover_within(&mut self, polls: usize) -> Result<Option<AdminAnswer>, Violation> {
         let (asked, mut request) = self.new_command();
-        let before = self.generations();
         match self.poll(asked, &request, MAX_POLLS)? {
             Some(AdminAnswer::RecoveryReport(report)) => {
                 self.check_nothing_survives(&report)?;
@@ -197,16 +205,27 @@ impl Disaster<'_> {
             }
             other => return Err(Promise::Recovers.broken(format!("recover says {other:?}"))),
         }
+        if self.reports.len() == 1 {
+            // Until it is accepted, the first listing changes nothing, however often it is asked for.
+            for _ in 0..5 {
+                self.run.pass(millis(200))?;
+                self.poll(asked, &request, 1)?;
+            }
+            ensure!(self.rebuilds() == 0, MinorityRefuses, "a report has rebuilt something");
+        }
+        let before = self.planned_from.clone();
         request.accept_data_loss = true;
         let answer = self.poll(asked, &request, polls)?;
         // The planner may begin a repair meanwhile, and the command then rightly asks to be run again.
         let report = self.reports.last().expect("it has just been added");
-        let after = self.generations();
-        let is_overtaken = |shard: u16| before[usize::from(shard)] != after[usize::from(shard)];
+        let after = self.generations(asked);
+        let is_overtaken =
+            |shard: u16| before.get(usize::from(shard)) != after.get(usize::from(shard));
         if matches!(&answer, Some(AdminAnswer::Refused(why)) if why.contains("cluster changed"))
             && (report.shards.iter().any(|loss| is_overtaken(loss.shard))
                 || report.rebuilds_map && before != after)
             && self.rebuilds() == 0
+            && !mem::replace(&mut self.was_overtaken, true)
         {
             coverage::reached("disaster: the planner overtakes a recovery");
             self.reports.pop();
@@ -261,7 +280,12 @@ impl Disaster<'_> {
     ) -> Result<Option<AdminAnswer>, Violation> {
         let mut answer = None;
         for count in 0..polls {
+            let generations = self.generations(asked);
             answer = self.run.ask(asked, AdminRequest::Recover(request.clone()))?;
+            let has_no_plan = |why: &str| BEFORE_THE_PLAN.iter().any(|words| why.contains(words));
+            if matches!(&answer, Some(AdminAnswer::Waiting(why)) if has_no_plan(why)) {
+                self.planned_from = generations;
+            }
             // Stalled coordinators go on at the worst moment, unless the listing waits for them.
             if count == STALLED_POLLS || matches!(answer, Some(AdminAnswer::RecoveryReport(_))) {
                 self.run.cluster.network.blocked.clear();
@@ -317,7 +341,7 @@ impl Disaster<'_> {
         self.run.recover()?;
         self.run.await_cleanup()?;
         self.judge_feed()?;
-        for (number, trade) in std::mem::take(&mut self.trades).iter().enumerate() {
+        for (number, trade) in mem::take(&mut self.trades).iter().enumerate() {
             let (keys, was_replicated) = (self.find(&trade.keys)?, number < self.replicated);
             for (key, &is_present) in trade.keys.iter().zip(&keys) {
                 self.judge_write(trade, key, is_present, was_replicated)?;
@@ -503,8 +527,9 @@ impl Disaster<'_> {
         self.run.cluster.start(machine);
     }
 
-    fn generations(&self) -> Vec<u16> {
-        let groups = self.run.cluster.map.iter().flat_map(|map| map.groups.values());
+    fn generations(&self, machine: usize) -> Vec<u16> {
+        let process = self.run.cluster.machines[machine].process.iter();
+        let groups = process.flat_map(|it| &it.map).flat_map(|map| map.groups.values());
         groups.map(|assignment| assignment.generation).collect()
     }
 
