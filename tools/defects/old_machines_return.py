@@ -9,7 +9,7 @@ import signal
 import time
 
 from power_cut_bad_disk import Machines
-from rig import CONTROL, eventually, failed, judge, require
+from rig import CONTROL, at_once, eventually, failed, judge, require
 
 A, B, C = 0, 1, 2
 
@@ -48,6 +48,10 @@ def check(machines=Moving):
 
         eventually(30, complaint, "after the move")
         if is_told_to_erase:
+            # The leftovers are still there, so whatever was acknowledged now could be missed.
+            for node in (A, B, C):
+                replies = at_once(lambda tag: cluster.client(node)("SET", tag + "early", 1), cluster.tags)
+                require(all(map(failed, replies)), "a shard serves before the leftovers have been erased")
             shutil.rmtree(cluster.root / f"node{B}")  # C's is forgotten, and must do no harm alone.
             cluster.command("trust-disk", via=B)
             eventually(30, cluster.unhealthy, "after the trust")
@@ -57,13 +61,21 @@ def check(machines=Moving):
         cluster.stop(A, B, C)
         if not CONTROL:
             cluster.moved.clear()
+
+        def watch(*nodes):
+            for _ in range(5):
+                time.sleep(2)
+                replies = at_once(lambda node: cluster.client(node)("MGET", *keys), nodes)
+                missing = max(0 if failed(reply) else reply.count(None) for reply in replies)
+                require(not missing, f"a read missed {missing} of 200 acknowledged keys")
+            require(not (CONTROL and any(map(failed, replies))), "the current directories do not serve")
+
         cluster.start(B, C)
-        for _ in range(5):
-            time.sleep(2)
-            reply = cluster.client(B)("MGET", *keys)
-            missing = 0 if failed(reply) else reply.count(None)
-            require(not missing, f"a read missed {missing} of 200 acknowledged keys")
-        require(not (CONTROL and failed(reply)), "the current directories do not serve")
+        watch(B, C)
+        # If B's leftover was erased, C's can make a majority only with A.
+        cluster.stop(B)
+        cluster.start(A)
+        watch(A, C)
 
 
 if __name__ == "__main__":
