@@ -221,12 +221,12 @@ impl ReplicaSet {
         }
     }
 
-    /// A replica that has been replaced hears from no leader, so only the map can tell it that it
-    /// has diverged.
+    /// A replica that has been replaced, or is only listed by a merge, hears from no leader. So only
+    /// the map can tell it that it has diverged.
     fn check_forks(&mut self, view: &PlacementView) {
         for (group, replica) in self.on_disk() {
             let Some(assignment) = view.map.groups.get(&group) else { continue };
-            if assignment.forks.is_empty() || assignment.replicas().any(|it| it == replica) {
+            if assignment.forks.is_empty() || assignment.target.contains(&replica) {
                 continue;
             }
             if let Some(running) = self.touch(group) {

@@ -526,7 +526,10 @@ impl Agent {
             }
 
             // New maps, and the planner's answers to reports.
-            Message::Founded(map) | Message::Map(map) => self.consider_map(map, now),
+            Message::Map(map) if self.must_await_merge(&map, now) => self.ask_for_merge(&map),
+            Message::Founded(map) | Message::Map(map) | Message::ImposedMap(map) => {
+                self.consider_map(map, now)
+            }
             Message::Changes { cluster, deltas, quiet_period } => {
                 self.apply_deltas(from, cluster, &deltas, quiet_period, now)
             }
@@ -615,6 +618,28 @@ impl Agent {
                 self.heartbeater.send_to_planner(map, forward_join, &mut self.out);
             }
             _ => self.out.offer_map(profile.id, map, now),
+        }
+    }
+
+    /// Whether the offered map's group has lost the one that this node holds, and has yet to merge it.
+    /// A recovery cannot wait for that, and no planner asks a node that is gone.
+    fn must_await_merge(&self, offered: &ShardMap, now: Instant) -> bool {
+        let is_lost = |held: &Arc<ShardMap>| {
+            held.cluster == offered.cluster && offered.awaits_merge_of(held.version, held.stamp)
+        };
+        self.local_map_store.record().map.as_ref().is_some_and(is_lost)
+            && !offered.members.get(&self.out.me.id).is_some_and(|me| me.role.is_gone())
+            && !self.recoveries.is_running(now)
+    }
+
+    /// The planner asks for a lost map when it gets a report, but it may be on a node that the map lacks.
+    fn ask_for_merge(&mut self, offered: &ShardMap) {
+        let held = self.local_map_store.record().map.as_ref();
+        let Some(held) = held.filter(|_| self.heartbeater.has_lost_planner()) else { return };
+        let holders =
+            offered.nodes_of(GroupId::MAP).into_iter().filter_map(|it| offered.profile(it));
+        for holder in holders.filter(|it| !it.peer.is_empty()) {
+            self.out.send_to_address(&holder.peer, Message::MapResponse(held.clone()));
         }
     }
 

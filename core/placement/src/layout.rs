@@ -66,8 +66,17 @@ pub(crate) fn first_map(
 
     let member = |profile: Profile| (profile.id, Arc::new(Member { profile, role: Role::Active }));
     let members = nodes.into_iter().map(member).collect();
-    let users = Arc::default();
-    ShardMap { cluster, version: ShardMap::FIRST_VERSION, stamp: 0, shards, members, groups, users }
+    let (users, lost) = Default::default();
+    ShardMap {
+        cluster,
+        version: ShardMap::FIRST_VERSION,
+        stamp: 0,
+        shards,
+        members,
+        groups,
+        users,
+        lost,
+    }
 }
 
 /// The same number for every worker thread.

@@ -65,8 +65,8 @@ pub(crate) struct Planner {
     cursor: GroupId,
     /// The stamps of the foreign maps that have been merged, and the version that includes each.
     merged: HashMap<u64, u64>,
-    /// The terms at which the map's own group has forked. The users do not change until they are known.
-    fork_terms: Option<Vec<u64>>,
+    /// Whether the forks of the map's own group are known. The users do not change until they are.
+    knows_forks: bool,
 }
 
 impl Planner {
@@ -95,7 +95,7 @@ impl Planner {
             save_sync_seqs_at: now,
             cursor: GroupId(0),
             merged: HashMap::default(),
-            fork_terms: None,
+            knows_forks: false,
             tuning,
         })
     }
@@ -125,7 +125,7 @@ impl Planner {
             Message::ProposeUsers { cluster, users }
                 if cluster == map.cluster
                     && users.edition == map.users.edition + 1
-                    && self.fork_terms.is_some() =>
+                    && self.knows_forks =>
             {
                 self.map_store.set_users(users);
             }
@@ -240,6 +240,8 @@ impl Planner {
         for replica in &report.replicas {
             let (group, Some(leading)) = (replica.group, &replica.leading) else { continue };
             let Some(assignment) = self.map_store.draft().groups.get(&group) else { continue };
+            // A merge must know that the group has gone on from these replicas, and not from others.
+            let has_forked = leading.forks.last() > assignment.forks.last();
             let mut leaving = assignment.leaving.clone();
             leaving.retain(|&old| !assignment.is_released(old, &leading.membership));
             if leaving != assignment.leaving {
@@ -248,11 +250,13 @@ impl Planner {
                 }
                 self.map_store.edit_group(group, |assignment| {
                     assignment.leaving = leaving;
-                    if leading.forks.last() > assignment.forks.last() {
+                    if has_forked {
                         assignment.forks.clone_from(&leading.forks);
                     }
                 });
                 self.plan_soon(now);
+            } else if has_forked && !assignment.is_behind(&leading.membership) {
+                self.map_store.edit_group(group, |it| it.forks.clone_from(&leading.forks));
             }
         }
     }

@@ -117,6 +117,11 @@ impl Recoveries {
         }
     }
 
+    /// Whether an operator is running a recovery through this node.
+    pub fn is_running(&self, now: Instant) -> bool {
+        self.runs.iter().any(|run| now < run.next_round + ROUND_INTERVAL * RESEND_ROUNDS)
+    }
+
     /// Takes a node's answer to a status request, if a run made that call.
     pub fn record_response(&mut self, call: u64, report: &NodeReport) {
         if let Some(run) = self.run(call) {

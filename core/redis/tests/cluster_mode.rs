@@ -106,6 +106,7 @@ fn topology() -> Box<Topology> {
         cluster: ClusterId(1),
         version: 7,
         stamp: 0,
+        lost: Vec::new(),
         shards: 2,
         members: [1, 2, 3].map(member).into(),
         groups: [0, 1].map(|shard| (GroupId(shard), assignment.clone())).into(),

@@ -12,7 +12,7 @@ pub use admin::{
     RecoverRequest, ShardDetail, ShardStatus, StalledShard, Status,
 };
 use bytes::Bytes;
-pub use map::{Assignment, Delta, Member, Profile, Role, ShardMap};
+pub use map::{Assignment, Delta, LostVersions, Member, Profile, Role, ShardMap};
 use serde::{Deserialize, Serialize};
 pub use topology::{Redirect, Topology};
 
@@ -244,6 +244,8 @@ pub enum Message {
     MapQuery,
     /// The answer to a `MapQuery`.
     MapResponse(Arc<ShardMap>),
+    /// A recovery's map, which takes the place even of a lost one that has yet to be merged.
+    ImposedMap(Arc<ShardMap>),
 }
 
 /// How well the worst-off group is held by running nodes whose disks are sound.

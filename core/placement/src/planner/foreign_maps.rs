@@ -4,6 +4,9 @@
 //! cannot apply its deltas, and their shards may have moved by those maps. So the planner asks for
 //! such a map, takes from it where the replicas are, and commits the result under a higher version.
 //!
+//! Nodes compare whole maps by their versions alone. So after a fork the version leaps, and the map
+//! records which versions it skipped. A node that holds one of those keeps it until it has been merged.
+//!
 //! Nodes compare tables of users by their editions alone. So after a fork the edition leaps to the
 //! fork's term, and the holder of a lost table is fenced as any node is that has missed a change. The
 //! merge takes that table only if the users have not been changed since the fork.
@@ -14,33 +17,57 @@
 use std::sync::Arc;
 
 use tallyport_model::{
-    Instant, ReplicaId, coverage,
+    GroupId, Instant, ReplicaId, coverage,
     disk::Fork,
-    placement::{Assignment, Member, Role, ShardMap},
+    placement::{Assignment, LostVersions, Member, Role, ShardMap},
     users::Users,
 };
 
 use super::Planner;
 
+/// A map that was lost at an earlier fork than these is replaced without a merge.
+const MAX_FORKS: usize = 32;
+
 impl Planner {
     /// Takes the forks of the map's own group, from the replica that runs this planner.
     pub fn note_forks(&mut self, forks: &[Fork]) {
-        self.fork_terms = Some(forks.iter().map(|fork| fork.term).collect());
-        let users = &self.map_store.draft().users;
-        if let Some(fork) = forks.last().filter(|fork| fork.term > users.edition) {
-            self.map_store.set_users(Arc::new(Users { edition: fork.term, ..Users::clone(users) }));
-        }
+        self.knows_forks = true;
+        let map = self.map_store.draft();
+        let Some(fork) = forks.last().filter(|fork| fork.term > map.users.edition) else { return };
+        let lost = LostVersions {
+            versions: map.version + 1..map.version_after_fork(fork.term),
+            merged: Vec::new(),
+            edition: fork.term,
+            lost_edition: map.users.edition,
+        };
+        self.map_store
+            .set_users(Arc::new(Users { edition: fork.term, ..Users::clone(&map.users) }));
+        self.map_store.edit_group(GroupId::MAP, |it| it.forks = forks.to_vec());
+        self.map_store.pass_version(lost.versions.end - 1);
+        self.map_store.edit_lost(|all| {
+            all.drain(..(all.len() + 1).saturating_sub(MAX_FORKS));
+            all.push(lost);
+        });
     }
 
-    fn merge_users(&mut self, ours: &Users, theirs: &Users) {
-        let mut forks = self.fork_terms.iter().flatten().rev();
-        let is_unchanged = forks.next() == Some(&ours.edition);
+    fn merge_users(&mut self, ours: &ShardMap, theirs: &Users) {
+        let (unchanged, ours) =
+            (ours.lost.last().filter(|it| it.edition == ours.users.edition), &*ours.users);
         // A table that was lost at an earlier fork lacks the changes that came between the two.
-        let is_later = is_unchanged && forks.next().is_none_or(|&term| theirs.edition >= term);
+        let is_later = unchanged.is_some_and(|it| theirs.edition > it.lost_edition);
         let kept = if is_later { theirs } else { ours };
+        let mut edition = ours.edition;
         if kept.by_name != ours.by_name || theirs != ours && theirs.edition >= ours.edition {
-            let edition = ours.edition.max(theirs.edition).saturating_add(1);
+            edition = ours.edition.max(theirs.edition).saturating_add(1);
             self.map_store.set_users(Arc::new(Users { edition, ..kept.clone() }));
+        }
+        // Another node may yet bring a later table from the same history.
+        if let Some(before) = unchanged {
+            self.map_store.edit_lost(|all| {
+                let lost = all.last_mut().expect("it has just been read");
+                (lost.edition, lost.lost_edition) =
+                    (edition, before.lost_edition.max(theirs.edition));
+            });
         }
     }
 
@@ -52,7 +79,7 @@ impl Planner {
         let ours = self.map_store.draft().clone();
         if (theirs.cluster, theirs.shards) != (ours.cluster, ours.shards)
             || !theirs.is_sound()
-            || self.fork_terms.is_none()
+            || !self.knows_forks
             || !self.must_merge(theirs.version, theirs.stamp)
         {
             return;
@@ -60,6 +87,10 @@ impl Planner {
         coverage::reached("placement: a planner merges a map that it does not know");
         let version = self.map_store.pass_version(theirs.version);
         self.merged.insert(theirs.stamp, version);
+        self.map_store.edit_lost(|all| {
+            let holding = all.iter_mut().filter(|it| it.versions.contains(&theirs.version));
+            holding.for_each(|lost| lost.merged.push(theirs.stamp));
+        });
 
         for (&node, member) in &theirs.members {
             match (ours.members.get(&node).map(|ours| ours.role), member.role) {
@@ -81,26 +112,27 @@ impl Planner {
                 self.map_store.edit_group(group, |assignment| *assignment = merged);
             }
         }
-        self.merge_users(&ours.users, &theirs.users);
+        self.merge_users(&ours, &theirs.users);
         self.plan_soon(now);
     }
 }
 
-/// The later generation prevails, since a group never works towards an earlier one.
+/// The later generation prevails, since a group never works towards an earlier one. But a group that
+/// has itself gone on from a trusted disk has lost their moves, and its commits are on our replicas.
 fn merge_assignments(ours: &Assignment, theirs: &Assignment) -> Assignment {
     // A recovery that is under way has the last word.
     if ours.rebuild.is_some() {
         return ours.clone();
     }
-    if theirs.generation > ours.generation {
-        let forks = std::cmp::max_by_key(&ours.forks, &theirs.forks, |forks| forks.last()).clone();
-        return Assignment { forks, ..theirs.clone() };
+    let has_forked = ours.forks.last() > theirs.forks.last();
+    if theirs.generation > ours.generation && !has_forked {
+        return theirs.clone();
     }
     let mut merged = ours.clone();
     let has_same_target = ours.target.len() == theirs.target.len()
         && theirs.target.iter().all(|replica| ours.target.contains(replica));
     if theirs.generation == ours.generation && has_same_target {
-        merged.leaving.retain(|replica| theirs.leaving.contains(replica));
+        merged.leaving.retain(|replica| has_forked || theirs.leaving.contains(replica));
         return merged;
     }
     // A replica that only they list may be a voter, so it stays until the group lets it go. One that

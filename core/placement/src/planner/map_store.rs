@@ -16,7 +16,7 @@ use tallyport_model::{
     Blob, ClusterId, GroupId, NodeId,
     codec::{self, Malformed},
     consistency::Consistency,
-    placement::{Assignment, Delta, Member, Role, ShardMap},
+    placement::{Assignment, Delta, LostVersions, Member, Role, ShardMap},
     rows::{Change, Changes, Query, Row},
     users::Users,
     verify,
@@ -41,6 +41,7 @@ enum Name {
     /// By version, modulo [`KEPT_DELTAS`].
     Delta(u64),
     Users,
+    Lost,
 }
 
 pub(super) struct MapStore {
@@ -75,6 +76,7 @@ impl MapStore {
             map.members.clear();
             map.groups.clear();
             map.users = Arc::default();
+            map.lost.clear();
         }
         let (mut sync_seqs, mut history) = (Vec::new(), Vec::<Arc<Delta>>::new());
         for Row { name, value } in rows {
@@ -91,6 +93,7 @@ impl MapStore {
                 },
                 Name::Delta(_) => history.push(codec::decode(&value)?),
                 Name::Users => map.users = codec::decode(&value)?,
+                Name::Lost => map.lost = codec::decode(&value)?,
             }
         }
         if !map.is_sound() {
@@ -145,6 +148,9 @@ impl MapStore {
 
     /// Whether a map is known not to be one that this planner has committed, proposed or inherited.
     pub fn is_foreign(&self, version: u64, stamp: u64) -> bool {
+        if self.draft.lost.iter().any(|lost| lost.versions.contains(&version)) {
+            return self.draft.awaits_merge_of(version, stamp);
+        }
         let is_recent = (self.first_kept()..=self.committed.version).contains(&version);
         self.committed.is_of_same_group(version)
             && (version > self.draft.version || is_recent && !self.follows_from(version, stamp))
@@ -181,6 +187,11 @@ impl MapStore {
     pub fn set_users(&mut self, users: Arc<Users>) {
         self.draft.users = users.clone();
         self.edits.users = Some(users);
+    }
+
+    pub fn edit_lost(&mut self, edit: impl FnOnce(&mut Vec<LostVersions>)) {
+        edit(&mut self.draft.lost);
+        self.edits.lost = Some(self.draft.lost.clone());
     }
 
     /// Sync sequence numbers are no part of the map, so they make no new version.
@@ -264,6 +275,9 @@ fn put_delta(changes: &mut Changes, delta: &Delta) {
     }
     if let Some(users) = &delta.users {
         put(changes, Name::Users, users);
+    }
+    if let Some(lost) = &delta.lost {
+        put(changes, Name::Lost, lost);
     }
     put(changes, Name::Delta(delta.version % KEPT_DELTAS), delta);
 }

@@ -173,7 +173,8 @@ pub(crate) fn recovered_map(map: &ShardMap, plan: &RecoveryPlan, node: NodeId) -
         return None;
     }
     let mut recovered = map.clone();
-    recovered.apply(&Delta { version: map.version + 1, ..amend(map, plan)? });
+    recovered.apply(&Delta { version: map.version + 1, base: map.stamp, ..amend(map, plan)? });
     recovered.version = map.version_after_recovery();
+    recovered.lost.clear();
     Some(recovered)
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tallyport_model::{
     GroupId, coverage,
+    disk::Fork,
     placement::{AdminAnswer, AdminRequest, Message, ShardMap},
     request::Ticket,
     users::{EDITION_GRACE, Users},
@@ -189,4 +190,94 @@ fn replicas_that_moved_by_a_map_that_its_group_has_lost_stay_where_they_are() {
     assert_eq!(harness.map().users, next);
     assert_eq!(harness.map().members, lost.members);
     harness.await_stable(seconds(60));
+}
+
+/// Node 0 makes these tables its own in turn, and the others then go on without it from before that.
+fn lose_tables(harness: &mut Harness, names: &[&str]) -> Arc<ShardMap> {
+    harness.busy = false;
+    propose(harness, 0, table(1, "ann"));
+    harness.run(seconds(15));
+    let (rows, copies) = (harness.map_rows(), [1, 2].map(|it| harness.nodes[it].disk.clone()));
+    (2..).zip(names).for_each(|(edition, name)| propose(harness, 0, table(edition, name)));
+    let lost = harness.map();
+    harness.roll_back_map(rows);
+    [1, 2].into_iter().zip(copies).for_each(|(node, copy)| harness.restart_with(node, copy));
+    harness.run(seconds(5));
+    lost
+}
+
+fn offer(harness: &mut Harness, from: usize, to: usize, message: Message) {
+    let from = harness.nodes[from].disk.id;
+    harness.with_agent(to, |agent, now| agent.receive(from, message, now));
+}
+
+#[test]
+fn a_lost_map_is_merged_however_old_it_is_and_whatever_map_reaches_its_holder_first() {
+    for (later_changes, is_offered) in [(5, true), (140, false), (140, true)] {
+        let mut harness = Harness::formed(3);
+        lose_tables(&mut harness, &["lost"]);
+        for change in 0..later_changes {
+            harness.kill(2);
+            harness.nodes[2].identity.zone = format!("zone{change}");
+            harness.start(2);
+            harness.run(seconds(3));
+        }
+        let map = harness.map();
+        harness.start(0);
+        if is_offered {
+            offer(&mut harness, 1, 0, Message::Map(map));
+        }
+        harness.run(seconds(5));
+        assert_eq!(harness.map().users.by_name, table(0, "lost").by_name);
+        assert_eq!(harness.nodes[0].view.as_ref().unwrap().map, harness.map());
+    }
+}
+
+#[test]
+fn a_lost_map_never_takes_the_place_of_the_one_that_its_group_went_on_with() {
+    let mut harness = Harness::formed(3);
+    let lost = lose_tables(&mut harness, &["lost"; 20]);
+    let later = table(harness.map().users.edition + 1, "later");
+    propose(&mut harness, 1, later.clone());
+    harness.kill(2);
+    offer(&mut harness, 0, 1, Message::Map(lost));
+    harness.run(seconds(2));
+    assert_eq!(harness.nodes[1].view.as_ref().unwrap().map.users, later);
+}
+
+#[test]
+fn of_two_lost_tables_the_later_is_kept_whichever_returns_first() {
+    for order in [[0, 1], [1, 0]] {
+        let mut harness = Harness::formed(3);
+        let last = lose_tables(&mut harness, &["earlier", "last"]);
+        let (version, users) = (last.version - 1, table(2, "earlier"));
+        let earlier = ShardMap { version, stamp: 1, users, ..ShardMap::clone(&last) };
+        let (maps, planner) = ([Arc::new(earlier), last], harness.leader_of(GroupId::MAP).unwrap());
+        for index in order {
+            offer(&mut harness, 0, planner, Message::MapResponse(maps[index].clone()));
+            harness.run(seconds(2));
+        }
+        assert_eq!(harness.map().users.by_name, table(0, "last").by_name);
+    }
+}
+
+#[test]
+fn a_shard_that_went_on_from_trusted_disks_keeps_them_though_a_lost_map_had_moved_it() {
+    let mut harness = Harness::formed(3);
+    let mut lost = ShardMap::clone(&lose_tables(&mut harness, &["lost"]));
+    let shard = GroupId(0);
+    let fork = Fork { last: Default::default(), term: harness.now.0 };
+    harness.groups.get_mut(&shard).unwrap().forks.push(fork);
+    harness.run(seconds(2));
+    let mut voters = harness.map().groups[&shard].target.clone();
+
+    let moved = Arc::make_mut(lost.groups.get_mut(&shard).unwrap());
+    moved.generation += 1;
+    moved.target.retain(|replica| replica.node() == harness.nodes[0].disk.id);
+    let planner = harness.leader_of(GroupId::MAP).unwrap();
+    offer(&mut harness, 0, planner, Message::MapResponse(Arc::new(lost)));
+    harness.run(seconds(2));
+    assert_eq!(harness.map().users.by_name, table(0, "lost").by_name);
+    voters.retain(|voter| !harness.map().groups[&shard].target.contains(voter));
+    assert_eq!(voters, []);
 }

@@ -1,6 +1,6 @@
 //! The shard map: which nodes there are, and which replicas each should hold.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
@@ -8,6 +8,7 @@ use crate::{
     ClusterId, GroupId, NodeId, ReplicaId, codec,
     disk::{Fork, Membership},
     quorum_recovery::Rebuild,
+    replication::TERMS_PER_GENERATION,
     users::Users,
 };
 
@@ -87,7 +88,7 @@ pub struct Assignment {
     pub replicas_before_loss: u8,
     /// The target's new replica is to stay a learner for now, even once it has caught up.
     pub defers_promotion: bool,
-    /// The forks in the group's history when it last let a replica go. A replica that was replaced
+    /// The forks in the group's history, as its leaders have reported them. A replica that was replaced
     /// while it was away learns from these whether it holds commits that the group has lost.
     pub forks: Vec<Fork>,
 }
@@ -164,6 +165,22 @@ pub struct ShardMap {
     pub groups: BTreeMap<GroupId, Arc<Assignment>>,
     /// Who may log in.
     pub users: Arc<Users>,
+    /// One for each of the latest forks of the map's own group, the last one last.
+    pub lost: Vec<LostVersions>,
+}
+
+/// The versions that the map skipped when its group went on from a disk that an operator had trusted.
+/// Any map that has one of them is from the history that was lost.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostVersions {
+    /// The versions.
+    pub versions: Range<u64>,
+    /// The stamps of such maps that have been merged.
+    pub merged: Vec<u64>,
+    /// The edition that the users have, until a client changes them.
+    pub edition: u64,
+    /// The edition that those same users had in the lost history.
+    pub lost_edition: u64,
 }
 
 /// What turns the map before `version` into the map at `version`.
@@ -179,6 +196,8 @@ pub struct Delta {
     pub groups: BTreeMap<GroupId, Arc<Assignment>>,
     /// The new table of users, if it changes.
     pub users: Option<Arc<Users>>,
+    /// The new list of lost versions, if it changes.
+    pub lost: Option<Vec<LostVersions>>,
 }
 
 impl Delta {
@@ -198,6 +217,18 @@ impl ShardMap {
     /// can reach, so every node prefers the recovered map.
     pub fn version_after_recovery(&self) -> u64 {
         self.version.next_multiple_of(Self::VERSIONS_PER_GROUP) + Self::FIRST_VERSION
+    }
+
+    /// The version with which the map goes on after its group has forked at `term`. It is above any that
+    /// the lost history is likely to have reached, even by such a leap, since those terms grow with time.
+    pub fn version_after_fork(&self, term: u64) -> u64 {
+        let first = self.version - self.version % Self::VERSIONS_PER_GROUP;
+        (first + term % TERMS_PER_GENERATION / 64).max(self.version + (1 << 20))
+    }
+
+    /// Whether the map with this version and stamp was lost at a fork, and has yet to be merged into this.
+    pub fn awaits_merge_of(&self, version: u64, stamp: u64) -> bool {
+        self.lost.iter().any(|it| it.versions.contains(&version) && !it.merged.contains(&stamp))
     }
 
     /// Whether no recovery has founded a new group for the map between this version and that one.
@@ -250,9 +281,10 @@ impl ShardMap {
             && self.groups.values().all(is_placed)
     }
 
-    /// Advances the map to the delta's version. It panics if that is not a later one.
+    /// Advances the map to the delta's version. It panics if that is not a later one, or if the delta
+    /// belongs to another map.
     pub fn apply(&mut self, delta: &Delta) {
-        assert!(delta.version > self.version, "deltas apply in order");
+        assert!(delta.version > self.version && delta.base == self.stamp, "deltas apply in order");
         (self.version, self.stamp) = (delta.version, delta.stamp());
         for (&node, member) in &delta.members {
             match member {
@@ -263,6 +295,9 @@ impl ShardMap {
         self.groups.extend(delta.groups.iter().map(|(&id, group)| (id, group.clone())));
         if let Some(users) = &delta.users {
             self.users = users.clone();
+        }
+        if let Some(lost) = &delta.lost {
+            self.lost.clone_from(lost);
         }
     }
 }

@@ -68,6 +68,7 @@ fn map(size: usize) -> Arc<ShardMap> {
         cluster: ClusterId(1),
         version: 1,
         stamp: 0,
+        lost: Vec::new(),
         shards: 0,
         members,
         groups,
