@@ -9,7 +9,7 @@ If the cluster had made as many changes meanwhile, the node instead kept its own
 
 **The fix.** Each map has a *stamp*, which is a hash of the deltas that made it, and a delta applies only to the stamp that it names. When a node reports a stamp that the planner has never made, the planner asks for that map and [merges it](../core/placement/src/planner/foreign_maps.rs).
 
-- For each group, the assignment of the later generation prevails, since the shard may have moved by it. If that is not the returning map's, a replica that only that map lists is kept until its group lets it go.
+- For each group, the assignment of the later generation prevails, since the shard may have moved by it, unless the shard has itself gone on from a trusted disk. If that is not the returning map's, a replica that only that map lists is kept until its group lets it go.
 - Members that only the returning map has are added.
 - The returning map's users are taken if the cluster has not changed its own since the fork. Otherwise the changes that only the missing node had are lost, like its other writes. [Meanwhile that node is fenced](bug-lost-users-return.md).
 
@@ -19,4 +19,6 @@ A planner that really has been superseded does the same, and commits nothing.
 
 **The wrong guesses.** Forcing the cluster's map on the node would delete replicas that had become voters. Taking the node's map whole would bring back users who were deleted after the trust.
 
-**The cost.** A hash of each delta on each node, and a few bytes in each map, delta and report, so both formats changed. A map that is older than the 128 deltas that are kept is replaced without a merge, as before.
+**The cost.** A hash of each delta on each node, and a few bytes in each map, delta and report, so both formats changed.
+
+**Later.** A lost map [was often replaced before it could be merged](bug-lost-map-replaced.md), and the merge [could drop a shard's voters](bug-merge-drops-voters.md).

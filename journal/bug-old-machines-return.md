@@ -11,7 +11,7 @@ Two nodes that moved together vouched for each other and left behind a majority 
 **The fix.** A replica's record names the cluster and the peer address at which it last took part. If it starts without evidence at another address in the same cluster, it is treated like [a disk that was rolled back](bug-known-rollbacks.md) until it has claimed its new incarnation. Its answers count for nobody, and it counts only those of current disks.
 
 - Nodes that move one at a time need no operator. The second one's original has witnessed the first one's move, and refuses the first one's original.
-- Nodes that move together wait. `status` says to erase the files that were left behind, and then to run `trust-disk`.
+- Nodes that move together wait. `status` says to erase the files that were left behind, and then to run `trust-disk`. At first it left out the erasing if one of them had kept its address, which `tools/defects/old_machines_one_address.py` shows.
 - A whole cluster that moves takes a new ID, and a node that only changes its address keeps its evidence, so neither waits.
 
 **The tests.** `two_replicas_that_move_together_wait_for_an_operator_even_if_one_keeps_its_address` in [`copies.rs`](../core/replication/tests/group/copies.rs), with two beside it for the moves that must not wait, and the simulator's `the_originals_of_two_nodes_that_moved_together_miss_nothing`. The mutant is `moved_witness`.
@@ -19,6 +19,6 @@ The script used to demand that the two serve with no operator, which no safe des
 
 **The wrong guesses.** A command that retires the old directory helps only those who remember to run it. Making moved replicas ignore only each other would miss a pair of which one keeps its address.
 
-**The cost.** A shard waits for `trust-disk` if one of its nodes moves while another has moved or rebooted and has yet to be verified. A power cut after which one disk comes back at a new address is such a case. Each record has about 10 more bytes, and the format on disk changed.
+**The cost.** A shard waits for `trust-disk` if one of its nodes moves while another has moved or rebooted and has yet to be verified. [A power cut after which one disk comes back at a new address](bug-power-cut-new-address.md) is such a case. Each record has about 10 more bytes, and the format on disk changed.
 
 **What is left.** Two nodes that [both keep their addresses](bug-old-machines-same-address.md).

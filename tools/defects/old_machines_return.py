@@ -53,7 +53,8 @@ def check(machines=Moving):
                 replies = at_once(lambda tag: cluster.client(node)("SET", tag + "early", 1), cluster.tags)
                 require(all(map(failed, replies)), "a shard serves before the leftovers have been erased")
             shutil.rmtree(cluster.root / f"node{B}")  # C's is forgotten, and must do no harm alone.
-            cluster.command("trust-disk", via=B)
+            verdict = cluster.status(B)["verdict"]
+            cluster.command("trust-disk", via=B if f"--host {cluster.address(B)}" in verdict else C)
             eventually(30, cluster.unhealthy, "after the trust")
         keys = [f"later:{n}" for n in range(200)]
         cluster.client(B).insist("MSET", *[word for key in keys for word in (key, 1)])

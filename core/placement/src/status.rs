@@ -231,7 +231,14 @@ fn note_disks(responses: &Responses, status: &mut Status) {
         };
         let command = format!("run `tallyport trust-disk --host {addr}`");
         let risk = "can lose acknowledged writes if that disk is an old copy, or if a copy of it ever runs";
+        let mut doubts = nodes_with(Participation::Waiting).map(|(report, _)| doubt(report));
         status.verdict += &match doubt(report) {
+            // This node may have moved too, and have kept its address.
+            None if doubts.any(|doubt| doubt == Some(DiskDoubt::Moved)) => format!(
+                "; {waiting_replicas} replicas on {addr} wait{others}, some of which have moved: bring \
+                 back any node that is down, or erase the files that the move left behind, for each \
+                 node that moved, and then {command}, which {risk}"
+            ),
             None => format!(
                 "; {waiting_replicas} replicas on {addr} wait for {awaited} to confirm that their \
                  disk is current{others}: {remedy} {command}, which {risk}"

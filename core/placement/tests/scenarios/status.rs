@@ -104,3 +104,12 @@ fn a_disk_that_is_known_to_be_old_is_the_last_that_status_names_and_is_then_call
         assert!(verdict.contains(&advice(&harness, old)) && verdict.contains("KNOWN TO BE OLD"));
     }
 }
+
+#[test]
+fn status_says_to_erase_what_a_move_left_behind_even_if_it_names_a_node_that_kept_its_address() {
+    let mut harness = Harness::formed(3);
+    harness.nodes[1].standing = (Participation::Waiting, Some(DiskDoubt::Moved));
+    harness.nodes[2].standing = (Participation::Waiting, None);
+    harness.run(seconds(1));
+    assert!(harness.status().verdict.contains("erase the files that the move left behind"));
+}
