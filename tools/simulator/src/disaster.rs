@@ -196,12 +196,13 @@ impl Disaster<'_> {
 
     fn recover_within(&mut self, polls: usize) -> Result<Option<AdminAnswer>, Violation> {
         let (asked, mut request) = self.new_command();
+        let generations = self.newest_generations();
         match self.poll(asked, &request, MAX_POLLS)? {
             Some(AdminAnswer::RecoveryReport(report)) => {
                 self.check_nothing_survives(&report)?;
                 self.note_abandoned_reports();
                 self.reports.push(*report);
-                self.generations_before.push(before.clone());
+                self.generations_before.push(generations);
             }
             other => return Err(Promise::Recovers.broken(format!("recover says {other:?}"))),
         }
@@ -236,7 +237,7 @@ impl Disaster<'_> {
     }
 
     fn note_abandoned_reports(&mut self) {
-        let now = self.generations();
+        let now = self.newest_generations();
         for (place, (report, before)) in
             self.reports.iter().zip(&self.generations_before).enumerate()
         {
@@ -530,6 +531,11 @@ impl Disaster<'_> {
     fn generations(&self, machine: usize) -> Vec<u16> {
         let process = self.run.cluster.machines[machine].process.iter();
         let groups = process.flat_map(|it| &it.map).flat_map(|map| map.groups.values());
+        groups.map(|assignment| assignment.generation).collect()
+    }
+
+    fn newest_generations(&self) -> Vec<u16> {
+        let groups = self.run.cluster.map.iter().flat_map(|map| map.groups.values());
         groups.map(|assignment| assignment.generation).collect()
     }
 

@@ -479,7 +479,6 @@ fn a_commit_is_not_dated_from_before_its_leader_was_suspended() {
     drill.pass(seconds(3));
     assert_eq!(drill.feed(Start::Since(since)), 1);
 }
-}
 
 #[test]
 fn one_machines_clock_has_one_vote_though_it_comes_back_as_a_new_node() {
