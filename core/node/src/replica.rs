@@ -293,6 +293,10 @@ impl Replica {
         {
             self.round_pipelining.note_begun(now);
             self.raft.confirm(now);
+            // A shard's only voter hears from nobody, so its round cannot show that it has slept.
+            if self.raft.rounds_in_flight() == 0 {
+                ctx.router.clock.doubt();
+            }
         }
         self.route_raft_effects(ctx);
         self.route_effects(ctx, quick_load);

@@ -68,7 +68,8 @@ impl Router {
     pub fn envelope(&self, from: Endpoint, to: Address, message: Message) -> Envelope {
         let from = Address { node: self.node, endpoint: from };
         let envelope = Envelope::new(from, to, self.clock.reading(), message);
-        Envelope { users_edition: self.users_edition, ..envelope }
+        let wall = self.clock.own_wall().0 / 1_000_000;
+        Envelope { wall, users_edition: self.users_edition, ..envelope }
     }
 
     pub fn send(&mut self, from: Endpoint, to: Address, message: Message) {

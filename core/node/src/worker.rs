@@ -445,8 +445,11 @@ impl Worker {
             ctx.router.counters.dropped += 1;
             return;
         }
-        let Envelope { from, to, clock, pressure, message, relay, .. } = envelope;
+        let Envelope { from, to, clock, wall, pressure, message, relay, .. } = envelope;
         ctx.router.clock.observe(clock);
+        if from.node != ctx.router.node {
+            ctx.router.clock.hear_wall(Timestamp(wall.saturating_mul(1_000_000)));
+        }
         self.client_routes.heard_from(from.node, ctx.router.now());
         // A node that wants to join contacts the agent without knowing whose it is.
         let for_this_node = to.node == ctx.router.node || to.endpoint == Endpoint::Agent;

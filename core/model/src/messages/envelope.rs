@@ -49,6 +49,8 @@ pub struct Envelope {
     pub to: Address,
     /// The sender's clock, which keeps the receiver's in step.
     pub clock: Timestamp,
+    /// The sender's own wall clock in milliseconds, which shows a receiver that it may have slept.
+    pub wall: u64,
     /// The pressure of the worker that sent it. It is set only on a message for a coordinator.
     pub pressure: Pressure,
     /// The contents.
@@ -62,7 +64,8 @@ pub struct Envelope {
 impl Envelope {
     /// An envelope that takes the direct link.
     pub fn new(from: Address, to: Address, clock: Timestamp, message: Message) -> Envelope {
-        Envelope { from, to, clock, pressure: Pressure(0), message, relay: None, users_edition: 0 }
+        let (wall, pressure, users_edition) = (0, Pressure(0), 0);
+        Envelope { from, to, clock, wall, pressure, message, relay: None, users_edition }
     }
 
     /// The node that the envelope must be carried to next: a relay, or its receiver.

@@ -233,13 +233,13 @@ impl Envelope {
         bytes > if is_chunk { QueueLimits::SERVER.large_message } else { BULK_MESSAGE }
     }
 
-    /// A hash of everything but the sender's clock, which a message shares with its resends.
+    /// A hash of everything but the sender's clocks, which a message shares with its resends.
     /// `encoded` is this envelope's encoding.
     pub fn fingerprint(&self, encoded: &[u8]) -> u64 {
         use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
         let addresses = crate::codec::encode(&(self.from, self.to));
-        let clock = crate::codec::encode(&self.clock);
-        xxh3_64_with_seed(&encoded[addresses.len() + clock.len()..], xxh3_64(&addresses))
+        let clocks = crate::codec::encode(&(self.clock, self.wall));
+        xxh3_64_with_seed(&encoded[addresses.len() + clocks.len()..], xxh3_64(&addresses))
     }
 }
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::{
     step::UnixMillis,
-    wall_time::{AGREEMENT, DISPUTE, Interval, MAX_AGE, Witnesses},
+    wall_time::{AGREEMENT, DISPUTE, Interval, MAX_AGE, MAX_ROUND_TRIP, Witnesses},
 };
 
 /// A reading of this process's monotonic clock, in nanoseconds. It means nothing to another node.
@@ -108,6 +108,9 @@ pub struct Clock {
     agreed_wall: Interval,
     /// When that was last narrow.
     last_agreement: Instant,
+    /// Set while this machine may have slept. It is the reading when that was last suspected, and the
+    /// instant since which no other clock has been read.
+    doubt: Option<(Timestamp, Instant)>,
 }
 
 impl Clock {
@@ -118,7 +121,8 @@ impl Clock {
         let witnesses = Witnesses::alone();
         let agreed_wall = witnesses.agree(wall, now);
         let (base, own_wall) = ((reading, now), (wall, now));
-        Clock { now, reading, base, own_wall, witnesses, agreed_wall, last_agreement: now }
+        let (last_agreement, doubt) = (now, None);
+        Clock { now, reading, base, own_wall, witnesses, agreed_wall, last_agreement, doubt }
     }
 
     /// A clock that takes nothing from this node's wall clock, which may be fast. Other clocks would
@@ -149,6 +153,41 @@ impl Clock {
     pub fn set_witnesses(&mut self, witnesses: Witnesses) {
         self.witnesses = witnesses;
         self.set_wall(self.now.max(self.own_wall.1), self.own_wall());
+        // No answer that has already come may pass for one that is later than a new doubt.
+        self.observe(self.witnesses.last_stamp());
+        let is_open = |&(stamp, _): &_| !self.witnesses.is_alone && !self.is_confirmed_after(stamp);
+        self.doubt = self.doubt.filter(is_open).map(|(stamp, _)| (stamp, self.now));
+    }
+
+    /// Tells what another node's own wall clock showed when it sent a message, whose timestamp has been
+    /// observed. If that is yet to come, either that clock is fast or this machine has slept.
+    #[inline]
+    pub fn hear_wall(&mut self, theirs: Timestamp) {
+        if theirs > self.latest_if_awake() {
+            self.doubt();
+        }
+    }
+
+    /// Supposes that this machine has slept, until other clocks have been read again.
+    pub fn doubt(&mut self) {
+        if !self.witnesses.is_alone {
+            self.doubt = Some((self.reading, self.doubt.map_or(self.now, |(_, since)| since)));
+        }
+    }
+
+    #[inline]
+    fn latest_if_awake(&self) -> Timestamp {
+        self.agreed_wall.latest + (self.base.1 - self.own_wall.1) + LEAST_SLEEP
+    }
+
+    /// Whether another clock has borne the wall time out since the hybrid clock read this.
+    fn is_confirmed_after(&self, reading: Timestamp) -> bool {
+        self.witnesses.least_shown_after(reading).is_some_and(|it| it <= self.latest_if_awake())
+    }
+
+    #[inline]
+    fn is_doubt_unanswered(&self) -> bool {
+        self.doubt.is_some_and(|(_, since)| self.now - since > MAX_ROUND_TRIP)
     }
 
     /// What this node knows of the other nodes' wall clocks.
@@ -190,7 +229,11 @@ impl Clock {
 
     /// No later wall time has come. Only this may say that something is still young.
     pub fn wall_limit(&self) -> UnixMillis {
-        if self.has_witness() { self.wall() } else { UnixMillis::MAX }
+        if self.has_witness() && !self.is_doubt_unanswered() {
+            self.wall()
+        } else {
+            UnixMillis::MAX
+        }
     }
 
     /// Whether asking the other clocks will not soon show if this wall time has passed, because they
@@ -201,13 +244,12 @@ impl Clock {
             && time >= (self.agreed_wall.earliest.0 / 1_000_000) as UnixMillis
     }
 
-    /// Whether the hybrid clock, which follows other nodes', had got further at this reading than the
-    /// wall time explains. Either it has leapt, or this machine was suspended with its clocks
-    /// stopped. New readings of the other clocks will tell, unless they have long failed to agree.
+    /// Whether this machine may have been suspended, with its clocks stopped, before the hybrid clock
+    /// read this. New readings of the other clocks will tell. If none come, waiting is of no use, and
+    /// nothing [limits](Clock::wall_limit) the wall time.
+    #[inline]
     pub fn may_have_slept(&self, reading: Timestamp) -> bool {
-        let allowed = self.agreed_wall(self.now).latest + LEAST_SLEEP;
-        !self.is_disputed(UnixMillis::MAX)
-            && self.witnesses.time_at(reading).is_some_and(|time| time > allowed)
+        self.doubt.is_some() && !self.is_doubt_unanswered() && !self.is_confirmed_after(reading)
     }
 
     /// The latest that the wall time can be now, which is how things are dated.

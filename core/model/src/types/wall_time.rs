@@ -202,11 +202,13 @@ impl Witnesses {
         })
     }
 
-    /// The wall time at which the other nodes' hybrid clocks read `stamp`, unless those have leapt
-    /// since they were asked. This node's own clocks play no part in it.
-    pub(crate) fn time_at(&self, stamp: Timestamp) -> Option<Timestamp> {
-        let since = |it: &Reading| Duration::from_nanos(stamp.0.saturating_sub(it.stamp.0));
-        self.readings.iter().map(|it| it.time + since(it)).min()
+    /// The earliest time that another clock has shown since the hybrid clocks read `stamp`.
+    pub(crate) fn least_shown_after(&self, stamp: Timestamp) -> Option<Timestamp> {
+        self.readings.iter().filter(|it| it.stamp > stamp).map(|it| it.time).min()
+    }
+
+    pub(crate) fn last_stamp(&self) -> Timestamp {
+        self.readings.iter().map(|it| it.stamp).max().unwrap_or_default()
     }
 
     fn clocks(&self, own: Timestamp, now: Instant) -> impl Iterator<Item = Interval> {

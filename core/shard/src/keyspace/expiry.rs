@@ -50,12 +50,12 @@ const CLOCK_INTERVAL: Duration = Duration::from_millis(4);
 /// What is known of the wall time at which a request came.
 ///
 /// A machine that was suspended with its clocks stopped goes by the old time. But the answers to a
-/// round bring the hybrid clock up to those of nodes that have kept running, which shows the sleep.
+/// round bring other nodes' wall clocks with them, which show the sleep.
 #[derive(Clone, Copy)]
 pub enum Arrival {
     /// It came before this round began.
     BeforeRound(RoundId),
-    /// It came before some other node's hybrid clock read this.
+    /// It came before the hybrid clock read this, and another node's wall clock has been heard since.
     BeforeStamp(Timestamp),
     /// The wall time can have been no later than this.
     By(UnixMillis),
@@ -115,7 +115,7 @@ impl AwaitingClocks {
 }
 
 impl Leader {
-    /// A request from another node has brought that node's hybrid clock with it, and needs no round.
+    /// A request from another node has brought that node's wall clock with it, and needs no round.
     #[inline]
     pub(crate) fn arrival_from(&self, from: Address, clock: &Clock) -> Arrival {
         match self.node.is_some_and(|node| node != from.node) {

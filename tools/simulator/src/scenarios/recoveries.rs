@@ -23,7 +23,7 @@ use crate::{
 const SURVIVOR: usize = 0;
 const LOST: [usize; 2] = [1, 2];
 
-fn recover_from_the_loss(run: &mut Run) {
+pub(super) fn recover_from_the_loss(run: &mut Run) {
     run.cluster.history.elections_before_disaster = Some(run.cluster.history.elections.len());
     LOST.into_iter().for_each(|machine| run.cluster.crash(machine));
     let lost = LOST.map(client_address).into();

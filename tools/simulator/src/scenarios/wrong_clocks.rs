@@ -1,13 +1,13 @@
 //! Nothing is deleted, refused for good or left out on the word of one node's wall clock.
 
-use std::time::Duration;
+use std::{slice::from_ref, time::Duration};
 
 use tallyport_model::{
     Blob, GroupId,
     control::{ControlRequest, Retention},
     history::{HistoryAnswer, HistoryRequest, Partition, Start},
     request::{Answer, IdempotencyKey, Outcome, Request},
-    step::{Lifetime, Op, Output, ReadOp, UnixMillis, WriteOp},
+    step::{Lifetime, Op, Output, ReadOp, Test, UnixMillis, WriteOp},
 };
 
 use super::{SHARDS, cluster_with};
@@ -16,6 +16,7 @@ use crate::{
         YEAR,
         single::{read, set_until, write},
     },
+    network::Kind,
     rng::{millis, millis_of, seconds, wall_time},
     run::Run,
     steps::step,
@@ -497,5 +498,146 @@ fn one_machines_clock_has_one_vote_though_it_comes_back_as_a_new_node() {
         drill.pass(seconds(3));
         drill.run.recover().unwrap();
         assert!(drill.has_key());
+    }
+}
+
+impl Drill {
+    /// Stops all of the first node's clocks for a while, which has yet to pass.
+    fn stop_clocks(&mut self, asleep: Duration) {
+        let now = self.run.cluster.now;
+        let process = self.run.cluster.machines[0].process.as_mut().unwrap();
+        process.suspend(now, asleep);
+        let whole = asleep.as_secs() + 1;
+        process.wall_fault -= whole as i64;
+        process.wall_error += seconds(whole) - asleep;
+        // The simulator's own check allows no node to go by a wrong time, even for a moment.
+        self.run.cluster.setup.skew += asleep;
+    }
+
+    /// For a second, writes and reads the key through a node. Its time has passed, so neither may
+    /// find it. A write that did would be deleted with it.
+    fn expect_key_to_stay_unseen(&mut self, machine: usize) {
+        let (mut calls, key) = (Vec::new(), &self.key);
+        for _ in 0..100 {
+            let steps = vec![step(key, Op::Guard { field: None, test: Test::Exists })];
+            for request in [Request::Write { steps, idempotency_key: None }, read(from_ref(key))] {
+                calls.push(self.run.cluster.request(machine, request));
+            }
+            self.run.pass(millis(10)).unwrap();
+        }
+        for call in calls {
+            let is_seen = match self.run.await_answer(call).unwrap() {
+                Some(Answer::Snapshot { outputs, .. }) => outputs != [Output::Nil],
+                answer => matches!(answer, Some(Answer::Final(Outcome::Committed { .. }))),
+            };
+            assert!(!is_seen, "call {call} has seen the key");
+        }
+    }
+}
+
+/// The other node's hybrid clock shows nothing of the sleep. Its wall clock is right.
+#[test]
+fn a_suspension_is_seen_although_the_only_other_node_has_slept_too() {
+    for machine in 0..2 {
+        let mut drill = Drill::new();
+        drill.set_until(drill.now() + 6000);
+        drill.run.cluster.crash(2);
+        drill.pass(seconds(3));
+        drill.await_reading();
+        drill.stop_clocks(seconds(6));
+        let now = drill.run.cluster.now;
+        drill.run.cluster.machines[1].process.as_mut().unwrap().suspend(now, seconds(6));
+        drill.pass(millis(5999));
+        drill.expect_key_to_stay_unseen(machine);
+    }
+}
+
+/// It matters whether the node is elected before it next reads a clock.
+#[test]
+fn a_suspension_is_seen_although_it_began_while_no_other_clock_could_be_read() {
+    for lag in (0..25).map(|step| millis(step * 40)) {
+        let mut drill = Drill::new();
+        drill.set_until(drill.now() + 9000);
+        drill.run.cluster.crash(2);
+        drill.pass(seconds(1));
+        drill.run.cut(seconds(10) + lag, |from, to| from != to);
+        drill.pass(seconds(4) + lag);
+        drill.stop_clocks(seconds(6));
+        drill.pass(millis(5999));
+        drill.expect_key_to_stay_unseen(0);
+    }
+}
+
+#[test]
+fn no_write_is_lost_with_a_key_whose_time_passed_while_its_leader_was_suspended() {
+    for (asleep, machine) in [150, 400, 6000].into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let mut drill = Drill::new();
+        drill.run.cluster.crash(2);
+        drill.pass(seconds(3));
+        drill.await_reading();
+        drill.set_until(drill.now() + 140);
+        drill.stop_clocks(millis(asleep));
+        drill.pass(millis(asleep - 1));
+        drill.expect_key_to_stay_unseen(machine);
+    }
+}
+
+/// However many they are, such suspensions hide no more between them than one may.
+#[test]
+fn suspensions_that_are_too_short_to_be_seen_do_not_add_up() {
+    let mut drill = Drill::new();
+    drill.run.cluster.crash(2);
+    drill.pass(seconds(3));
+    drill.await_reading();
+    drill.set_until(drill.now() + 300);
+    for _ in 0..8 {
+        drill.stop_clocks(millis(50));
+        drill.pass(millis(55));
+    }
+    drill.expect_key_to_stay_unseen(0);
+}
+
+impl Drill {
+    /// The first node is the only voter of each shard, since the two that have joined it get no copies.
+    fn with_sole_voters() -> Drill {
+        let mut drill = Drill::new();
+        super::recoveries::recover_from_the_loss(&mut drill.run);
+        for machine in 1..3 {
+            drill.run.cluster.network.blocked.push((machine, Kind::Replication));
+            drill.run.cluster.erase(machine);
+            drill.run.cluster.start(machine);
+        }
+        drill.pass(seconds(5));
+        let leaders = drill.run.cluster.leaders();
+        assert!(leaders.values().all(|(_, led)| led.membership.voters.len() == 1));
+        assert!(drill.run.cluster.is_member(1) && drill.run.cluster.is_member(2));
+        drill
+    }
+}
+
+#[test]
+fn a_shards_only_voter_that_was_suspended_serves_no_key_that_expired_meanwhile() {
+    for is_cut_off in [false, true] {
+        let mut drill = Drill::with_sole_voters();
+        drill.set_until(drill.now() + 3000);
+        assert!(drill.has_key());
+        drill.await_reading();
+        let cut = seconds(if is_cut_off { 12 } else { 6 });
+        drill.run.cut(cut, |from, to| from != to);
+        drill.stop_clocks(seconds(6));
+        drill.pass(millis(5999));
+        drill.expect_key_to_stay_unseen(0);
+    }
+}
+
+#[test]
+fn a_shards_only_voter_that_is_cut_off_still_commits_while_history_is_on() {
+    let mut drill = Drill::with_sole_voters();
+    drill.run.configure_history(30 * DAY).unwrap();
+    drill.run.cut(seconds(60), |from, to| from != to);
+    for _ in 0..30 {
+        let answer = drill.run.call(0, write(from_ref(&drill.key))).unwrap();
+        assert!(matches!(answer, Some(Answer::Final(Outcome::Committed { .. }))), "{answer:?}");
+        drill.pass(millis(200));
     }
 }
