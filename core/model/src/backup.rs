@@ -52,7 +52,7 @@ pub struct LeaseGrant {
     pub status: HistoryStatus,
     /// A wall time that a majority of clocks have shown.
     pub wall: UnixMillis,
-    /// The latest that it can be.
+    /// The latest that it can be, which is the largest number if the leader knows no limit.
     pub latest_wall: UnixMillis,
     /// IDs that were made before this have expired.
     pub retention_cutoff: UnixMillis,

@@ -89,7 +89,7 @@ impl Leader {
         let (status, retention_cutoff) =
             (self.history.status(clock), self.receipt_gc.retention_cutoff());
         let late_commit = self.history.settings.leases.late_commit;
-        let (wall, latest_wall) = (clock.wall_reached(), clock.wall());
+        let (wall, latest_wall) = (clock.wall_reached(), clock.wall_limit());
         // The next grant can then vouch for this moment.
         self.outbox.send(crate::Effect::ReadClocks);
         let grant = LeaseGrant { status, wall, latest_wall, retention_cutoff, epochs, late_commit };

@@ -449,3 +449,16 @@ fn a_backup_is_not_told_of_a_time_that_only_one_nodes_clocks_have_leapt_to() {
     assert_eq!(grant.wall, shown);
     harness.pass(7000);
 }
+
+#[test]
+fn a_leader_that_has_read_no_other_clock_tells_a_backup_of_no_limit_to_the_time() {
+    let mut harness = Harness::new();
+    harness.pass(10);
+    harness.shard('b').clock.set_witnesses(Default::default());
+    let lease = Lease { backup: 1, seconds: 5, ..Lease::default() };
+    let ControlResponse::Leased(grant) = ask(&mut harness, ControlRequest::Lease(lease)) else {
+        panic!("no lease")
+    };
+    assert_eq!(grant.latest_wall, i64::MAX);
+    harness.pass(7000);
+}

@@ -370,14 +370,8 @@ impl Backup {
             let at = status.clock.max(copy.newest()).max(after);
             Ok((Checkpoint { at, time: wall, retention_cutoff }, latest_wall))
         };
-        let combine = |a: Checkpoint, b: Checkpoint| Checkpoint {
-            at: a.at.max(b.at),
-            time: a.time.min(b.time),
-            retention_cutoff: a.retention_cutoff.max(b.retention_cutoff),
-        };
         let all = self.for_each_shard(stage, of_shard)?;
-        let both = all.into_iter().reduce(|a, b| (combine(a.0, b.0), a.1.min(b.1)));
-        Ok(both.expect("a backup has a shard"))
+        Ok(all.into_iter().reduce(Checkpoint::combine).expect("a backup has a shard"))
     }
 
     fn copy_changes(

@@ -77,18 +77,32 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
+    /// Joins what two leaders have said, each with the latest that the wall time can have been. A
+    /// leader that has slept names too early a time, which holds only for its own commits.
+    pub fn combine(
+        (a, a_latest): (Checkpoint, UnixMillis),
+        (b, b_latest): (Checkpoint, UnixMillis),
+    ) -> (Checkpoint, UnixMillis) {
+        let (at, time) = (a.at.max(b.at), a.time.min(b.time));
+        let retention_cutoff = a.retention_cutoff.max(b.retention_cutoff);
+        (Checkpoint { at, time, retention_cutoff }, a_latest.max(b_latest))
+    }
+
     /// The first and the latest checkpoint, once this one follows the `earlier` ones. A clock that
     /// goes back does not shorten the period that the backup covers.
     ///
     /// The true time may be as late as `latest_wall`. The period cannot begin before that, since the
-    /// backup has no earlier state.
+    /// backup has no earlier state. If a fast clock has put that in the future, a later checkpoint
+    /// brings it back.
     pub fn extend(
         self,
         earlier: Option<[Checkpoint; 2]>,
         latest_wall: UnixMillis,
     ) -> [Checkpoint; 2] {
         let [first, latest] = earlier.unwrap_or([Checkpoint { time: latest_wall, ..self }, self]);
-        [first, Checkpoint { time: self.time.max(latest.time), ..self }]
+        let time = self.time.max(latest.time);
+        let begins = first.time.min(latest_wall.max(time));
+        [Checkpoint { time: begins, ..first }, Checkpoint { time, ..self }]
     }
 }
 
@@ -235,5 +249,22 @@ mod tests {
         let period = checkpoint(5).extend(None, 100_000);
         let period = checkpoint(200_000).extend(Some(period), 200_000);
         assert_eq!(period.map(|it| it.time), [100_000, 200_000]);
+    }
+
+    #[test]
+    fn one_leader_that_has_slept_does_not_widen_the_period() {
+        let said = |time| (Checkpoint { at: Timestamp(1), time, retention_cutoff: 0 }, time);
+        let (checkpoint, latest_wall) = Checkpoint::combine(said(5), said(100_000));
+        assert_eq!(checkpoint.extend(None, latest_wall).map(|it| it.time), [100_000, 5]);
+    }
+
+    #[test]
+    fn a_fast_clock_at_the_first_checkpoint_does_not_keep_the_period_empty() {
+        let checkpoint = |time| Checkpoint { at: Timestamp(1), time, retention_cutoff: 0 };
+        let mut period = checkpoint(100_000).extend(None, UnixMillis::MAX);
+        for time in [200_000, 300_000] {
+            period = checkpoint(time).extend(Some(period), time + 50);
+        }
+        assert_eq!(period.map(|it| it.time), [200_050, 300_000]);
     }
 }
