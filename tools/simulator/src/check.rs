@@ -152,7 +152,7 @@ impl<'a> Replay<'a> {
                 let is_due = timeline.latest().expires().is_some_and(|expires| expires < wall);
                 ensure!(is_due, Durable, "{:?} expired at {at:?}, before its time", step.key);
             } else if let Some(expires) = timeline.latest().expires()
-                && self.history.first_slow_clock.is_none_or(|since| stored < since)
+                && self.history.first_lone_slow_clock.is_none_or(|since| stored < since)
             {
                 // Whatever it wrote would be deleted with the key.
                 let late = millis_of(wall_time(call.sent)).saturating_sub(expires);

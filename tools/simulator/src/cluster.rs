@@ -291,6 +291,7 @@ impl Cluster {
             wall_fault,
             has_slept: false,
             leapt: Duration::ZERO,
+            stood_still: Duration::ZERO,
             paused_until: self.now,
             map: None,
             callers: Default::default(),
@@ -524,6 +525,9 @@ impl Cluster {
         };
         let overdue = process.overdue(self.now);
         ensure!(overdue.is_none(), Answered, "m{index} has left call {overdue:?} unanswered");
+        if process.wall_fault < 0 && process.is_alone() {
+            self.history.first_lone_slow_clock.get_or_insert(self.now);
+        }
         let wall = process.wall(self.now);
         let thread = process.threads.iter_mut().min_by_key(|thread| thread.next_turn);
         let thread = thread.expect("there is one");
@@ -533,9 +537,6 @@ impl Cluster {
             self.worst_wall_error = self.worst_wall_error.max(process.wall_error);
             self.history.has_lost_time |=
                 process.has_slept && (process.wall_fault != 0 || !process.leapt.is_zero());
-            if process.wall_fault < 0 || process.has_slept {
-                self.history.first_slow_clock.get_or_insert(self.now);
-            }
             thread.worker.set_wall(now, wall);
             let agreed = thread.worker.agreed_wall(now);
             let has_come = agreed.reached <= wall_time(self.now) + self.worst_wall_error;
@@ -543,7 +544,8 @@ impl Cluster {
             if let Some([earliest, latest]) = agreed.if_agreed() {
                 let right = wall_time(self.now);
                 // A wall clock that is set back while the machine sleeps hides that much of the sleep.
-                let set_back = (self.setup.skew + process.leapt).as_millis() as i64;
+                let set_back =
+                    (self.setup.skew + process.leapt + process.stood_still).as_millis() as i64;
                 let hidden = if process.has_slept { set_back } else { 0 };
                 // Until the next answer, a leap takes a node's readings of other clocks with it.
                 let is_right = millis_of(right) <= latest + hidden

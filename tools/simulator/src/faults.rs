@@ -125,6 +125,13 @@ impl Run {
                 let asleep = millis(700) + length;
                 let process = &mut self.cluster.machines[victim].process;
                 process.iter_mut().for_each(|process| process.suspend(self.cluster.now, asleep));
+                // Only the first machine's wall clock is ever wrong.
+                if victim == 0
+                    && self.cluster.setup.nodes >= 3
+                    && length.as_nanos().is_multiple_of(2)
+                {
+                    process.iter_mut().for_each(|process| process.stop_wall(asleep));
+                }
                 self.cut(asleep + millis(700), |from, to| (from == victim) != (to == victim));
                 self.schedule(asleep, Action::ArrivalsAt(victim));
             }

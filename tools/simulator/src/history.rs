@@ -135,8 +135,8 @@ pub struct History {
     pub max_write_steps: Option<usize>,
     /// The most that any wall clock is ahead.
     pub skew: std::time::Duration,
-    /// When a node first ran with a wall clock that was behind, or after its clocks had stood still.
-    pub first_slow_clock: Option<Time>,
+    /// When a cluster's only node first ran with a wall clock that was behind, which nothing can tell it.
+    pub first_lone_slow_clock: Option<Time>,
     /// Whether every clock runs at the right rate, and no election makes a timestamp leap.
     pub has_steady_clocks: bool,
     /// A machine has slept while its wall clock was wrong, so that neither of its clocks kept time.

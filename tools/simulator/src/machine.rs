@@ -12,7 +12,7 @@ use tallyport_model::{
     coverage,
     cpu_cost::CpuCost,
     disk::{DiskCondition, DiskEvent, Recovered},
-    placement::ShardMap,
+    placement::{Role, ShardMap},
 };
 use tallyport_node::{Effect, Input, IntakeBudget, Worker};
 
@@ -58,6 +58,8 @@ pub struct Process {
     pub has_slept: bool,
     /// How far it has leapt in all, together with the wall clock.
     pub leapt: Duration,
+    /// How much of its sleep its wall clock has missed too.
+    pub stood_still: Duration,
     pub paused_until: Time,
     pub map: Option<Arc<ShardMap>>,
     /// Nodes whose addresses are known because they have been heard from, and on which machine.
@@ -71,6 +73,19 @@ impl Process {
     pub fn wall(&self, now: Time) -> Timestamp {
         let right = wall_time(now) + self.wall_error;
         Timestamp(right.0.saturating_add_signed(self.wall_fault * 1_000_000_000))
+    }
+
+    /// Whether its map has no other member, whose clock it could read.
+    pub fn is_alone(&self) -> bool {
+        let members = self.map.iter().flat_map(|map| map.members.values());
+        members.filter(|it| !matches!(it.role, Role::Left | Role::Lost)).count() == 1
+    }
+
+    /// Makes its wall clock miss a sleep, to the nearest second.
+    pub fn stop_wall(&mut self, asleep: Duration) {
+        let missed = (asleep + Duration::from_millis(500)).as_secs();
+        self.wall_fault -= missed as i64;
+        self.stood_still += Duration::from_secs(missed);
     }
 }
 

@@ -569,7 +569,7 @@ fn a_suspension_is_seen_although_it_began_while_no_other_clock_could_be_read() {
 }
 
 #[test]
-fn no_write_is_lost_with_a_key_whose_time_passed_while_its_leader_was_suspended() {
+fn a_suspension_of_any_length_above_a_tenth_of_a_second_is_seen() {
     for (asleep, machine) in [150, 400, 6000].into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
         let mut drill = Drill::new();
         drill.run.cluster.crash(2);
