@@ -7,8 +7,8 @@ In `tools/defects/clock_stopped_date.py` it dated a trade too early, and `--sinc
 
 **The cause.** [Nothing inside such a node shows that it has slept](bug-clock-stopped-expiry.md). Only a message that another node sent after the client's request can tell.
 
-**The fix.** Every message carries its sender's hybrid clock, which has kept running. Each reading of another wall clock now notes that node's hybrid clock too, so a leader can tell when the hybrid clock has got further than the wall time explains.
-A request from another node is itself such a message. One from the leader's own node waits for a round of ReadIndex. If the hybrid clock is then more than 100 ms too far on, the request waits until the wall clocks have been read again.
+**The fix.** Every message carries its sender's wall clock. At first the hybrid clock served for this, [which missed some suspensions](bug-clock-sleep-unseen.md).
+A request from another node is itself such a message. One from the leader's own node waits for a round of ReadIndex. If a message has then shown a time that is more than 100 ms too far on, the request waits until the wall clocks have been read again.
 This is done for a request that meets a key with a lifetime, for a snapshot of a shard that has such keys, and for a commit that is recorded for history or a backup. `TTL` is [held](bug-clock-stopped-expiry.md) like a write that sets a lifetime.
 
 **The tests.** `a_leader_that_was_suspended_with_all_of_its_clocks_serves_no_key_that_expired_meanwhile`, `a_leader_that_was_suspended_serves_a_key_that_is_still_alive`,
@@ -16,5 +16,5 @@ This is done for a request that meets a key with a lifetime, for a snapshot of a
 
 **Wrong guesses.** The reply that confirms a read or a commit shows the sleep for nothing, but a write has been logged by then. The hybrid clock cannot simply be believed, since it also leaps when any one node's counter does.
 
-**The cost.** Such a request takes one more round trip if its coordinator is on the leader's node. So do `TTL`, `RENAME` and `COPY`, which read a key's time, wherever they run. No format has changed.
-A suspension of less than 100 ms goes unseen, as drift of that size does. A shard's only voter needs no other node, so its round shows nothing, as in a cluster of one.
+**The cost.** Such a request takes one more round trip if its coordinator is on the leader's node. So do `TTL`, `RENAME` and `COPY`, which read a key's time, wherever they run.
+A suspension of less than 100 ms goes unseen, as drift of that size does. So does any in a cluster of one.

@@ -82,6 +82,19 @@ A snapshot that began 0.3 s after 60,000 keys had fallen due saw 100 of a sample
 A shard with nothing overdue answers at once. While a pin waits, the pass does not pause between pages. Our first draft also began new passes without a pause, and so spun while the engine was behind.
 The pin does not wait for a deletion that waits for a lock, or one dead anchor could prevent a partial backup.
 
+## Keys that share a time
+
+One transaction may give two keys the same time. Each still goes by a commit of its own, so a read that overlaps that time can come between the two.
+With a client that read two such keys without a pause, that happened for 95 of 400 pairs on different shards, and for none of 200 on one shard. There it takes a transaction that holds one key, or a snapshot whose timestamp falls between the two deletions.
+
+Such a read sees all of the transaction, and then one of two later commits, as the change feed does. A read that starts after the time sees neither key, and one that ends before it sees both.
+`keys_that_share_a_time_part_only_for_reads_that_overlap_it` checks that, and that the history is serializable. Redis stops its clock for a command, and so differs.
+
+| option, argued and not built | why not |
+|---|---|
+| Delete such keys in one transaction | A lost shard would keep keys on healthy ones from expiring, and so block them. |
+| Read again if a key that was seen is no younger than one that has gone | A read of many keys that expire one after another might never end. Guards and snapshots would not be covered. |
+
 ## Cost when unused
 
 Instructions in the leader and the coordinator, counted by callgrind on the protocol tests' rig, before and after sets, expiry and scans

@@ -2,8 +2,8 @@
 has three seconds to live. As soon as it runs again, a client puts a sword into that hash. The write may be refused, but
 if it is acknowledged it has made a new hash, and the sword must stay (promise 1).
 
-Cause: as in clock_stopped_read.py, the leader goes by the old time until its next reading of another clock. The write
-goes into the old hash, and is deleted with it. This is a race. The control leaves the clocks running."""
+Cause: as in clock_stopped_read.py, the leader went by the old time until its next reading of another clock. The write
+went into the old hash, and was deleted with it. This is a race. The control leaves the clocks running."""
 
 import signal
 import time
