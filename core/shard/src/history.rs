@@ -124,8 +124,9 @@ impl History {
     pub fn recover(&mut self, row: &[u8], clock: &mut Clock) -> Result<(), Malformed> {
         self.settings = codec::decode(row)?;
         clock.observe(self.settings.kept_after.max(self.settings.complete_after));
-        // A search by time would pass over a commit that was in one of these buckets.
-        self.settings.spells_ended.iter().for_each(|(bucket, _)| clock.observe(bucket.end()));
+        // A commit in one of these buckets would be taken for an earlier one, and passed over or deleted.
+        let Settings { spells_ended, written_by, .. } = &self.settings;
+        spells_ended.iter().chain(written_by).for_each(|(bucket, _)| clock.observe(bucket.end()));
         Ok(())
     }
 

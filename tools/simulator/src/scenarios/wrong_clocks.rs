@@ -641,3 +641,24 @@ fn a_shards_only_voter_that_is_cut_off_still_commits_while_history_is_on() {
         drill.pass(millis(200));
     }
 }
+
+#[test]
+fn history_is_kept_for_its_period_when_every_node_restarts_just_after_pages_were_redated() {
+    let mut drill = Drill::new();
+    drill.run.configure_history(60).unwrap();
+    drill.run.cluster.crash(2);
+    (0..200).for_each(|_| drill.run.cluster.leap(0));
+    drill.pass(seconds(4));
+    drill.trade(1);
+    drill.pass(seconds(5));
+    drill.set_clock(0);
+    drill.pass(seconds(9));
+    (0..2).for_each(|machine| drill.run.cluster.crash(machine));
+    drill.pass(seconds(50));
+    (0..3).for_each(|machine| drill.run.cluster.start(machine));
+    drill.trade(1);
+    // Only the wall time now says that the trade is young.
+    (0..200).for_each(|_| drill.run.cluster.leap(0));
+    drill.pass(seconds(50));
+    assert_eq!(drill.feed(Start::Oldest), 1);
+}
