@@ -460,5 +460,6 @@ fn a_leader_that_has_read_no_other_clock_tells_a_backup_of_no_limit_to_the_time(
         panic!("no lease")
     };
     assert_eq!(grant.latest_wall, i64::MAX);
+    harness.shard('b').clock.set_witnesses(tallyport_model::wall_time::Witnesses::alone());
     harness.pass(7000);
 }
