@@ -17,4 +17,4 @@ A write that was on its way behind a redirected read got no reply, so its client
 - Redirecting only transactions is no cure, since a write to one of their keys may follow them too.
 
 **The cost.** For those 2 seconds the connection's requests are refused, even for a shard that the node can still reach, where a client used to send them again by itself. No format changed.
-A command that the network holds back for longer than that finds the connection closed, as it might have without any redirect.
+[A pause no longer uses up that time](bug-overtaken-after-pause.md), but [a command that the network holds back for longer](bug-overtaken-on-the-wire.md) finds the connection closed.

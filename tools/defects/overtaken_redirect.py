@@ -6,6 +6,7 @@ The node closed the connection with its MOVED (core/redis/src/session/redirects.
 sent again apart from the GET. The control sends no SET."""
 
 import signal
+import threading
 import time
 
 from rig import CONTROL, Client, Cluster, failed, judge, require
@@ -23,7 +24,7 @@ def is_error(reply, code):
     return failed(reply) and reply.code == code
 
 
-def check():
+def check(pause, delay, writes=True):
     with RoutingCluster(memory_mib=512) as cluster:
         cluster.settle()
         key = next(tag for tag in cluster.tags if cluster.locate(tag)[1] != 0) + "owner"
@@ -34,8 +35,11 @@ def check():
         while not is_error(read := client("GET", key), "MOVED"):
             require(time.monotonic() < deadline, "a node that was cut off redirected nothing")
             time.sleep(0.02)
-        time.sleep(0.2)
-        written = None if CONTROL else client("SET", key, "bob")
+        if pause:
+            cluster.processes[0].send_signal(signal.SIGSTOP)
+            threading.Timer(pause, cluster.processes[0].send_signal, [signal.SIGCONT]).start()
+        time.sleep(delay)
+        written = client("SET", key, "bob") if writes else None
         for node in (1, 2):
             cluster.processes[node].send_signal(signal.SIGCONT)
 
@@ -45,4 +49,5 @@ def check():
         require(seen == b"ann", "a redirected read saw the write that was sent behind it")
 
 
-judge(check)
+if __name__ == "__main__":
+    judge(lambda: check(pause=0, delay=0.2, writes=not CONTROL))

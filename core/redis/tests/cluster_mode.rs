@@ -27,9 +27,17 @@ impl Connection {
 
     /// Sends lines in one write, a second after the last, and returns the requests that they become.
     fn start(&mut self, lines: &str) -> Vec<(CallId, Request)> {
-        self.now = self.now + Duration::from_secs(1);
+        self.wait(1000);
         self.session.receive(format!("{}\r\n", lines.replace("; ", "\r\n")).as_bytes(), self.now);
         self.poll()
+    }
+
+    /// Lets so many milliseconds pass on a node that is running, and so polls a redirected session.
+    fn wait(&mut self, millis: u64) {
+        for _ in 0..millis / 100 {
+            self.now = self.now + Duration::from_millis(100);
+            assert!(!self.session.is_redirected() || self.poll().is_empty());
+        }
     }
 
     fn poll(&mut self) -> Vec<(CallId, Request)> {
@@ -225,6 +233,34 @@ fn a_redirected_connection_does_not_end_in_the_middle_of_a_block() {
 }
 
 #[test]
+fn a_redirected_connection_stays_open_for_as_long_after_a_pause() {
+    let mut connection = Connection::new(true);
+    assert_eq!(connection.moved("GET foo", 8), [8]);
+    connection.now = connection.now + Duration::from_secs(3);
+    assert!(connection.send("MSET foo 1").starts_with("-UNAVAILABLE"));
+    connection.wait(1000);
+    assert!(connection.session.is_finished());
+}
+
+#[test]
+fn so_does_one_whose_moved_was_late() {
+    // It waits for an earlier reply, and then for the socket.
+    for (for_reply, for_socket) in [(3000, 0), (0, 3000)] {
+        let mut connection = Connection::new(true);
+        assert_eq!(connection.moved("GET foo", 6), []);
+        let (id, request) = connection.start("GET bar").remove(0);
+        assert!(connection.start("GET foo").is_empty());
+        connection.wait(for_reply);
+        connection.session.respond(id, Response::Answer(answer(request)));
+        connection.wait(for_socket);
+        assert!(connection.finish(Vec::new()).contains("-MOVED"));
+        assert!(connection.send("MSET foo 1").starts_with("-UNAVAILABLE"));
+        connection.wait(1000);
+        assert!(connection.session.is_finished());
+    }
+}
+
+#[test]
 fn no_change_to_the_users_follows_a_moved() {
     let mut connection = Connection::new(true);
     assert_eq!(connection.moved("GET foo", 8), [8]);
@@ -249,7 +285,7 @@ fn no_write_follows_a_moved_that_would_repeat_or_reorder_it() {
             let replies = connection.send(write);
             assert!(replies.contains("-UNAVAILABLE"), "{write} after {command}: {replies}");
             assert!(!replies.contains("MOVED") && !connection.session.is_finished());
-            connection.now = connection.now + Duration::from_millis(1100);
+            connection.wait(1100);
             assert!(connection.poll().is_empty());
             assert!(connection.session.is_finished(), "only a new connection can take the write");
             assert_eq!(connection.send(write), "", "{write} after {command}");

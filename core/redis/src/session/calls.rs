@@ -24,9 +24,7 @@ impl Session {
     /// until it returns nothing. It need not be called otherwise, unless [`Session::is_redirected`].
     pub fn poll(&mut self, now: Instant) -> Option<(CallId, Call)> {
         self.note_progress(now);
-        // A client would send the rest of an open block again, and that would run by itself.
-        self.client.closing |=
-            self.redirects.closes_at.is_some_and(|at| at <= now) && !self.has_open_block();
+        self.linger(now);
         while let Some((id, call)) = self.next_call(now) {
             // An `ASYNC` command was authorized as it was compiled, and the pipeline acts for no user.
             let is_authorized = matches!(id, Caller::Async(_) | Caller::Clock | Caller::Redirects);

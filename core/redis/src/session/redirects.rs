@@ -35,8 +35,10 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 /// a client is therefore not sent round in circles.
 const THRESHOLD: Threshold = Threshold::new(8, 1);
 
-/// A connection is closed this long after its `MOVED`.
+/// A connection is closed this long after its `MOVED` has been sent.
 const LINGER: Duration = Duration::from_secs(2);
+/// No more of the time between two polls counts towards that, since the node may have stood still.
+const MAX_LINGER_STEP: Duration = Duration::from_millis(250);
 
 /// The kinds of write, in order of the harm that a redirect beside them can do.
 #[derive(Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,14 +74,25 @@ pub struct Redirects {
     next_sample: Instant,
     /// How many samples in a row have found the node cut off.
     cut_off: usize,
-    /// When the connection ends, if it has been answered `MOVED`.
-    pub closes_at: Option<Instant>,
+    /// If it has been answered `MOVED`: how long it has lingered, and when that was last counted.
+    lingered: Option<(Duration, Instant)>,
 }
 
 impl Session {
-    /// Whether it has answered `MOVED`. It then ends at some later poll, so poll it now and then.
+    /// Whether it has answered `MOVED`. It then ends at some later poll, so poll it every 250 ms.
     pub fn is_redirected(&self) -> bool {
-        self.redirects.closes_at.is_some()
+        self.redirects.lingered.is_some()
+    }
+
+    /// Ends a redirected session once whatever was behind its `MOVED` has had time to be refused.
+    pub(super) fn linger(&mut self, now: Instant) {
+        let Some((mut lingered, counted_at)) = self.redirects.lingered else { return };
+        if !self.is_waiting() && self.output().is_empty() {
+            lingered += MAX_LINGER_STEP.min(now - counted_at);
+        }
+        self.redirects.lingered = Some((lingered, now));
+        // A client would send the rest of an open block again, and that would run by itself.
+        self.client.closing |= lingered >= LINGER && !self.has_open_block();
     }
 
     /// Returns the next command's slot, if the node should be asked whether it is cut off from it.
@@ -107,7 +120,7 @@ impl Session {
         {
             return;
         }
-        self.redirects.closes_at = Some(self.redirects.next_sample + LINGER);
+        self.redirects.lingered = Some((Duration::ZERO, self.redirects.next_sample));
         coverage::reached("a command is answered MOVED");
         self.parser.consume();
         let (unsent, (host, port)) = (self.output().len(), host_and_port(&address));
