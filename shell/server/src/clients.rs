@@ -62,7 +62,7 @@ const HEADROOM_DIVISOR: usize = 8;
 const UNAUTHENTICATED_DIVISOR: usize = 16;
 /// A thread that has not looked at its sockets for this long has stood still. One that is idle looks
 /// at least twice as often.
-const STANDSTILL: Duration = Duration::from_secs(2);
+pub const STANDSTILL: Duration = Duration::from_secs(2);
 /// A ticket is a count of calls, then 8 bits for the worker, then these for the connection.
 const KEY_BITS: u32 = 24;
 

@@ -62,7 +62,7 @@ pub struct NewClient {
     pub id: u64,
     /// Whether it came to the cluster-mode port.
     pub is_cluster_mode: bool,
-    /// It connected no earlier than this. It may have waited since in the port's queue or a mailbox.
+    /// It sent no command before this. It may have waited since in the port's queue or a mailbox.
     pub not_before: Instant,
 }
 

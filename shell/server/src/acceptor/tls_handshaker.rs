@@ -14,7 +14,8 @@ use mio::{Events, Token};
 use slab::Slab;
 
 use crate::{
-    mail::{Mail, PendingClient},
+    clients::STANDSTILL,
+    mail::{Mail, NewClient, PendingClient},
     mailbox::MailboxReceiver,
     shared::Shared,
     system,
@@ -26,7 +27,7 @@ const MAX_PENDING: usize = 4096;
 /// enough for each to have sent an ordinary hello.
 const MAX_BUFFERED_BYTES: usize = MAX_PENDING * (2 << 10);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_SLEEP: Duration = Duration::from_secs(3600);
 /// On a core that a worker wants too, handshakes get about a quarter.
 const NICENESS: i32 = 5;
@@ -85,11 +86,57 @@ pub fn run(node: &Shared, mut receiver: MailboxReceiver<Option<PendingClient>>) 
         }
         let now = Instant::now();
         pending.retain(|_, client| {
+            note_wait_for_client(&mut client.client, now);
             let is_late = now - client.since > HANDSHAKE_TIMEOUT;
             if is_late {
                 reject(client);
             }
             !is_late
         });
+    }
+}
+
+/// Commands follow the handshake, so none is waiting while that is unfinished and the socket is empty.
+/// A standstill is not forgotten, though, since the client may have queued commands and given up.
+fn note_wait_for_client(client: &mut NewClient, now: Instant) {
+    let wait = now - client.not_before;
+    if (CHECK_INTERVAL..STANDSTILL).contains(&wait) && !client.socket.has_input() {
+        client.not_before = now;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        io::Write,
+        net::{TcpListener, TcpStream},
+    };
+
+    use super::*;
+    use crate::net::socket::Socket;
+
+    #[test]
+    fn a_wait_for_the_clients_part_of_a_handshake_is_no_standstill() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut theirs = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (ours, _) = listener.accept().unwrap();
+        ours.set_nonblocking(true).unwrap();
+        let (socket, mut now) = (Socket::new(mio::net::TcpStream::from_std(ours)), Instant::now());
+        let mut client = NewClient { socket, id: 1, is_cluster_mode: false, not_before: now };
+        let mut seems_stale_after = |client: &mut NewClient, checks, interval| {
+            client.not_before = now;
+            for _ in 0..checks {
+                now += interval;
+                note_wait_for_client(client, now);
+            }
+            now - client.not_before >= STANDSTILL
+        };
+        assert!(!seems_stale_after(&mut client, 10, CHECK_INTERVAL));
+        assert!(seems_stale_after(&mut client, 1, STANDSTILL));
+        theirs.write_all(b"hello").unwrap();
+        while !client.socket.has_input() {
+            std::thread::yield_now();
+        }
+        assert!(seems_stale_after(&mut client, 10, CHECK_INTERVAL));
     }
 }
