@@ -13,3 +13,5 @@ A key that could serve all of its clients in under a second refused some of them
 **Wrong guesses.** Letting in whoever is older than every waiter still starved 8 of 265 with 24 connections. Removing the rule cured the script, but overload seed 900000100 then committed 12 a second, and it must commit 13.
 
 **The cost.** That seed is slower to shed its backlog. It commits 19 a second where it did 21, and gives 70% of its goodput in the surge where it gave all of a lower capacity. No format changed.
+At the edge of a key's capacity the rule still refuses more than order of age would. With 36 or 38 connections in that script it refused 12% to 22%, and without it 2% to 6% ran out of time.
+Letting in whoever is older than every waiter did not cure that. Nor did waiting until the oldest has used 1.75 seconds, which left that seed 16 commits a second.
