@@ -1,7 +1,7 @@
 """An admin fills an empty cluster with ARCHIVE orders that `tallyport restore` would never send: the
 head of a hash claims more or fewer fields than it has. Clients then use that key. No request may end
 a node (SECURITY.md).
-A shard stores a head's counts as they come (core/shard/src/backup/restore.rs), and does arithmetic
+A shard stored a head's counts as they came (core/shard/src/backup/restore.rs), and does arithmetic
 with them that is checked for overflow (core/shard/src/eval/plan/need.rs, core/shard/src/mvcc/header.rs)."""
 
 import time

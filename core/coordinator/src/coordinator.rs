@@ -17,7 +17,7 @@ use std::{
 use slab::Slab;
 use tallyport_model::{
     Address, Blob, Clock, Endpoint, GroupId, HashMap, Instant, NodeId, Pressure, Slot, codec,
-    control::{ControlRequest, RestorePhase},
+    control::{ControlRequest, ControlResponse, RestorePhase},
     coverage,
     cpu_cost::CpuCost,
     protocol::{RequestId, ToCoordinator, ToShard},
@@ -153,6 +153,9 @@ impl Coordinator {
         }
         if let Request::Outages = request {
             return self.context.answer(ticket, Answer::Outages(self.outages(clock.now())));
+        }
+        if is_invalid_fill(&request, self.context.routes.shards()) {
+            return self.context.answer(ticket, Answer::Control(vec![ControlResponse::Invalid]));
         }
         let bulk = bulk_of(&request);
         let is_late = Deadline::after(submitted, &self.context.tuning).has_passed(clock.now());
@@ -634,6 +637,18 @@ impl Coordinator {
             self.context.answer(call.ticket, answer);
         }
     }
+}
+
+/// Whether it would give a shard an entry that no client could have stored there. A shard does not
+/// know which slots are its own.
+fn is_invalid_fill(request: &Request, shards: u16) -> bool {
+    let Request::Control { shard, control: ControlRequest::Restore(_, RestorePhase::Fill(all)) } =
+        request
+    else {
+        return false;
+    };
+    let is_only = |home| shard.map_or(shards == 1, |asked| asked == home);
+    !all.iter().all(|entry| entry.is_valid() && is_only(entry.slot().shard(shards)))
 }
 
 /// What a request counts for against `max_request_bytes`.

@@ -178,7 +178,11 @@ impl ReplyFormat {
             ReplyFormat::Lcs(lcs) => lcs.reply(text(&outputs[0]), text(&outputs[1]), replies),
             ReplyFormat::Expiry { origin, unit } => replies.integer(match integer(&outputs[0]) {
                 none @ ..0 => none,
-                at => (((at - origin).max(0) as u64 + *unit as u64 / 2) / *unit as u64) as i64,
+                at => {
+                    // A restored receipt may hold any numbers.
+                    let (left, unit) = (at.saturating_sub(*origin).max(0), (*unit).max(1) as u64);
+                    ((left as u64 + unit / 2) / unit) as i64
+                }
             }),
             ReplyFormat::FieldName => {
                 replies.bulk_or_nil(pairs(&outputs[0]).next().map(|(name, _)| name))
@@ -339,4 +343,34 @@ fn text(output: &Output) -> &[u8] {
 fn end_of_range(from: u32, count: u32, size: u64) -> u32 {
     let ranges = size.div_ceil(count.max(512).into()).clamp(1, 64);
     u32::try_from(u64::from(from) + (1u64 << 32).div_ceil(ranges)).unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restored_receipt_may_hold_any_numbers() {
+        let extremes = [i64::MIN, -1, 0, 1, i64::MAX];
+        for (a, b) in extremes.into_iter().flat_map(|a| extremes.map(|b| (a, b))) {
+            let (kind, pattern) = (Kind::Hash, Blob::default());
+            let reply_formats = [
+                ReplyFormat::Expiry { origin: a, unit: b },
+                ReplyFormat::Substring(a, b),
+                ReplyFormat::Time(a as u64),
+                ReplyFormat::Bit(a as u32),
+                ReplyFormat::Type,
+                ReplyFormat::Shared { sets: 0, limit: a as u64 },
+                ReplyFormat::Slice { kind, from: a as u32, count: b as u32, pattern },
+                ReplyFormat::Population { others: a as u64, read: 1 },
+            ];
+            for output in
+                extremes.map(Output::Integer).into_iter().chain([Output::String(7.into())])
+            {
+                for format in &reply_formats {
+                    format.reply(&vec![output.clone(); format.width()], &mut Replies::default());
+                }
+            }
+        }
+    }
 }

@@ -49,6 +49,8 @@ pub enum LoadFor {
     ReceiptGc,
     /// The check that a shard is empty before a restore.
     RestoreInspection,
+    /// The check of its rows afterwards.
+    RestoreCheck,
     /// The query about history at this index.
     HistoryQuery(u32),
     HistoryGc,

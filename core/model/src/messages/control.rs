@@ -10,10 +10,10 @@ use crate::{
     Blob, Slot, Timestamp,
     backup::{Export, Lease, LeaseGrant},
     history::{Epoch, Selection, ShardQuery, ShardReport},
-    key_scan::Scope,
-    step::{Output, Step, UnixMillis},
+    key_scan::{MAX_NAME_BYTES, Scope},
+    step::{MAX_VALUE_BYTES, Output, Step, UnixMillis},
     txn::attempt::RequestId,
-    txn::receipt::Receipt,
+    txn::receipt::{MAX_RECEIPT_BYTES, Outcome, Receipt},
 };
 
 /// How many bytes of an operator's order may be numbers, tags and lengths. The largest outcome has
@@ -101,7 +101,7 @@ pub enum RestorePhase {
     Cancel,
     /// Write these entries.
     Fill(Vec<Entry>),
-    /// Every shard has been filled, this one with so many keys. Serve again.
+    /// Every shard has been filled, this one with so many keys. Check them, and serve again.
     Finish {
         /// How many keys this shard was given.
         keys: u64,
@@ -153,6 +153,10 @@ pub enum ControlResponse {
     History(Box<ShardReport>),
     /// The answer to a `Lease`.
     Leased(Box<LeaseGrant>),
+    /// It has got further with checking what it was filled with, and must be told again to finish.
+    Checking,
+    /// No backup has such entries, or they do not fit together.
+    Invalid,
 }
 
 /// A part of one shard's contents at a pinned snapshot.
@@ -225,6 +229,31 @@ impl Entry {
     /// The slot that decides to which shard the entry is restored.
     pub fn slot(&self) -> Slot {
         Slot::of(&self.name)
+    }
+
+    /// Whether it keeps to the limits on what clients can store, on which its readers rely.
+    pub fn is_valid(&self) -> bool {
+        let is_whole = |output: &Output| match output {
+            Output::Fields(pairs) => pairs.iter().count() == pairs.len(),
+            _ => true,
+        };
+        self.name.len() <= MAX_NAME_BYTES
+            && match &self.content {
+                Content::String { value, .. } => value.len() <= MAX_VALUE_BYTES,
+                Content::Field { field, value } => {
+                    field.len() <= MAX_NAME_BYTES && value.len() <= MAX_VALUE_BYTES
+                }
+                Content::Receipt(Receipt {
+                    outcome: Outcome::Committed { outputs, memo }, ..
+                }) => {
+                    memo.len() <= MAX_RECEIPT_BYTES
+                        && outputs.iter().map(Output::size).sum::<usize>() <= MAX_VALUE_BYTES
+                        && outputs.iter().all(is_whole)
+                }
+                Content::Receipt(_)
+                | Content::Collection { .. }
+                | Content::UnweighedCollection { .. } => true,
+            }
     }
 
     /// Whether the entry is a transaction's outcome.

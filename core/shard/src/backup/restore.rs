@@ -3,17 +3,19 @@
 //! An empty shard is *claimed* for one backup, by a logged mark, and from then on serves nobody
 //! until it is told that every shard has been filled. So an interrupted restore shows no client
 //! half of a backup. Entries are plain puts, so any of them may come again, and the cure for an
-//! interruption is to run the same restore once more.
+//! interruption is to run the same restore once more. A shard [checks](super::check) what it was
+//! given before it serves.
 
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
     Blob, Clock, Timestamp,
     codec::{self, Malformed},
-    control::{Content, ControlResponse, Entry, RestorePhase},
+    control::{Content, ControlRequest, ControlResponse, Entry, RestorePhase},
     rows::{Change, Query, Range, Row},
     step::UnixMillis,
 };
 
+use super::check::Check;
 use crate::{
     Effect,
     context::{Caller, Context},
@@ -28,11 +30,13 @@ use crate::{
     txn::{receipt_gc::ReceiptGc, records::TxnRecords},
 };
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 enum State {
     Claimed,
     Filling,
     Finished,
+    /// It comes between `Filling` and `Finished`.
+    Checking(Box<Check>),
 }
 
 /// How far a restore has come in this shard.
@@ -40,9 +44,15 @@ enum State {
 pub struct Restoration {
     /// The backup's ID, and how far it has come.
     mark: Option<(u64, State)>,
-    /// The last batch that holds entries.
+    /// The last batch that holds entries or the claim. No key is written in a later one.
     filled_in: BatchId,
     inspection: Option<Inspection>,
+    /// Whether the check has a load in flight.
+    is_loading: bool,
+    /// Whether it has got on since a caller was last told so.
+    has_progressed: bool,
+    /// The latest `Finish`, while it waits for the check.
+    finish: Option<(Caller, ControlRequest)>,
 }
 
 /// What a restore needs of its leader, besides a [`Context`].
@@ -52,6 +62,7 @@ pub struct RestoreTarget<'a> {
     pub clock: &'a mut Clock,
     pub disk_is_full: bool,
     pub batch_is_full: bool,
+    pub has_stored_inherited: bool,
 }
 
 /// A search of the engine for receipts, which an empty shard does not have.
@@ -70,7 +81,7 @@ impl Restoration {
 
     #[inline]
     pub fn is_under_way(&self) -> bool {
-        matches!(self.mark, Some((_, State::Claimed | State::Filling)))
+        matches!(self.mark, Some((_, State::Claimed | State::Filling | State::Checking(_))))
     }
 
     /// Carries out one stage of a restore. A stage that cannot run yet gets no answer, and is sent again.
@@ -82,7 +93,7 @@ impl Restoration {
         target: RestoreTarget,
         ctx: &mut Context,
     ) {
-        let state = self.mark.filter(|(id, _)| *id == backup).map(|(_, state)| state);
+        let state = self.mark.clone().filter(|(id, _)| *id == backup).map(|(_, state)| state);
         let report = match (phase, state) {
             (_, Some(State::Finished)) => ControlResponse::Restored,
             (RestorePhase::Inspect | RestorePhase::Claim, Some(_)) => ControlResponse::Done,
@@ -102,16 +113,78 @@ impl Restoration {
                 self.filled_in = ctx.outbox.open_batch();
                 self.log_mark(Some((backup, State::Filling)), ctx.outbox)
             }
-            (RestorePhase::Finish { keys, retention_cutoff }, _) => {
-                // The entries went past the cache, so it starts afresh once the engine has them.
-                if self.filled_in > ctx.cache.stored() || !ctx.cache.restart(keys) {
+            (RestorePhase::Finish { .. }, _)
+                if self.filled_in > ctx.cache.stored() || !target.has_stored_inherited =>
+            {
+                return;
+            }
+            (RestorePhase::Finish { keys, retention_cutoff }, Some(State::Checking(check)))
+                if check.next_range().is_none() =>
+            {
+                if !check.has_passed(keys) {
+                    return ctx.outbox.send(caller.reply(ControlResponse::Invalid));
+                }
+                // The entries went past the cache, so it starts afresh.
+                if !ctx.cache.restart(keys) {
                     return;
                 }
                 target.receipt_gc.raise(retention_cutoff, ctx.outbox);
                 self.log_mark(Some((backup, State::Finished)), ctx.outbox)
             }
+            (finish @ RestorePhase::Finish { .. }, Some(state)) => {
+                if !matches!(state, State::Checking(_)) {
+                    // A load that is in flight was for rows that have changed since.
+                    if self.is_loading {
+                        return;
+                    }
+                    let checking = State::Checking(Check::new().into());
+                    self.log_mark(Some((backup, checking)), ctx.outbox);
+                }
+                self.load_for_check(ctx.outbox);
+                // A long check outlasts any request, so one that is sent again is told of the progress.
+                if self.finish.take().is_none() || !std::mem::take(&mut self.has_progressed) {
+                    self.finish = Some((caller, ControlRequest::Restore(backup, finish)));
+                    return;
+                }
+                ControlResponse::Checking
+            }
         };
         ctx.outbox.send_after(ctx.outbox.open_batch(), caller.reply(report));
+    }
+
+    fn load_for_check(&mut self, outbox: &mut Outbox) {
+        if let Some((_, State::Checking(check))) = &self.mark
+            && let Some(range) = check.next_range()
+            && !std::mem::replace(&mut self.is_loading, true)
+        {
+            let query = Query::Range(Box::new(range));
+            outbox.send(Effect::Load { load: LoadId(LoadFor::RestoreCheck), query });
+        }
+    }
+
+    /// Takes the rows for a [`LoadFor::RestoreCheck`]. After the last, it returns the `Finish` that waits.
+    pub fn checked(
+        &mut self,
+        rows: &[Row],
+        batch_is_full: bool,
+        outbox: &mut Outbox,
+    ) -> Result<Option<(Caller, ControlRequest)>, Malformed> {
+        self.is_loading = false;
+        let Some((backup, State::Checking(check))) = self.mark.clone() else { return Ok(None) };
+        let Some(check) = check.after(rows)? else {
+            // A later `Finish` reads this page again, and fails in the same way.
+            if let Some((caller, _)) = self.finish.take() {
+                outbox.send(caller.reply(ControlResponse::Invalid));
+            }
+            return Ok(None);
+        };
+        self.mark = Some((backup, State::Checking(check.into())));
+        if !batch_is_full {
+            outbox.put(row_keys::RESTORATION, &self.mark);
+        }
+        self.has_progressed = true;
+        self.load_for_check(outbox);
+        Ok(self.finish.take_if(|_| !self.is_loading))
     }
 
     fn inspect(&mut self, caller: Caller, claim: Option<u64>, ctx: &mut Context) {
@@ -137,6 +210,7 @@ impl Restoration {
         // A later batch may hold a receipt that the engine's answer missed.
         if is_idle && batch == ctx.outbox.open_batch() {
             if let Some(backup) = claim {
+                self.filled_in = batch;
                 self.log_mark(Some((backup, State::Claimed)), ctx.outbox);
             }
             ctx.outbox.send_after(batch, caller.reply(ControlResponse::Done));
@@ -148,8 +222,8 @@ impl Restoration {
     }
 
     fn log_mark(&mut self, mark: Option<(u64, State)>, outbox: &mut Outbox) -> ControlResponse {
-        self.mark = mark;
         outbox.put(row_keys::RESTORATION, &mark);
+        self.mark = mark;
         ControlResponse::Done
     }
 }

@@ -38,6 +38,7 @@ impl Leader {
         clock: &mut Clock,
     ) {
         let batch_is_full = self.batch_is_full();
+        let has_stored_inherited = self.has_stored_inherited();
         let ctx = context!(self);
         match control {
             ControlRequest::OpenPin(_) | ControlRequest::Export(_)
@@ -79,6 +80,7 @@ impl Leader {
                     clock,
                     disk_is_full: self.disk_is_full,
                     batch_is_full,
+                    has_stored_inherited,
                 };
                 self.restoration.handle(caller, backup, phase, target, ctx);
                 if self.restoration.is_under_way() {
@@ -191,6 +193,14 @@ impl Leader {
             }
             LoadFor::HistoryQuery(index) => self.history_loaded(index, rows, clock),
             LoadFor::HistoryGc => self.history_gc_loaded(rows, clock),
+            LoadFor::RestoreCheck => {
+                let batch_is_full = self.batch_is_full();
+                let waiting = self.restoration.checked(&rows, batch_is_full, &mut self.outbox)?;
+                if let Some((caller, finish)) = waiting {
+                    self.handle_control(caller, finish, clock);
+                }
+                Ok(())
+            }
             LoadFor::RestoreInspection => {
                 let is_idle = self.intents.is_empty()
                     && self.jobs.is_empty()

@@ -1,6 +1,13 @@
 //! A shard that is being restored serves nobody, and only an empty one is ever claimed.
 
-use crate::harness::Harness;
+use tallyport_model::{
+    Blob, GroupId,
+    control::{Content, ControlRequest, Entry, RestorePhase},
+    request::{Outcome, Receipt, Request, Ticket},
+    step::Output,
+};
+
+use crate::{harness::Harness, script};
 
 #[test]
 fn keys_or_receipts_prevent_a_claim() {
@@ -56,4 +63,138 @@ fn a_shard_is_not_claimed_while_an_intent_may_yet_write_to_it() {
     let claim = harness.send("RESTORE d 1 CLAIM");
     harness.pass(100);
     assert_eq!([harness.decide(&pending), harness.wait(claim)], ["ok", "[Occupied]"]);
+}
+
+fn order(harness: &mut Harness, phase: RestorePhase) -> Ticket {
+    let shard = Some(GroupId(script::shard_number('d') as u16));
+    harness.submit(Request::Control { shard, control: ControlRequest::Restore(1, phase) })
+}
+
+fn fill(harness: &mut Harness, name: Blob, contents: Vec<Content>) -> String {
+    let entries = contents.into_iter().map(|content| Entry { name: name.clone(), content });
+    let ticket = order(harness, RestorePhase::Fill(entries.collect()));
+    harness.wait(ticket)
+}
+
+fn claimed() -> Harness {
+    let mut harness = Harness::new();
+    assert_eq!(harness.run("RESTORE d 1 CLAIM"), "[Done]");
+    harness
+}
+
+fn string(length: usize) -> Content {
+    Content::String { value: Blob::new(&vec![b'7'; length]), expires: None }
+}
+
+fn field(name: &str, value: &str) -> Content {
+    Content::Field { field: name.into(), value: value.into() }
+}
+
+fn hash(size: u64, bytes: u64) -> Content {
+    Content::Collection { size, is_set: false, expires: None, bytes }
+}
+
+#[test]
+fn a_shard_whose_entries_do_not_fit_together_stays_shut() {
+    let set = Content::Collection { size: 1, is_set: true, expires: None, bytes: 2 };
+    let unweighed = Content::UnweighedCollection { size: 1, is_set: false, expires: None };
+    let expiring = Content::String { value: "7".into(), expires: Some(i64::MAX) };
+    let forgeries = [
+        vec![field("f", "v"), hash(u64::MAX, 2)],
+        vec![field("f", "v"), hash(1, u64::MAX)],
+        vec![field("f", "v"), hash(1, 1)],
+        vec![field("f", "v"), field("g", ""), field("", ""), hash(2, 3)],
+        vec![field("f", "v"), field("f", "v"), hash(2, 4)],
+        vec![field("f", "v"), unweighed],
+        vec![field("f", "v"), set],
+        vec![field("f", "v"), string(1)],
+        vec![field("f", "v")],
+        vec![hash(0, 0)],
+        vec![string(5000), string(1)],
+        vec![string(5000), field("f", "v"), hash(1, 2)],
+        vec![expiring, string(1)],
+        vec![],
+    ];
+    for (number, contents) in forgeries.into_iter().enumerate() {
+        let mut harness = claimed();
+        assert_eq!(fill(&mut harness, script::key("d"), contents), "[Done]");
+        for _ in 0..2 {
+            assert_eq!(harness.run("RESTORE d 1 FINISH"), "[Invalid]", "forgery {number}");
+            assert_eq!(harness.run("ALL d"), "Unavailable");
+        }
+        // A leader that has seen a key with an expiry time goes on waking for it.
+        harness.rebuild_empty('d');
+    }
+}
+
+#[test]
+fn a_head_cannot_count_the_fields_of_another_key() {
+    for (head, other) in [("d1", "d2"), ("d2", "d1")] {
+        let mut harness = claimed();
+        fill(&mut harness, script::key(head), vec![hash(1, 2)]);
+        fill(&mut harness, script::key(other), vec![field("f", "v")]);
+        assert_eq!(harness.run("RESTORE d 1 FINISH"), "[Invalid]");
+    }
+}
+
+#[test]
+fn an_entry_that_no_client_could_have_stored_is_refused() {
+    let receipt = |outputs, memo: usize| {
+        let outcome = Outcome::Committed { outputs, memo: Blob::new(&vec![0; memo]) };
+        Content::Receipt(Receipt { fingerprint: 0, outcome })
+    };
+    let miscounted = tallyport_model::codec::decode(&[2, 4, 1, b'f', 1, b'v']).unwrap();
+    let (mut harness, long) = (claimed(), "d".repeat(5000));
+    let forgeries = [
+        ("e", string(1)),
+        (&long, string(1)),
+        ("d", string(2 << 20)),
+        ("d", field(&long, "v")),
+        ("d", field("f", &"v".repeat(2 << 20))),
+        ("d", receipt(vec![], 1 << 20)),
+        ("d", receipt(vec![Output::String(Blob::new(&vec![0; 2 << 20]))], 0)),
+        ("d", receipt(vec![Output::Fields(miscounted)], 0)),
+    ];
+    for (name, content) in forgeries {
+        assert_eq!(fill(&mut harness, script::key(name), vec![content]), "[Invalid]");
+    }
+}
+
+#[test]
+fn a_check_begins_again_after_a_further_entry() {
+    let mut harness = claimed();
+    fill(&mut harness, script::key("d"), vec![field("f", "v"), hash(1, 2)]);
+    let miscounted = order(&mut harness, RestorePhase::Finish { keys: 2, retention_cutoff: 0 });
+    assert_eq!(harness.wait(miscounted), "[Invalid]");
+    fill(&mut harness, script::key("d"), vec![field("g", "v")]);
+    assert_eq!(harness.run("RESTORE d 1 FINISH"), "[Invalid]");
+    fill(&mut harness, script::key("d"), vec![hash(2, 4)]);
+    assert_eq!(harness.run("RESTORE d 1 FINISH"), "[Done]");
+    assert_eq!(harness.run("ALL d"), "2-fields");
+}
+
+#[test]
+fn a_long_check_tells_of_its_progress_and_outlasts_its_leaders() {
+    const FIELDS: u64 = 8;
+    let (mut harness, value) = (claimed(), "v".repeat(1 << 20));
+    for number in 0..FIELDS {
+        fill(&mut harness, script::key("d"), vec![field(&number.to_string(), &value)]);
+    }
+    fill(&mut harness, script::key("d"), vec![hash(FIELDS, FIELDS * (1 + (1 << 20)))]);
+    // Each leader reads one page.
+    for _ in 0..FIELDS {
+        harness.fail_over('d');
+        harness.pass(500);
+        harness.shard('d').stalls.loads = true;
+        let finish = harness.send("RESTORE d 1 FINISH");
+        harness.pass(100);
+        let shard = harness.shard('d');
+        for (load, rows) in std::mem::take(&mut shard.loads) {
+            shard.leader.loaded(load, rows, &mut shard.clock).unwrap();
+        }
+        assert_eq!(harness.wait(finish), "[Checking]");
+    }
+    harness.fail_over('d');
+    assert_eq!(harness.run("RESTORE d 1 FINISH"), "[Done]");
+    assert!(harness.shard('d').loaded_bytes < 1 << 20);
 }

@@ -158,10 +158,18 @@ impl Target {
     }
 
     fn send(&self, shard: usize, phase: RestorePhase) -> Result<()> {
-        match self.cluster.send(shard, ControlRequest::Restore(self.id, phase))? {
-            ControlResponse::Done | ControlResponse::Restored => Ok(()),
-            ControlResponse::Full => bail!("shard {shard}'s disks are full; free some space"),
-            other => bail!("shard {shard} answered {other:?}"),
+        let control = ControlRequest::Restore(self.id, phase);
+        loop {
+            match self.cluster.send(shard, control.clone())? {
+                ControlResponse::Done | ControlResponse::Restored => return Ok(()),
+                ControlResponse::Checking => {}
+                ControlResponse::Full => bail!("shard {shard}'s disks are full; free some space"),
+                ControlResponse::Invalid => bail!(
+                    "shard {shard} was given entries that no backup has; start again from empty \
+                     directories"
+                ),
+                other => bail!("shard {shard} answered {other:?}"),
+            }
         }
     }
 }
