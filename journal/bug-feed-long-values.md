@@ -18,4 +18,4 @@ At first only a page of over a quarter of the clients' memory took turns, but ei
 
 **The cost.** A long line is encoded twice, since its length must be sent first. Consumers of one node take turns at large pages, so one on a slow link delays the others. No format changed.
 
-**What remains.** Many consumers of one such line still [take a small node beyond its memory](bug-feed-crowd-memory.md).
+**What remained.** Many consumers of one such line still [took a small node beyond its memory](bug-feed-crowd-memory.md).

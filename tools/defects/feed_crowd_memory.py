@@ -2,7 +2,7 @@
 sixteen consumers of one node keep asking for it. They may be refused, but `--memory` is "the bound on resident
 memory" (docs/configuration.md), and a container that has the 10% more which that page asks for would be killed.
 
-A node sends one large page at a time, but each worker fetches its own before anyone knows that it is large
+A node sends one large page at a time, but each worker fetched its own before anyone knew that it was large
 (core/coordinator/src/tasks/history.rs). The control has one consumer."""
 
 import os

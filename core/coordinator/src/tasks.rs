@@ -179,6 +179,11 @@ impl Task {
         activity::enter_request(Action::Coordinate, name)
     }
 
+    /// Whether it must keep its permit for a page of history, however late its replies are.
+    pub fn needs_room(&self) -> bool {
+        matches!(self, Task::Broadcast(broadcast) if broadcast.needs_room())
+    }
+
     pub fn is_read(&self) -> bool {
         !matches!(self, Task::Write(_) | Task::FinalizeOutcome(_))
     }

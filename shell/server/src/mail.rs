@@ -17,7 +17,7 @@ pub enum Mail {
     Input(Input),
     /// An envelope for a peer, on a lane that this worker owns.
     Outgoing(Lane, Envelope),
-    /// A response from worker 0 or the authenticator, for a client of this worker.
+    /// A response from another worker or the authenticator, for a client of this worker.
     Response(Ticket, Box<Response>),
     /// A new connection.
     Client(NewClient),

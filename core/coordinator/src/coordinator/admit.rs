@@ -333,7 +333,7 @@ impl Coordinator {
             // Its replies may still come, and must find room.
             Resource::LargeReads => false,
             // It may be waiting for a stalled intent, so it goes to the back of the queue.
-            Resource::BackgroundReads => is_overdue,
+            Resource::BackgroundReads => is_overdue && !call.task.needs_room(),
         });
     }
 

@@ -20,11 +20,14 @@ use tallyport_model::{
     step::{Output, Reason, Step},
 };
 
-use super::history::{HistoryTask, Next, Queries};
+use super::history::{self, HistoryTask, Next, Queries};
 use crate::{
     admission::Resource, context::TaskContext, deadline::Deadline, progress::Progress,
     routes::Sent, shard_batches::ShardBatches,
 };
+
+/// A request about history holds more memory than this in records only while it has its permit.
+const FEW_RECORD_BYTES: usize = 64 << 10;
 
 /// One or more rounds, each of which sends a control request to some shards and awaits them all.
 pub struct Broadcast {
@@ -33,6 +36,10 @@ pub struct Broadcast {
     pub request_id: Option<RequestId>,
     awaited: BTreeMap<GroupId, Option<Sent>>,
     responses: BTreeMap<GroupId, ControlResponse>,
+    /// For a request about history, the memory of all the records that it holds.
+    record_bytes: usize,
+    /// Whether it had its permit, and kept it, when it was last polled.
+    has_room: bool,
 }
 
 enum Purpose {
@@ -90,7 +97,8 @@ impl Broadcast {
 
     fn new(purpose: Purpose, shards: impl Iterator<Item = GroupId>) -> Broadcast {
         let awaited = shards.map(|shard| (shard, None)).collect();
-        Broadcast { purpose, request_id: None, awaited, responses: BTreeMap::new() }
+        let (request_id, responses, record_bytes, has_room) = Default::default();
+        Broadcast { purpose, request_id, awaited, responses, record_bytes, has_room }
     }
 
     /// The steps of a pinned read. Making a pin and an operator's orders have none, and are never
@@ -106,6 +114,31 @@ impl Broadcast {
     /// of jobs limits them, and one at a time they could not keep up with many shards.
     fn is_background_read(&self) -> bool {
         matches!(&self.purpose, Purpose::History(task, _) if task.reads_records())
+    }
+
+    /// Whether it must keep its permit however late its replies are, since they must find room.
+    pub fn needs_room(&self) -> bool {
+        self.holds_many_records()
+            || matches!(&self.purpose, Purpose::History(task, _) if task.scans_feed())
+    }
+
+    fn holds_many_records(&self) -> bool {
+        self.record_bytes > FEW_RECORD_BYTES
+    }
+
+    /// Drops this round's records if they are many, and will ask for them again. Returns whether what
+    /// is left can be held without a permit.
+    fn leave_room(&mut self) -> bool {
+        self.has_room = false;
+        if self.holds_many_records()
+            && let Purpose::History(task, queries) = &self.purpose
+        {
+            coverage::reached("history: a request drops records for which it has no room");
+            self.awaited = queries.keys().map(|&shard| (shard, None)).collect();
+            (self.request_id, self.responses) = Default::default();
+            self.record_bytes = task.memory();
+        }
+        !self.holds_many_records()
     }
 
     pub fn sent_to(&self, shard: GroupId) -> Option<Sent> {
@@ -133,7 +166,16 @@ impl Broadcast {
         }
         let shards = self.awaited.keys().copied();
         if let Some(shard) = shards.filter(|&shard| !context.reach(shard, now)).min() {
-            return Progress::AwaitingLeader(shard);
+            let (silence, tuning) = (context.routes.silence(shard, now), &context.tuning);
+            let is_brief = silence < tuning.leader_timeout && !deadline.has_passed(now);
+            if has_permit && is_brief && self.holds_many_records() {
+                return Progress::AwaitingMajority(shard);
+            }
+            return match self.leave_room() {
+                true => Progress::AwaitingLeader(shard),
+                false if silence < tuning.outage_timeout() => self.give_up(Answer::Overloaded),
+                false => self.give_up(Answer::Unavailable),
+            };
         }
         if deadline.ends_task(self.request_id.is_some(), now) {
             self.release_unfinished_pin(context, now);
@@ -143,6 +185,7 @@ impl Broadcast {
         {
             return Progress::NeedsPermit(Resource::LargeReads, *bytes);
         }
+        self.has_room = has_permit;
         if self.is_background_read() && !has_permit {
             return Progress::NeedsPermit(Resource::BackgroundReads, 1);
         }
@@ -162,7 +205,13 @@ impl Broadcast {
         if matches!((&self.purpose, &*response), (Purpose::Read { .. }, ControlResponse::Lost)) {
             return Some(Progress::Done(Answer::SnapshotLost));
         }
+        if let Purpose::History(..) = self.purpose {
+            self.record_bytes += history::memory_of(&response);
+        }
         self.responses.insert(shard, *response);
+        if !self.has_room && !self.leave_room() {
+            return Some(self.give_up(Answer::Overloaded));
+        }
         // With thousands of shards, polling after each report would be quadratic.
         (!self.awaited.is_empty()).then_some(Progress::Waiting)
     }
@@ -222,7 +271,7 @@ impl Broadcast {
                     Next::Ask(next) => *queries = next,
                 }
                 self.awaited = queries.keys().map(|&shard| (shard, None)).collect();
-                self.request_id = None;
+                (self.request_id, self.record_bytes) = (None, task.memory());
                 return self.poll(deadline, has_permit, context, clock);
             }
             Purpose::Read { pin, shard_batches, large_bytes } => {

@@ -90,6 +90,20 @@ impl HistoryTask {
         matches!(self.round, Round::Seek(..) | Round::Scan(..) | Round::Gather(_))
     }
 
+    /// Whether this round is for a page of the feed, which waits for no intent.
+    pub fn scans_feed(&self) -> bool {
+        matches!(self.round, Round::Scan(..))
+    }
+
+    /// The memory of the records that it has kept from earlier rounds.
+    pub fn memory(&self) -> usize {
+        match &self.round {
+            Round::Gather(gather) => gather.parts.iter().map(Transaction::memory).sum(),
+            Round::Epochs(transactions, ..) => transactions.iter().map(Transaction::memory).sum(),
+            _ => 0,
+        }
+    }
+
     /// What can be answered without this round. A key's history needs only the shards that hold it.
     pub fn fallback(&self) -> Option<HistoryAnswer> {
         let Round::Epochs(transactions, next, cluster) = &self.round else { return None };
@@ -323,6 +337,17 @@ fn feed_page(
     let after = end.max(cursor.after);
     let next = Cursor { after, past: pasts.at(after.at), not_before, ..cursor };
     FeedPage { transactions, next, head: Position::end_of(head).max(after), pasts }
+}
+
+/// The memory of the records in a shard's response.
+pub fn memory_of(response: &ControlResponse) -> usize {
+    let ControlResponse::History(report) = response else { return 0 };
+    match &report.result {
+        QueryResult::Records { records, .. } | QueryResult::Abridged { records, .. } => {
+            records.iter().map(|record| record.part.memory()).sum()
+        }
+        _ => 0,
+    }
 }
 
 fn records_of(result: QueryResult) -> (Vec<ChangeRecord>, Position) {

@@ -671,3 +671,47 @@ fn a_start_by_time_is_not_answered_without_a_commit_that_one_slow_clock_has_date
     assert_eq!(first_since(&mut harness, since), None);
     end_history(harness);
 }
+
+/// Commits a large value on shard `b`, and returns the request for the page that has it.
+fn large_page(harness: &mut Harness) -> HistoryRequest {
+    assert_eq!(harness.run(&format!("SET b1 {}", "v".repeat(900_000))), "ok");
+    harness.pass(2000);
+    let mut start = Start::Oldest;
+    loop {
+        let request = HistoryRequest::Changes(start, Partition::WHOLE);
+        let HistoryAnswer::Changes(page) = ask(harness, request.clone()) else { panic!("no page") };
+        if !page.transactions.is_empty() {
+            return request;
+        }
+        start = Start::After(page.next);
+    }
+}
+
+#[test]
+fn one_consumer_at_a_time_fetches_records_however_slow_a_shard_is() {
+    let mut harness = with_history();
+    let request = large_page(&mut harness);
+    harness.shard('b').loaded_bytes = 0;
+    harness.shard('c').stalls.loads = true;
+    let consumers = [(); 3].map(|()| send(&mut harness, request.clone()));
+    harness.pass(1200);
+    assert_eq!(harness.shard('b').loaded_bytes / 900_000, 1);
+    harness.shard('c').stalls.loads = false;
+    assert!(wait(&mut harness, consumers[0]).memory() > 900_000);
+    harness.pass(3000);
+    end_history(harness);
+}
+
+#[test]
+fn a_consumer_that_waits_for_a_leader_holds_no_large_record() {
+    let mut harness = with_history();
+    let request = large_page(&mut harness);
+    harness.shard('b').loaded_bytes = 0;
+    harness.shard('c').cut_off();
+    let consumer = send(&mut harness, request);
+    harness.pass(1000);
+    harness.fail_over('c');
+    assert!(wait(&mut harness, consumer).memory() > 900_000);
+    assert_eq!(harness.shard('b').loaded_bytes / 900_000, 2);
+    end_history(harness);
+}

@@ -7,6 +7,8 @@
 
 use std::time::Duration;
 
+use tallyport_redis::limits::MAX_REQUEST_BYTES;
+
 /// Room for the largest request, however little memory there is.
 const MIN_CLIENT_BYTES: usize = 32 << 20;
 /// A worker writes a reply in one turn, so more memory does not allow a larger one than this.
@@ -55,6 +57,13 @@ impl Shares {
     /// The most that one transaction may edit in place. Each byte is copied about eight times.
     pub fn largest_edits(&self) -> usize {
         self.largest_request() / 8
+    }
+
+    /// How many pages of history may be fetched at once. Nobody knows the size of one before it has
+    /// come, so each counts as the largest: a whole reply, or all that a transaction can send, copy and edit.
+    pub fn pages_at_once(&self) -> usize {
+        let largest = self.largest_reply().max(2 * MAX_REQUEST_BYTES + self.largest_edits());
+        (self.clients / largest).max(1)
     }
 
     /// The most that one request may need in a shard's cache at once.

@@ -17,7 +17,7 @@ use tallyport_model::{
     ClusterId, Envelope, HashMap, Instant, NodeId,
     disk::{DiskRequest, Stop},
     placement::ShardMap,
-    request::Ticket,
+    request::{Request, Ticket},
 };
 use tallyport_node::{Effect, Input, IntakeBudget, Worker};
 use tallyport_redis::{Call, LoadShedder, Location, Moment, Response};
@@ -29,6 +29,7 @@ use crate::{
     mailbox::{MAIL, MailboxReceiver},
     observe::metrics::MetricsPublisher,
     peers::{self, CopyThrottle, Lane, Peers, Target},
+    resources::memory::Shares,
     shared::Shared,
     system, web,
     worker::{admin_commands, pacing::Pacer, watchdog::TurnCounter},
@@ -271,7 +272,12 @@ impl Driver {
             match mail {
                 Mail::Input(input) => self.worker.handle(now, input),
                 Mail::Outgoing(lane, envelope) => self.dispatcher.for_peers.push((lane, envelope)),
-                Mail::Response(ticket, response) => self.clients.respond(ticket, *response),
+                Mail::Response(ticket, response) => {
+                    if let Response::Answer(answer) = &*response {
+                        self.clients.times.finish(ticket, answer, now);
+                    }
+                    self.clients.respond(ticket, *response);
+                }
                 Mail::Client(client) => self.clients.accept(client),
                 Mail::PolicyChanged => {
                     let policy = self.dispatcher.node.authenticator.policy();
@@ -325,6 +331,13 @@ impl Driver {
             };
             let response = match call {
                 Call::Request(request) => {
+                    let Dispatcher { node, index, .. } = &self.dispatcher;
+                    let coordinator = coordinator_of(&request, *index, node.config.memory);
+                    if coordinator != *index {
+                        let mail = Mail::Input(Input::Request(ticket, request));
+                        self.dispatcher.send_to_worker(coordinator, mail);
+                        continue;
+                    }
                     self.worker.handle(now, Input::Request(ticket, request));
                     given = true;
                     continue;
@@ -384,6 +397,12 @@ impl Dispatcher {
             }
             Effect::Admin(ticket, answer) if clients::is_console_ticket(ticket) => {
                 self.node.console_requests.answer(ticket, ConsoleResponse::Admin(answer));
+            }
+            Effect::Answer(ticket, answer)
+                if ticket != clients::NOBODY && clients::worker_of(ticket) != self.index =>
+            {
+                let response = Box::new(Response::Answer(answer));
+                self.send_to_worker(clients::worker_of(ticket), Mail::Response(ticket, response));
             }
             Effect::Answer(ticket, answer) => {
                 clients.times.finish(ticket, &answer, now);
@@ -529,6 +548,16 @@ impl Dispatcher {
     }
 }
 
+/// The worker that coordinates a request from a client of this one. A coordinator fetches one page of
+/// history at a time, so only as many of them take such requests as the node has room for pages.
+fn coordinator_of(request: &Request, worker: u16, memory: usize) -> u16 {
+    match request {
+        Request::Continuation { request, .. } => coordinator_of(request, worker, memory),
+        Request::History(_) => (usize::from(worker) % Shares::of(memory).pages_at_once()) as u16,
+        _ => worker,
+    }
+}
+
 impl Mail {
     fn is_worth_queueing_behind(&self, unread: usize) -> bool {
         match self {
@@ -537,5 +566,24 @@ impl Mail {
             }
             _ => true,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyport_model::history::{HistoryRequest, Partition, Start};
+
+    use super::*;
+
+    #[test]
+    fn only_as_many_workers_fetch_history_as_the_node_has_room_for_pages() {
+        let changes = HistoryRequest::Changes(Start::Oldest, Partition::WHOLE);
+        let request = Box::new(Request::History(changes.into()));
+        let page = Request::Continuation { begun: Instant(0), is_pipelined: false, request };
+        let workers =
+            |request, mib: usize| [0, 1, 2, 3].map(|it| coordinator_of(request, it, mib << 20));
+        assert_eq!(workers(&page, 256), [0, 0, 0, 0]);
+        assert_eq!(workers(&page, 2048), [0, 1, 0, 1]);
+        assert_eq!(workers(&Request::Pin, 256), [0, 1, 2, 3]);
     }
 }
