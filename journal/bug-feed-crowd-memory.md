@@ -17,7 +17,7 @@ One that must wait for a leader drops its records, and asks for them again.
 
 **Wrong guesses.** A shard could tell the size of a record before it sends it. But it must load the record to measure it, so a crowd would still fill the nodes that lead. That was not built.
 
-**The cost.** A node merges at most three pages at once, and one if it has less than 1 GiB. What that costs many consumers of ordinary pages was not measured. A slow shard now holds up the other readers of history on that worker for longer.
+**The cost.** A node merges at most three pages at once, two at 2 GiB, and one at 256 MiB. What that costs many consumers of ordinary pages was not measured. A slow shard now holds up the other readers of history on that worker for longer.
 A request that was passed on may get `OVERLOADED` when the users change. A large page of a key's history is refused if a shard that it needs is long without a leader. No format changed.
 
 **What remains.** A shard serves four queries at once, and does not count their bytes. So consumers on many more nodes than three, all at one huge line, could still fill a small node that leads its shards. That was not tried.
