@@ -20,4 +20,4 @@ a key of another shard, a name or a value of any length, and an outcome whose re
 **Wrong guesses.** Refusing absurd counts is not enough. A head that claims fewer fields than it has ends the node when more than that many are deleted.
 Arithmetic that cannot fail would keep such a node up, but it would give wrong answers, and the counts also decide how much memory a request may load. Entries come in any order and may come twice, so they cannot be counted as they come.
 
-**The cost.** A restore reads its keys once more, but not its outcomes. A cluster that was given forged entries must be emptied, unless further entries mend them. The mark of a restore and the answers to orders have new variants.
+**The cost.** A restore reads its keys once more, but not its outcomes. One run of three million fields into one shard took 5.8 seconds, where it had taken 4.3. A cluster that was given forged entries must be emptied, unless further entries mend them. The mark of a restore and the answers to orders have new variants.
