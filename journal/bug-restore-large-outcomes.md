@@ -14,4 +14,7 @@ The limit on an outcome counts only values, so one can hold three bytes of tags 
 
 **Wrong guesses.** One shard refuses more than 125,000 steps, so on one shard no outcome is large enough. Counting tags against the limit on outcomes would not help the backups that exist.
 
+**Is one entry always small enough?** `DBSIZE` and `KEYS` add outputs that are no arguments, but each names another key, and a write names at most 65,536. The largest outcome thus has about 890 KB of tags.
+Twenty-four of nearly that size were restored into a node of 256 MiB, which peaked at 129.
+
 **The cost.** Nothing.

@@ -17,7 +17,8 @@ use crate::{
 };
 
 /// How many bytes of an operator's order may be numbers, tags and lengths. The largest outcome has
-/// three for each of a request's 250,000 arguments, and must fit in an order of its own.
+/// three for each of a request's 250,000 arguments and two for each key that it counts, and must fit
+/// in an order of its own.
 pub const MAX_ORDER_STRUCTURE_BYTES: usize = 1 << 20;
 
 /// Names a [`Pin`] by the request that opened it.
