@@ -495,10 +495,18 @@ impl Clients {
             return;
         };
         let response = self.admit_page(key, response);
-        let session = &mut self.connections[key].session;
-        session.respond(id, response);
-        if session.is_redirected() {
+        // One answer can let a block work out megabytes of steps, or end and free them.
+        let room =
+            self.connections[key].session.is_working_out_steps().then(|| self.room_for_blocks());
+        let connection = &mut self.connections[key];
+        room.into_iter().for_each(|room| connection.session.limit_block_growth(room));
+        connection.session.respond(id, response);
+        if connection.session.is_redirected() {
             self.look_at.get_or_insert(Instant(0));
+        }
+        if room.is_some() {
+            connection.update_buffered(&mut self.buffered);
+            self.report_buffered();
         }
         self.add_to_rotation(key);
         self.schedule_flush(key);

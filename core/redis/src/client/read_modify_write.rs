@@ -101,6 +101,12 @@ impl ReadModifyWrite {
         self.block.memory() + self.plan.memory()
     }
 
+    /// Whether it would hold more than this while it waits to be told what it has asked. Its last
+    /// request takes the steps with it.
+    pub fn has_outgrown(&self, most: usize) -> bool {
+        self.ending.is_none() && self.memory() > most
+    }
+
     /// The read-modify-write's one request, if the time is all that it needs to know. Such a
     /// command may join the pipeline, which compiles it again as it starts, so that a lifetime
     /// counts from then.

@@ -22,16 +22,21 @@ impl Session {
         self.needs_poll |= std::mem::replace(&mut self.output_limit, bytes) < bytes;
     }
 
-    /// Says how much more memory the open block may take. One that outgrows it is dropped, and
-    /// answered `OVERLOADED`. A small block always fits.
+    /// Says how much more memory a block may take, while it is open or its steps are worked out. One
+    /// that outgrows it is dropped, and answered `OVERLOADED`. A small block always fits.
     pub fn limit_block_growth(&mut self, bytes: usize) {
-        let most = self.client.block.memory().saturating_add(bytes);
+        let most = self.block_bytes().saturating_add(bytes);
         self.client.block_allowance = Some(most.max(BUFFER_BYTES));
     }
 
     /// Whether a `MULTI` has been run, and its `EXEC` has not.
     pub fn has_open_block(&self) -> bool {
         self.client.block.open
+    }
+
+    /// Whether `EXEC` has been run, or a command like it, and its steps are still being worked out.
+    pub fn is_working_out_steps(&self) -> bool {
+        matches!(self.client.awaited, Some(Awaited::ReadModifyWrite(_)))
     }
 
     /// Whether to read from the client. Ask again after each [`Session::poll`].
@@ -73,14 +78,17 @@ impl Session {
 
     /// The memory held for input, output and the next `EXEC`.
     pub fn buffered_bytes(&self) -> usize {
+        let Client { replies, async_requests, .. } = &self.client;
+        let commands = self.pipeline.memory() + self.block_bytes() + async_requests.memory();
+        self.parser.memory() + self.arrivals.memory() + replies.memory() + commands
+    }
+
+    fn block_bytes(&self) -> usize {
         let read_modify_write = match &self.client.awaited {
             Some(Awaited::ReadModifyWrite(read_modify_write)) => read_modify_write.memory(),
             _ => 0,
         };
-        let Client { replies, block, async_requests, .. } = &self.client;
-        let commands =
-            self.pipeline.memory() + block.memory() + async_requests.memory() + read_modify_write;
-        self.parser.memory() + self.arrivals.memory() + replies.memory() + commands
+        self.client.block.memory() + read_modify_write
     }
 
     /// The part of that which is held for a page of history, until the client has taken its lines.

@@ -9,7 +9,7 @@ use crate::{
     api::{Call, Response, SlowLogResponse},
     client::{Awaited, Client, read_modify_write::Next},
     commands::{cluster, connection, history, server, slowlog, snapshots},
-    error::Result,
+    error::{Limit, Result},
     reply::{
         ReplyFormat,
         outcome::{self, settled},
@@ -116,6 +116,14 @@ impl Client {
     /// Does what a read-modify-write asks for.
     fn carry_on(&mut self, next: Next) -> Result {
         match next {
+            // It has yet to ask for anything that could take effect.
+            Next::Ask(_, read_modify_write)
+                if self
+                    .block_allowance
+                    .is_some_and(|most| read_modify_write.has_outgrown(most)) =>
+            {
+                Err(Limit::Memory.into())
+            }
             Next::AskTime(read_modify_write) => {
                 self.call(Call::Moment, Awaited::ReadModifyWrite(read_modify_write))
             }

@@ -163,11 +163,15 @@ fn async_replies_gather_for_a_moment_while_many_more_are_due() {
 impl Node {
     /// One turn, after waiting a moment for the sockets. The calls are left unanswered.
     fn turn(&mut self, now: Instant) -> Vec<Ticket> {
+        self.calls_of_turn(now).into_iter().map(|(ticket, _)| ticket).collect()
+    }
+
+    fn calls_of_turn(&mut self, now: Instant) -> Vec<(Ticket, Call)> {
         let mut events = Events::with_capacity(64);
         let limit = Duration::from_millis(if self.clients.is_busy() { 0 } else { 5 });
         self.poll.poll(&mut events, Some(limit)).unwrap();
         events.iter().for_each(|event| self.clients.handle_event(event));
-        let calls = std::iter::from_fn(|| Some(self.next_call(now)?.0)).collect();
+        let calls = std::iter::from_fn(|| self.next_call(now)).collect();
         self.clients.flush(now);
         calls
     }
@@ -409,6 +413,46 @@ fn a_block_that_outgrows_the_clients_memory_is_refused_and_its_connection_goes_o
     let client = converse(node.connect(), format!("MULTI\r\nDEL a\r\n{reads}EXEC\r\nPING\r\n"));
     while !node.clients.connections.is_empty() {
         assert!(node.turn(Instant(0)).is_empty(), "a part of the block was run");
+    }
+    assert_eq!(node.clients.evicted, 0);
+    let replies = client.join().unwrap();
+    let last: Vec<_> = replies.lines().rev().take(2).collect();
+    assert!(last[0] == "+PONG" && last[1].starts_with("-OVERLOADED"), "{replies}");
+}
+
+#[test]
+fn a_block_that_outgrows_the_clients_memory_after_exec_is_refused_too() {
+    use tallyport_model::{Timestamp, step::Output};
+    use tallyport_redis::Moment;
+
+    let mut node = Node::new(1 << 20);
+    let pairs: String = (0..1000).map(|number| format!(" k{number} v")).collect();
+    let counts = "DBSIZE\r\n".repeat(100);
+    let client =
+        converse(node.connect(), format!("MULTI\r\nMSET{pairs}\r\n{counts}EXEC\r\nPING\r\n"));
+    while !node.clients.connections.is_empty() {
+        for (ticket, call) in node.calls_of_turn(Instant(0)) {
+            let mut request = match call {
+                Call::Request(request) => request,
+                _ => {
+                    let (now, wall, agreed, serial) = Default::default();
+                    let moment = Moment { now, wall, agreed, serial };
+                    node.clients.respond(ticket, Response::Moment(moment));
+                    continue;
+                }
+            };
+            while let Request::Continuation { request: inner, .. } = request {
+                request = *inner;
+            }
+            let answer = match request {
+                Request::KeyScan(_) => Answer::KeyScan(Default::default()),
+                Request::Read(steps) => {
+                    Answer::Snapshot { at: Timestamp(1), outputs: vec![Output::Nil; steps.len()] }
+                }
+                _ => panic!("the block was run"),
+            };
+            node.clients.respond(ticket, Response::Answer(answer));
+        }
     }
     assert_eq!(node.clients.evicted, 0);
     let replies = client.join().unwrap();
