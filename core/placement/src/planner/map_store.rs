@@ -232,8 +232,13 @@ impl MapStore {
     /// Checks that the history, the committed map, the proposals and the draft follow one another.
     pub fn verify(&self) -> Consistency {
         let proposed = || self.proposed.iter().map(|(_, delta)| delta);
-        let versions = self.history.iter().chain(proposed()).map(|delta| delta.version);
-        let is_in_order = versions.is_sorted_by(|earlier, later| earlier < later)
+        // Only a fork or a merge leaps, and each of those writes the lost versions.
+        let follows = |version: u64, next: &Arc<Delta>| {
+            next.version == version + 1 || next.version > version && next.lost.is_some()
+        };
+        let deltas = self.history.iter().chain(proposed());
+        let is_in_order = deltas.is_sorted_by(|earlier, later| follows(earlier.version, later))
+            && proposed().next().is_none_or(|first| follows(self.committed.version, first))
             && self.history.back().is_none_or(|last| last.version == self.committed.version);
         let stamp = proposed()
             .try_fold(self.committed.stamp, |base, it| (it.base == base).then(|| it.stamp()));
