@@ -13,9 +13,10 @@ from rig import CONTROL, Cluster, at_once, brief, eventually, judge, require
 lost_map_replaced.CONTROL = False
 
 
-def check():
-    with Cluster(shards=12, memory_mib=256) as cluster:
+def check(machines=Cluster, before_growing=lambda cluster: None):
+    with machines(shards=12, memory_mib=256) as cluster:
         copy_two_disks(cluster)
+        before_growing(cluster)
         others = [0] if CONTROL else [0, 3, 4]
         cluster.start(*others[1:])
 
@@ -42,4 +43,5 @@ def check():
         eventually(20, complaint, "once the nodes with the lost map had returned")
 
 
-judge(check)
+if __name__ == "__main__":
+    judge(check)
