@@ -13,7 +13,7 @@ If the cluster had made as many changes meanwhile, the node instead kept its own
 - Members that only the returning map has are added.
 - The returning map's users are taken if the cluster has not changed its own since the fork. Otherwise the changes that only the missing node had are lost, like its other writes. [Meanwhile that node is fenced](bug-lost-users-return.md).
 
-A planner that really has been superseded does the same, and commits nothing.
+A planner that really has been superseded does the same, and commits nothing. [That of a lost history](bug-lost-planner-merges.md) must not.
 
 **The tests.** `a_map_that_its_group_has_lost_stops_no_change_and_keeps_no_user` and `replicas_that_moved_by_a_map_that_its_group_has_lost_stay_where_they_are`, in [`users.rs`](../core/placement/tests/scenarios/users.rs).
 

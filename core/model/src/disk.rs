@@ -150,12 +150,14 @@ impl Site {
 
 /// A place where a group's log went on from a disk that an operator had trusted. If that disk was
 /// old, a replica that was away holds another history from here on.
+///
+/// Forks are ordered by term, since a later one may go on from an earlier place, on an older copy.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Fork {
-    /// The last entry before the fork.
-    pub last: Position,
-    /// The term of the first entry after it, which is above every term of the other history.
+    /// The term of the first entry after the fork, which is above every term of the other history.
     pub term: u64,
+    /// The last entry before it.
+    pub last: Position,
 }
 
 impl Fork {

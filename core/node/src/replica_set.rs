@@ -226,13 +226,14 @@ impl ReplicaSet {
     fn check_forks(&mut self, view: &PlacementView) {
         for (group, replica) in self.on_disk() {
             let Some(assignment) = view.map.groups.get(&group) else { continue };
-            if assignment.forks.is_empty() || assignment.target.contains(&replica) {
+            let forks = assignment.forks_for(replica);
+            if forks.is_empty() || assignment.target.contains(&replica) {
                 continue;
             }
             if let Some(running) = self.touch(group) {
-                running.raft.check_forks(&assignment.forks);
+                running.raft.check_forks(forks);
             } else if let Some(found) = self.recovered.get_mut(&group) {
-                found.record.verification.is_diverged |= found.has_diverged_at(&assignment.forks);
+                found.record.verification.is_diverged |= found.has_diverged_at(forks);
             }
         }
     }

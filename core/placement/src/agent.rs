@@ -625,7 +625,9 @@ impl Agent {
     /// A recovery cannot wait for that, and no planner asks a node that is gone.
     fn must_await_merge(&self, offered: &ShardMap, now: Instant) -> bool {
         let is_lost = |held: &Arc<ShardMap>| {
-            held.cluster == offered.cluster && offered.awaits_merge_of(held.version, held.stamp)
+            held.cluster == offered.cluster
+                && (offered.awaits_merge_of(held.version, held.stamp)
+                    || offered.awaits_merge_of_rival(held))
         };
         self.local_map_store.record().map.as_ref().is_some_and(is_lost)
             && !offered.members.get(&self.out.me.id).is_some_and(|me| me.role.is_gone())
@@ -633,9 +635,13 @@ impl Agent {
     }
 
     /// The planner asks for a lost map when it gets a report, but it may be on a node that the map lacks.
+    /// Nor can it always tell a rival from a report.
     fn ask_for_merge(&mut self, offered: &ShardMap) {
         let held = self.local_map_store.record().map.as_ref();
-        let Some(held) = held.filter(|_| self.heartbeater.has_lost_planner()) else { return };
+        let is_unasked = |held: &&Arc<ShardMap>| {
+            self.heartbeater.has_lost_planner() || offered.awaits_merge_of_rival(held)
+        };
+        let Some(held) = held.filter(is_unasked) else { return };
         let holders =
             offered.nodes_of(GroupId::MAP).into_iter().filter_map(|it| offered.profile(it));
         for holder in holders.filter(|it| !it.peer.is_empty()) {
@@ -701,7 +707,8 @@ impl Agent {
     /// A group that has gone on without something that this node's replica had committed.
     fn diverged_group(&self, map: &ShardMap) -> Option<GroupId> {
         let is_left_out = |found: &&RecoveredReplica| {
-            map.groups.get(&found.group).is_some_and(|it| found.has_diverged_at(&it.forks))
+            let assignment = map.groups.get(&found.group);
+            assignment.is_some_and(|it| found.has_diverged_at(it.forks_for(found.record.replica)))
         };
         self.replicas_at_start.iter().find(is_left_out).map(|found| found.group)
     }

@@ -65,7 +65,7 @@ pub(crate) struct Planner {
     cursor: GroupId,
     /// The stamps of the foreign maps that have been merged, and the version that includes each.
     merged: HashMap<u64, u64>,
-    /// Whether the forks of the map's own group are known. The users do not change until they are.
+    /// Whether the forks of the map's own group are known. Nothing is proposed until they are.
     knows_forks: bool,
 }
 
@@ -278,8 +278,9 @@ impl Planner {
         out.send(node, Message::Changes { cluster: map.cluster, deltas, quiet_period });
     }
 
+    /// A version that came between a fork and its leap would be one that a lost map has too.
     pub fn take_batch(&mut self) -> Option<Bytes> {
-        self.map_store.take_batch()
+        self.knows_forks.then(|| self.map_store.take_batch())?
     }
 
     /// Tells the nodes that a change concerns. The others hear of it when they next report.

@@ -87,6 +87,11 @@ impl Contents {
         replica.record.verification.is_diverged = true;
     }
 
+    #[cfg(test)]
+    pub fn is_diverged(&self, group: GroupId) -> bool {
+        self.log.replicas.get(&group).is_some_and(|it| it.record.verification.is_diverged)
+    }
+
     pub fn sync_seq(&self) -> u64 {
         self.log.sync_seq
     }

@@ -12,9 +12,10 @@
 //! merge takes that table only if the users have not been changed since the fork.
 //!
 //! A planner that has been superseded sees later maps too, and does the same. That is harmless,
-//! because it can commit nothing.
+//! because it can commit nothing. But a lost history may have a majority, and so a planner, of its own.
+//! That one merges no map which says that its own was lost.
 
-use std::sync::Arc;
+use std::{mem, sync::Arc};
 
 use tallyport_model::{
     GroupId, Instant, ReplicaId, coverage,
@@ -50,11 +51,16 @@ impl Planner {
         });
     }
 
-    fn merge_users(&mut self, ours: &ShardMap, theirs: &Users) {
-        let (unchanged, ours) =
-            (ours.lost.last().filter(|it| it.edition == ours.users.edition), &*ours.users);
-        // A table that was lost at an earlier fork lacks the changes that came between the two.
-        let is_later = unchanged.is_some_and(|it| theirs.edition > it.lost_edition);
+    fn merge_users(&mut self, ours: &ShardMap, theirs: &ShardMap) {
+        // The fork at which their map was lost, unless the users have been changed since. A leap is no change.
+        let mut after = ours.users.edition;
+        let forks = ours.lost.iter().enumerate().rev();
+        let mut unchanged =
+            forks.take_while(|(_, it)| it.edition == mem::replace(&mut after, it.lost_edition));
+        let fork = unchanged.find(|(_, it)| it.versions.start <= theirs.version);
+
+        let (ours, theirs) = (&*ours.users, &*theirs.users);
+        let is_later = fork.is_some_and(|(_, it)| theirs.edition > it.lost_edition);
         let kept = if is_later { theirs } else { ours };
         let mut edition = ours.edition;
         if kept.by_name != ours.by_name || theirs != ours && theirs.edition >= ours.edition {
@@ -62,11 +68,10 @@ impl Planner {
             self.map_store.set_users(Arc::new(Users { edition, ..kept.clone() }));
         }
         // Another node may yet bring a later table from the same history.
-        if let Some(before) = unchanged {
+        if let Some((place, before)) = fork {
             self.map_store.edit_lost(|all| {
-                let lost = all.last_mut().expect("it has just been read");
-                (lost.edition, lost.lost_edition) =
-                    (edition, before.lost_edition.max(theirs.edition));
+                all[place].lost_edition = before.lost_edition.max(theirs.edition);
+                all.last_mut().expect("it has just been read").edition = edition;
             });
         }
     }
@@ -80,7 +85,8 @@ impl Planner {
         if (theirs.cluster, theirs.shards) != (ours.cluster, ours.shards)
             || !theirs.is_sound()
             || !self.knows_forks
-            || !self.must_merge(theirs.version, theirs.stamp)
+            || theirs.lost.iter().any(|lost| lost.versions.contains(&ours.version))
+            || !self.must_merge(theirs.version, theirs.stamp) && !ours.awaits_merge_of_rival(theirs)
         {
             return;
         }
@@ -88,8 +94,9 @@ impl Planner {
         let version = self.map_store.pass_version(theirs.version);
         self.merged.insert(theirs.stamp, version);
         self.map_store.edit_lost(|all| {
-            let holding = all.iter_mut().filter(|it| it.versions.contains(&theirs.version));
-            holding.for_each(|lost| lost.merged.push(theirs.stamp));
+            if let Some(lost) = all.iter_mut().rfind(|it| it.versions.start <= theirs.version) {
+                lost.merged.push(theirs.stamp);
+            }
         });
 
         for (&node, member) in &theirs.members {
@@ -112,7 +119,7 @@ impl Planner {
                 self.map_store.edit_group(group, |assignment| *assignment = merged);
             }
         }
-        self.merge_users(&ours, &theirs.users);
+        self.merge_users(&ours, theirs);
         self.plan_soon(now);
     }
 }

@@ -57,15 +57,9 @@ impl Poll {
             if version > map.version {
                 let holds = Some((map.cluster, map.version));
                 out.send(node, Message::Hello { profile: out.me.clone(), holds });
-            } else if polled
-                .report
-                .as_ref()
-                .is_some_and(|it| map.awaits_merge_of(version, it.stamp))
-            {
-                // There may be no planner to merge it until the recovery is over.
-                out.send(node, Message::ImposedMap(map.clone()));
             } else if version < map.version {
-                out.offer_map(node, map, now);
+                // Its map may be a lost one, with no planner to merge it until the recovery is over.
+                out.send_map(node, Message::ImposedMap(map.clone()), now);
             }
         }
     }

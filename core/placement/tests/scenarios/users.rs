@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use tallyport_model::{
     GroupId, coverage,
-    disk::Fork,
-    placement::{AdminAnswer, AdminRequest, Message, ShardMap},
+    disk::{Fork, Position},
+    placement::{AdminAnswer, AdminRequest, LostVersions, Message, ShardMap},
     request::Ticket,
+    rows::Row,
     users::{EDITION_GRACE, Users},
 };
 use tallyport_placement::Effect;
@@ -280,4 +281,104 @@ fn a_shard_that_went_on_from_trusted_disks_keeps_them_though_a_lost_map_had_move
     assert_eq!(harness.map().users.by_name, table(0, "lost").by_name);
     voters.retain(|voter| !harness.map().groups[&shard].target.contains(voter));
     assert_eq!(voters, []);
+}
+
+#[test]
+fn a_later_fork_prevails_though_it_went_on_from_an_older_copy() {
+    let mut harness = Harness::formed(3);
+    let mut lost = ShardMap::clone(&lose_tables(&mut harness, &["lost"]));
+    let shard = GroupId(0);
+    let fork_at = |index, term| Fork { last: Position { term: 1, index }, term };
+    harness.groups.get_mut(&shard).unwrap().forks.push(fork_at(10, 2 << 20));
+    harness.run(seconds(2));
+    let voters = harness.map().groups[&shard].target.clone();
+
+    let moved = Arc::make_mut(lost.groups.get_mut(&shard).unwrap());
+    (moved.generation, moved.forks) = (moved.generation + 1, vec![fork_at(20, 1 << 20)]);
+    moved.target.retain(|replica| replica.node() == harness.nodes[0].disk.id);
+    let planner = harness.leader_of(GroupId::MAP).unwrap();
+    offer(&mut harness, 0, planner, Message::MapResponse(Arc::new(lost)));
+    harness.run(seconds(2));
+    assert!(voters.iter().all(|voter| harness.map().groups[&shard].target.contains(voter)));
+}
+
+#[test]
+fn a_planner_of_a_lost_history_does_not_merge_the_map_that_its_group_went_on_with() {
+    let mut harness = Harness::formed(3);
+    propose(&mut harness, 0, table(1, "leaver"));
+    let lost = harness.map();
+    let (version, edition) = (1 << 30, 1 << 36);
+    let versions = lost.version..version;
+    let skipped = vec![LostVersions { versions, merged: Vec::new(), edition, lost_edition: 1 }];
+    let users = table(edition + 1, "later");
+    let later = ShardMap { version, stamp: 1, users, lost: skipped, ..ShardMap::clone(&lost) };
+    let planner = harness.leader_of(GroupId::MAP).unwrap();
+    offer(&mut harness, (planner + 1) % 3, planner, Message::MapResponse(Arc::new(later)));
+    harness.run(seconds(2));
+    assert_eq!(harness.map(), lost);
+}
+
+#[test]
+fn a_planner_commits_no_version_before_it_knows_whether_its_group_has_forked() {
+    let mut harness = Harness::formed(3);
+    let rows = harness.map_rows().into_iter().map(|(name, value)| Row { name, value });
+    let Message::NodeReport(mut report) = harness.intercept_report(1) else { unreachable!() };
+    report.profile.zone = "elsewhere".into();
+    let (node, now) = (report.profile.id, harness.now);
+    let agent = harness.nodes[0].agent.as_mut().unwrap();
+    agent.elected(rows.collect(), now).unwrap();
+    agent.receive(node, Message::NodeReport(report), now);
+    assert_eq!(agent.take_batch(), None);
+}
+
+#[test]
+fn a_lost_table_is_taken_after_a_second_fork_unless_the_users_changed_between_the_two() {
+    for is_changed in [false, true] {
+        let mut harness = Harness::formed(3);
+        lose_tables(&mut harness, &["lost"]);
+        if is_changed {
+            let next = table(harness.map().users.edition + 1, "between");
+            propose(&mut harness, 1, next);
+        }
+        let between = harness.map();
+        harness.roll_back_map(harness.map_rows());
+        [1, 2].into_iter().for_each(|node| harness.start(node));
+        harness.run(seconds(5));
+        harness.start(0);
+        harness.run(seconds(5));
+
+        // A map that was lost at the second fork has no news of the users.
+        let version = harness.map().lost[1].versions.start;
+        let second = Arc::new(ShardMap { version, stamp: 1, ..ShardMap::clone(&between) });
+        let planner = harness.leader_of(GroupId::MAP).unwrap();
+        offer(&mut harness, 0, planner, Message::MapResponse(second));
+        harness.run(seconds(2));
+        let users = table(0, if is_changed { "between" } else { "lost" });
+        assert_eq!(harness.map().users.by_name, users.by_name);
+    }
+}
+
+#[test]
+fn a_map_that_leapt_at_a_rival_fork_is_merged_before_it_is_replaced() {
+    for later_changes in [5, 140] {
+        let mut harness = Harness::formed(3);
+        lose_tables(&mut harness, &["lost"]);
+        let leapt = harness.map();
+        let mut rival = ShardMap { stamp: 1, ..ShardMap::clone(&leapt) };
+        rival.lost[0].versions.start -= 1;
+        rival.users = table(leapt.users.edition + 1, "rival");
+        for change in 0..later_changes {
+            harness.kill(2);
+            harness.nodes[2].identity.zone = format!("zone{change}");
+            harness.start(2);
+            harness.run(seconds(3));
+        }
+        let map = harness.map();
+        harness.start(0);
+        offer(&mut harness, 1, 0, Message::ImposedMap(Arc::new(rival)));
+        offer(&mut harness, 1, 0, Message::Map(map));
+        harness.run(seconds(5));
+        assert_eq!(harness.map().users.by_name, table(0, "rival").by_name);
+        assert_eq!(harness.nodes[0].view.as_ref().unwrap().map, harness.map());
+    }
 }

@@ -2,7 +2,7 @@
 
 use tallyport_model::{
     Address, Blob, Endpoint, Envelope, GroupId, Message, Slot, Timestamp,
-    placement::{self, AdminAnswer, AdminRequest, RecoverRequest},
+    placement::{self, AdminAnswer, AdminRequest, LostVersions, RecoverRequest, ShardMap},
     quorum_recovery::{PartState, RecoveryReport},
     request::{Answer, Outcome, Request},
     step::Output,
@@ -451,4 +451,30 @@ fn a_diverged_replica_in_the_place_of_its_successor_does_not_hold_up_a_recovery(
         command.finish(&mut run);
         assert!(is_present(&mut run, &keys[0]));
     }
+}
+
+#[test]
+fn a_replica_that_moved_by_a_lost_map_is_kept_when_a_recovery_imposes_its_own() {
+    let mut run = cluster_with(4, |setup| setup.tuning.placement.dead_timeout = seconds(10));
+    let shard = GroupId(0);
+    run.pass(seconds(10)).unwrap();
+    let mut older = ShardMap::clone(run.cluster.map.as_ref().unwrap());
+    let before = holders(&run, shard);
+    let newcomer = (0..4).find(|machine| !before.contains(machine)).unwrap();
+    run.cluster.crash(before[0]);
+    run.pass_until(seconds(60), |run| !holders(run, shard).contains(&before[0])).unwrap();
+    run.pass(seconds(3)).unwrap();
+    run.commit_on_every_shard().unwrap();
+
+    before[1..].iter().for_each(|&machine| run.cluster.crash(machine));
+    let versions = older.version + 1..1 << 30;
+    older.version = versions.end;
+    older.lost = vec![LostVersions { versions, merged: Vec::new(), edition: 0, lost_edition: 0 }];
+    let [from, to] = [before[1], newcomer]
+        .map(|it| Address { node: run.cluster.machines[it].node, endpoint: Endpoint::Agent });
+    let imposed = Message::Placement(Box::new(placement::Message::ImposedMap(older.into())));
+    run.cluster.expects_divergence = true;
+    run.cluster.post(newcomer, 0, Input::Envelope(Envelope::new(from, to, Timestamp(0), imposed)));
+    run.pass(seconds(3)).unwrap();
+    assert!(run.cluster.machines[newcomer].disk.contents.is_diverged(shard));
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ClusterId, GroupId, NodeId, ReplicaId, codec,
-    disk::{Fork, Membership},
+    disk::{Fork, Membership, Position},
     quorum_recovery::Rebuild,
     replication::TERMS_PER_GENERATION,
     users::Users,
@@ -108,6 +108,16 @@ impl Assignment {
     /// has gone, since it would delete the old one's data.
     pub fn replica_on(&self, node: NodeId) -> Option<ReplicaId> {
         self.replicas().filter(|replica| replica.node() == node).min()
+    }
+
+    /// The forks by which a replica outside the target must judge whether it has diverged. One that was
+    /// added by a map that is lost has never been let go, so all that it holds is missing from this history.
+    pub fn forks_for(&self, replica: ReplicaId) -> &[Fork] {
+        const BEFORE_EVERY_ENTRY: Fork =
+            Fork { term: u64::MAX, last: Position { term: 0, index: 0 } };
+        let is_unknown =
+            replica.generation() >= self.generation && self.replicas().all(|it| it != replica);
+        if is_unknown { &[BEFORE_EVERY_ENTRY] } else { &self.forks }
     }
 
     /// The recovery's instruction, if a source that runs under this `evidence` may still have to carry
@@ -229,6 +239,17 @@ impl ShardMap {
     /// Whether the map with this version and stamp was lost at a fork, and has yet to be merged into this.
     pub fn awaits_merge_of(&self, version: u64, stamp: u64) -> bool {
         self.lost.iter().any(|it| it.versions.contains(&version) && !it.merged.contains(&stamp))
+    }
+
+    /// Whether `other` leapt at a fork that this map never saw, and has yet to be merged into it. Two
+    /// histories leap to much the same version if one takes its term from the other.
+    pub fn awaits_merge_of_rival(&self, other: &ShardMap) -> bool {
+        let Some(leap) = other.lost.last() else { return false };
+        let is_known =
+            |it: &LostVersions| it.versions == leap.versions || it.merged.contains(&other.stamp);
+        self.is_of_same_group(other.version)
+            && self.lost.first().is_some_and(|first| first.versions.start <= other.version)
+            && !self.lost.iter().any(is_known)
     }
 
     /// Whether no recovery has founded a new group for the map between this version and that one.
