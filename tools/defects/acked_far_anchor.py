@@ -1,10 +1,10 @@
 """Five nodes are 50 ms apart. A trade's ID and its payee are on one shard, and most of what it writes is
 on another. It is answered `committed`, and just then two nodes die: its coordinator, and the leader of the
 ID's shard. That shard keeps its majority, and the other loses it. By P101 of tools/PROMISES.md, the payee's
-wallet must be readable. It is not, until one of the two is back.
+wallet must be readable. It was not, until one of the two was back.
 
 The anchor is the shard that would have most to log, and need not be the ID's (`choose_anchor` in
-core/coordinator/src/tasks/write/lock_order.rs). Only it and the coordinator know the outcome when the client is answered.
+core/coordinator/src/tasks/write/lock_order.rs). Only it and the coordinator knew the outcome when the client was answered.
 The control puts the large value beside the ID, which makes that shard the anchor."""
 
 import itertools

@@ -85,6 +85,17 @@ impl TaskContext {
         Some(sent)
     }
 
+    /// Notes that the leader which got this message owes a further reply, from now.
+    pub fn expect_more(
+        &mut self,
+        shard: GroupId,
+        sent: Option<Sent>,
+        now: Instant,
+    ) -> Option<Sent> {
+        let sent = sent.filter(|&sent| !self.routes.leader_changed_since(shard, sent));
+        sent.and_then(|_| Some(self.routes.address(shard, now)?.1))
+    }
+
     /// Whether a message has yet to be sent, or will probably never be answered.
     pub fn is_due(&self, shard: GroupId, sent: Option<Sent>, now: Instant) -> bool {
         sent.is_none_or(|sent| {

@@ -22,7 +22,7 @@ use tallyport_model::{
     cpu_cost::CpuCost,
     protocol::{RequestId, ToCoordinator, ToShard},
     quorum_recovery::Doubt,
-    request::{Answer, Outages, Request, Ticket},
+    request::{Answer, Outages, Outcome, Request, Ticket},
     request_stage::{RequestStage, StageTimer},
 };
 
@@ -313,6 +313,12 @@ impl Coordinator {
                     self.drive(index, Some((shard, message)), clock);
                 }
             }
+            ToCoordinator::ReceiptLogged { attempt } => {
+                routes.heard(shard, from.node, false, now);
+                if let Some(&index) = self.current.get(&attempt.into()) {
+                    self.drive(index, Some((shard, message)), clock);
+                }
+            }
             ToCoordinator::LeaderAck { request_id, ack } => {
                 let Some(&index) = self.current.get(&request_id) else { return };
                 // An ack that comes before its leader's reply changes nothing yet.
@@ -485,6 +491,10 @@ impl Coordinator {
                     return self.finish(index, answer, clock.now());
                 }
                 Progress::Finalizing(request) => self.calls[index].task = Task::finalize(*request),
+                Progress::Committed => {
+                    let admission = std::mem::take(&mut self.calls[index].admission);
+                    self.end_admission(admission, true, clock.now());
+                }
                 Progress::Waiting => break,
                 Progress::AwaitingMajority(shard) => break self.await_leader(index, shard),
                 Progress::Retrying => progress = self.admit_retry(index, clock),
@@ -603,7 +613,9 @@ impl Coordinator {
     fn finish(&mut self, index: usize, answer: Answer, now: Instant) {
         self.report_if_slow(index, now);
         let call = self.calls.remove(index);
-        self.end_admission(call.admission, &answer, now);
+        let has_run =
+            matches!(answer, Answer::Snapshot { .. } | Answer::Final(Outcome::Committed { .. }));
+        self.end_admission(call.admission, has_run, now);
         if let Some(id) = call.current {
             self.current.remove(&id);
         }

@@ -22,6 +22,8 @@ pub enum Progress {
     Retrying,
     /// The task is to be replaced by one that carries out this request.
     Finalizing(Box<OutcomeRequest>),
+    /// The transaction has committed and needs no permit any more, but cannot be answered yet.
+    Committed,
     Done(Answer),
 }
 

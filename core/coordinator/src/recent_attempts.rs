@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use smallvec::SmallVec;
 use tallyport_model::{
     GroupId, Instant, Slot, Timestamp, coverage,
-    protocol::{Attempt, Commit, Decide, Refusal, Status, WriteResult},
+    protocol::{Attempt, Commit, Decide, Refusal, Relay, Status, WriteResult},
     request::{Outcome, Receipt},
     step::Output,
 };
@@ -39,8 +39,15 @@ struct Table {
 struct Entry {
     state: State,
     shards: SmallVec<[GroupId; 8]>,
-    /// The participant that has locked the receipt, and the receipt. Its outputs come with the commit.
-    receipt: Option<Box<(Slot, Receipt)>>,
+    receipt: Option<Box<OwedReceipt>>,
+}
+
+/// What the participant that has locked the receipt is told of a commit.
+struct OwedReceipt {
+    to: Slot,
+    /// Its outputs come with the commit.
+    receipt: Receipt,
+    relay: Option<Box<Relay>>,
 }
 
 #[derive(Clone, Copy)]
@@ -57,7 +64,8 @@ impl RecentAttempts {
     pub fn note_deciding(&mut self, decide: &Decide, batches: &[ShardBatch]) {
         let receipt = decide.receipt_at.zip(decide.idempotency_key.as_ref()).map(|(to, key)| {
             let outcome = Outcome::Committed { outputs: Vec::new(), memo: key.memo.clone() };
-            Box::new((to, Receipt { fingerprint: key.fingerprint, outcome }))
+            let receipt = Receipt { fingerprint: key.fingerprint, outcome };
+            Box::new(OwedReceipt { to, receipt, relay: Relay::to_others(to, &decide.participants) })
         });
         self.note(decide.txn_meta.attempt, State::Deciding, batches, receipt);
     }
@@ -72,7 +80,7 @@ impl RecentAttempts {
         attempt: Attempt,
         state: State,
         batches: &[ShardBatch],
-        receipt: Option<Box<(Slot, Receipt)>>,
+        receipt: Option<Box<OwedReceipt>>,
     ) {
         // An attempt on one shard has no participant.
         if batches.len() > 1 {
@@ -88,8 +96,8 @@ impl RecentAttempts {
         match (entry.state, result) {
             (State::Deciding, Ok(done)) => {
                 entry.state = State::Committed(done.at);
-                if let Some((_, Receipt { outcome: Outcome::Committed { outputs, .. }, .. })) =
-                    entry.receipt.as_deref_mut()
+                if let Some(Outcome::Committed { outputs, .. }) =
+                    entry.receipt.as_mut().map(|owed| &mut owed.receipt.outcome)
                 {
                     outputs.clone_from(&done.outputs);
                 }
@@ -110,9 +118,10 @@ impl RecentAttempts {
             State::Aborted => Some(Status::Aborted),
             State::TooOld => Some(Status::TooOld),
             State::Committed(at) => {
-                let owed = entry.receipt.as_deref().filter(|(to, _)| *to == participant);
-                let receipt = owed.map(|(_, receipt)| Box::new(receipt.clone()));
-                Some(Status::Committed(Commit { at, receipt }))
+                let owed = entry.receipt.as_deref().filter(|owed| owed.to == participant);
+                let receipt = owed.map(|owed| Box::new(owed.receipt.clone()));
+                let relay = owed.and_then(|owed| owed.relay.clone());
+                Some(Status::Committed(Commit { at, receipt, relay }))
             }
         }
     }
@@ -168,10 +177,13 @@ impl Table {
 
 impl Entry {
     fn size(&self) -> usize {
-        let receipt = match self.receipt.as_deref() {
-            Some((_, Receipt { outcome: Outcome::Committed { outputs, memo }, .. })) => {
+        let receipt = match self.receipt.as_ref().map(|owed| (&owed.receipt.outcome, &owed.relay)) {
+            Some((Outcome::Committed { outputs, memo }, relay)) => {
+                let relay = relay
+                    .as_ref()
+                    .map_or(0, |it| size_of::<Relay>() + size_of_val(&it.participants[..]));
                 let contents: usize = outputs.iter().map(Output::size).sum();
-                size_of::<(Slot, Receipt)>() + size_of_val(&outputs[..]) + contents + memo.len()
+                size_of::<OwedReceipt>() + size_of_val(&outputs[..]) + contents + memo.len() + relay
             }
             _ => 0,
         };

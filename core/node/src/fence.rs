@@ -30,9 +30,14 @@ impl Fence {
 
     /// Whether this is a coordinator's word on an attempt, while a recovery is settling intents. It may
     /// be the word of a lost anchor, and the operator has been told what the rebuilt one will say.
+    /// A question to the ID's shard is dropped too, since a rebuilt one may have lost a commit.
     pub fn overrules(&self, from: Endpoint, message: &ToShard) -> bool {
         self.is_rebuilding
-            && matches!((from, message), (Endpoint::Coordinator(_), ToShard::Status { .. }))
+            && matches!(
+                (from, message),
+                (Endpoint::Coordinator(_), ToShard::Status { .. })
+                    | (_, ToShard::CheckReceipt { .. })
+            )
     }
 
     /// A read's coordinator may not know that the follower which it has asked is lost.

@@ -193,8 +193,8 @@ impl Leader {
         let now = clock.now();
         let requester = |left: TimeLeft| Requester { from, deadline: left.deadline(now) };
         match message {
-            ToShard::Prepare { txn_meta, participant, steps, id, time_left } => {
-                let prepare = Prepare { txn_meta, participant };
+            ToShard::Prepare { txn_meta, participant, steps, id, far_id, time_left } => {
+                let prepare = Prepare { txn_meta, participant, far_id };
                 self.prepare(requester(time_left), prepare, steps, id, clock)
             }
             ToShard::Decide(decide) => self.decide(requester(decide.time_left), decide, clock),
@@ -224,6 +224,10 @@ impl Leader {
                 self.handle_control(Caller { from, request_id }, *control, clock)
             }
             ToShard::CancelWait { attempt } => self.cancel(attempt, clock),
+            ToShard::ReceiptWanted { attempt } => self.confirm_receipt(attempt, from, now),
+            ToShard::CheckReceipt { attempt, asker, id } => {
+                self.check_receipt(attempt, asker, &id, clock)
+            }
             ToShard::LeaderPing => {
                 let message = ToCoordinator::LeaderPong;
                 self.outbox.send_confirmed(BatchId::NONE, Effect::Reply { to: from, message });

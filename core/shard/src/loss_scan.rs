@@ -7,6 +7,7 @@
 //! | the rebuilt shard was | its survivor lacks | result |
 //! |---|---|---|
 //! | the anchor | the record of the commit | open intents abort; applied ones stay applied |
+//! | the anchor | that record, of which the ID's shard has a copy | its own part is lost; open intents commit |
 //! | a participant | the intent | its part is lost, since no other shard has those steps |
 //! | a participant | only the intent's resolution | repaired from the record in the anchor's log |
 
@@ -15,7 +16,7 @@ use std::collections::BTreeMap;
 use tallyport_model::{
     Address, Blob, GroupId, HashMap, HashSet, Timestamp,
     codec::{self, Malformed},
-    protocol::Attempt,
+    protocol::{Attempt, Commit, Relay},
     quorum_recovery::{
         AttemptState, Audit, AuditRequest, Finding, PartState, TxnOutcome, TxnSummary,
     },
@@ -243,8 +244,11 @@ impl LogScan {
                 RecordRow::Intent(attempt) => {
                     self.examine_open(attempt, &self.decode_intent(&value)?, request);
                 }
-                RecordRow::Page(number) if !self.examined_pages.contains(&number) => {
-                    self.examine_records(&value, &mut [], request)?;
+                RecordRow::Page(number) => {
+                    self.examine_copies(&value, request)?;
+                    if !self.examined_pages.contains(&number) {
+                        self.examine_records(&value, &mut [], request)?;
+                    }
                 }
                 _ => {}
             }
@@ -311,7 +315,9 @@ impl LogScan {
             }
         }
         for (attempt, record) in decode_page(page)? {
-            let Some(record @ Record { result: Ok(done), .. }) = &record else { continue };
+            let Some(record @ Record { result: Ok(done), keeper: None, .. }) = &record else {
+                continue;
+            };
             let own_rows = by_version.remove(&Some(done.at)).unwrap_or_default();
             own_rows.iter().for_each(|&place| written[place].is_anchored = true);
             let (mut fate, mut rebuilt) = (None, Vec::new());
@@ -347,6 +353,29 @@ impl LogScan {
         Ok(())
     }
 
+    /// A copy of a record will commit the intents that it reaches. So an anchor that has lost the record
+    /// is given it back, or it would abort the others, and nobody could list which were which.
+    fn examine_copies(&mut self, page: &[u8], request: &AuditRequest) -> Result<(), Malformed> {
+        for (attempt, record) in decode_page(page)? {
+            let Some(Record { result: Ok(done), keeper: Some(_), anchor, unresolved, .. }) = record
+            else {
+                continue;
+            };
+            let shard = anchor.shard(self.shards);
+            let is_lost = |summary: &Option<TxnSummary>| {
+                summary.as_ref().is_none_or(|it| {
+                    !it.attempts.contains_key(&attempt) && attempt.start_ts >= it.gc_threshold
+                })
+            };
+            if request.rebuilt.get(&shard).is_some_and(is_lost) {
+                let relay = Relay::to_others(anchor, &unresolved);
+                let commit = Commit { at: done.at, receipt: None, relay };
+                self.audit.commits.push((shard, attempt, commit));
+            }
+        }
+        Ok(())
+    }
+
     /// A survivor's intent that is older than both this anchor's record table and its log has no outcome
     /// that anyone can tell.
     fn find_forgotten(&mut self, gc_threshold: Timestamp, request: &AuditRequest) {
@@ -376,7 +405,7 @@ impl LogScan {
     }
 
     fn decode_intent(&self, row: &[u8]) -> Result<Intent, Malformed> {
-        let (first_start, anchor, _, steps, id, coordinator): IntentRow = codec::decode(row)?;
+        let (first_start, anchor, _, steps, id, coordinator, _): IntentRow = codec::decode(row)?;
         Ok(Intent { first_start, anchor: anchor.shard(self.shards), steps, id, coordinator })
     }
 }

@@ -140,7 +140,9 @@ pub fn can_name_keys_of(message: &ToShard) -> bool {
             (&decide.steps[..], decide.idempotency_key.as_ref().map(|it| &it.id))
         }
         ToShard::Read { steps, .. } => (&steps[..], None),
-        ToShard::FinalizeOutcome { id, .. } => (&[][..], Some(id)),
+        ToShard::FinalizeOutcome { id, .. } | ToShard::CheckReceipt { id, .. } => {
+            (&[][..], Some(id))
+        }
         ToShard::Control { control, .. } => match &**control {
             ControlRequest::Read(_, steps) | ControlRequest::ReadIfSmall(_, steps) => {
                 (&steps[..], None)

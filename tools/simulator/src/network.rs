@@ -53,15 +53,19 @@ impl Kind {
             Message::Shard(ToShard::Release { .. }) => Kind::Release,
             Message::Shard(ToShard::Resolve { .. }) => Kind::Resolve,
             Message::Shard(ToShard::Resolved { .. }) => Kind::Resolved,
-            Message::Shard(ToShard::Push { .. })
+            Message::Shard(ToShard::Push { .. } | ToShard::CheckReceipt { .. })
             | Message::Coordinator(ToCoordinator::StatusWanted { .. }) => Kind::Push,
             Message::Shard(ToShard::CheckStatus(_)) => Kind::CheckStatus,
             Message::Shard(ToShard::Status { .. }) => Kind::Status,
-            Message::Shard(ToShard::FinalizeOutcome { .. }) => Kind::FinalizeOutcome,
+            Message::Shard(ToShard::FinalizeOutcome { .. } | ToShard::ReceiptWanted { .. }) => {
+                Kind::FinalizeOutcome
+            }
             Message::Shard(ToShard::Read { .. }) => Kind::Read,
             Message::Coordinator(ToCoordinator::Prepared { .. }) => Kind::Prepared,
             Message::Coordinator(ToCoordinator::Decided { .. }) => Kind::Decided,
-            Message::Coordinator(ToCoordinator::OutcomeFinalized { .. }) => Kind::OutcomeFinalized,
+            Message::Coordinator(
+                ToCoordinator::OutcomeFinalized { .. } | ToCoordinator::ReceiptLogged { .. },
+            ) => Kind::OutcomeFinalized,
             Message::Coordinator(ToCoordinator::Read { .. }) => Kind::Reading,
             Message::Shard(ToShard::LeaderAckRequest { .. }) => Kind::LeaderAckRequest,
             Message::Coordinator(ToCoordinator::LeaderAck { .. }) => Kind::LeaderAck,

@@ -11,7 +11,7 @@ use tallyport_model::{
     cpu_cost::CpuCost,
     event::Event,
     protocol::{Contention, RequestId},
-    request::{Answer, Outcome},
+    request::Answer,
     verify,
 };
 
@@ -347,7 +347,7 @@ impl Coordinator {
     }
 
     /// Gives back what a call still holds at its end. Its keys were in use until then.
-    pub(super) fn end_admission(&mut self, call: CallAdmission, answer: &Answer, now: Instant) {
+    pub(super) fn end_admission(&mut self, call: CallAdmission, has_run: bool, now: Instant) {
         let tuning = &self.context.tuning;
         for permit in call.permits {
             if !matches!(self.admission.resource(permit.limiter), Resource::Key { .. }) {
@@ -356,10 +356,6 @@ impl Coordinator {
             }
             // One that failed may never have reached the key's lock. But a coordinator that
             // loses every race because its window is tiny must not keep that window.
-            let has_run = matches!(
-                answer,
-                Answer::Snapshot { .. } | Answer::Final(Outcome::Committed { .. })
-            );
             if (has_run || self.admission.is_paced(permit.limiter))
                 && call.contended != Some(permit.limiter)
             {

@@ -82,7 +82,9 @@ impl Coordinator {
                     self.check_guard(other, Some(key), clock);
                 }
             }
-        } else if let Some(Progress::Done(Answer::Final(Outcome::Committed { .. }))) = progress
+        } else if let Some(
+            Progress::Committed | Progress::Done(Answer::Final(Outcome::Committed { .. })),
+        ) = progress
             && !self.racers.is_empty()
             && (self.admission.is_racing(now) || self.racers.may_probe(now))
         {

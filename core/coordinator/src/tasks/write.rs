@@ -8,6 +8,9 @@
 //!
 //! Until its Decide is sent, the coordinator may abandon an attempt. From then on only the anchor's
 //! transaction record ends the attempt, and without that the answer is `Unknown`.
+//!
+//! A commit whose receipt is on a participant is answered only once that shard has logged it. Until
+//! then, losing the anchor and this coordinator would block keys although the ID's shard was healthy.
 
 mod cost;
 mod failure;
@@ -66,6 +69,8 @@ pub struct Write {
     gives_way_at: Option<Instant>,
     /// Whether it has committed, and only its outputs are still to come.
     awaits_first_answer: bool,
+    /// Whether the participant that holds the receipt has logged the commit.
+    is_receipt_logged: bool,
     /// The ID of the last check of its guards between attempts.
     guard_check: Option<RequestId>,
     next_guard_check: Instant,
@@ -89,6 +94,8 @@ enum Phase {
     },
     /// The Decide has been sent or is about to be, so the attempt may have committed.
     Deciding(Box<Decide>),
+    /// The attempt has committed, and the participant with this index has yet to log the receipt.
+    Committed { attempt: Attempt, outputs: Vec<Output>, receipt: usize },
 }
 
 impl Phase {
@@ -97,6 +104,7 @@ impl Phase {
             Phase::Idle { .. } => None,
             Phase::Preparing { txn_meta, .. } => Some(txn_meta.attempt),
             Phase::Deciding(decide) => Some(decide.txn_meta.attempt),
+            Phase::Committed { attempt, .. } => Some(*attempt),
         }
     }
 }
@@ -130,6 +138,7 @@ impl Write {
             in_doubt: false,
             gives_way_at: None,
             awaits_first_answer: false,
+            is_receipt_logged: false,
             guard_check: None,
             next_guard_check: now,
             lost_on: None,
@@ -148,6 +157,7 @@ impl Write {
             Phase::Idle { .. } => RequestStage::Backoff,
             Phase::Preparing { .. } => RequestStage::Prepare,
             Phase::Deciding(_) => RequestStage::Decide,
+            Phase::Committed { .. } => RequestStage::Outcome,
         }
     }
 
@@ -174,6 +184,9 @@ impl Write {
         if let Some((_, read)) = &mut self.unproven_failure {
             let progress = read.poll(deadline, has_permit, context, clock);
             return self.resolve_unproven_failure(progress, context);
+        }
+        if let Phase::Committed { attempt, receipt, .. } = self.phase {
+            return self.await_receipt(attempt, receipt, deadline, context, now);
         }
         // A Decide takes several turns to answer. Where those are long, it must leave sooner.
         let mut shards = self.shard_batches.batches.iter().map(|batch| batch.shard);
@@ -286,6 +299,26 @@ impl Write {
         Progress::Waiting
     }
 
+    /// The receipt's shard reports unasked, unless a message is lost or its leader changes.
+    fn await_receipt(
+        &mut self,
+        attempt: Attempt,
+        receipt: usize,
+        deadline: Deadline,
+        context: &mut TaskContext,
+        now: Instant,
+    ) -> Progress {
+        if deadline.is_overdue(now) {
+            coverage::reached("a commit's receipt is not logged in time");
+            return Progress::Done(Answer::Unknown);
+        }
+        let batch = &mut self.shard_batches.batches[receipt];
+        if context.reach(batch.shard, now) && context.is_due(batch.shard, batch.sent, now) {
+            batch.sent = context.send(batch.shard, ToShard::ReceiptWanted { attempt }, now);
+        }
+        Progress::Waiting
+    }
+
     /// A shard whose leader must answer a ping before an attempt starts. Usually there is none.
     ///
     /// An attempt on several shards finds out for itself whether they answer, and can be abandoned if
@@ -347,6 +380,7 @@ impl Write {
             self.ask_anchor_for_majority(context, now);
         }
         (self.gives_way_at, self.awaits_first_answer, self.guard_check) = (None, false, None);
+        self.is_receipt_logged = false;
         self.phase = Phase::Preparing { txn_meta, above: attempt.start_ts, since: now };
         self.send_prepares(deadline, context, now);
     }
@@ -370,11 +404,14 @@ impl Write {
         for (index, batch) in self.shard_batches.batches.iter_mut().enumerate() {
             let is_due = !batch.is_ordered || next == Some(batch.shard);
             if index != self.anchor && batch.sent.is_none() && is_due {
-                let idempotency_key =
-                    self.idempotency_key.as_ref().filter(|_| self.receipt == Some(index));
-                let (steps, id) = (batch.steps.clone(), idempotency_key.map(|key| key.id.clone()));
+                let key =
+                    self.idempotency_key.as_ref().filter(|_| self.receipt != Some(self.anchor));
+                let (steps, id) = (batch.steps.clone(), key.map(|key| key.id.clone()));
+                let (id, far_id) =
+                    if self.receipt == Some(index) { (id, None) } else { (None, id) };
                 let (participant, time_left) = (batch.slot, deadline.time_left(now));
-                let message = ToShard::Prepare { txn_meta, participant, steps, id, time_left };
+                let message =
+                    ToShard::Prepare { txn_meta, participant, steps, id, far_id, time_left };
                 batch.sent = context.send(batch.shard, message, now);
             }
         }
@@ -436,7 +473,7 @@ impl Write {
         match self.phase {
             Phase::Idle { .. } => {}
             Phase::Preparing { .. } => self.abandon(context, now),
-            Phase::Deciding(_) => return None,
+            Phase::Deciding(_) | Phase::Committed { .. } => return None,
         }
         coverage::reached("a waiting transaction's guard is found to be false");
         self.handle_refusal(Refusal::Failed(error), context, now)
@@ -458,7 +495,7 @@ impl Write {
             return;
         }
         match &self.phase {
-            Phase::Idle { .. } => {}
+            Phase::Idle { .. } | Phase::Committed { .. } => {}
             Phase::Preparing { .. } => self.abandon(context, now),
             Phase::Deciding(decide) => {
                 let (anchor, attempt) =
@@ -566,8 +603,19 @@ impl Write {
                     }
                 }
             }
+            // The receipt's shard hears from the anchor, so its report may overtake the decision.
+            (ToCoordinator::ReceiptLogged { .. }, Phase::Deciding(_)) => {
+                self.is_receipt_logged = true;
+                return None;
+            }
+            (ToCoordinator::ReceiptLogged { .. }, Phase::Committed { outputs, .. }) => {
+                let outputs = std::mem::take(outputs);
+                return Some(self.committed(outputs));
+            }
             // The anchor's decision.
-            (ToCoordinator::Decided { result, .. }, Phase::Deciding(_)) if index == self.anchor => {
+            (ToCoordinator::Decided { attempt, result }, Phase::Deciding(_))
+                if index == self.anchor =>
+            {
                 match result {
                     Ok(WriteResult { outputs, .. })
                         if outputs.len() != self.shard_batches.answered() =>
@@ -579,7 +627,14 @@ impl Write {
                     }
                     Ok(WriteResult { at, outputs }) => {
                         clock.observe(at);
-                        return Some(self.committed(outputs));
+                        let awaited = |&it: &usize| it != self.anchor && !self.is_receipt_logged;
+                        let Some(receipt) = self.receipt.filter(awaited) else {
+                            return Some(self.committed(outputs));
+                        };
+                        self.phase = Phase::Committed { attempt, outputs, receipt };
+                        let batch = &mut self.shard_batches.batches[receipt];
+                        batch.sent = context.expect_more(batch.shard, batch.sent, clock.now());
+                        return Some(Progress::Committed);
                     }
                     Err(Refusal::TooOld) => return self.handle_forgotten_attempt(clock.now()),
                     Err(refusal) => refusal,

@@ -21,7 +21,7 @@ pub enum RequestStage {
     Decide,
     /// A shard to answer a read.
     Read,
-    /// An abort to be stored under its ID, or the ID's outcome to be looked up.
+    /// An outcome to be stored under its ID, or the ID's outcome to be looked up.
     Outcome,
     /// The end of a pause between two attempts.
     Backoff,

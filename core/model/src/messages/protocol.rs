@@ -11,6 +11,10 @@
 //! anchor      --Resolve--> participants    turn intents into writes
 //! ```
 //!
+//! If the ID's receipt is on a participant, the client is answered only once that shard has logged the
+//! commit too. It keeps a copy of the record, and the other participants ask it too. So whichever shard is the
+//! anchor, the ID's shard alone can settle every attempt of a transaction that has its final answer.
+//!
 //! Any of them may be lost, late or repeated. Shards are named by slot, so that they can one day
 //! split.
 
@@ -39,6 +43,8 @@ pub enum ToShard {
         steps: Vec<Step>,
         /// The client's ID, if its receipt belongs on this shard.
         id: Option<Blob>,
+        /// The client's ID, if its receipt belongs on another participant.
+        far_id: Option<Blob>,
         /// How long the coordinator will still wait.
         time_left: TimeLeft,
     },
@@ -49,7 +55,7 @@ pub enum ToShard {
         /// The attempt that the message is about.
         attempt: Attempt,
     },
-    /// From the anchor to the shard that owns `participant`: the attempt committed.
+    /// From the anchor, or a [`Relay`], to the shard that owns `participant`: the attempt committed.
     Resolve {
         /// The attempt that the message is about.
         attempt: Attempt,
@@ -77,7 +83,7 @@ pub enum ToShard {
     /// To the anchor: answer with the attempt's `Status`. If it is undecided, it may from now on
     /// commit only above the reader's timestamp.
     CheckStatus(CheckStatus),
-    /// The answer to a `Push` or a `CheckStatus`, or a coordinator's to a `StatusWanted`.
+    /// The answer to a `Push`, a `CheckStatus` or a `CheckReceipt`, or a coordinator's to a `StatusWanted`.
     Status {
         /// The attempt that the message is about.
         attempt: Attempt,
@@ -138,6 +144,22 @@ pub enum ToShard {
     CancelWait {
         /// The attempt that the message is about.
         attempt: Attempt,
+    },
+    /// To the participant that locked the receipt: the attempt has committed, and no
+    /// [`ToCoordinator::ReceiptLogged`] has come.
+    ReceiptWanted {
+        /// The attempt that the message is about.
+        attempt: Attempt,
+    },
+    /// From a participant that is pushing the anchor, to the participant on which the ID belongs.
+    /// Answered by the attempt's `Status` if the ID has a receipt.
+    CheckReceipt {
+        /// The attempt that the message is about.
+        attempt: Attempt,
+        /// The slot that the `Prepare` gave as its `participant`.
+        asker: Slot,
+        /// The client's ID for the transaction.
+        id: Blob,
     },
 }
 
@@ -231,6 +253,26 @@ pub struct Commit {
     pub at: Timestamp,
     /// Only for the participant that locked the receipt.
     pub receipt: Option<Box<Receipt>>,
+    /// Only for that participant too, and only if there are others.
+    pub relay: Option<Box<Relay>>,
+}
+
+/// Asks a shard to keep a copy of a commit's record, and to resolve these participants from it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Relay {
+    /// A slot of the shard that keeps the copy.
+    pub keeper: Slot,
+    /// The participants that may have yet to hear of the commit.
+    pub participants: Vec<Slot>,
+}
+
+impl Relay {
+    /// The relay from `keeper` to the rest of `participants`, unless there is nobody to tell.
+    pub fn to_others(keeper: Slot, participants: &[Slot]) -> Option<Box<Relay>> {
+        let participants: Vec<_> =
+            participants.iter().copied().filter(|&it| it != keeper).collect();
+        (!participants.is_empty()).then(|| Box::new(Relay { keeper, participants }))
+    }
 }
 
 /// What an anchor knows of an attempt.
@@ -245,8 +287,8 @@ pub enum Status {
         /// Copied from the [`CheckStatus`].
         serial: u64,
     },
-    /// The attempt began below the anchor's GC threshold, and has no record. Either it aborted, or
-    /// every participant has resolved it.
+    /// The attempt has no record, and began below the anchor's GC threshold or has an ID with a
+    /// receipt. Either it will never commit, or every participant has resolved it.
     TooOld,
 }
 
@@ -352,6 +394,11 @@ pub enum ToCoordinator {
         /// The slot that the `Prepare` gave as its `participant`.
         participant: Slot,
     },
+    /// From the participant that locked the receipt: a majority of it has logged the commit.
+    ReceiptLogged {
+        /// The attempt that the message is about.
+        attempt: Attempt,
+    },
 }
 
 impl ToShard {
@@ -369,6 +416,8 @@ impl ToShard {
             | ToShard::Resolved { attempt, .. }
             | ToShard::Push { attempt, .. }
             | ToShard::Status { attempt, .. }
+            | ToShard::ReceiptWanted { attempt }
+            | ToShard::CheckReceipt { attempt, .. }
             | ToShard::CancelWait { attempt } => attempt.start_ts,
             ToShard::CheckStatus(lookup) => lookup.attempt.start_ts.max(lookup.at),
             ToShard::Read { request_id, at, .. } => request_id.issued_at.max(*at),

@@ -12,7 +12,6 @@ use tallyport_model::{
     codec::Malformed,
     disk::{DiskCompletion, DiskOp, DiskRequest, Entry, EntryKind, Position},
     placement,
-    protocol::{Status, ToShard},
     quorum_recovery::{Audit, Inspection, InspectionResult, Survivor, TxnSummary},
 };
 use tallyport_replication::LogState;
@@ -76,10 +75,8 @@ impl Replica {
         let Some(rebuild) = &self.assignment.rebuild else { return };
         let Some(leader) = self.leader_state.leader_mut() else { return };
         leader.note_rebuilt(rebuild.term);
-        let from = Address { node: ctx.router.node, endpoint: Endpoint::Agent };
         for (attempt, commit) in rebuild.commits.iter().cloned() {
-            let message = ToShard::Status { attempt, status: Status::Committed(commit) };
-            leader.receive(from, message, &mut ctx.router.clock);
+            leader.replay_commit(attempt, commit, &mut ctx.router.clock);
         }
     }
 

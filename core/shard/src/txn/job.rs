@@ -26,7 +26,7 @@ use crate::{
     mvcc::cache::{BlockedRequest, Cache, Stamp},
     txn::{
         delegation,
-        records::{OwedReceipt, Record},
+        records::{EXPIRY_INCARNATION, OwedReceipt, Record},
         resolve::NewIntent,
     },
 };
@@ -64,12 +64,19 @@ pub struct Prepare {
     pub txn_meta: TxnMeta,
     /// This shard, as the anchor knows it.
     pub participant: Slot,
+    /// The transaction's ID, if that belongs on another participant.
+    pub far_id: Option<Blob>,
 }
 
 enum Task {
     Prepare(Prepare),
     Decide(Box<Decide>),
     FinalizeOutcome(Option<Receipt>),
+    /// Another participant's question about this attempt. It takes no lock.
+    CheckReceipt {
+        attempt: Attempt,
+        asker: Slot,
+    },
     Expire,
 }
 
@@ -132,7 +139,9 @@ impl Job {
             Task::Decide(decide) => {
                 (Action::Decide, decide.idempotency_key.as_ref().map(|it| &*it.id))
             }
-            Task::FinalizeOutcome(_) => (Action::FinalizeOutcome, self.plan.id(cache)),
+            Task::FinalizeOutcome(_) | Task::CheckReceipt { .. } => {
+                (Action::FinalizeOutcome, self.plan.id(cache))
+            }
             Task::Expire => (Action::Expire, None),
         };
         self.plan.enter(action, self.attempt, id)
@@ -218,10 +227,35 @@ impl Leader {
         self.begin(requester, attempt, attempt, Task::FinalizeOutcome(receipt), plan, clock);
     }
 
+    /// The asker repeats its question, so it is told nothing unless the ID has a receipt.
+    pub(crate) fn check_receipt(
+        &mut self,
+        attempt: Attempt,
+        asker: Slot,
+        id: &Blob,
+        clock: &mut Clock,
+    ) {
+        let name = Attempt { start_ts: clock.issue(), incarnation: EXPIRY_INCARNATION };
+        let plan = Plan::new(Vec::new(), Some(id), &mut self.cache);
+        self.begin(
+            self.nobody(clock),
+            name,
+            name,
+            Task::CheckReceipt { attempt, asker },
+            plan,
+            clock,
+        );
+    }
+
+    /// The requester of a job for which no coordinator waits.
+    fn nobody(&self, clock: &Clock) -> Requester {
+        let from = Address { node: NodeId(0), endpoint: Endpoint::Agent };
+        Requester { from, deadline: clock.now() + self.tuning.coordinator_timeout }
+    }
+
     /// Nobody asked for this job, and nobody is told how it ends.
     pub(crate) fn expire(&mut self, attempt: Attempt, plan: Plan, clock: &mut Clock) {
-        let from = Address { node: NodeId(0), endpoint: Endpoint::Agent };
-        let nobody = Requester { from, deadline: clock.now() + self.tuning.coordinator_timeout };
+        let nobody = self.nobody(clock);
         let arrival = Arrival::By(clock.wall_limit());
         let job = Job::new(nobody, attempt, EXPIRY_PRIORITY, Task::Expire, plan, arrival, clock);
         self.advance(job, clock);
@@ -371,6 +405,9 @@ impl Leader {
         if let Some(refusal) = self.repeat_receipt(&job.plan) {
             return self.refuse(job, refusal, clock);
         }
+        if matches!(job.task, Task::CheckReceipt { .. }) {
+            return job.plan.finish(&mut self.cache);
+        }
         if self.disk_is_full && job.may_add_data() {
             return self.refuse(job, Refusal::DiskFull, clock);
         }
@@ -419,7 +456,7 @@ impl Leader {
 
     /// Asked again on every waking, since the GC threshold may have risen meanwhile.
     fn is_too_old(&self, job: &Job) -> bool {
-        !matches!(job.task, Task::FinalizeOutcome(None) | Task::Expire)
+        !matches!(job.task, Task::FinalizeOutcome(None) | Task::CheckReceipt { .. } | Task::Expire)
             && self.txn_records.is_forgotten(job.attempt)
     }
 
@@ -432,9 +469,10 @@ impl Leader {
         }
         let Job { from, attempt, task, plan, requests, arrived, .. } = job;
         let message = match task {
-            Task::Prepare(Prepare { txn_meta, participant }) => {
+            Task::Prepare(Prepare { txn_meta, participant, far_id }) => {
                 let delegated = delegation::delegated_counters(&plan, &requests);
-                let intent = NewIntent { coordinator: from, txn_meta, participant, plan, requests };
+                let intent =
+                    NewIntent { coordinator: from, txn_meta, participant, far_id, plan, requests };
                 self.log_intent(intent, arrived, clock);
                 self.join_delegations(txn_meta.anchor, delegated, &mut evaluation.outputs, clock);
                 self.count_reply(evaluation.outputs.size());
@@ -451,6 +489,7 @@ impl Leader {
                 plan.finish(&mut self.cache);
                 ToCoordinator::Decided { attempt, result }
             }
+            Task::CheckReceipt { .. } => unreachable!("it ends before it takes a lock"),
             Task::Expire => return self.finish_expiry(attempt, plan, evaluation, &requests, clock),
             Task::FinalizeOutcome(Some(receipt)) => {
                 let stamp = self.stamp(clock);
@@ -537,6 +576,7 @@ impl Leader {
             anchor: decide.txn_meta.anchor,
             unresolved,
             receipt,
+            keeper: None,
         };
         self.txn_records.decide(decide.txn_meta.attempt, record, &mut self.outbox);
         Ok(done)
@@ -567,7 +607,10 @@ impl Leader {
             (Task::Expire, Refusal::Busy) => {
                 self.cache.expiry_index.note_missed_key(clock.now() + self.tuning.sweep)
             }
-            (Task::Expire, _) => {}
+            (&Task::CheckReceipt { attempt, asker }, Refusal::Settled(_)) => {
+                self.send_status_by_receipt(attempt, asker)
+            }
+            (Task::Expire | Task::CheckReceipt { .. }, _) => {}
             (Task::FinalizeOutcome(_), Refusal::Settled(receipt)) => {
                 // A receipt never changes, but a successor may have called its ID expired.
                 let outcome = ToCoordinator::OutcomeFinalized {

@@ -20,7 +20,7 @@ use tallyport_model::{
     codec::{self, Malformed},
     consistency::Consistency,
     coverage,
-    protocol::{Attempt, Commit, Refusal, ToShard, WriteResult},
+    protocol::{Attempt, Commit, Refusal, Relay, ToShard, WriteResult},
     request::{Outcome, Receipt},
     rows::Change,
     step::Output,
@@ -36,7 +36,8 @@ use crate::{
 
 /// A message for which nobody waits is sent again after at most this many resend intervals.
 pub(super) const MAX_BACKOFF: u32 = 4;
-/// In place of a coordinator's incarnation, in the attempt that deletes an expired key.
+/// In place of a coordinator's incarnation, in the attempt that deletes an expired key, and in the name of
+/// any other job that no coordinator has asked for.
 pub const EXPIRY_INCARNATION: u64 = 0;
 
 /// The pages that a new leader inherits all become collectable at once, and to collect them together would hold
@@ -44,15 +45,17 @@ pub const EXPIRY_INCARNATION: u64 = 0;
 const MIN_GC_PAGES: usize = 16;
 const GC_DIVISOR: usize = 64;
 
-/// The one place that says how an attempt ended.
+/// The one place that says how an attempt ended, or a [`Relay`]'s copy of that.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Record {
     pub result: Result<WriteResult, Refusal>,
-    /// This shard, as the attempt names it.
+    /// The shard that decided, as the attempt names it.
     pub anchor: Slot,
     /// The participants of a commit that are not known to have resolved it.
     pub unresolved: SmallVec<[Slot; 8]>,
     pub receipt: Option<OwedReceipt>,
+    /// This shard, if the record is a copy.
+    pub keeper: Option<Slot>,
 }
 
 /// What the participant that claimed the receipt needs, besides the outputs, to write it.
@@ -73,7 +76,15 @@ impl Record {
             }
             small => small.clone(),
         };
-        Record { result: Err(refusal), anchor: Slot(0), unresolved: SmallVec::new(), receipt: None }
+        let unresolved = SmallVec::new();
+        Record { result: Err(refusal), anchor: Slot(0), unresolved, receipt: None, keeper: None }
+    }
+
+    /// A copy needs no outputs, since only the receipt does.
+    pub fn copy(anchor: Slot, at: Timestamp, relay: Relay) -> Record {
+        let result = Ok(WriteResult { at, outputs: Vec::new() });
+        let (unresolved, keeper) = (relay.participants.into(), Some(relay.keeper));
+        Record { result, anchor, unresolved, receipt: None, keeper }
     }
 
     fn output_bytes(&self) -> usize {
@@ -88,13 +99,15 @@ impl Record {
                 Outcome::Committed { outputs: done.outputs.clone(), memo: owed.memo.clone() };
             Box::new(Receipt { fingerprint: owed.fingerprint, outcome })
         });
-        Some(Commit { at: done.at, receipt })
+        let relay = receipt.as_ref().and_then(|_| Relay::to_others(participant, &self.unresolved));
+        Some(Commit { at: done.at, receipt, relay })
     }
 
     fn resolves(&self, attempt: Attempt, routine: bool) -> impl Iterator<Item = Effect> {
         self.unresolved.iter().filter_map(move |&participant| {
             let commit = self.commit_for(participant)?;
-            let message = ToShard::Resolve { attempt, anchor: self.anchor, participant, commit };
+            let anchor = self.keeper.unwrap_or(self.anchor);
+            let message = ToShard::Resolve { attempt, anchor, participant, commit };
             Some(Effect::Tell { to: participant, message, routine })
         })
     }
@@ -121,7 +134,9 @@ pub fn commits_in(row: &[u8], value: &[u8]) -> Vec<(Attempt, Timestamp)> {
 pub fn decisions_in(row: &[u8], mut value: &[u8]) -> impl Iterator<Item = (Attempt, WriteResult)> {
     let is_page = matches!(RecordRow::parse(row), Ok(RecordRow::Page(_)));
     let lines = std::iter::from_fn(move || is_page.then(|| codec::take(&mut value).ok())?);
-    let commit = |(attempt, record): (_, Option<Record>)| Some((attempt, record?.result.ok()?));
+    let commit = |(attempt, record): (_, Option<Record>)| {
+        Some((attempt, record.filter(|it| it.keeper.is_none())?.result.ok()?))
+    };
     lines.filter_map(commit)
 }
 

@@ -3,7 +3,7 @@
 //! Usually the anchor's Resolve arrives within a round trip. Otherwise this shard asks the anchor:
 //! with a *lookup*, which changes nothing, for a reader; with a *push*, which aborts the attempt
 //! unless it has decided, when the coordinator seems dead. With each push it asks the coordinator too,
-//! in case it is the anchor that is lost.
+//! in case it is the anchor that is lost. And it asks the shard of the transaction's ID, in case both are.
 
 use std::borrow::Cow;
 
@@ -43,6 +43,8 @@ pub struct Intent {
     pub holder: LockHolder,
     /// Who sent its Prepare.
     pub coordinator: Address,
+    /// Its transaction's ID, if that belongs on another participant.
+    far_id: Option<Blob>,
     pub arrived: Instant,
     /// The batch that its `Prepared` waits for, or none if it was inherited.
     pub logged_in: BatchId,
@@ -75,13 +77,14 @@ pub struct NewIntent {
     pub coordinator: Address,
     pub txn_meta: TxnMeta,
     pub participant: Slot,
+    pub far_id: Option<Blob>,
     pub plan: Plan,
     pub requests: Vec<LockRequest>,
 }
 
 /// An intent's row: its transaction's first start, its anchor, this shard's slot, its steps, the ID
-/// whose receipt it has locked, and its coordinator.
-pub type IntentRow = (Timestamp, Slot, Slot, Vec<Step>, Option<Blob>, Address);
+/// whose receipt it has locked, its coordinator, and the ID that belongs on another participant.
+pub type IntentRow = (Timestamp, Slot, Slot, Vec<Step>, Option<Blob>, Address, Option<Blob>);
 
 #[derive(Clone, Copy)]
 struct PendingLookup {
@@ -110,10 +113,11 @@ impl Serialize for Steps<'_> {
 impl Leader {
     /// `arrived` is when the Prepare did.
     pub(crate) fn log_intent(&mut self, new: NewIntent, arrived: Instant, clock: &Clock) {
-        let NewIntent { coordinator, txn_meta, participant, ref plan, .. } = new;
+        let NewIntent { coordinator, txn_meta, participant, ref far_id, ref plan, .. } = new;
         let TxnMeta { attempt, first_start_ts, anchor } = txn_meta;
         let id = plan.receipt.map(|id| &self.cache[id].name);
-        let row = (first_start_ts, anchor, participant, Steps(&plan.steps), id, coordinator);
+        let row =
+            (first_start_ts, anchor, participant, Steps(&plan.steps), id, coordinator, far_id);
         self.outbox.create(&row_keys::intent(attempt), &row);
         self.counters.prepares += 1;
         let batch = self.outbox.open_batch();
@@ -144,19 +148,19 @@ impl Leader {
         clock: &Clock,
     ) -> Result<(), Malformed> {
         coverage::reached("a new leader inherits an intent");
-        let (first_start_ts, anchor, participant, steps, id, coordinator): IntentRow =
+        let (first_start_ts, anchor, participant, steps, id, coordinator, far_id): IntentRow =
             codec::decode(row)?;
         let plan = Plan::new(steps, id.as_ref(), &mut self.cache);
         let _activity = plan.enter(Action::Inherit, attempt, id.as_deref());
         let requests = plan.lock_requests(|_, _| false);
         let txn_meta = TxnMeta { attempt, first_start_ts, anchor };
-        let new = NewIntent { coordinator, txn_meta, participant, plan, requests };
+        let new = NewIntent { coordinator, txn_meta, participant, far_id, plan, requests };
         self.hold(new, clock.now(), BatchId::NONE);
         Ok(())
     }
 
     fn hold(&mut self, new: NewIntent, arrived: Instant, logged_in: BatchId) -> &mut Intent {
-        let NewIntent { coordinator, txn_meta, participant, plan, requests } = new;
+        let NewIntent { coordinator, txn_meta, participant, far_id, plan, requests } = new;
         let (attempt, priority) = (txn_meta.attempt, txn_meta.priority());
         let is_inherited = logged_in == BatchId::NONE;
         let commits_above = is_inherited.then_some(Timestamp(0));
@@ -173,6 +177,7 @@ impl Leader {
             requests,
             holder,
             coordinator,
+            far_id,
             arrived,
             logged_in,
             emptied: None,
@@ -254,9 +259,50 @@ impl Leader {
         self.note_emptied(plan);
         if let (Some(receipt), Some(_)) = (&commit.receipt, plan.receipt) {
             self.store_receipt(attempt, plan, receipt, prepared_at, stamp, clock);
+            self.report_receipt(attempt, intent.coordinator);
         }
+        self.keep_copy(attempt, intent.anchor, commit);
         self.acknowledge(attempt, intent.anchor, intent.participant, true);
         self.release_intent(attempt, intent);
+    }
+
+    /// The copy is logged with the receipt, so it exists before any client can learn of the commit.
+    fn keep_copy(&mut self, attempt: Attempt, anchor: Slot, commit: Commit) {
+        if let Some(relay) = commit.relay.filter(|_| self.txn_records.record(attempt).is_none()) {
+            coverage::reached("a shard keeps a copy of a commit's record");
+            self.txn_records.note_commit(commit.at);
+            let copy = Record::copy(anchor, commit.at, *relay);
+            self.txn_records.decide(attempt, copy, &mut self.outbox);
+        }
+    }
+
+    fn report_receipt(&mut self, attempt: Attempt, to: Address) {
+        let message = ToCoordinator::ReceiptLogged { attempt };
+        self.outbox.send_after(self.outbox.open_batch(), Effect::Reply { to, message });
+    }
+
+    /// The attempt has committed, so its intent can have gone only by storing the receipt. As with a
+    /// Resolve, only a committed batch proves that it is gone.
+    pub(crate) fn confirm_receipt(&mut self, attempt: Attempt, asker: Address, now: Instant) {
+        coverage::reached("a coordinator asks whether a receipt is logged");
+        match self.intents.contains_key(&attempt) {
+            true => self.push(attempt, now),
+            false => self.report_receipt(attempt, asker),
+        }
+    }
+
+    /// Takes a commit that a recovery has found for this rebuilt shard. An anchor that has lost its
+    /// record gets a copy, so that it does not contradict the shard that has the receipt.
+    pub fn replay_commit(&mut self, attempt: Attempt, commit: Commit, clock: &mut Clock) {
+        if self.intents.contains_key(&attempt) {
+            self.finish_commit(attempt, commit, clock);
+            self.wake_waiters(clock);
+        } else if let Some(anchor) = commit.relay.as_ref().map(|relay| relay.keeper)
+            && !self.jobs.contains_key(&attempt)
+        {
+            clock.observe(commit.at);
+            self.keep_copy(attempt, anchor, commit);
+        }
     }
 
     /// A new leader supposes that a missing key was deleted as late as it could have been. But an
@@ -416,6 +462,11 @@ impl Leader {
         self.outbox.send(Effect::Tell { to: intent.anchor, message, routine: false });
         let message = ToCoordinator::StatusWanted { attempt, participant: intent.participant };
         self.outbox.send(Effect::Reply { to: intent.coordinator, message });
+        if let Some(id) = intent.far_id.clone() {
+            let (to, asker) = (Slot::of(&id), intent.participant);
+            let message = ToShard::CheckReceipt { attempt, asker, id };
+            self.outbox.send(Effect::Tell { to, message, routine: false });
+        }
         self.counters.pushes += 1;
     }
 
@@ -467,6 +518,16 @@ impl Leader {
             self.txn_records.decide(attempt, Record::refused(&Refusal::Wounded), &mut self.outbox);
         }
         self.send_final_status(attempt, asker);
+    }
+
+    /// For an attempt whose ID has a receipt here. Only the attempt that stored it can commit, and the
+    /// copy of that one's record stays until every participant has resolved.
+    pub(crate) fn send_status_by_receipt(&mut self, attempt: Attempt, to: Slot) {
+        coverage::reached("the ID's shard tells a participant how an attempt ended");
+        let unrecorded = (Status::TooOld, self.outbox.open_batch());
+        let (status, batch) = self.final_status(attempt, to).unwrap_or(unrecorded);
+        let message = ToShard::Status { attempt, status };
+        self.outbox.send_after(batch, Effect::Tell { to, message, routine: false });
     }
 
     /// For an attempt that has a record, or is below the GC threshold.

@@ -52,6 +52,7 @@ pub enum Kind {
     Leading,
     ReadPinned,
     StoreOutcome,
+    ReceiptLogged,
     Other,
 }
 
@@ -91,6 +92,7 @@ impl Letter {
             }
             Message::Coordinator(ToCoordinator::Prepared { .. }) => Kind::Prepared,
             Message::Coordinator(ToCoordinator::Decided { .. }) => Kind::Decided,
+            Message::Coordinator(ToCoordinator::ReceiptLogged { .. }) => Kind::ReceiptLogged,
             Message::Coordinator(ToCoordinator::Wound { .. }) => Kind::Wound,
             Message::Coordinator(ToCoordinator::LeaderPong) => Kind::Leading,
             _ => Kind::Other,

@@ -95,3 +95,25 @@ fn an_intent_is_completed_from_a_record_of_which_the_anchors_log_has_only_the_de
     assert_eq!(fates(&of_participant), [Some(TxnOutcome::Completed)]);
     assert_eq!(of_anchor.commits.len(), 1);
 }
+
+#[test]
+fn an_anchor_that_has_lost_a_record_is_given_the_copy_that_the_ids_shard_keeps() {
+    let mut harness = Harness::new();
+    let (anchor, disks) = (Replica::of(&mut harness, 'a'), harness.copy_disks());
+    harness.delay(Resolve);
+    assert_eq!(harness.run("ID b7, ADD a 1, ADD b 1, ADD c 1"), "ok");
+    let mut audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[anchor]);
+    assert_eq!((fates(&audit), audit.commits.len()), (vec![Some(TxnOutcome::HalfApplied)], 1));
+
+    // The rebuilt anchor answers the remaining participant before the ID's shard does.
+    let mut now = harness.copy_disks();
+    now[0].clone_from(&disks[0]);
+    harness.put_back(now);
+    harness.shard('b').cut_off();
+    let ((shard, attempt, commit), rebuilt) = (audit.commits.remove(0), harness.shard('a'));
+    assert_eq!(shard, anchor.group());
+    rebuilt.leader.replay_commit(attempt, commit, &mut rebuilt.clock);
+    harness.pass(1000);
+    assert_eq!(harness.run("GET a, GET c"), "10 11");
+    harness.intercept(Resolve);
+}

@@ -33,8 +33,10 @@ fn fail_over_noticeably(harness: &mut Harness, name: char) {
 #[test]
 fn an_acknowledged_commit_keeps_its_outputs_when_its_coordinator_and_every_leader_fail() {
     let mut harness = Harness::new();
-    let trade = send_without(&mut harness, "ID c7, SET c 1, GET b, GET a, GET c", Resolve);
-    assert_eq!(harness.outputs(trade), "10 10 1");
+    harness.delay(Resolve);
+    let trade = harness.send("ID c7, SET c 1, GET b, GET a, GET c");
+    assert_eq!([harness.wait(trade), harness.outputs(trade)], ["ok", "10 10 1"]);
+    assert!(!harness.intercept(Resolve).is_empty());
     harness.kill_coordinator();
     "abc".chars().for_each(|shard| drop(harness.fail_over(shard)));
     harness.pass(1500);
@@ -166,7 +168,7 @@ fn and_gives_it_the_receipt() {
     let mut harness = Harness::new();
     let line = format!("ID b7, SET a {}, GET a1, GET c, ADD b 1", "x".repeat(2000));
     acknowledged_by_a_lost_anchor(&mut harness, &line);
-    assert_eq!(harness.report('b').open_intents, 1);
+    assert_eq!(['b', 'c'].map(|shard| harness.report(shard).open_intents), [0, 1]);
     let outcome = harness.send("OUTCOME b7");
     assert_eq!([harness.wait(outcome), harness.outputs(outcome)], ["ok", "nil 10"]);
     assert_eq!([harness.run(&line), harness.run("GET b")], ["ok", "11"]);
@@ -218,4 +220,92 @@ fn an_outcome_is_not_crowded_out_while_one_of_its_shards_is_silent() {
     harness.intercept(Status);
     assert_eq!(harness.run("GET b"), "9");
     restore_anchor(&mut harness);
+}
+
+/// Shard `a` is the anchor, `b` has the receipt, and `c` is a further participant.
+const FAR_TRADE: &str = "ID b7, ADD a 1, ADD b 1, ADD c 1";
+
+/// Nobody hears from the anchor or from the coordinator again. Every other leader is replaced.
+fn lose_anchor_and_coordinator(harness: &mut Harness) {
+    harness.shard('a').cut_off();
+    harness.kill_coordinator();
+    "bc".chars().for_each(|shard| drop(harness.fail_over(shard)));
+}
+
+#[test]
+fn an_acknowledged_commit_blocks_no_key_when_its_coordinator_and_a_far_anchor_are_lost() {
+    let mut harness = Harness::new();
+    acknowledged_by_a_lost_anchor(&mut harness, FAR_TRADE);
+    lose_anchor_and_coordinator(&mut harness);
+    assert_eq!([harness.run("GET b, GET c"), harness.run("OUTCOME b7")], ["11 11", "ok"]);
+    restore_anchor(&mut harness);
+}
+
+#[test]
+fn nor_does_one_that_is_acknowledged_by_its_receipt_however_long_a_participant_is_away() {
+    let mut harness = Harness::new();
+    [Resolve, Push, CheckStatus, Decided].into_iter().for_each(|kind| harness.delay(kind));
+    harness.send(FAR_TRADE);
+    let resolves = harness.intercept(Resolve).into_iter().filter(|letter| letter.involves('b'));
+    harness.delay(Resolve);
+    harness.deliver(&resolves.collect::<Vec<_>>());
+    harness.intercept(Decided);
+    lose_anchor_and_coordinator(&mut harness);
+    assert_eq!(harness.run("OUTCOME b7"), "ok");
+    harness.delay(Status);
+    harness.pass(20_000);
+    harness.intercept(Status);
+    harness.pass(2500);
+    assert_eq!([harness.run("GET c"), harness.run("SET c 1")], ["11", "ok"]);
+    restore_anchor(&mut harness);
+}
+
+#[test]
+fn nor_does_an_abort_or_a_repeat_whose_release_was_lost() {
+    let guarded = "ID b7, ADD a 1, IF b GE 11, ADD c 1";
+    for (earlier, line, value) in [("GET a", guarded, "10"), (FAR_TRADE, FAR_TRADE, "11")] {
+        let mut harness = Harness::new();
+        harness.run(earlier);
+        let trade = send_without(&mut harness, line, Release);
+        assert_eq!(harness.answer(trade), harness.run("OUTCOME b7"));
+        lose_anchor_and_coordinator(&mut harness);
+        assert_eq!([harness.run("GET c"), harness.run("SET c 1")], [value, "ok"]);
+    }
+}
+
+#[test]
+fn the_shard_of_an_id_without_a_receipt_tells_a_participant_nothing() {
+    let mut harness = Harness::new();
+    [Resolve, Push, CheckStatus, Decided].into_iter().for_each(|kind| harness.delay(kind));
+    assert_eq!([harness.run(FAR_TRADE), harness.run("GET c")], ["Unknown", "Unavailable"]);
+    restore_anchor(&mut harness);
+    harness.pass(3000);
+    assert_eq!(harness.run("GET a, GET b, GET c"), "11 11 11");
+}
+
+#[test]
+fn a_commit_waits_for_its_receipt_and_for_no_other_participant() {
+    for (lost, answer) in [('c', "ok"), ('b', "Unknown")] {
+        let mut harness = Harness::new();
+        let trade = harness.prepare(FAR_TRADE);
+        harness.shard(lost).cut_off();
+        harness.decide(&trade);
+        assert_eq!(harness.wait(trade.ticket), answer);
+        harness.fail_over(lost);
+        assert_eq!(
+            [harness.run(FAR_TRADE), harness.run("GET a, GET b, GET c")],
+            ["ok", "11 11 11"]
+        );
+    }
+}
+
+#[test]
+fn a_report_of_a_receipt_may_be_early_or_lost() {
+    let mut harness = Harness::new();
+    harness.delay(Decided);
+    let trade = harness.send(FAR_TRADE);
+    harness.allow(Decided);
+    assert_eq!(harness.answer(trade), "ok");
+    let trade = send_without(&mut harness, "ID b8, ADD a 1, ADD b 1", ReceiptLogged);
+    assert_eq!([harness.answer(trade), harness.wait(trade)], [WAITING, "ok"]);
 }

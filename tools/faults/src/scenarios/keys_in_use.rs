@@ -69,11 +69,13 @@ pub fn execute(testbed: &mut Testbed) -> Result<()> {
 }
 
 /// Those on healthy shards, unless it may be that nobody who is left knows how the transaction ended.
-/// Any of its shards may be its anchor.
+/// Any of its shards may be its anchor. Its ID is on its first account's shard, which knows any final answer.
 fn accounts_that_must_be_free(op: &Op, victims: &[usize], lost: &[u32]) -> Vec<u32> {
     let (Action::Transfer(transfer), only) = (&op.action, &op.tries[0]) else { return Vec::new() };
     let is_lost = |account: &u32| lost.contains(&(account % LANES));
     let coordinator_knows = !victims.contains(&only.host) && !only.answer.leaves_doubt();
-    let is_known = coordinator_knows || !transfer.accounts.iter().any(is_lost);
+    let is_final = matches!(only.answer, Answer::Values(_) | Answer::Aborted(_));
+    let id_shard_knows = is_final && !is_lost(&transfer.accounts[0]);
+    let is_known = coordinator_knows || id_shard_knows || !transfer.accounts.iter().any(is_lost);
     transfer.accounts.iter().copied().filter(|account| is_known && !is_lost(account)).collect()
 }

@@ -96,7 +96,8 @@ impl Run {
         let mut near = self.cluster.running();
         self.rng.shuffle(&mut near);
         let far = near.split_off(1 + self.rng.below(near.len() - 1));
-        let under_way = self.start_transactions_at(&near)?;
+        let coordinators = if self.rng.chance(0.5) { &near } else { &far };
+        let under_way = self.start_transactions_at(coordinators)?;
         say!(self.cluster, "== {near:?} lose {far:?}");
         if self.rng.chance(0.5) {
             far.iter().for_each(|&machine| self.power_off(machine, THROUGHOUT));
@@ -159,6 +160,10 @@ impl Run {
             shards.truncate(self.rng.pick(&[2, 3]));
             let keys: Vec<_> = shards.into_iter().map(|shard| self.unused_key(shard)).collect();
             let mut steps: Vec<_> = keys.iter().map(|key| set(key, None, "x".into())).collect();
+            // A large value draws the anchor to its shard, which need not be the ID's.
+            if let Some(key) = keys.get(1).filter(|_| self.rng.chance(0.5)) {
+                steps[1] = set(key, None, "x".repeat(300).as_str().into());
+            }
             if self.rng.chance(0.3) {
                 steps[0] = step(&keys[0], Op::Guard { field: None, test: Test::Exists });
             }
@@ -167,13 +172,27 @@ impl Run {
             let pause = self.rng.up_to(self.cluster.network.latency * 4);
             self.pass(pause)?;
         }
+        // Some are answered only once the receipt's shard has been asked.
+        if self.rng.chance(0.5) {
+            self.pass(millis(600))?;
+        }
         self.cluster.network.storm = None;
         Ok(started)
     }
 
-    /// A coordinator that has given any answer but `Unknown` knows how its attempts have ended. It is
-    /// still running, so they may block no key of a shard that has a majority. Other clients may have
-    /// sent the transaction again, or named its keys, and the same must then be true of their writes.
+    /// Whether somebody who can be reached knows how all of a write's attempts have ended. That is its
+    /// coordinator, if that has given any answer but `Unknown`, or its ID's shard, if the answer is final.
+    fn is_known(&self, write: &Call, serving: &[GroupId], machines: &[usize]) -> bool {
+        let serves = |id: &Blob| serving.contains(&Slot::of(id).shard(self.cluster.setup.shards));
+        match write.answer() {
+            None | Some(Answer::Unknown) => false,
+            Some(Answer::Final(_)) if write.id().is_some_and(serves) => true,
+            Some(_) => write.machine.is_some_and(|machine| machines.contains(&machine)),
+        }
+    }
+
+    /// A transaction whose end is known may block no key of a shard that has a majority. Other clients
+    /// may have sent it again, or named its keys, and the same must then be true of their writes.
     fn check_keys_of(
         &mut self,
         transactions: Vec<(usize, Vec<Blob>)>,
@@ -188,10 +207,7 @@ impl Run {
                     let is_write = matches!(other.request, Request::Write { .. });
                     is_write && other.steps().iter().any(|step| step.key == key)
                 });
-                if writes.all(|write| {
-                    write.machine.is_some_and(|machine| machines.contains(&machine))
-                        && write.answer().is_some_and(|answer| *answer != Answer::Unknown)
-                }) {
+                if writes.all(|write| self.is_known(write, serving, machines)) {
                     self.check_served(key, machines)?;
                 }
             }
@@ -200,8 +216,8 @@ impl Run {
     }
 
     /// Tries some of the keys that the workload has named since `began`, on the shards that serve. A
-    /// key is excused only by a write that needs a shard which does not serve, and whose coordinator
-    /// is out of reach or does not know how it ended, or by clocks that differ about its expiry.
+    /// key is excused only by a write that needs a shard which does not serve, and whose end is
+    /// not [known](Run::is_known), or by clocks that differ about its expiry.
     pub fn check_keys_in_use(
         &mut self,
         began: Time,
@@ -214,8 +230,7 @@ impl Run {
         let serves = |key: &Blob| serving.contains(&Slot::of(key).shard(shards));
         let keys_of = |call: &Call| Vec::from_iter(call.steps().iter().map(|it| it.key.clone()));
         let may_block = |call: &&Call| {
-            let is_known = call.machine.is_some_and(|machine| machines.contains(&machine))
-                && call.answer().is_some_and(|answer| *answer != Answer::Unknown);
+            let is_known = self.is_known(call, serving, machines);
             let needs_lost_shard = !keys_of(call).iter().chain(call.id()).all(serves);
             matches!(call.request, Request::Write { .. }) && needs_lost_shard && !is_known
         };
