@@ -94,8 +94,9 @@ pub struct Cluster {
     /// A scenario has marked a replica as diverged, which no fault of a seed may bring about.
     pub expects_divergence: bool,
     worst_wall_error: Duration,
-    /// When each process ended, and what its wall clock showed then. Others go by that for a while.
-    pub stopped_clocks: Vec<(Time, Timestamp)>,
+    /// When each process ended, on which machine, and what its wall clock showed then. Others go by that
+    /// for a while.
+    pub stopped_clocks: Vec<(Time, usize, Timestamp)>,
     /// The [`Process::wall_fault`] with which the next process starts.
     pub next_wall_fault: i64,
     leaps: ClockLeaps,
@@ -334,7 +335,7 @@ impl Cluster {
     pub fn crash(&mut self, index: usize) {
         let Some(process) = self.machines[index].process.take() else { return };
         say!(self, "m{index} stops");
-        self.stopped_clocks.push((self.now, process.wall(self.now)));
+        self.stopped_clocks.push((self.now, index, process.wall(self.now)));
         self.machines[index].close_disk();
         self.notices.extend(process.calls.into_keys().map(Notice::Ended));
     }

@@ -375,7 +375,9 @@ impl Run {
             |machine: usize| Some(self.cluster.machines[machine].process.as_ref()?.wall(moment));
         let own = wall(machine).expect("it is running");
         let mut all: Vec<_> = self.cluster.running().into_iter().filter_map(wall).collect();
-        let stopped = self.cluster.stopped_clocks.iter().map(|&(at, shown)| (moment - at, shown));
+        // A machine has no reading of its own earlier process.
+        let stopped = self.cluster.stopped_clocks.iter().filter(|(_, other, _)| *other != machine);
+        let stopped = stopped.map(|&(at, _, shown)| (moment - at, shown));
         all.extend(stopped.filter(|(age, _)| *age <= READING_LIFE).map(|(age, shown)| shown + age));
         all.sort_unstable();
         let second = all.get(1).copied().unwrap_or(own);
