@@ -96,16 +96,6 @@ impl Run {
         let mut near = self.cluster.running();
         self.rng.shuffle(&mut near);
         let far = near.split_off(1 + self.rng.below(near.len() - 1));
-        let coordinators = if self.rng.chance(0.5) { &near } else { &far };
-        let under_way = self.start_transactions_at(coordinators)?;
-        say!(self.cluster, "== {near:?} lose {far:?}");
-        if self.rng.chance(0.5) {
-            far.iter().for_each(|&machine| self.power_off(machine, THROUGHOUT));
-        } else {
-            self.cut(THROUGHOUT, |from, to| far.contains(&from) != far.contains(&to));
-        }
-        self.pass(SETTLE_WITHIN)?;
-
         let (mut serving, mut refusing) = (Vec::new(), Vec::new());
         for (&shard, (_, LeaderStatus { membership, .. })) in leaders.range(..GroupId::MAP) {
             // A shard in the middle of a move has no one majority.
@@ -116,6 +106,16 @@ impl Run {
                 if majority { &mut serving } else { &mut refusing }.push(shard);
             }
         }
+        let mut under_way = self.trade_with_far_anchors(&serving, &refusing, &far)?;
+        under_way.extend(self.start_transactions_at(&near)?);
+        say!(self.cluster, "== {near:?} lose {far:?}");
+        if self.rng.chance(0.5) {
+            far.iter().for_each(|&machine| self.power_off(machine, THROUGHOUT));
+        } else {
+            self.cut(THROUGHOUT, |from, to| far.contains(&from) != far.contains(&to));
+        }
+        self.pass(SETTLE_WITHIN)?;
+
         self.check_keys_of(under_way, &serving, &near)?;
         self.check_keys_in_use(began, &serving, &near)?;
         let mut doomed = Vec::new();
@@ -146,6 +146,45 @@ impl Run {
         Ok(())
     }
 
+    /// Sends transactions whose coordinators and anchors are about to be lost, though their IDs' shards
+    /// are not, and loses what their participants are told. Returns each one's call and its keys.
+    fn trade_with_far_anchors(
+        &mut self,
+        serving: &[GroupId],
+        refusing: &[GroupId],
+        far: &[usize],
+    ) -> Result<Vec<(usize, Vec<Blob>)>, Violation> {
+        let mut started = Vec::new();
+        if serving.is_empty() || refusing.is_empty() {
+            return Ok(started);
+        }
+        self.cluster.network.storm = Some(Storm::of_lost_outcomes());
+        for _ in 0..4 {
+            let shards = [serving, serving, refusing].map(|shards| self.rng.pick(shards));
+            let keys = Vec::from(shards.map(|shard| self.unused_key(shard)));
+            let mut steps: Vec<_> = keys.iter().map(|key| set(key, None, "x".into())).collect();
+            // The shard that has most to log is the anchor.
+            steps[2] = set(&keys[2], None, "x".repeat(400).as_str().into());
+            if self.rng.chance(0.3) {
+                steps[0] = step(&keys[0], Op::Guard { field: None, test: Test::Exists });
+            }
+            let id = self.unused_key(shards[0]);
+            let idempotency_key =
+                Some(IdempotencyKey { id, fingerprint: 1, memo: Blob::default() });
+            let request = Request::Write { steps, idempotency_key };
+            started.push((self.cluster.request(self.rng.pick(far), request), keys));
+        }
+        // The other clients go on meanwhile, and then for as long as they had left.
+        let (left, patience) = (self.clients_until - self.cluster.now, millis(700));
+        self.clients_until = self.clients_until + patience;
+        self.pass_until(patience, |run| {
+            started.iter().all(|(call, _)| run.cluster.history.calls[*call].answer().is_some())
+        })?;
+        self.clients_until = self.cluster.now + left;
+        self.cluster.network.storm = None;
+        Ok(started)
+    }
+
     /// Starts transactions on several shards, so that a fault finds them at every stage. Some have a
     /// guard that fails. Returns each one's call and its keys.
     fn start_transactions_at(
@@ -160,10 +199,6 @@ impl Run {
             shards.truncate(self.rng.pick(&[2, 3]));
             let keys: Vec<_> = shards.into_iter().map(|shard| self.unused_key(shard)).collect();
             let mut steps: Vec<_> = keys.iter().map(|key| set(key, None, "x".into())).collect();
-            // A large value draws the anchor to its shard, which need not be the ID's.
-            if let Some(key) = keys.get(1).filter(|_| self.rng.chance(0.5)) {
-                steps[1] = set(key, None, "x".repeat(300).as_str().into());
-            }
             if self.rng.chance(0.3) {
                 steps[0] = step(&keys[0], Op::Guard { field: None, test: Test::Exists });
             }
@@ -171,10 +206,6 @@ impl Run {
             started.push((self.cluster.request(self.rng.pick(machines), request), keys));
             let pause = self.rng.up_to(self.cluster.network.latency * 4);
             self.pass(pause)?;
-        }
-        // Some are answered only once the receipt's shard has been asked.
-        if self.rng.chance(0.5) {
-            self.pass(millis(600))?;
         }
         self.cluster.network.storm = None;
         Ok(started)
