@@ -18,4 +18,7 @@ This bug is open: a command that reads before it writes gets `OVERLOADED` from a
 
 So it either starves the writers in place of the command, or still starves a large command while any client that copies in a loop takes most of a hot key's rate. It was not kept.
 
+**Narrower cases.** These were argued, and not built. A small source does not help, since the read and the commit are still a round trip apart.
+If both keys are on one shard, the shard could run the whole command. But every step acts on one key, so that needs a new kind of step in the evaluator, the locks, the intents and the history, and it would leave the general case as it is.
+
 **The test.** The script is an expected failure. It depends on timing, so it may pass by chance.
