@@ -110,7 +110,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | bugs, one to a file | |
 |---|---|
 | [abandoned-learner](bug-abandoned-learner.md) | A node that had failed while it was being filled kept its half-made replica until the whole repair was over, so the repair could not use that node and might never end. |
-| [acked-far-anchor](bug-acked-far-anchor.md) | This bug is open: an acknowledged trade blocks its keys on healthy shards, even on its ID's, if its coordinator dies together with the majority of an anchor that is another shard. |
+| [acked-far-anchor](bug-acked-far-anchor.md) | An acknowledged trade blocked its keys on healthy shards, even on its ID's, if its coordinator died together with the majority of an anchor that was another shard. |
 | [acked-hostage](bug-acked-hostage.md) | An acknowledged trade blocked its keys on a healthy shard, if its anchor lost its majority just after the reply. |
 | [advice-after-restart](bug-advice-after-restart.md) | After a restart, `status` could name a disk that was proved old as the one to trust, so each replica now reports that it was rolled back, and such a disk is named last and is called old. |
 | [archive-clock](bug-archive-clock.md) | An order may now name only a timestamp that some shard has reached, and a node drops any message whose timestamps are absurd. |
@@ -130,6 +130,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [called-off-move](bug-called-off-move.md) | A leader with an old map could carry out a move that the planner had called off, and the newcomer's node then deleted a voter's data, which lost acknowledged commits if one more disk failed. |
 | [certificate-not-yet-valid](bug-certificate-not-yet-valid.md) | A node whose wall clock was more than a day before its certificate was made refused its peers, and would not restart. |
 | [circling-leaders](bug-circling-leaders.md) | A hot shard that made its leader look slow was moved every seven seconds without end, where the hold-down should have made such moves ever rarer. |
+| [clock-backup-period](bug-clock-backup-period.md) | The time from which a backup can be restored was fixed at its first checkpoint, and came from the slowest leader. |
 | [clock-behind-and-slow](bug-clock-behind-and-slow.md) | A node with a wrong wall clock that had just lost its witnesses could start a lifetime, or date a commit, up to a fifth of a second early. |
 | [clock-counter-leap](bug-clock-counter-leap.md) | A node believed its own wall clock if that had kept time with its monotonic clock, although one counter drives them both. |
 | [clock-dispute-since](bug-clock-dispute-since.md) | The start of history kept the date of a fast clock, and a leader now brings it back as soon as clocks agree. |
@@ -141,16 +142,18 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [clock-near-until](bug-clock-near-until.md) | Two clocks that were up to two seconds apart counted as agreed, so a restore believed dates that were that much too late. |
 | [clock-outage-until](bug-clock-outage-until.md) | A participant dated its part of a commit by the hybrid clock, which stands still through an outage once a fast clock has put it ahead. |
 | [clock-paused-witness](bug-clock-paused-witness.md) | Two nodes whose memories of the time have differed now believe neither until clocks agree again, although one of them is paused or restarted. |
+| [clock-redate-restart](bug-clock-redate-restart.md) | The sweep of old history logged a position that the hybrid clock could fall below again, and a new leader now starts above that position. |
 | [clock-restore-until](bug-clock-restore-until.md) | `restore --until` stopped at a commit that a fast clock had dated, and now such dates are neither given nor believed. |
 | [clock-retention](bug-clock-retention.md) | Every use of wall time went by one node's clock, and now goes by a majority of several nodes' clocks. |
 | [clock-since](bug-clock-since.md) | History began at a date from one node's clock, which never fell, and now begins at the agreed time. |
 | [clock-since-gap](bug-clock-since-gap.md) | The search for `--since` was sent past rightly dated commits by pages that a slow clock had dated, and no page is now dated earlier than it was written. |
+| [clock-sleep-unseen](bug-clock-sleep-unseen.md) | The hybrid clock did not always show a leader that it had slept, so each message now carries its sender's wall clock. |
 | [clock-slow-outlives](bug-clock-slow-outlives.md) | While only two clocks ran and differed, a key was served until the earlier said that its time had come, and it is now refused once either does. |
 | [clock-small-leap](bug-clock-small-leap.md) | A node deleted by readings of other clocks that its own counter had carried forward, and now deletes only by what those clocks have shown. |
 | [clock-spell-restart](bug-clock-spell-restart.md) | A leader logged a position that the hybrid clock could fall below again, and its successor now starts above that position. |
 | [clock-stopped-expiry](bug-clock-stopped-expiry.md) | A write that sets an expiry now waits until another node has confirmed the time, and is refused if its lifetime counts from too early. |
 | [clock-stopped-read](bug-clock-stopped-read.md) | A leader whose clocks had all been stopped went by the old time, and it now hears from another node before it judges a lifetime or dates a commit. |
-| [clock-stopped-write](bug-clock-stopped-write.md) | This bug is open: a leader whose clocks were all stopped writes to a key whose time has passed, and then deletes the write with it. |
+| [clock-stopped-write](bug-clock-stopped-write.md) | A leader whose clocks had all been stopped wrote to a key whose time had passed, and then deleted the write with it. |
 | [clock-votes-twice](bug-clock-votes-twice.md) | A machine with a wrong clock that came back with an empty disk within two seconds could outvote another node's clock, which then took a time a year ahead to have come. |
 | [colliding-fields](bug-colliding-fields.md) | A scan could not end among fields that share a place, so one `HSCAN` of colliding names loaded a whole hash of 300 MiB. |
 | [colliding-keys](bug-colliding-keys.md) | One `MGET` of 200,000 colliding keys ended the shard's leader, and then its successor. |
@@ -175,15 +178,16 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [empty-node-damaged](bug-empty-node-damaged.md) | A node that had given up its last replica could refuse its own sound files at the next start, because a compaction had made its engine look as if it had lost a table. |
 | [expiry-after-outage](bug-expiry-after-outage.md) | Just after an outage a leader still went by the time at which it began, so it wrote to keys that it deleted a moment later. |
 | [fast-start-reorders](bug-fast-start-reorders.md) | A node's hybrid clock no longer starts at its own wall time, but follows its peers or the time that several clocks agree on. |
-| [feed-crowd-memory](bug-feed-crowd-memory.md) | This bug is open: each worker fetches its own copy of a large transaction, although its node will send only one. |
+| [feed-crowd-memory](bug-feed-crowd-memory.md) | Each worker fetched its own copy of a large transaction, and a node now fetches only as many pages of history at once as it has room for. |
 | [feed-large-transaction](bug-feed-large-transaction.md) | A long line now uses base64 wherever that is shorter, and a transaction whose old values cannot fit in a reply is given without them. |
 | [feed-long-line](bug-feed-long-line.md) | A line that no reply could hold now shows each deleted hash as one change, as it always did a large one. |
 | [feed-long-values](bug-feed-long-values.md) | A long line is now written only as fast as its client reads it, and each node makes room for one such line at a time. |
 | [feed-older-disks](bug-feed-older-disks.md) | After every node went back to older disks, a consumer's cursor was still accepted, so cursors now carry a fingerprint of the leaders that sealed what they have seen. |
 | [fenced-auction](bug-fenced-auction.md) | Recipes that named their ID after the event could never be tried again once `OUTCOME` had fenced it. |
 | [first-password-returns](bug-first-password-returns.md) | A node with an empty disk let the first admin password queue edits of the users, and committed those that were still queued when it joined. |
-| [forged-restore](bug-forged-restore.md) | This bug is open: an admin who fills an empty cluster by hand can store a hash whose counts are false, and a later command on it ends its leader. |
+| [forged-restore](bug-forged-restore.md) | An admin could fill an empty cluster with a hash whose counts were false, and a shard now checks all that it was given before it serves. |
 | [forgotten-commit](bug-forgotten-commit.md) | An acknowledged trade blocked its keys on a healthy anchor, if that shard changed leaders just as a participant lost its majority. |
+| [fork-from-older-copy](bug-fork-from-older-copy.md) | Forks were ordered by their places in the log, so a lost map that knew of an earlier `trust-disk` could still delete writes that were acknowledged after a later one, and they are now ordered by term. |
 | [full-follower-wiped](bug-full-follower-wiped.md) | A follower on a full disk gave up its rows for a smaller snapshot and then had no room to fetch it, so its shard stopped when one more node failed. |
 | [guard-crowd](bug-guard-crowd.md) | In a long queue for memory, the newest request now gets every other turn. |
 | [guard-memory](bug-guard-memory.md) | A cache now lets go of a long string although requests pin its key, and the threads that read such strings share their free memory. |
@@ -214,9 +218,11 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [late-witness](bug-late-witness.md) | A replica that was sent a snapshot, or had been replaced, never saw the entries that contradicted its own, so a group now remembers where it went on from a trusted disk and tells such replicas. |
 | [late-write](bug-late-write.md) | A node that was resumed after a pause ran the writes that had waited for it, over newer values that had been acknowledged meanwhile. |
 | [lease-never-lapses](bug-lease-never-lapses.md) | Each new leader gave a lease its full five minutes again, so leaders now log what is left. |
+| [listing-drops-voters](bug-listing-drops-voters.md) | A recovery imposes its map on the holders of a lost one, even for a listing, and they deleted every replica that it did not know, so they now keep those as diverged. |
 | [long-hostage](bug-long-hostage.md) | This bug is open: a long or backlogged pipeline of plain writes shares transactions across shards, so a lost shard can block its keys on healthy ones. |
 | [lost-anchor](bug-lost-anchor.md) | A transaction's keys on a healthy shard stayed blocked for the whole outage of its anchor, although its coordinator was running and had already answered the client. |
 | [lost-map-replaced](bug-lost-map-replaced.md) | Whole maps were compared by version alone, which brought deleted users back after `trust-disk`, so the version now leaps at a fork and a lost map is kept until it has been merged. |
+| [lost-planner-merges](bug-lost-planner-merges.md) | A history that was lost at `trust-disk` can have a majority of the map's group, and its planner put its own users over the cluster's, so it now merges no map which says that its own was lost. |
 | [lost-users-return](bug-lost-users-return.md) | After `trust-disk`, a returning node's table of users could pass for the later one, so the edition now leaps whenever the map's group goes on from a trusted disk. |
 | [many-broken-links](bug-many-broken-links.md) | A node that lost more than about 80 links at once left some shards unserved for far longer than 5 seconds, because its bounded pings ran out. |
 | [merge-drops-voters](bug-merge-drops-voters.md) | A lost map's later placement prevailed even for a shard that had gone on from its earlier replicas, which deleted writes that were acknowledged after `trust-disk`, so such a shard now keeps its replicas. |
@@ -230,7 +236,9 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [originals-return](bug-originals-return.md) | Two nodes that had moved to new directories missed acknowledged keys when they were started on the old ones, so a directory that runs as a node now marks that node's other directories on the machine as rolled back. |
 | [overflow-oracle](bug-overflow-oracle.md) | `TXN`'s `ADD` needed only the right to write, although whether it overflows tells what the counter holds. |
 | [overload-never-ends](bug-overload-never-ends.md) | After two seconds of overload, a connection had 97% of its later pipelines refused, for good. |
+| [overtaken-after-pause](bug-overtaken-after-pause.md) | The two seconds for which a redirected connection stays open could pass before its client had seen the `MOVED`, so the write behind it was left unanswered, and was sent again first. |
 | [overtaken-expiry](bug-overtaken-expiry.md) | While a stuck intent held an overdue key, a write that could share the key was acknowledged, and it vanished when the key was at last deleted. |
+| [overtaken-on-the-wire](bug-overtaken-on-the-wire.md) | This bug is open: if a write is delayed for over two seconds behind a command that is answered `MOVED`, it gets no reply, and a client that sends it again may have it run first. |
 | [overtaken-redirect](bug-overtaken-redirect.md) | A write that was on its way behind a redirected read got no reply, so its client sent it again, and it could land before the read did. |
 | [parallel-commits](bug-parallel-commits.md) | A transaction that committed in one round could keep a healthy shard's keys blocked for a whole outage of another shard, so the protocol was removed. |
 | [partial-backup-late-commit](bug-partial-backup-late-commit.md) | A partial backup could hold a change without the commit on which it was built, and now fails instead of reporting success. |
@@ -279,12 +287,13 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [shared-hostage](bug-shared-hostage.md) | Pipelined writes without IDs shared one transaction across shards, so the loss of its anchor blocked keys on healthy shards that had each been written alone. |
 | [shared-outage](bug-shared-outage.md) | A shared connection whose callers kept resending for a lost shard was taken to be overloaded, and then refused the commands for healthy shards too. |
 | [shop-negative-price](bug-shop-negative-price.md) | A listing at a negative price gave its buyer coins that were never in the game. |
-| [simulator-checks](bug-simulator-checks.md) | Nine seeds failed through faults of the simulator and not of the system, and two of its checks asked less than is promised. |
+| [simulator-checks](bug-simulator-checks.md) | Eleven seeds failed through faults of the simulator and not of the system, and two of its checks asked less than is promised. |
 | [since-after-recovery](bug-since-after-recovery.md) | A start by time is no longer moved up to where history is whole, and a shard that was rebuilt notes when its history begins. |
 | [slow-disk-bursts](bug-slow-disk-bursts.md) | A node with a slow disk could keep its leaders for over five seconds, because each large write made its disk look busy and not slow. |
 | [snapshot-writes](bug-snapshot-writes.md) | Inside a snapshot, a write that reads first was answered from the old moment if it found nothing to do there, so `FLUSHALL` could say `OK` and delete nothing. |
 | [spinning-expiry](bug-spinning-expiry.md) | A worker could spin while a snapshot was beginning, if an overdue key's lock had a full queue. |
 | [spop-then-copy](bug-spop-then-copy.md) | A block that popped from a large set and then copied it duplicated one member and lost another, because its trial read and its transaction each made their own draw. |
+| [stale-after-handshake](bug-stale-after-handshake.md) | A healthy node refused the first writes of a client that had taken two seconds over its TLS handshake, and said that it had stood still. |
 | [stale-among-many](bug-stale-among-many.md) | The memory for withholding replies was shared among all of a node's connections, so among many idle ones a shared connection's callers never fell quiet, and were refused for good. |
 | [stale-for-callers](bug-stale-for-callers.md) | After a node had stood still, a connection that was shared by a few callers with long pipelines had every write refused for as long as it was busy. |
 | [stale-for-good](bug-stale-for-good.md) | This bug is open: after a node has stood still, a connection that streams writes without IDs, and never waits, has them refused until it is idle for a moment or connects again. |
@@ -308,5 +317,6 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [unknown-at-a-transfer](bug-unknown-at-a-transfer.md) | A request could be answered `UNKNOWN` with no fault, if the shard of its ID changed leaders just as its 2 seconds ran out. |
 | [unknown-in-bulk-load](bug-unknown-in-bulk-load.md) | This bug is open: on disks that are saturated, a few writes of a bulk load get `UNKNOWN` or `UNAVAILABLE` although nothing has failed. |
 | [unsent-withdrawal](bug-unsent-withdrawal.md) | A trade for a shard that was already lost blocked its keys on a healthy shard, if its coordinator paused past the deadline. |
+| [users-after-two-trusts](bug-users-after-two-trusts.md) | A lost table of users was taken only if it was lost at the last fork, so a leap of the edition now counts as no change to the users. |
 | [wound-thrashing](bug-wound-thrashing.md) | Transactions on several hot keys aborted each other with no deadlock, so after a stall the cluster served fewer than it was offered and never recovered. |
 | [write-after-moved](bug-write-after-moved.md) | A connection that had been answered `MOVED` had its next write refused with `OVERLOADED`, although nothing was wrong with the cluster. |
