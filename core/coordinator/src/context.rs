@@ -79,6 +79,16 @@ impl TaskContext {
         self.routes.confirm_majority(shard, since, now, &mut self.effects)
     }
 
+    /// How much longer than `reply_timeout` a write must leave for this shard's reply. A Decide takes
+    /// several turns to answer, and waits for all that the log has to write before it.
+    pub fn extra_reply_time(&self, shard: GroupId, now: Instant) -> Duration {
+        let Tuning { deadline, reply_timeout, ping_delay, .. } = self.tuning;
+        let for_turns = deadline / 2 * u32::from(self.routes.has_long_turns(shard, now));
+        let for_log = (2 * self.routes.slowest_commit(shard, now)).saturating_sub(reply_timeout);
+        // However slow the shard is, a large write that has just arrived may start.
+        for_log.min(deadline.saturating_sub(reply_timeout + 2 * ping_delay)).max(for_turns)
+    }
+
     pub fn send(&mut self, shard: GroupId, message: ToShard, now: Instant) -> Option<Sent> {
         let (to, sent) = self.routes.address(shard, now)?;
         self.effects.push(Effect::Send { to, message });

@@ -63,6 +63,8 @@ struct Route {
     /// When its leader last answered late, and until when it is taken to be having long turns.
     answered_late: Option<Instant>,
     long_turns_until: Instant,
+    /// The longest that a commit has lately taken, and when that is forgotten.
+    slowest_commit: (Duration, Instant),
     /// Until when its disks are taken to be full.
     full_until: Instant,
     followers: Followers,
@@ -198,6 +200,19 @@ impl Routes {
     /// Whether its leader keeps answering late.
     pub fn has_long_turns(&self, shard: GroupId, now: Instant) -> bool {
         now < self.routes[usize::from(shard.0)].long_turns_until
+    }
+
+    /// A commit has taken this long so far.
+    pub fn note_commit_time(&mut self, shard: GroupId, time: Duration, now: Instant) {
+        if time >= self.slowest_commit(shard, now) {
+            self.routes[usize::from(shard.0)].slowest_commit = (time, now + SLOW_LEADER_TTL);
+        }
+    }
+
+    /// The longest that one of its commits has lately taken.
+    pub fn slowest_commit(&self, shard: GroupId, now: Instant) -> Duration {
+        let (time, until) = self.routes[usize::from(shard.0)].slowest_commit;
+        if now < until { time } else { Duration::ZERO }
     }
 
     /// Any reply shows that its sender led a moment ago. Only a leader ping's may change the route.

@@ -38,6 +38,7 @@ use crate::{
     deadline::Deadline,
     guard_check,
     progress::Progress,
+    routes::Sent,
     shard_batches::{ShardBatch, ShardBatches},
 };
 
@@ -55,6 +56,8 @@ pub struct Write {
     /// The size of the strings that those participants will edit, which they all do at once.
     edited_bytes: usize,
     phase: Phase,
+    /// When the first copy of this attempt's Decide left.
+    first_decide: Option<Sent>,
     submitted: Instant,
     /// The first attempt's start, which is every attempt's priority in wound-wait.
     first_start_ts: Option<Timestamp>,
@@ -131,6 +134,7 @@ impl Write {
             reply_bytes: 0,
             edited_bytes: 0,
             phase,
+            first_decide: None,
             submitted: now,
             first_start_ts: None,
             has_used_admission: false,
@@ -188,12 +192,9 @@ impl Write {
         if let Phase::Committed { attempt, receipt, .. } = self.phase {
             return self.await_receipt(attempt, receipt, deadline, context, now);
         }
-        // A Decide takes several turns to answer. Where those are long, it must leave sooner.
-        let mut shards = self.shard_batches.batches.iter().map(|batch| batch.shard);
-        let deadline = match shards.any(|shard| context.routes.has_long_turns(shard, now)) {
-            true => deadline.sooner_by(context.tuning.deadline / 2),
-            false => deadline,
-        };
+        let shards = self.shard_batches.batches.iter().map(|batch| batch.shard);
+        let extra = shards.map(|shard| context.extra_reply_time(shard, now)).max();
+        let deadline = deadline.sooner_by(extra.unwrap_or_default());
         let is_out_of_time = deadline.has_passed(now);
 
         if self.gives_way_at.is_some() {
@@ -279,12 +280,19 @@ impl Write {
             }
             let decide = self.decide(txn_meta, above);
             context.recent_attempts.note_deciding(&decide, &self.shard_batches.batches);
-            self.phase = Phase::Deciding(decide);
+            (self.phase, self.first_decide) = (Phase::Deciding(decide), None);
         }
 
         // Decide: send the Decide, and repeat it until the anchor answers or time runs out.
         if let Phase::Deciding(decide) = &self.phase {
             let anchor = &mut self.shard_batches.batches[self.anchor];
+            // A wait for a lock or for a new leader says nothing about the next commit.
+            self.first_decide = self.first_decide.or(anchor.sent);
+            if let Some(sent) = self.first_decide.filter(|_| !anchor.is_waiting)
+                && !context.routes.leader_changed_since(anchor.shard, sent)
+            {
+                context.routes.note_commit_time(anchor.shard, now - sent.at, now);
+            }
             if deadline.is_overdue(now) {
                 return Progress::Done(Answer::Unknown);
             }
