@@ -24,6 +24,7 @@ use tallyport_model::{
     quorum_recovery::Doubt,
     request::{Answer, Outages, Outcome, Request, Ticket},
     request_stage::{RequestStage, StageTimer},
+    step::weigh,
 };
 
 use self::admit::{CallAdmission, SheddingLog};
@@ -34,7 +35,7 @@ use crate::{
     deadline::Deadline,
     guard_check::Racers,
     progress::{OutcomeRequest, Progress, Purpose},
-    tasks::{Task, write},
+    tasks::Task,
 };
 
 /// Smaller requests are bounded well enough by their number, and are never refused for their size.
@@ -669,7 +670,7 @@ fn bulk_of(request: &Request) -> usize {
         Request::Read(steps)
         | Request::MergedRead(steps)
         | Request::ReadPinned(_, steps)
-        | Request::Write { steps, .. } => size_of_val(&steps[..]) + write::weigh(steps),
+        | Request::Write { steps, .. } => size_of_val(&steps[..]) + weigh(steps),
         Request::Control { control, .. } => {
             codec::encoded_size(control)
                 + match control {

@@ -30,7 +30,6 @@ use tallyport_model::{
 };
 
 use self::cost::Cost;
-pub use self::cost::weigh;
 use super::read::Read;
 use crate::{
     admission::{KeyHash, Resource, hash_of},

@@ -357,3 +357,22 @@ pub struct StepError {
     /// The [`Step::position`] of the step, or 0 if no one step is at fault.
     pub position: u32,
 }
+
+/// About how many bytes these steps take in a message, or in the log if they pad a string.
+pub fn weigh(steps: &[Step]) -> usize {
+    let weight = |step: &Step| match &step.op {
+        Op::Set { value, .. } => step.key.len() + value.len(),
+        Op::WriteOp { edit, .. } => match &**edit {
+            WriteOp::Store { value, .. } => step.key.len() + value.len(),
+            WriteOp::Splice { offset, text } => {
+                step.key.len() + MAX_VALUE_BYTES.min(offset.unwrap_or(0) as usize + text.len())
+            }
+            WriteOp::SetBit { offset, .. } => {
+                step.key.len() + MAX_VALUE_BYTES.min(*offset as usize / 8)
+            }
+            _ => step.key.len(),
+        },
+        _ => step.key.len(),
+    };
+    steps.iter().map(weight).sum()
+}

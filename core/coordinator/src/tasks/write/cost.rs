@@ -5,7 +5,7 @@
 
 use tallyport_model::{
     Threshold,
-    step::{MAX_VALUE_BYTES, Op, Step, WriteOp},
+    step::{Op, Step, WriteOp, weigh},
 };
 
 /// Writes that touch no more rows than this are bounded well enough by their number.
@@ -43,23 +43,4 @@ fn rows_of(step: &Step) -> usize {
         }
         _ => 1,
     }
-}
-
-/// About how many bytes these steps take in a message, or in the log if they pad a string.
-pub fn weigh(steps: &[Step]) -> usize {
-    let weight = |step: &Step| match &step.op {
-        Op::Set { value, .. } => step.key.len() + value.len(),
-        Op::WriteOp { edit, .. } => match &**edit {
-            WriteOp::Store { value, .. } => step.key.len() + value.len(),
-            WriteOp::Splice { offset, text } => {
-                step.key.len() + MAX_VALUE_BYTES.min(offset.unwrap_or(0) as usize + text.len())
-            }
-            WriteOp::SetBit { offset, .. } => {
-                step.key.len() + MAX_VALUE_BYTES.min(*offset as usize / 8)
-            }
-            _ => step.key.len(),
-        },
-        _ => step.key.len(),
-    };
-    steps.iter().map(weight).sum()
 }

@@ -8,10 +8,11 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tallyport_model::{
     Instant, Threshold,
+    step::weigh,
     step::{Op, Step},
 };
 
-use super::{Write, weigh};
+use super::Write;
 use crate::{Tuning, context::TaskContext, shard_batches::ShardBatch};
 
 /// What keeping the receipt on the anchor saves, as if it were this many bytes of steps.
