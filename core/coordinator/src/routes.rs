@@ -234,6 +234,8 @@ impl Routes {
         if leader_ping_answered && route.leader != Some(node) {
             if route.suspect.take() == Some(node) {
                 route.slow_until = now + SLOW_LEADER_TTL;
+            } else {
+                route.slowest_commit = Default::default();
             }
             route.leader = Some(node);
             route.epoch = route.epoch.wrapping_add(1);

@@ -26,7 +26,7 @@ use crate::{
     history::History,
     ids::{BatchId, LoadId, RoundId},
     keyspace::scan::Scans,
-    limits::{large_edits::LargeEdit, turn_budget::TurnBudget},
+    limits::{large_edits::LargeEdit, log_queue::LogQueue, turn_budget::TurnBudget},
     locks::{LockTable, ShardRank},
     mvcc::cache::{self, BlockedRequest, Cache},
     outbox::Outbox,
@@ -67,6 +67,7 @@ pub struct Leader {
     pub(crate) locks: LockTable,
     pub(crate) rank: ShardRank,
     pub(crate) large_edits: Vec<LargeEdit>,
+    pub(crate) log_queue: LogQueue,
     pub(crate) turn_budget: TurnBudget,
     pub(crate) delegated_sums: DelegatedSums,
     /// The intents that the log has yet to commit, each with its batch and the clock that it saw.
@@ -143,6 +144,7 @@ impl Leader {
             receipt_gc: ReceiptGc::new(now),
             history: History::new(seed, now),
             large_edits: Vec::new(),
+            log_queue: LogQueue::default(),
             turn_budget: TurnBudget::default(),
             unlogged_intents: VecDeque::new(),
             wait_notices_due: VecDeque::new(),
@@ -285,6 +287,7 @@ impl Leader {
             self.look_up_for_reader(request_id, clock);
         }
         self.finish_postponed(clock);
+        self.resume_log_queue(clock);
         self.resume_deferred(clock);
         self.resume_awaiting_clocks(clock);
         self.poll_expiry_index(clock);
@@ -329,6 +332,7 @@ impl Leader {
         let dues = [
             sweep,
             at_once,
+            self.log_queue.deadline(),
             self.turn_budget.deadline(),
             expiry_index,
             self.awaiting_clocks.deadline(&self.outbox),
@@ -357,7 +361,8 @@ impl Leader {
             self.history.pages.close(&mut self.outbox);
             self.txn_records.note_key_count(self.cache.key_count);
             self.txn_records.close_page(now, &self.tuning, &mut self.outbox);
-            let batch = self.outbox.take_batch();
+            let (id, batch) = (self.outbox.open_batch(), self.outbox.take_batch());
+            self.log_queue.note_proposed(id, batch.len(), &self.outbox, now);
             assert!(batch.len() <= MAX_ENTRY_BYTES, "an entry of {} bytes", batch.len());
             return Some(batch);
         }
@@ -375,6 +380,7 @@ impl Leader {
     /// Every batch up to this one is on a majority's disks.
     pub fn committed(&mut self, batch: u64) {
         self.outbox.committed(BatchId(self.inherited + batch));
+        self.log_queue.note_committed();
         self.publish_logged_intents();
     }
 

@@ -26,7 +26,7 @@ use tallyport_model::{
     },
     request::{Answer, IdempotencyKey, Outcome, max_reply_bytes},
     request_stage::RequestStage,
-    step::{Output, Reason, Step, StepError},
+    step::{Output, Reason, SMALL_WRITE_BYTES, Step, StepError},
 };
 
 use self::cost::Cost;
@@ -285,9 +285,11 @@ impl Write {
         // Decide: send the Decide, and repeat it until the anchor answers or time runs out.
         if let Phase::Deciding(decide) = &self.phase {
             let anchor = &mut self.shard_batches.batches[self.anchor];
-            // A wait for a lock or for a new leader says nothing about the next commit.
+            // A wait for a lock or for a new leader says nothing about the next commit. Nor does a
+            // small write, which is slow only in a stall, and a stall's backlog is to be served.
             self.first_decide = self.first_decide.or(anchor.sent);
             if let Some(sent) = self.first_decide.filter(|_| !anchor.is_waiting)
+                && self.cost.bytes > SMALL_WRITE_BYTES
                 && !context.routes.leader_changed_since(anchor.shard, sent)
             {
                 context.routes.note_commit_time(anchor.shard, now - sent.at, now);

@@ -358,6 +358,9 @@ pub struct StepError {
     pub position: u32,
 }
 
+/// Writes that [weigh] no more than this are bounded well enough by their number.
+pub const SMALL_WRITE_BYTES: usize = 4 << 10;
+
 /// About how many bytes these steps take in a message, or in the log if they pad a string.
 pub fn weigh(steps: &[Step]) -> usize {
     let weight = |step: &Step| match &step.op {

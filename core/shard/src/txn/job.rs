@@ -13,7 +13,7 @@ use tallyport_model::{
     cpu_cost::CpuCost,
     protocol::{Attempt, Decide, Refusal, RequestId, ToCoordinator, TxnMeta, WriteResult},
     request::{Outcome, Receipt, max_reply_bytes},
-    step::{Output, Reason, Step, StepError},
+    step::{Output, Reason, Step, StepError, weigh},
 };
 
 use crate::{
@@ -22,6 +22,7 @@ use crate::{
     eval::plan::{Evaluation, Limits, Plan},
     history::Origin,
     keyspace::expiry::Arrival,
+    limits::log_queue::Verdict,
     locks::{EXPIRY_PRIORITY, Lock, LockRequest, LockWaiter, Mode, Owner},
     mvcc::cache::{BlockedRequest, Cache, Stamp},
     txn::{
@@ -395,6 +396,13 @@ impl Leader {
         if job.loads == 0 && !matches!(job.task, Task::Expire) {
             job.loads = self.defer_if_over_budget(blocked_request, clock.now()).into();
         }
+        if job.loads == 0 && !matches!(job.task, Task::Expire) {
+            match self.admit_to_log(job.attempt, weigh(&job.plan.steps), clock.now()) {
+                Verdict::Run => {}
+                Verdict::Wait => job.loads = 1,
+                Verdict::Refuse => return self.refuse(job, Refusal::Busy, clock),
+            }
+        }
         if job.loads > 0 {
             self.jobs.insert(job.attempt, job);
             return;
@@ -670,6 +678,12 @@ impl Leader {
         let record = Record::refused(&refusal);
         self.txn_records.decide(decide.txn_meta.attempt, record, &mut self.outbox);
         refusal
+    }
+
+    pub(crate) fn refuse_parked_as_busy(&mut self, attempt: Attempt, clock: &mut Clock) {
+        if let Some(job) = self.jobs.remove(&attempt) {
+            self.refuse(job, Refusal::Busy, clock);
+        }
     }
 
     pub(crate) fn job_loaded(&mut self, attempt: Attempt, clock: &mut Clock) {

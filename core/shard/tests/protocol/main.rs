@@ -30,4 +30,5 @@ mod receipt_gc;
 mod restores;
 mod script;
 mod shard;
+mod slow_log;
 mod transferee;
