@@ -84,7 +84,8 @@ impl TaskContext {
     pub fn extra_reply_time(&self, shard: GroupId, now: Instant) -> Duration {
         let Tuning { deadline, reply_timeout, ping_delay, .. } = self.tuning;
         let for_turns = deadline / 2 * u32::from(self.routes.has_long_turns(shard, now));
-        let for_log = (2 * self.routes.slowest_commit(shard, now)).saturating_sub(reply_timeout);
+        // The next commit may also wait for room in the log, and for the syncs of a new log file.
+        let for_log = (3 * self.routes.slowest_commit(shard, now)).saturating_sub(reply_timeout);
         // However slow the shard is, a large write that has just arrived may start.
         for_log.min(deadline.saturating_sub(reply_timeout + 2 * ping_delay)).max(for_turns)
     }
