@@ -565,7 +565,11 @@ impl Coordinator {
 
     /// A shorter silence than an outage may be a long turn or an election, and shows no lost majority.
     fn error_for_giving_up_on(&self, shard: GroupId, now: Instant) -> Answer {
-        if self.is_in_outage(shard, now) { Answer::Unavailable } else { Answer::Overloaded }
+        let TaskContext { routes, tuning, .. } = &self.context;
+        // A ping waits for turns of the leader, a follower and this worker, one after another.
+        let factor = if routes.has_long_turns(shard, now) { 2 } else { 1 };
+        let is_lost = routes.silence(shard, now) >= factor * tuning.outage_timeout();
+        if is_lost { Answer::Unavailable } else { Answer::Overloaded }
     }
 
     fn await_leader(&mut self, index: usize, shard: GroupId) {

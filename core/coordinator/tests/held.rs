@@ -123,6 +123,41 @@ fn a_leader_with_long_turns_is_sent_no_decide_that_it_would_answer_too_late() {
     assert_eq!([0, 1, 2].map(is_late_write_sent), [true, true, false]);
 }
 
+/// The answer to a request that comes so long after a leader, which had answered so many pings late,
+/// was first pinged in vain.
+fn answer_after_silence(late_answers: u64, silence: u64) -> Option<Answer> {
+    let at = |millis| Instant(0) + Duration::from_millis(millis);
+    let mut clock = Clock::new(at(0), Timestamp(0));
+    let mut coordinator = Coordinator::new(1, Tuning::default());
+    coordinator.set_routes(Arc::new(TwoShards));
+    let leader = Address { node: NodeId(2), endpoint: Endpoint::Group(GroupId(1)) };
+    for second in 0..=2 {
+        clock.advance(at(1000 * second));
+        coordinator.leader(GroupId(1), clock.now());
+        clock.advance(at(1000 * second + if 2 - second < late_answers { 200 } else { 1 }));
+        coordinator.receive(leader, ToCoordinator::LeaderPong, Pressure(0), &mut clock);
+    }
+    (3000..9000).step_by(10).find_map(|millis| {
+        clock.advance(at(millis));
+        coordinator.leader(GroupId(1), clock.now());
+        if millis == 3000 + silence {
+            coordinator.submit(Ticket(0), Request::Outcome { id: "foo".into() }, &mut clock);
+        }
+        coordinator.tick(&mut clock);
+        coordinator.effects().find_map(|effect| match effect {
+            Effect::Answer { answer, .. } => Some(answer),
+            _ => None,
+        })
+    })
+}
+
+#[test]
+fn a_shard_whose_turns_are_long_is_called_unavailable_only_after_a_longer_silence() {
+    assert_eq!(answer_after_silence(0, 2000), Some(Answer::Unavailable));
+    assert_eq!(answer_after_silence(2, 2000), Some(Answer::Overloaded));
+    assert_eq!(answer_after_silence(2, 3400), Some(Answer::Unavailable));
+}
+
 #[test]
 fn many_consumers_of_the_feed_take_turns() {
     let mut clock = Clock::new(Instant(0), Timestamp(0));
