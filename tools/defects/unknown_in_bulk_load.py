@@ -2,7 +2,8 @@
 pipelining three SETs of 1 MiB to one shard. Load is answered OVERLOADED, and with no fault nothing gets UNKNOWN (P36 and P37
 of tools/PROMISES.md). Yet some writes do, and having no ID, their clients cannot learn whether they happened.
 
-The cause was not traced. The control has the same disks, and three clients."""
+The leader logged all that came, and a Decide could leave with less time than its commit took.
+The control has the same disks, and three clients."""
 
 import collections
 import os

@@ -1,0 +1,12 @@
+# A bulk load to many shards of one slow disk gets UNKNOWN
+
+This bug is open: where several shards share a saturated disk, some large writes get `UNKNOWN` or `UNAVAILABLE` although nothing has failed.
+
+**How it showed.** It is what remains of [the same bug on one shard](bug-unknown-in-bulk-load.md). In `tools/defects/unknown_on_shared_disks.py`, with six shards, six workers and syncs of 300 ms, about 30 writes get `UNKNOWN` in 15 seconds. No answer is wrong.
+
+**The cause.** Each leader bounds only its own entries, and takes one write however slow its log is. With `--memory 256MiB` that disk needs 0.6 seconds for each write of 1 MiB, so six of them take longer than any reply may.
+With `--memory 2GiB` the log's writes and files are larger, and about five get `UNKNOWN`. One such run on a disk that others were using also had an election, and `UNAVAILABLE` with it.
+
+**What was tried.** The bound for each leader, and more time for replies, are not enough. A cure needs one bound for all the leaders whose entries reach a disk, and those are on several workers and nodes. It has not been built.
+
+**The test** is the script, which is expected to fail.
