@@ -9,4 +9,5 @@ With `--memory 2GiB` the log's writes and files are larger, and about five get `
 
 **What was tried.** The bound for each leader, and more time for replies, are not enough. A cure needs one bound for all the leaders whose entries reach a disk, and those are on several workers and nodes. It has not been built.
 
-**The test** is the script, which is expected to fail.
+**The test** is the script, which is expected to fail. `pipelines_of_large_values_stay_within_memory_while_a_follower_catches_up` has this load too, so on a healthy cluster it has twelve clients and not 96.
+With 96, and four copies on four cores and a busy disk, it failed 6 runs of 8 before the bound for each leader, and 4 of 8 after. Give it 96 again when this bug is fixed.

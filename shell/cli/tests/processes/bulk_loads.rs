@@ -14,7 +14,7 @@ use crate::harness::{Cluster, TIMEOUT};
 const MEMORY: usize = 256 << 20;
 const CLIENTS_A_NODE: usize = 48;
 /// With as many as above, a saturated disk can fail the load on a healthy cluster. See
-/// `tools/defects/unknown_in_bulk_load.py`.
+/// `tools/defects/unknown_on_shared_disks.py`.
 const STRICT_CLIENTS_A_NODE: usize = 4;
 const PIPELINE: usize = 3;
 
