@@ -2,7 +2,7 @@
 each node. With no fault nothing gets UNKNOWN (P36 and P37 of tools/PROMISES.md), and yet some writes do.
 
 Each leader bounds only its own log, and takes one write however slow that is. Six writes of 1 MiB are more
-than such a disk logs in 2.6 seconds. The control has the same disks, and one client."""
+than such a disk logs in 2.6 seconds. The control has three clients, and disks that are not slowed."""
 
 import collections
 import os
@@ -12,7 +12,7 @@ from pathlib import Path
 
 from rig import CONTROL, Cluster, at_once, failed, judge, require
 
-CLIENTS, SECONDS = 1 if CONTROL else 96, 30
+CLIENTS, SECONDS = 3 if CONTROL else 96, 30
 
 
 class SlowDisks(Cluster):
@@ -31,7 +31,8 @@ class SlowDisks(Cluster):
 def check():
     with SlowDisks(memory_mib=256) as cluster:
         cluster.settle()
-        cluster.flag.touch()
+        if not CONTROL:
+            cluster.flag.touch()
         errors, elections, end = collections.Counter(), cluster.elections(), time.monotonic() + SECONDS
 
         def load(number):
