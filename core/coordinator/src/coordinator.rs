@@ -328,6 +328,12 @@ impl Coordinator {
                 }
                 self.drive(index, None, clock);
             }
+            ToCoordinator::Applied { attempt } => {
+                routes.heard(shard, from.node, false, now);
+                if let Some(&index) = self.current.get(&attempt.into()) {
+                    self.drive(index, Some((shard, message)), clock);
+                }
+            }
             ToCoordinator::Prepared { attempt, .. } | ToCoordinator::Decided { attempt, .. } => {
                 routes.heard(shard, from.node, false, now);
                 routes.note_majority(shard, now);
@@ -673,6 +679,7 @@ fn bulk_of(request: &Request) -> usize {
     let bytes = match request {
         Request::Read(steps)
         | Request::MergedRead(steps)
+        | Request::MergedWrite { steps, .. }
         | Request::ReadPinned(_, steps)
         | Request::Write { steps, .. } => size_of_val(&steps[..]) + weigh(steps),
         Request::Control { control, .. } => {

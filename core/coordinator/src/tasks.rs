@@ -58,6 +58,9 @@ impl Task {
             Request::Write { steps, idempotency_key } => {
                 Task::Write(Write::new(steps, idempotency_key, shards, now))
             }
+            Request::MergedWrite { steps, tied } => {
+                Task::Write(Write::new(steps, None, shards, now).with_tied_keys(tied))
+            }
             Request::Abort { idempotency_key, fault } => Task::finalize(
                 OutcomeRequest::for_transaction(&idempotency_key, Purpose::Abort(fault), shards),
             ),
@@ -107,6 +110,7 @@ impl Task {
             ToCoordinator::Waiting { .. }
                 | ToCoordinator::Wound { .. }
                 | ToCoordinator::NextInLine { .. }
+                | ToCoordinator::Applied { .. }
         );
         match self {
             Task::Write(write) => write.receive(shard, reply, context, clock),

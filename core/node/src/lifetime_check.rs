@@ -82,8 +82,10 @@ impl LifetimeCheck {
         while let Request::Continuation { begun: earlier, request, .. } = inner {
             (begun, inner) = (begun.min(*earlier), request);
         }
-        let (Request::Write { steps, .. } | Request::Read(steps) | Request::MergedRead(steps)) =
-            inner
+        let (Request::Write { steps, .. }
+        | Request::MergedWrite { steps, .. }
+        | Request::Read(steps)
+        | Request::MergedRead(steps)) = inner
         else {
             return Some(request);
         };

@@ -220,6 +220,10 @@ impl Access {
                 }
                 steps.iter().try_for_each(|step| login.may_take(step))
             }
+            Request::MergedWrite { .. } if self.policy.require_ids => Err(NO_ID.into()),
+            Request::MergedWrite { steps, .. } => {
+                steps.iter().try_for_each(|step| login.may_take(step))
+            }
             Request::Abort { idempotency_key, .. } => login.may_settle(&idempotency_key.id),
             Request::KeyScan(_) | Request::KeyScanPinned(..) | Request::Pin
                 if reaches_all(&login.user, Right::Read) =>

@@ -1,9 +1,9 @@
 //! Each command has one deadline, which runs from when the node read it.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use tallyport_model::{
-    Instant, Slot, Timestamp,
+    Blob, Instant, Slot, Timestamp,
     request::{Answer, Outages, Outcome, Request},
     step::{Output, Reason, StepError},
 };
@@ -68,7 +68,7 @@ fn success(request: &Request) -> Answer {
         Request::Read(steps) | Request::MergedRead(steps) => {
             Answer::Snapshot { at: Timestamp(1), outputs: outputs(steps) }
         }
-        Request::Write { steps, .. } => {
+        Request::Write { steps, .. } | Request::MergedWrite { steps, .. } => {
             Answer::Final(Outcome::Committed { outputs: outputs(steps), memo: Default::default() })
         }
         other => panic!("{other:?}"),
@@ -306,7 +306,7 @@ fn only_commands_for_one_shard_share_a_transaction() {
     harness.session.set_shards(16);
     let mut widest = 0;
     while let Some((id, request, _)) = harness.poll() {
-        if let Request::Write { steps, .. } = &request {
+        if let Request::Write { steps, .. } | Request::MergedWrite { steps, .. } = &request {
             let commands = harness.session.commands_of(id).len();
             let mut shards = steps.iter().map(|step| Slot::of(&step.key).shard(16));
             let first = shards.next();
@@ -316,6 +316,50 @@ fn only_commands_for_one_shard_share_a_transaction() {
         harness.session.respond(id, Response::Answer(success(&request)));
     }
     assert_eq!(widest, 3);
+}
+
+#[test]
+fn a_batch_ties_only_the_keys_of_its_commands_across_shards_and_tears_no_command() {
+    let is_across =
+        |keys: &[Blob]| keys.iter().any(|it| Slot::of(it).shard(4) != Slot::of(&keys[0]).shard(4));
+    for key_count in [5, 200, 100_000] {
+        let key =
+            |n: u64| Blob::from(((n.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 20) % key_count) as i64);
+        let commands: Vec<Vec<Blob>> = (0..1500)
+            .map(|n: u64| (0..1 + n % 2).map(|place| key(n * n + place * (n + 7))).collect())
+            .collect();
+        let text = |keys: &Vec<Blob>| {
+            let words = keys.iter().map(|key| format!(" {} v", key.escape_ascii()));
+            format!("MSET{}|", words.collect::<String>())
+        };
+        let mut harness = Harness::new(&commands.iter().map(text).collect::<String>());
+        harness.session.set_shards(4);
+        let (mut rest, mut requests) = (&commands[..], 0);
+        while let Some((id, request, _)) = harness.poll() {
+            let batch = rest.split_off(..harness.session.commands_of(id).len()).unwrap();
+            let across = batch.iter().filter(|keys| is_across(keys));
+            let expected: BTreeSet<_> = across.flatten().cloned().collect();
+            match &request {
+                Request::MergedWrite { tied, .. } => {
+                    let is_whole = |keys: &Vec<Blob>| {
+                        keys.iter().all(|it| tied.contains(it) == tied.contains(&keys[0]))
+                    };
+                    assert!(*tied == expected && batch.iter().all(is_whole), "{request:?}");
+                }
+                _ => {
+                    let keys = batch.concat();
+                    assert!(
+                        !is_across(&keys) || keys.iter().all(|it| expected.contains(it)),
+                        "{request:?}"
+                    );
+                }
+            }
+            requests += 1;
+            harness.session.respond(id, Response::Answer(success(&request)));
+            harness.take_replies();
+        }
+        assert!(rest.is_empty() && requests < 100, "{key_count} keys took {requests} requests");
+    }
 }
 
 #[test]

@@ -116,6 +116,7 @@ impl Harness {
             | Request::History(_)
             | Request::ForCluster(..)
             | Request::Control { .. } => Answer::Unavailable,
+            Request::MergedWrite { .. } => unreachable!("this cluster has one shard"),
             Request::Outages => return Answer::Unavailable,
             Request::Peek { .. } => Answer::NoOutcome,
             Request::KeyScan(_) => {

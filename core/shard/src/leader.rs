@@ -195,8 +195,8 @@ impl Leader {
         let now = clock.now();
         let requester = |left: TimeLeft| Requester { from, deadline: left.deadline(now) };
         match message {
-            ToShard::Prepare { txn_meta, participant, steps, id, far_id, time_left } => {
-                let prepare = Prepare { txn_meta, participant, far_id };
+            ToShard::Prepare { txn_meta, participant, steps, id, far_id, tied, time_left } => {
+                let prepare = Prepare { txn_meta, participant, far_id, tied };
                 self.prepare(requester(time_left), prepare, steps, id, clock)
             }
             ToShard::Decide(decide) => self.decide(requester(decide.time_left), decide, clock),
@@ -230,6 +230,7 @@ impl Leader {
             ToShard::CheckReceipt { attempt, asker, id } => {
                 self.check_receipt(attempt, asker, &id, clock)
             }
+            ToShard::AppliedWanted { attempt } => self.repeat_applied(attempt, from),
             ToShard::LeaderPing => {
                 let message = ToCoordinator::LeaderPong;
                 self.outbox.send_confirmed(BatchId::NONE, Effect::Reply { to: from, message });

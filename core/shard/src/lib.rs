@@ -47,4 +47,4 @@ pub use keyspace::expiry::{expiries_in, expiry_of};
 pub use leader::Leader;
 pub use loss_scan::{Barrier, LogScan};
 pub use transferee_warm_up::Standby;
-pub use txn::records::commits_in;
+pub use txn::records::{commits_in, drops_in};

@@ -41,6 +41,7 @@ const MAX_WRITES: usize = 16;
 const MAX_SHOWN_BYTES: usize = 128;
 
 /// All that a leader had decided or been told at one moment. Its log may not show that yet.
+/// It waits for the loose keys of batches too, since it cannot yet be said whether they will be dropped.
 pub struct Barrier {
     committing: Vec<Attempt>,
     /// The batch that holds the last of it, once those intents are resolved.
@@ -50,13 +51,14 @@ pub struct Barrier {
 impl Leader {
     /// A barrier at the present moment.
     pub fn barrier(&self) -> Barrier {
-        let committing = self.intents.iter().filter(|(_, intent)| intent.is_committing());
+        let committing = self.intents.iter().filter(|(_, intent)| intent.ends_unaided());
         Barrier { committing: committing.map(|(&attempt, _)| attempt).collect(), batch: None }
     }
 
     /// Whether all that came before this leader's barrier is committed.
     pub fn has_passed(&self, barrier: &mut Barrier) -> bool {
-        barrier.committing.retain(|attempt| self.intents.contains_key(attempt));
+        let is_ending = |it: &Attempt| self.intents.get(it).is_some_and(|it| it.ends_unaided());
+        barrier.committing.retain(is_ending);
         let open = self.outbox.open_batch();
         let last = if self.unlogged_bytes() > 0 { open } else { BatchId(open.0 - 1) };
         barrier.committing.is_empty()
@@ -165,6 +167,8 @@ impl LogScan {
                         let state = attempts.entry(attempt).or_insert(AttemptState::Ended);
                         match record.map(|record| record.result) {
                             Some(Ok(_)) => *state = AttemptState::Committed,
+                            // A participant has dropped its loose keys, and holds the others.
+                            Some(Err(_)) if matches!(state, AttemptState::Prepared { .. }) => {}
                             Some(Err(_)) => *state = AttemptState::Refused,
                             None => {}
                         }
@@ -405,7 +409,7 @@ impl LogScan {
     }
 
     fn decode_intent(&self, row: &[u8]) -> Result<Intent, Malformed> {
-        let (first_start, anchor, _, steps, id, coordinator, _): IntentRow = codec::decode(row)?;
+        let (first_start, anchor, _, steps, id, coordinator, _, _): IntentRow = codec::decode(row)?;
         Ok(Intent { first_start, anchor: anchor.shard(self.shards), steps, id, coordinator })
     }
 }

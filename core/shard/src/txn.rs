@@ -6,6 +6,7 @@
 
 pub mod delegation;
 pub mod job;
+pub mod loose;
 pub mod read;
 pub mod receipt_gc;
 pub mod records;

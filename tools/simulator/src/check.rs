@@ -18,7 +18,7 @@ mod tests;
 mod timeline;
 
 use tallyport_model::{
-    Blob, HashMap, Slot, Timestamp,
+    Blob, HashMap, Slot, Timestamp, coverage,
     key_scan::{Cursor, KeyScan, Scope},
     request::{Answer, Outcome, Request},
     step::{Op, Output, Reason, Step, StepError, WriteOp},
@@ -49,7 +49,7 @@ pub fn check(history: &History) -> Verdict {
         crate::campaign::heartbeat();
         replay.commit(commit)?;
         if let Some(before) = before {
-            replay.replay_statements(commit.call, before)?;
+            replay.replay_statements(commit, before)?;
         }
     }
     (0..history.exchanges.len()).try_for_each(|number| replay.judge_reply(number))?;
@@ -147,6 +147,16 @@ impl<'a> Replay<'a> {
         };
         let mut versions: HashMap<&Blob, Version> = HashMap::default();
         for step in call.steps() {
+            if self.history.was_dropped(attempt, &step.key) {
+                coverage::reached("a batch commits without a part that was dropped");
+                let key = &step.key;
+                ensure!(
+                    acknowledged.is_none(),
+                    Durable,
+                    "call {number} was acknowledged without {key:?}"
+                );
+                continue;
+            }
             let timeline = &self.keys[&step.key];
             if let Some(wall) = call.expiry {
                 let is_due = timeline.latest().expires().is_some_and(|expires| expires < wall);

@@ -380,9 +380,9 @@ impl Cluster {
     }
 
     /// As [`Cluster::request`], through a chosen worker.
-    pub fn request_of(&mut self, index: usize, worker: usize, request: Request) -> usize {
-        let call = self.history.send(request, self.now, self.slowest_clock());
-        self.submit(index, worker, call, self.history.calls[call].request.clone())
+    pub fn request_of(&mut self, index: usize, worker: usize, mut request: Request) -> usize {
+        let call = self.history.number_and_send(&mut request, self.now, self.slowest_clock());
+        self.submit(index, worker, call, request)
     }
 
     /// Sends the request that a session has made for these exchanges.
@@ -807,6 +807,7 @@ impl Cluster {
 /// A checkpoint holds committed entries only, so the transaction records in it are facts. An append
 /// shows only when a key's expiry began.
 fn note_commits(request: &DiskRequest, history: &mut History, wall: UnixMillis, now: Time) {
+    let &DiskRequest::Replica { group, .. } = request else { return };
     let (bodies, is_fact): (Vec<_>, _) = match request {
         DiskRequest::Replica { group: GroupId::MAP, .. } => return,
         DiskRequest::Replica { work: DiskOp::Checkpoint { bodies, .. }, .. } => {
@@ -826,6 +827,9 @@ fn note_commits(request: &DiskRequest, history: &mut History, wall: UnixMillis, 
             }
             for (attempt, at) in commits.into_iter().filter(|_| is_fact) {
                 history.saw_commit(attempt, at, now);
+            }
+            for attempt in tallyport_shard::drops_in(row, value).into_iter().filter(|_| is_fact) {
+                history.saw_drop(attempt, group);
             }
         }
     }

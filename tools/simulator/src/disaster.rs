@@ -43,6 +43,8 @@ struct Trade {
 struct Disaster<'a> {
     run: &'a mut Run,
     trades: Vec<Trade>,
+    /// The call and the keys of each batch of the load, and how many trades came before it.
+    batches: Vec<(usize, Vec<Blob>, usize)>,
     /// So many trades had reached every replica before anything went wrong.
     replicated: usize,
     lost: Vec<usize>,
@@ -79,6 +81,7 @@ impl Run {
         let mut disaster = Disaster {
             run: self,
             trades,
+            batches: Vec::new(),
             replicated: 0,
             lost,
             reports,
@@ -345,10 +348,15 @@ impl Disaster<'_> {
         for (number, trade) in mem::take(&mut self.trades).iter().enumerate() {
             let (keys, was_replicated) = (self.find(&trade.keys)?, number < self.replicated);
             for (key, &is_present) in trade.keys.iter().zip(&keys) {
-                self.judge_write(trade, key, is_present, was_replicated)?;
+                self.judge_write(trade.call, key, is_present, was_replicated)?;
             }
             let present = keys.into_iter().chain([self.has_receipt(&trade.id)?]).filter(|&it| it);
             self.judge_trade(trade, present.count(), was_replicated)?;
+        }
+        for (call, keys, trades) in mem::take(&mut self.batches) {
+            for (key, is_present) in keys.iter().zip(self.find(&keys)?) {
+                self.judge_write(call, key, is_present, trades < self.replicated)?;
+            }
         }
         self.run.eventually(|run| {
             let map = run.cluster.map.as_ref().expect("it is formed");
@@ -372,7 +380,7 @@ impl Disaster<'_> {
     /// An operator acts on each line of the listing, whatever has become of the other shards.
     fn judge_write(
         &self,
-        trade: &Trade,
+        call: usize,
         key: &Blob,
         is_present: bool,
         was_replicated: bool,
@@ -405,7 +413,7 @@ impl Disaster<'_> {
         let may_be_lost = losses
             .filter(|loss| loss.shard == shard)
             .any(|loss| loss.survivor.is_none() || !was_replicated);
-        let answer = self.run.cluster.history.calls[trade.call].answer();
+        let answer = self.run.cluster.history.calls[call].answer();
         let is_acknowledged = matches!(answer, Some(Answer::Final(Outcome::Committed { .. })));
         let is_denied = !states.is_empty() && !was_replicated;
         ensure!(
@@ -483,6 +491,9 @@ impl Disaster<'_> {
     fn trade_for(&mut self, length: Duration) -> Verdict {
         let end = self.run.cluster.now + length;
         while self.run.cluster.now < end {
+            if self.run.cluster.setup.features.pipelines && self.run.rng.chance(0.5) {
+                self.send_batch();
+            }
             self.trade();
             let gap = self.run.rng.up_to(length / 25);
             self.run.pass(gap)?;
@@ -512,6 +523,22 @@ impl Disaster<'_> {
         let machine = self.run.rng.pick(&self.run.cluster.running());
         let call = self.run.cluster.request(machine, Request::Write { steps, idempotency_key });
         self.trades.push(Trade { call, id, keys });
+    }
+
+    /// Each of a few shards gets two fresh keys, of which the first may be tied.
+    fn send_batch(&mut self) {
+        let (number, total) = (self.batches.len(), self.run.cluster.setup.shards);
+        let mut shards: Vec<_> = (0..total).map(GroupId).collect();
+        self.run.rng.shuffle(&mut shards);
+        shards.truncate(3);
+        let keys_of =
+            |kind| shards.iter().map(move |&it| name_on(&format!("{kind}-{number}"), it, total));
+        let keys: Vec<_> = keys_of("first").chain(keys_of("second")).collect();
+        let steps = keys.iter().map(|key| set(key, None, "x".into())).collect();
+        let tied = keys_of("first").take(self.run.rng.pick(&[0, 2])).collect();
+        let machine = self.run.rng.pick(&self.run.cluster.running());
+        let call = self.run.cluster.request(machine, Request::MergedWrite { steps, tied });
+        self.batches.push((call, keys, self.trades.len()));
     }
 
     fn restart_a_survivor(&mut self) {

@@ -3,10 +3,13 @@
 //! The order is only a witness. The checker believes none of it until replaying it explains every
 //! answer.
 
-use std::{collections::BTreeMap, hash::BuildHasher};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    hash::BuildHasher,
+};
 
 use tallyport_model::{
-    Blob, GroupId, HashMap, Timestamp,
+    Blob, GroupId, HashMap, Slot, Timestamp,
     protocol::{Attempt, ToShard},
     request::{Answer, IdempotencyKey, Outcome, Request},
     step::{Op, Step, UnixMillis},
@@ -40,6 +43,8 @@ pub struct Call {
     pub exchanges: Vec<usize>,
     /// Whether it is a read that asked to fail sooner than be large.
     pub may_be_too_large: bool,
+    /// If it is a batch of writes: the keys that no shard may drop.
+    pub tied: Option<BTreeSet<Blob>>,
     /// What its label held before it was marked.
     memo: Blob,
 }
@@ -125,6 +130,8 @@ pub struct History {
     pub restored_states: Vec<RestoredState>,
     attempts: HashMap<Attempt, usize>,
     commits: BTreeMap<(Timestamp, Attempt), Time>,
+    /// For each attempt of a batch, the keys that committed logs say were dropped. This too is only a witness.
+    dropped: HashMap<Attempt, BTreeSet<Blob>>,
     /// The most that any worker's clock has shown, and what that was at each answer.
     fastest_clock: Timestamp,
     fastest_at_answers: Vec<(Time, Timestamp)>,
@@ -184,13 +191,26 @@ impl History {
 
     /// Records a call, and marks its request so that whatever comes of it can be traced back.
     pub fn send(&mut self, mut request: Request, now: Time, slowest_clock: Timestamp) -> usize {
-        if let Request::Read(steps) | Request::Write { steps, .. } = &mut request {
+        self.number_and_send(&mut request, now, slowest_clock)
+    }
+
+    /// The same, but the request is marked in place.
+    pub fn number_and_send(
+        &mut self,
+        request: &mut Request,
+        now: Time,
+        slowest_clock: Timestamp,
+    ) -> usize {
+        if let Request::Read(steps)
+        | Request::Write { steps, .. }
+        | Request::MergedWrite { steps, .. } = request
+        {
             steps.iter_mut().zip(1..).for_each(|(step, position)| step.position = position);
         }
-        if let Request::Abort { fault, .. } = &mut request {
+        if let Request::Abort { fault, .. } = request {
             fault.position = 1;
         }
-        self.send_for(&mut request, Vec::new(), now, slowest_clock)
+        self.send_for(request, Vec::new(), now, slowest_clock)
     }
 
     /// The same for a session's request, which is marked in place. Its steps keep their positions
@@ -213,7 +233,9 @@ impl History {
             Request::Continuation { request, .. } => {
                 return self.send_for(request, exchanges, now, slowest_clock);
             }
-            Request::Read(steps) | Request::MergedRead(steps) => {
+            Request::Read(steps)
+            | Request::MergedRead(steps)
+            | Request::MergedWrite { steps, .. } => {
                 steps.iter_mut().for_each(|step| mark(&mut step.position));
             }
             Request::Write { steps, idempotency_key } => {
@@ -225,9 +247,12 @@ impl History {
             Request::Abort { fault, .. } => mark(&mut fault.position),
             _ => {}
         }
-        let request = match request.clone() {
-            Request::MergedRead(steps) => Request::Read(steps),
-            request => request,
+        let (request, tied) = match request.clone() {
+            Request::MergedRead(steps) => (Request::Read(steps), None),
+            Request::MergedWrite { steps, tied } => {
+                (Request::Write { steps, idempotency_key: None }, Some(tied))
+            }
+            request => (request, None),
         };
         exchanges.iter().for_each(|&exchange| self.exchanges[exchange].calls.push(call));
         let reached = self.fastest_at_answers.partition_point(|(_, clock)| *clock <= slowest_clock);
@@ -242,6 +267,7 @@ impl History {
             expiry,
             exchanges,
             may_be_too_large,
+            tied,
             memo,
         });
         call
@@ -286,6 +312,9 @@ impl History {
         let number = |memo: &Blob| {
             tallyport_model::integer(memo).expect("a memo is a call's number") as usize
         };
+        if let ToShard::Prepare { txn_meta, steps, tied: Some(_), .. } = message {
+            self.attempts.insert(txn_meta.attempt, self.call_at(steps[0].position));
+        }
         let ToShard::Decide(decide) = message else { return };
         let call = match &decide.idempotency_key {
             Some(key) => number(&key.memo),
@@ -317,6 +346,21 @@ impl History {
 
     pub fn saw_commit(&mut self, attempt: Attempt, at: Timestamp, now: Time) {
         self.commits.entry((at, attempt)).or_insert(now);
+    }
+
+    /// A shard has given an attempt up. Only the loose keys of a batch may be lost by that.
+    pub fn saw_drop(&mut self, attempt: Attempt, shard: GroupId) {
+        let Some(call) = self.attempts.get(&attempt).map(|&call| &self.calls[call]) else { return };
+        let Some(tied) = &call.tied else { return };
+        let keys = call.steps().iter().map(|step| &step.key);
+        let loose =
+            keys.filter(|&it| Slot::of(it).shard(self.shards) == shard && !tied.contains(it));
+        self.dropped.entry(attempt).or_default().extend(loose.cloned());
+    }
+
+    /// Whether a shard has dropped this key from the attempt.
+    pub fn was_dropped(&self, attempt: Attempt, key: &Blob) -> bool {
+        self.dropped.get(&attempt).is_some_and(|keys| keys.contains(key))
     }
 
     /// In timestamp order.

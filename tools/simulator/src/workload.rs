@@ -154,7 +154,8 @@ impl Workload {
             self.large_write()
         } else {
             let steps = self.draw_steps();
-            self.write(steps)
+            let request = self.write(steps);
+            self.perhaps_as_batch(request)
         }];
         while let Request::Write { steps, idempotency_key: Some(idempotency_key) } =
             requests[0].clone()
@@ -219,6 +220,20 @@ impl Workload {
 
     fn write(&mut self, steps: Vec<Step>) -> Request {
         self.write_with_id(steps, self.id_share)
+    }
+
+    /// Sessions make batches too, but of fewer kinds of step.
+    fn perhaps_as_batch(&mut self, request: Request) -> Request {
+        match request {
+            Request::Write { steps, idempotency_key: None }
+                if self.features.pipelines && self.rng.chance(0.5) =>
+            {
+                let share = self.rng.pick(&[0.0, 0.4]);
+                let tied = steps.iter().filter(|_| self.rng.chance(share));
+                Request::MergedWrite { tied: tied.map(|step| step.key.clone()).collect(), steps }
+            }
+            request => request,
+        }
     }
 
     /// It has an ID with this probability.

@@ -12,6 +12,7 @@
 //! A commit whose receipt is on a participant is answered only once that shard has logged it. Until
 //! then, losing the anchor and this coordinator would block keys although the ID's shard was healthy.
 
+mod batch;
 mod cost;
 mod failure;
 mod lock_order;
@@ -29,7 +30,7 @@ use tallyport_model::{
     step::{Output, Reason, SMALL_WRITE_BYTES, Step, StepError},
 };
 
-use self::cost::Cost;
+use self::{batch::Batch, cost::Cost};
 use super::read::Read;
 use crate::{
     admission::{KeyHash, Resource, hash_of},
@@ -81,6 +82,8 @@ pub struct Write {
     /// A failure that stands only if this read finds nothing changed. See
     /// [`Write::handle_step_error`].
     unproven_failure: Option<(StepError, Box<Read>)>,
+    /// What is special to it if it is a batch of pipelined commands.
+    batch: Option<Box<Batch>>,
 }
 
 enum Phase {
@@ -146,6 +149,7 @@ impl Write {
             next_guard_check: now,
             lost_on: None,
             unproven_failure: None,
+            batch: None,
         }
     }
 
@@ -183,6 +187,11 @@ impl Write {
     ) -> Progress {
         let now = clock.now();
 
+        if self.batch.as_ref().is_some_and(|batch| batch.has_committed())
+            && let Some(attempt) = self.phase.attempt()
+        {
+            return self.await_parts(attempt, deadline, context, now);
+        }
         // A step has failed, and a read is finding out whether stale input was the cause.
         if let Some((_, read)) = &mut self.unproven_failure {
             let progress = read.poll(deadline, has_permit, context, clock);
@@ -376,6 +385,7 @@ impl Write {
         context.counters.retries += u64::from(self.first_start_ts.is_some());
         self.retries = self.retries.saturating_add(self.first_start_ts.is_some().into());
         (self.anchor, self.reply_bytes, self.edited_bytes) = (anchor, 0, 0);
+        self.batch.iter_mut().for_each(|batch| batch.reset());
         let txn_meta = TxnMeta {
             attempt,
             first_start_ts: *self.first_start_ts.get_or_insert(attempt.start_ts),
@@ -419,8 +429,9 @@ impl Write {
                 let (id, far_id) =
                     if self.receipt == Some(index) { (id, None) } else { (None, id) };
                 let (participant, time_left) = (batch.slot, deadline.time_left(now));
+                let tied = self.batch.as_mut().and_then(|it| it.prepare(batch.shard, &steps));
                 let message =
-                    ToShard::Prepare { txn_meta, participant, steps, id, far_id, time_left };
+                    ToShard::Prepare { txn_meta, participant, steps, id, far_id, tied, time_left };
                 batch.sent = context.send(batch.shard, message, now);
             }
         }
@@ -544,6 +555,14 @@ impl Write {
             let progress = read.receive(shard, reply, context, clock)?;
             return Some(self.resolve_unproven_failure(progress, context));
         }
+        if let Some(batch) = &mut self.batch {
+            if let ToCoordinator::Applied { .. } = reply {
+                batch.note_applied(shard);
+            }
+            if batch.has_committed() {
+                return None;
+            }
+        }
         let index = self.shard_batches.find(shard)?;
         if matches!(reply, ToCoordinator::Waiting { .. }) && !self.cost.has_many_rows {
             let steps = self.shard_batches.batches.iter().flat_map(|batch| &batch.steps);
@@ -636,6 +655,10 @@ impl Write {
                     }
                     Ok(WriteResult { at, outputs }) => {
                         clock.observe(at);
+                        if let Some(batch) = &mut self.batch {
+                            batch.note_committed(outputs);
+                            return None;
+                        }
                         let awaited = |&it: &usize| it != self.anchor && !self.is_receipt_logged;
                         let Some(receipt) = self.receipt.filter(awaited) else {
                             return Some(self.committed(outputs));

@@ -18,6 +18,8 @@
 //! Any of them may be lost, late or repeated. Shards are named by slot, so that they can one day
 //! split.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 pub use crate::txn::attempt::{Attempt, RequestId, TxnMeta};
@@ -45,6 +47,9 @@ pub enum ToShard {
         id: Option<Blob>,
         /// The client's ID, if its receipt belongs on another participant.
         far_id: Option<Blob>,
+        /// Only for a part of a batch that has loose keys: its other keys. The participant may drop
+        /// the steps on the loose ones if the anchor is lost, and sends [`ToCoordinator::Applied`] if not.
+        tied: Option<BTreeSet<Blob>>,
         /// How long the coordinator will still wait.
         time_left: TimeLeft,
     },
@@ -160,6 +165,11 @@ pub enum ToShard {
         asker: Slot,
         /// The client's ID for the transaction.
         id: Blob,
+    },
+    /// To a participant of a batch that has committed: repeat [`ToCoordinator::Applied`], if it is true.
+    AppliedWanted {
+        /// The attempt that the message is about.
+        attempt: Attempt,
     },
 }
 
@@ -399,6 +409,11 @@ pub enum ToCoordinator {
         /// The attempt that the message is about.
         attempt: Attempt,
     },
+    /// A participant that might have dropped its part of a batch has logged all of it as applied.
+    Applied {
+        /// The attempt that the message is about.
+        attempt: Attempt,
+    },
 }
 
 impl ToShard {
@@ -413,6 +428,7 @@ impl ToShard {
                 attempt.start_ts.max(commit.at)
             }
             ToShard::Release { attempt }
+            | ToShard::AppliedWanted { attempt }
             | ToShard::Resolved { attempt, .. }
             | ToShard::Push { attempt, .. }
             | ToShard::Status { attempt, .. }

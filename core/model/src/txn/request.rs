@@ -70,6 +70,15 @@ pub enum Request {
     /// A read that fails if it is large, because it can then be made in another way. Several merged
     /// commands can go one by one, and an intersection can look members up.
     MergedRead(Vec<Step>),
+    /// The steps of several commands without IDs, which take effect at one moment. It is answered
+    /// as a `Write` is, but if the answer is `Unknown` or never comes, it may have taken effect in part.
+    MergedWrite {
+        /// The steps, in the order in which they run.
+        steps: Vec<Step>,
+        /// The keys that are written together or not at all. The other keys of each shard are too,
+        /// but a lost shard does not hold those of another.
+        tied: std::collections::BTreeSet<Blob>,
+    },
     /// Which shards the coordinator has given up for lost. It answers at once, and asks nobody.
     Outages,
     /// A request whose time has been running since `begun`, because its command arrived then.

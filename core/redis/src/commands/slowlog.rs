@@ -52,6 +52,7 @@ impl RequestSummary {
             Request::Read(steps) | Request::MergedRead(steps) | Request::ReadPinned(_, steps) => {
                 (None, &steps[..])
             }
+            Request::MergedWrite { steps, .. } => (None, &steps[..]),
             Request::Abort { idempotency_key, .. } => (Some(&idempotency_key.id), &[][..]),
             Request::Outcome { id } | Request::Peek { id } => (Some(id), &[][..]),
             _ => (None, &[][..]),

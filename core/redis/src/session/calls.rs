@@ -148,7 +148,7 @@ impl Session {
 
     /// Tells the node how long a request's command has waited already, and whether it is a read that
     /// had better fail than be large: merged commands can go singly, and an intersection can look
-    /// members up.
+    /// members up. A batch of writes says which of its keys need not share a fate.
     fn qualify(&self, caller: Caller, request: Request, now: Instant) -> Request {
         let has_fallback = match caller {
             Caller::Batch => self.pipeline.batch_len() > 1,
@@ -158,6 +158,12 @@ impl Session {
         let begun = self.arrivals.begun(self.client.read_at);
         let request = match request {
             Request::Read(steps) if has_fallback => Request::MergedRead(steps),
+            Request::Write { steps, .. }
+                if caller == Caller::Batch
+                    && let Some(tied) = self.pipeline.tied_keys() =>
+            {
+                Request::MergedWrite { steps, tied }
+            }
             request => request,
         };
         let is_pipelined = matches!(caller, Caller::Queued(_) | Caller::Batch)

@@ -27,6 +27,7 @@ use crate::{
     mvcc::cache::{BlockedRequest, Cache, Stamp},
     txn::{
         delegation,
+        loose::TiedKeys,
         records::{EXPIRY_INCARNATION, OwedReceipt, Record},
         resolve::NewIntent,
     },
@@ -67,6 +68,7 @@ pub struct Prepare {
     pub participant: Slot,
     /// The transaction's ID, if that belongs on another participant.
     pub far_id: Option<Blob>,
+    pub tied: TiedKeys,
 }
 
 enum Task {
@@ -477,10 +479,17 @@ impl Leader {
         }
         let Job { from, attempt, task, plan, requests, arrived, .. } = job;
         let message = match task {
-            Task::Prepare(Prepare { txn_meta, participant, far_id }) => {
+            Task::Prepare(Prepare { txn_meta, participant, far_id, tied }) => {
                 let delegated = delegation::delegated_counters(&plan, &requests);
-                let intent =
-                    NewIntent { coordinator: from, txn_meta, participant, far_id, plan, requests };
+                let intent = NewIntent {
+                    coordinator: from,
+                    txn_meta,
+                    participant,
+                    far_id,
+                    tied,
+                    plan,
+                    requests,
+                };
                 self.log_intent(intent, arrived, clock);
                 self.join_delegations(txn_meta.anchor, delegated, &mut evaluation.outputs, clock);
                 self.count_reply(evaluation.outputs.size());

@@ -131,13 +131,22 @@ pub fn commits_in(row: &[u8], value: &[u8]) -> Vec<(Attempt, Timestamp)> {
     requested.map(|(attempt, done)| (attempt, done.at)).collect()
 }
 
-pub fn decisions_in(row: &[u8], mut value: &[u8]) -> impl Iterator<Item = (Attempt, WriteResult)> {
+/// The attempts that a logged row shows to have been blocked on this shard. If one of those has
+/// committed, the shard was a participant, and has dropped its [loose](super::loose) keys.
+pub fn drops_in(row: &[u8], value: &[u8]) -> Vec<Attempt> {
+    let blocked = records_in(row, value).filter(|(_, it)| it.result == Err(Refusal::Blocked));
+    blocked.map(|(attempt, _)| attempt).collect()
+}
+
+pub fn decisions_in(row: &[u8], value: &[u8]) -> impl Iterator<Item = (Attempt, WriteResult)> {
+    let own = records_in(row, value).filter(|(_, record)| record.keeper.is_none());
+    own.filter_map(|(attempt, record)| Some((attempt, record.result.ok()?)))
+}
+
+fn records_in(row: &[u8], mut value: &[u8]) -> impl Iterator<Item = (Attempt, Record)> {
     let is_page = matches!(RecordRow::parse(row), Ok(RecordRow::Page(_)));
     let lines = std::iter::from_fn(move || is_page.then(|| codec::take(&mut value).ok())?);
-    let commit = |(attempt, record): (_, Option<Record>)| {
-        Some((attempt, record.filter(|it| it.keeper.is_none())?.result.ok()?))
-    };
-    lines.filter_map(commit)
+    lines.filter_map(|(attempt, record): (_, Option<Record>)| Some((attempt, record?)))
 }
 
 struct StoredRecord {

@@ -18,7 +18,7 @@ use tallyport_model::{
     step::{Op, Step, Test},
 };
 
-use super::records::MAX_BACKOFF;
+use super::{loose::TiedKeys, records::MAX_BACKOFF};
 use crate::{
     Effect, Leader,
     eval::plan::{Limits, Plan},
@@ -38,7 +38,9 @@ pub struct Intent {
     pub anchor: Slot,
     /// This shard, as the anchor knows it.
     pub participant: Slot,
-    plan: Plan,
+    pub(super) plan: Plan,
+    /// If it is part of a batch and has [loose](super::loose) keys, its other keys.
+    pub(super) tied: TiedKeys,
     pub requests: Vec<LockRequest>,
     pub holder: LockHolder,
     /// Who sent its Prepare.
@@ -61,9 +63,26 @@ pub struct Intent {
 }
 
 impl Intent {
-    /// Whether it is known to have committed, though that has yet to be logged.
-    pub fn is_committing(&self) -> bool {
-        self.commit.is_some()
+    /// Its [`IntentRow`].
+    pub(super) fn row<'a>(&'a self, id: Option<&'a Blob>) -> impl Serialize + 'a {
+        let (first_start_ts, steps) =
+            (self.holder.owner.priority.start_ts, Steps(&self.plan.steps));
+        (
+            first_start_ts,
+            self.anchor,
+            self.participant,
+            steps,
+            id,
+            self.coordinator,
+            &self.far_id,
+            &self.tied,
+        )
+    }
+
+    /// Whether it will soon change even if its anchor is lost. Either it is known to have committed,
+    /// though that has yet to be logged, or it has loose keys.
+    pub fn ends_unaided(&self) -> bool {
+        self.commit.is_some() || self.tied.is_some()
     }
 
     /// Whether it may change this key.
@@ -80,11 +99,13 @@ pub struct NewIntent {
     pub far_id: Option<Blob>,
     pub plan: Plan,
     pub requests: Vec<LockRequest>,
+    pub tied: TiedKeys,
 }
 
 /// An intent's row: its transaction's first start, its anchor, this shard's slot, its steps, the ID
-/// whose receipt it has locked, its coordinator, and the ID that belongs on another participant.
-pub type IntentRow = (Timestamp, Slot, Slot, Vec<Step>, Option<Blob>, Address, Option<Blob>);
+/// whose receipt it has locked, its coordinator, the ID that belongs on another participant, and its tied keys.
+pub type IntentRow =
+    (Timestamp, Slot, Slot, Vec<Step>, Option<Blob>, Address, Option<Blob>, TiedKeys);
 
 #[derive(Clone, Copy)]
 struct PendingLookup {
@@ -113,12 +134,7 @@ impl Serialize for Steps<'_> {
 impl Leader {
     /// `arrived` is when the Prepare did.
     pub(crate) fn log_intent(&mut self, new: NewIntent, arrived: Instant, clock: &Clock) {
-        let NewIntent { coordinator, txn_meta, participant, ref far_id, ref plan, .. } = new;
-        let TxnMeta { attempt, first_start_ts, anchor } = txn_meta;
-        let id = plan.receipt.map(|id| &self.cache[id].name);
-        let row =
-            (first_start_ts, anchor, participant, Steps(&plan.steps), id, coordinator, far_id);
-        self.outbox.create(&row_keys::intent(attempt), &row);
+        let attempt = new.txn_meta.attempt;
         self.counters.prepares += 1;
         let batch = self.outbox.open_batch();
         self.unlogged_intents.push_back((batch, attempt, clock.reading()));
@@ -126,6 +142,9 @@ impl Leader {
         // queue would hold the lock for that long in turn.
         let suspect_at = arrived + self.tuning.coordinator_timeout;
         self.hold(new, clock.now(), batch).suspect_at = suspect_at;
+        let intent = &self.intents[&attempt];
+        let id = intent.plan.receipt.map(|id| &self.cache[id].name);
+        self.outbox.create(&row_keys::intent(attempt), &intent.row(id));
     }
 
     /// Once an intent's `Prepared` has left, its attempt may commit at any moment, so from then on
@@ -148,19 +167,19 @@ impl Leader {
         clock: &Clock,
     ) -> Result<(), Malformed> {
         coverage::reached("a new leader inherits an intent");
-        let (first_start_ts, anchor, participant, steps, id, coordinator, far_id): IntentRow =
+        let (first_start_ts, anchor, participant, steps, id, coordinator, far_id, tied): IntentRow =
             codec::decode(row)?;
         let plan = Plan::new(steps, id.as_ref(), &mut self.cache);
         let _activity = plan.enter(Action::Inherit, attempt, id.as_deref());
         let requests = plan.lock_requests(|_, _| false);
         let txn_meta = TxnMeta { attempt, first_start_ts, anchor };
-        let new = NewIntent { coordinator, txn_meta, participant, far_id, plan, requests };
+        let new = NewIntent { coordinator, txn_meta, participant, far_id, tied, plan, requests };
         self.hold(new, clock.now(), BatchId::NONE);
         Ok(())
     }
 
     fn hold(&mut self, new: NewIntent, arrived: Instant, logged_in: BatchId) -> &mut Intent {
-        let NewIntent { coordinator, txn_meta, participant, far_id, plan, requests } = new;
+        let NewIntent { coordinator, txn_meta, participant, far_id, tied, plan, requests } = new;
         let (attempt, priority) = (txn_meta.attempt, txn_meta.priority());
         let is_inherited = logged_in == BatchId::NONE;
         let commits_above = is_inherited.then_some(Timestamp(0));
@@ -174,6 +193,7 @@ impl Leader {
             anchor: txn_meta.anchor,
             participant,
             plan,
+            tied,
             requests,
             holder,
             coordinator,
@@ -215,7 +235,8 @@ impl Leader {
         );
     }
 
-    /// The anchor has logged the commit, so its writes can be read at once.
+    /// The anchor has logged the commit, so its writes can be read at once, unless a successor might
+    /// still drop them.
     fn finish_commit(&mut self, attempt: Attempt, commit: Commit, clock: &mut Clock) {
         let Some(mut intent) = self.intents.remove(&attempt) else { return };
         if intent.commit.is_some() {
@@ -246,8 +267,13 @@ impl Leader {
         if intent.logged_in == BatchId::NONE {
             self.lower_missing_versions(&intent, commit.at);
         }
+        let mut certain_after = BatchId::NONE;
+        if intent.tied.is_some() {
+            certain_after = self.outbox.open_batch();
+            self.report_applied(attempt, intent.coordinator);
+        }
         let (plan, stamp) =
-            (&intent.plan, Stamp { at: commit.at, now: clock.now(), certain_after: BatchId::NONE });
+            (&intent.plan, Stamp { at: commit.at, now: clock.now(), certain_after });
         let evaluation = plan.replay(&self.cache);
         // The timestamp cannot date the commit, since the hybrid clock may have leapt or stood still
         // since. Nor is it known when an inherited intent was prepared.
@@ -397,7 +423,7 @@ impl Leader {
         self.abort(attempt, clock);
     }
 
-    fn release_intent(&mut self, attempt: Attempt, intent: Intent) {
+    pub(super) fn release_intent(&mut self, attempt: Attempt, intent: Intent) {
         self.outbox.log(Change::Delete { row: &row_keys::intent(attempt) });
         if intent.emptied.is_some() {
             self.outbox.log(Change::Delete { row: &row_keys::emptied(attempt) });
@@ -473,9 +499,13 @@ impl Leader {
     /// Pushes the attempts that have stood too long, whether or not anyone wants their keys.
     pub(crate) fn sweep_intents(&mut self, clock: &Clock) {
         let now = clock.now();
-        let (mut overdue, mut awaited) = (Vec::new(), Vec::new());
+        let (mut overdue, mut awaited, mut stranded) = (Vec::new(), Vec::new(), Vec::new());
         for (&attempt, intent) in &mut self.intents {
             let is_stuck = intent.pushed.is_some_and(|(first, _)| first + self.tuning.stuck <= now);
+            if is_stuck && intent.tied.is_some() && intent.commit.is_none() {
+                stranded.push(attempt);
+                continue;
+            }
             if is_stuck && intent.holder.status != HolderStatus::Stuck {
                 let mark = |holder: &mut LockHolder| holder.status = HolderStatus::Stuck;
                 self.locks.update(&mut intent.holder, &intent.requests, mark);
@@ -494,6 +524,12 @@ impl Leader {
             }
             if intent.lookup.is_some() {
                 awaited.push(attempt);
+            }
+        }
+        stranded.sort_unstable();
+        for attempt in stranded {
+            if !self.batch_is_full() {
+                self.drop_loose_keys(attempt);
             }
         }
         // Those never pushed go first, and among them those that are in somebody's way.

@@ -56,6 +56,16 @@ fn members_read_the_counter_in_the_order_in_which_their_anchor_commits_them() {
 }
 
 #[test]
+fn a_batch_that_may_drop_a_counter_does_not_share_it() {
+    let mut harness = with_fixed_anchors();
+    let tickets = queue_for_b(&mut harness, &[&format!("BATCH: {PAIR}"), PAIR]);
+    let prepared = harness.intercept(Prepared);
+    assert_eq!(prepared.len(), 1);
+    harness.deliver(&prepared);
+    assert_eq!(sorted_outputs(&mut harness, tickets.into_iter()), ["11 11", "12 12"]);
+}
+
+#[test]
 fn a_member_that_aborts_leaves_no_gap() {
     let mut harness = with_fixed_anchors();
     let tickets =

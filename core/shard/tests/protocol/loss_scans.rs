@@ -117,3 +117,23 @@ fn an_anchor_that_has_lost_a_record_is_given_the_copy_that_the_ids_shard_keeps()
     assert_eq!(harness.run("GET a, GET c"), "10 11");
     harness.intercept(Resolve);
 }
+
+#[test]
+fn a_listing_waits_until_a_batch_has_dropped_its_loose_keys_and_still_completes_its_tied_ones() {
+    let mut harness = Harness::new();
+    harness.delay(Resolve);
+    harness.delay(Status);
+    harness.send("BATCH a b: SET b1 1, SET b 1, SET a 1");
+    let mut barrier = harness.shard('b').leader.barrier();
+    harness.pass(1000);
+    assert!(!harness.shard('b').leader.has_passed(&mut barrier));
+    harness.pass(1700);
+    assert!(harness.shard('b').leader.has_passed(&mut barrier));
+    let [anchor, participant] = ['a', 'b'].map(|shard| Replica::of(&mut harness, shard));
+    let audit = participant.audit(&mut harness, &[anchor]);
+    assert_eq!(
+        (fates(&audit), audit.findings[0].writes.len()),
+        (vec![Some(TxnOutcome::Completed)], 1)
+    );
+    assert_eq!(anchor.audit(&mut harness, &[participant]).commits.len(), 1);
+}

@@ -2,6 +2,7 @@
 //!
 //! `ID b7, IF b GE 1, ADD b -1, SET c.sword +3` is a transaction whose receipt lives on shard `b`,
 //! and which sets a field of the hash `c`. A line that starts with `GET`, `ALL` or `TTL` is a snapshot.
+//! `BATCH a b: SET a 1, SET b 1, SET c 1` is a batch whose tied keys are `a` and `b`.
 
 use tallyport_model::{
     Blob, GroupId, Slot, Timestamp,
@@ -57,6 +58,10 @@ pub fn operation(line: &str, pin: Option<Pin>) -> Option<Request> {
 
 /// `WATCH` watches from the snapshot at `watched`.
 pub fn request(line: &str, watched: Timestamp) -> Request {
+    if let Some((tied, line)) = line.strip_prefix("BATCH").and_then(|rest| rest.split_once(": ")) {
+        let Request::Write { steps, .. } = request(line, watched) else { panic!("it only reads") };
+        return Request::MergedWrite { steps, tied: tied.split_whitespace().map(key).collect() };
+    }
     let (mut steps, mut idempotency_key) = (Vec::new(), None);
     for clause in line.split(", ") {
         let words: Vec<_> = clause.split(' ').collect();

@@ -17,7 +17,7 @@ use super::{
     timeline::Timeline,
 };
 use crate::{
-    history::{Call, Exchange},
+    history::{Call, Commit, Exchange},
     promise::{Promise, Verdict, ensure},
     rng::Time,
     statement::{Command, Reply, Statement},
@@ -38,10 +38,14 @@ impl Replay<'_> {
     }
 
     /// Runs the statements of a call that has just committed, on a model of its keys as they were.
-    pub(super) fn replay_statements(&mut self, number: usize, mut model: Model) -> Verdict {
-        let call = &self.calls[number];
+    pub(super) fn replay_statements(&mut self, commit: Commit, mut model: Model) -> Verdict {
+        let (number, call) = (commit.call, &self.calls[commit.call]);
         for &exchange in &call.exchanges {
             let Exchange { statement, wall, .. } = &self.history.exchanges[exchange];
+            // A write that was dropped in part leaves keys that the model does not explain.
+            if statement.keys().any(|key| self.history.was_dropped(commit.attempt, key)) {
+                continue;
+            }
             model.wall = *wall;
             let reply = model.run(statement).map_err(|reason| {
                 let detail = format!("call {number} committed {statement:?}, which has {reason:?}");

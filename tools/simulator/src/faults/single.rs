@@ -117,6 +117,7 @@ impl Run {
         self.pass(SETTLE_WITHIN)?;
 
         self.check_keys_of(under_way, &serving, &near)?;
+        self.check_loose_keys(loose, &serving, &near)?;
         self.check_keys_in_use(began, &serving, &near)?;
         let mut doomed = Vec::new();
         for &shard in &refusing {
@@ -211,6 +212,52 @@ impl Run {
         Ok(started)
     }
 
+    /// Starts batches on any machines, so that a fault finds them at every stage. Returns their loose keys.
+    fn start_batches(&mut self) -> Result<Vec<Blob>, Violation> {
+        self.cluster.network.storm = self.rng.chance(0.5).then(Storm::of_lost_outcomes);
+        let mut loose = Vec::new();
+        for _ in 0..self.rng.pick(&[0, 4]) {
+            let shards = (0..self.cluster.setup.shards).map(GroupId);
+            let mut keys: Vec<_> =
+                shards.clone().chain(shards).map(|it| self.unused_key(it)).collect();
+            self.rng.shuffle(&mut keys);
+            keys.truncate(6);
+            let steps = keys.iter().map(|key| set(key, None, "x".into())).collect();
+            let tied = keys.drain(..self.rng.pick(&[0, 2])).collect();
+            let machine = self.rng.pick(&self.cluster.running());
+            self.cluster.request(machine, Request::MergedWrite { steps, tied });
+            loose.extend(keys);
+            let pause = self.rng.up_to(self.cluster.network.latency * 4);
+            self.pass(pause)?;
+        }
+        self.cluster.network.storm = None;
+        Ok(loose)
+    }
+
+    /// Whatever has become of a batch's anchor and its coordinator, its loose keys are served. Another
+    /// client may have named one in a write that does hold it.
+    fn check_loose_keys(
+        &mut self,
+        keys: Vec<Blob>,
+        serving: &[GroupId],
+        machines: &[usize],
+    ) -> Verdict {
+        let shards = self.cluster.setup.shards;
+        for key in keys.into_iter().filter(|it| serving.contains(&Slot::of(it).shard(shards))) {
+            let ties = |call: &Call| match &call.tied {
+                Some(tied) => tied.contains(&key),
+                None => {
+                    matches!(call.request, Request::Write { .. })
+                        && call.steps().iter().any(|step| step.key == key)
+                }
+            };
+            if !self.cluster.history.calls.iter().any(ties) {
+                self.check_served(key, machines)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Whether somebody who can be reached knows how all of a write's attempts have ended. That is its
     /// coordinator, if that has given any answer but `Unknown`, or its ID's shard, if the answer is final.
     fn is_known(&self, write: &Call, serving: &[GroupId], machines: &[usize]) -> bool {
@@ -249,6 +296,7 @@ impl Run {
     /// Tries some of the keys that the workload has named since `began`, on the shards that serve. A
     /// key is excused only by a write that needs a shard which does not serve, and whose end is
     /// not [known](Run::is_known), or by clocks that differ about its expiry.
+    /// A batch excuses only its tied keys.
     pub fn check_keys_in_use(
         &mut self,
         began: Time,
@@ -267,7 +315,8 @@ impl Run {
         };
         // Whatever was sent earlier than that had been settled when the fault struck.
         let unsettled = calls.iter().filter(|call| call.sent + SETTLE_WITHIN * 2 >= began);
-        let excused: BTreeSet<_> = unsettled.filter(may_block).flat_map(keys_of).collect();
+        let held_by = |call: &Call| call.tied.clone().map_or_else(|| keys_of(call), Vec::from_iter);
+        let excused: BTreeSet<_> = unsettled.filter(may_block).flat_map(held_by).collect();
         let used: BTreeSet<_> =
             calls.iter().filter(|it| it.sent >= began).flat_map(keys_of).collect();
         let mut keys: Vec<_> =

@@ -5,10 +5,11 @@
 //! batches, so that an error is only ever reported by a command that went alone. The exception is a
 //! transaction whose outcome is unknown, which must never be tried again.
 //!
-//! A transaction takes in only commands that name one and the same shard. One that spanned shards
-//! would hold the keys of healthy shards for as long as its anchor was lost. A snapshot holds nothing.
-//! The exception is a long pipeline, which at one round of consensus for each write would outlast its
-//! client's timeout. Some clients then send it all again, and a write that is made twice is the worse harm.
+//! A transaction takes in only commands that name one and the same shard, unless the pipeline is long.
+//! At one round of consensus for each write, that would outlast its client's timeout, and some clients
+//! would send it all again. A batch that spans shards is a [`Request::MergedWrite`], so that a lost
+//! shard holds only the *tied* keys, which are those of commands that themselves write across shards.
+//! A shard may drop its other keys, and the commands on those have then failed.
 //!
 //! Trying commands alone is too slow for a connection that keeps sending some for a lost shard. So
 //! when a batch is unavailable, the node is first asked which shards are lost. The commands that
@@ -19,12 +20,12 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BinaryHeap, VecDeque},
+    collections::{BTreeSet, BinaryHeap, VecDeque},
     time::Duration,
 };
 
 use tallyport_model::{
-    Blob, Instant, Slot, coverage,
+    Blob, HashMap, Instant, Slot, Threshold, coverage,
     request::{Answer, Outcome, Request},
     step::{Op, Output, Reason, Step},
 };
@@ -44,6 +45,8 @@ const MAX_FAILING_KEYS: usize = 16;
 const MAX_WAIT_APART: Duration = Duration::from_millis(500);
 /// This much input that cannot be queued yet may hold as many commands as a long pipeline.
 const LONG_BACKLOG_BYTES: usize = 16 * PROMPT_RUN;
+/// A pipeline with more commands queued than this spans shards at once.
+const MAX_QUEUED_APART: Threshold = Threshold::new(BULK_LOAD_DEPTH, 1);
 
 pub struct Batching {
     /// How many shards the cluster has.
@@ -125,7 +128,7 @@ impl Pipeline {
             batching.filled_at.get_or_insert(now);
         }
         let waiting_since = oldest.into_iter().chain(batching.filled_at).min();
-        batching.may_span_shards |= queued > BULK_LOAD_DEPTH
+        batching.may_span_shards |= queued > MAX_QUEUED_APART.get()
             || queued > 1 && is_falling_behind
             || batching.is_long && waiting_since.is_some_and(|since| since + MAX_WAIT_APART <= now);
     }
@@ -133,6 +136,47 @@ impl Pipeline {
     /// How many commands the batch in flight has.
     pub fn batch_len(&self) -> usize {
         self.batching.in_flight
+    }
+
+    /// The tied keys of the batch of writes in flight, if it spans shards and has any other key.
+    pub fn tied_keys(&self) -> Option<BTreeSet<Blob>> {
+        let batch = || self.plain_entries().take(self.batch_len());
+        let steps = || batch().flat_map(Entry::steps);
+        if self.batch_len() == 1 || !self.spans_shards(steps()) {
+            return None;
+        }
+        let ties = batch().filter(|entry| self.ties_keys(entry)).flat_map(Entry::steps);
+        let tied: BTreeSet<_> = ties.map(|step| step.key.clone()).collect();
+        steps().any(|step| !tied.contains(&step.key)).then_some(tied)
+    }
+
+    fn ties_keys(&self, entry: &Entry) -> bool {
+        entry.is_write() && entry.steps().len() > 1 && self.spans_shards(entry.steps().iter())
+    }
+
+    fn spans_shards<'a>(&self, steps: impl Iterator<Item = &'a Step>) -> bool {
+        let mut shards = steps.map(|step| Slot::of(&step.key).shard(self.batching.shards));
+        shards.next().is_some_and(|first| shards.any(|shard| shard != first))
+    }
+
+    /// The most of the first `count` commands that can go together without any write's having both
+    /// tied keys and others. A shard that dropped only those others would leave half of that write.
+    fn without_torn_writes(&self, count: usize) -> usize {
+        let batch = || self.plain_entries().take(count).zip(1..);
+        // For each key, the length of the shortest batch that ties it.
+        let mut tied_from = HashMap::default();
+        for (entry, length) in batch().filter(|(entry, _)| self.ties_keys(entry)) {
+            entry.steps().iter().for_each(|it| _ = tied_from.entry(&it.key).or_insert(length));
+        }
+        // For each write, the lengths at which it would be torn.
+        let tears = batch().filter(|(entry, _)| entry.is_write()).map(|(entry, length)| {
+            let from = |step: &Step| tied_from.get(&step.key).copied().unwrap_or(usize::MAX);
+            let lengths = || entry.steps().iter().map(from);
+            lengths().min().unwrap_or(0).max(length)..lengths().max().unwrap_or(0)
+        });
+        let mut tears: Vec<_> = tears.filter(|lengths| !lengths.is_empty()).collect();
+        tears.sort_unstable_by_key(|lengths| Reverse(lengths.start));
+        tears.iter().fold(count, |count, it| if it.contains(&count) { it.start - 1 } else { count })
     }
 
     /// The plain commands that have left their batch, and wait their turn to be refused.
@@ -283,7 +327,11 @@ impl Pipeline {
                 count = length;
             }
         }
-        count
+        if is_write && self.batching.may_span_shards {
+            self.without_torn_writes(count)
+        } else {
+            count
+        }
     }
 
     /// Refuses those of the first `count` commands that name a lost shard. If there are none, the

@@ -60,7 +60,8 @@ impl Leader {
     /// Works out which locks the job needs, which depends on its keys as they are now.
     pub(super) fn choose_locks(&mut self, job: &mut Job, now: Instant) {
         let mut requests = job.plan.lock_requests(|key, removes| self.is_indivisible(key, removes));
-        if job.holds() {
+        // An anchor counts every member that it commits, so a member must never be dropped.
+        if matches!(&job.task, Task::Prepare(prepare) if prepare.tied.is_none()) {
             self.prefer_delegation(&mut requests);
         }
         if !job.is_queued {

@@ -1,0 +1,88 @@
+//! The third round of a [batch](tallyport_model::request::Request::MergedWrite) of pipelined commands.
+//!
+//! A participant whose anchor is silent may drop its loose keys, even after the anchor has committed.
+//! So the batch is acknowledged only when each such participant has logged its part as applied.
+
+use std::collections::BTreeSet;
+
+use tallyport_model::{
+    Blob, GroupId, Instant, coverage,
+    protocol::{Attempt, ToShard},
+    request::Answer,
+    step::{Output, Step},
+};
+
+use super::Write;
+use crate::{context::TaskContext, deadline::Deadline, progress::Progress};
+
+pub struct Batch {
+    /// The keys that a command ties to another shard. All others are loose.
+    tied: BTreeSet<Blob>,
+    /// The participants of this attempt that may drop something, and have not said that they did not.
+    awaited: Vec<GroupId>,
+    /// The outputs, once the anchor has committed.
+    outputs: Option<Vec<Output>>,
+}
+
+impl Batch {
+    /// What to tell a participant in its Prepare: its tied keys, if it has any loose one.
+    pub fn prepare(&mut self, shard: GroupId, steps: &[Step]) -> Option<BTreeSet<Blob>> {
+        let keys = || steps.iter().map(|step| &step.key);
+        if keys().all(|key| self.tied.contains(key)) {
+            return None;
+        }
+        self.awaited.push(shard);
+        Some(keys().filter(|&key| self.tied.contains(key)).cloned().collect())
+    }
+
+    /// A new attempt begins.
+    pub fn reset(&mut self) {
+        self.awaited.clear();
+    }
+
+    /// Takes a participant's report, which may come before the anchor's answer.
+    pub fn note_applied(&mut self, shard: GroupId) {
+        self.awaited.retain(|&other| other != shard);
+    }
+
+    pub fn note_committed(&mut self, outputs: Vec<Output>) {
+        self.outputs = Some(outputs);
+    }
+
+    pub fn has_committed(&self) -> bool {
+        self.outputs.is_some()
+    }
+}
+
+impl Write {
+    /// Makes this transaction a batch, in which only these keys must be written together.
+    pub fn with_tied_keys(self, tied: BTreeSet<Blob>) -> Write {
+        Write { batch: Some(Box::new(Batch { tied, awaited: Vec::new(), outputs: None })), ..self }
+    }
+
+    /// Participants report unasked, unless a message is lost or a leader changes.
+    pub(super) fn await_parts(
+        &mut self,
+        attempt: Attempt,
+        deadline: Deadline,
+        context: &mut TaskContext,
+        now: Instant,
+    ) -> Progress {
+        let batch = self.batch.as_mut().expect("only a batch waits for its parts");
+        if batch.awaited.is_empty() {
+            let outputs = batch.outputs.take().expect("its anchor has committed");
+            return self.committed(outputs);
+        }
+        if deadline.is_overdue(now) {
+            coverage::reached("a batch's part is not applied in time");
+            return Progress::Done(Answer::Unknown);
+        }
+        let parts = self.shard_batches.batches.iter_mut();
+        for part in parts.filter(|part| batch.awaited.contains(&part.shard)) {
+            if context.is_due(part.shard, part.sent, now) && context.reach(part.shard, now) {
+                part.sent = context.send(part.shard, ToShard::AppliedWanted { attempt }, now);
+            }
+        }
+        Progress::Waiting
+    }
+}
