@@ -286,10 +286,12 @@ impl LogScan {
     /// An intent that this shard has resolved must agree with what its rebuilt anchor will know.
     fn examine_resolved(&mut self, attempt: Attempt, written: &[Written], request: &AuditRequest) {
         let Some(intent) = self.logged_intents.remove(&attempt) else { return };
-        let Some(Some(anchor)) = request.rebuilt.get(&intent.anchor) else { return };
         let rows = || written.iter().filter(|row| intent.writes(row));
         // A commit that this shard anchored may have written a counter or a hash that they shared.
         let applied = rows().any(|row| !row.is_anchored || !intent.shares(row));
+        let Some(Some(anchor)) = request.rebuilt.get(&intent.anchor) else {
+            return self.examine_retry(attempt, &intent, applied);
+        };
         let is_broken = match anchor.attempts.get(&attempt) {
             None => applied && attempt.start_ts >= anchor.gc_threshold,
             // The survivor has an entry that was never committed, and a later leader disagreed.
@@ -299,6 +301,25 @@ impl LogScan {
         if is_broken {
             let state = if applied { PartState::Applied } else { PartState::Aborted };
             let finding = intent.describe(attempt, vec![intent.anchor], state);
+            self.report(Finding { fate: Some(TxnOutcome::HalfApplied), ..finding });
+        }
+    }
+
+    /// An attempt whose anchor is not rebuilt may have made the writes for which an earlier attempt is
+    /// listed. An operator who was not told would make them again.
+    fn examine_retry(&mut self, attempt: Attempt, intent: &Intent, applied: bool) {
+        if !applied || attempt.start_ts <= intent.first_start {
+            return;
+        }
+        let first = Attempt { start_ts: intent.first_start, ..attempt };
+        let is_earlier = |it: &&Finding| {
+            it.first_start == Some(intent.first_start)
+                && it.attempt.incarnation == attempt.incarnation
+        };
+        if let Some(earlier) =
+            self.findings.range(first..attempt).map(|(_, it)| it).find(is_earlier)
+        {
+            let finding = intent.describe(attempt, earlier.rebuilt.clone(), PartState::Applied);
             self.report(Finding { fate: Some(TxnOutcome::HalfApplied), ..finding });
         }
     }

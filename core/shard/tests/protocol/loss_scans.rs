@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use tallyport_model::{
     GroupId,
-    quorum_recovery::{Audit, AuditRequest, TxnOutcome},
+    quorum_recovery::{Audit, AuditRequest, PartState, TxnOutcome},
 };
 use tallyport_shard::{Leader, LogScan};
 
@@ -136,4 +136,28 @@ fn a_listing_waits_until_a_batch_has_dropped_its_loose_keys_and_still_completes_
         (vec![Some(TxnOutcome::Completed)], 1)
     );
     assert_eq!(anchor.audit(&mut harness, &[participant]).commits.len(), 1);
+}
+
+/// The survivor is a deposed leader, whose log has a commit that its group refused.
+#[test]
+fn a_write_that_a_retry_has_applied_is_not_only_listed_as_aborted() {
+    // The first attempt learns that its keys are hot, so the second has another anchor.
+    let mut harness = Harness::tuned(|tuning| tuning.shard.hot = 1);
+    let trade = harness.prepare("SET a1 1, SET b1 1, SET c1 1");
+    harness.shard('a').stalls.log = true;
+    harness.decide(&trade);
+    let deposed = harness.fail_over('a');
+    harness.delay(Decide);
+    harness.pass(1100);
+    harness.allow(Decide);
+    assert_eq!(harness.wait(trade.ticket), "ok");
+    harness.pass(100);
+    let successor = harness.route_to('a', deposed);
+    let survivor = Replica::of(&mut harness, 'a');
+    for shard in ['b', 'c'] {
+        let audit = Replica::of(&mut harness, shard).audit(&mut harness, &[survivor]);
+        let states: Vec<_> = audit.findings.iter().map(|finding| finding.state).collect();
+        assert_eq!(states, [PartState::Aborted, PartState::Applied], "{shard}");
+    }
+    harness.route_to('a', successor);
 }
