@@ -70,7 +70,7 @@ pub const MAX_EDIT_WAIT: Duration = Duration::from_secs(1);
 /// With this many `ASYNC` commands unanswered, the next waits its turn.
 pub const MAX_ASYNC: usize = 16_384;
 /// The unit in which a connection is served. It is the most that is read at once, that is read ahead,
-/// that is run between two writes, that goes in one batch, and that may be unsent before commands stop.
+/// that is run between two writes, that goes in most batches, and that may be unsent before commands stop.
 pub const BUFFER_BYTES: usize = 64 << 10;
 /// How much is read ahead while output is stuck. Many clients send a whole pipeline before they
 /// read any reply, and would wait for us while we waited for them.

@@ -45,6 +45,9 @@ const MAX_FAILING_KEYS: usize = 16;
 const MAX_WAIT_APART: Duration = Duration::from_millis(500);
 /// This much input that cannot be queued yet may hold as many commands as a long pipeline.
 const LONG_BACKLOG_BYTES: usize = 16 * PROMPT_RUN;
+/// A batch that spans shards takes a third round, so it must carry more to finish its pipeline as soon.
+/// Any more would make it a large write.
+const MAX_SPANNING_BYTES: usize = 2 * BUFFER_BYTES;
 /// A pipeline with more commands queued than this spans shards at once.
 const MAX_QUEUED_APART: Threshold = Threshold::new(BULK_LOAD_DEPTH, 1);
 
@@ -307,13 +310,15 @@ impl Pipeline {
         let home = self.plain_entries().next().and_then(Entry::first_key).map(shard_of);
         let is_home =
             |step: &Step| self.batching.may_span_shards || Some(shard_of(&step.key)) == home;
+        let may_span = is_write && self.batching.may_span_shards;
+        let max_bytes = if may_span { MAX_SPANNING_BYTES } else { BUFFER_BYTES };
         let (mut count, mut steps, mut bytes, mut comparisons) = (1, 0, 0, 0);
         for (entry, length) in self.plain_entries().take(width).zip(1..) {
             steps += entry.steps().len();
             bytes += entry.source.bytes;
             comparisons += entry.comparisons();
             let fits = steps <= PIPELINE_WIDTH.get()
-                && bytes <= BUFFER_BYTES
+                && bytes <= max_bytes
                 && comparisons <= MAX_COMPARISONS;
             if !fits
                 || entry.blockers > 0
@@ -327,11 +332,7 @@ impl Pipeline {
                 count = length;
             }
         }
-        if is_write && self.batching.may_span_shards {
-            self.without_torn_writes(count)
-        } else {
-            count
-        }
+        if may_span { self.without_torn_writes(count) } else { count }
     }
 
     /// Refuses those of the first `count` commands that name a lost shard. If there are none, the
