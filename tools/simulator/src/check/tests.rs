@@ -1,7 +1,7 @@
 //! The checker must be able to fail: each test hands it a short history with one flaw.
 
 use tallyport_model::{
-    Slot,
+    GroupId, Slot,
     protocol::{Attempt, Decide, ToShard, TxnMeta},
     request::IdempotencyKey,
     step::Test,
@@ -140,6 +140,22 @@ fn a_wrong_read_and_a_stale_one() {
     let mut story = Story::new();
     story.tell(buy(None), Some(20), committed(None));
     assert_eq!(story.tell(look(), None, saw(15, 1)).breaks(), Some(Promise::FreshReads));
+}
+
+#[test]
+fn a_dropped_part_that_was_read_or_acknowledged() {
+    for (answer, stock, broken) in [
+        (Answer::Unknown, 1, None),
+        (Answer::Unknown, 2, Some(Promise::WholeReads)),
+        (committed(None), 1, Some(Promise::Durable)),
+    ] {
+        let mut story = Story::new();
+        story.history.shards = 1;
+        let steps = vec![step(&"stock".into(), add(1))];
+        story.tell(Request::MergedWrite { steps, tied: Default::default() }, Some(20), answer);
+        story.history.saw_drop(Attempt { start_ts: Timestamp(20), incarnation: 1 }, GroupId(0));
+        assert_eq!(story.tell(look(), None, saw(30, stock)).breaks(), broken);
+    }
 }
 
 #[test]

@@ -213,8 +213,13 @@ impl Run {
     }
 
     /// Starts batches on any machines, so that a fault finds them at every stage. Returns their loose keys.
+    /// If appends are late, those keys are read while the fault may still keep their parts out of the logs.
     fn start_batches(&mut self) -> Result<Vec<Blob>, Violation> {
-        self.cluster.network.storm = self.rng.chance(0.5).then(Storm::of_lost_outcomes);
+        let is_late = self.rng.chance(0.5);
+        self.cluster.network.storm = match is_late {
+            true => Some(Storm::of_late_appends(millis(50))),
+            false => self.rng.chance(0.5).then(Storm::of_lost_outcomes),
+        };
         let mut loose = Vec::new();
         for _ in 0..self.rng.pick(&[0, 4]) {
             let shards = (0..self.cluster.setup.shards).map(GroupId);
@@ -229,6 +234,13 @@ impl Run {
             loose.extend(keys);
             let pause = self.rng.up_to(self.cluster.network.latency * 4);
             self.pass(pause)?;
+        }
+        for _ in 0..self.rng.below(if is_late && !loose.is_empty() { 20 } else { 1 }) {
+            for _ in 0..4 {
+                let key = self.rng.pick(&loose);
+                self.cluster.request(self.rng.pick(&self.cluster.running()), read(&[key]));
+            }
+            self.pass(millis(4))?;
         }
         self.cluster.network.storm = None;
         Ok(loose)
