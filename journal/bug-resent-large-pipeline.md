@@ -12,4 +12,4 @@ A pipeline that filled its queue with fewer than 1,024 commands went shard by sh
 
 **Wrong guesses.** Counting from when the pipeline first was long would also take in busy shared connections that never fill their queues.
 
-**The cost.** A lost shard can hold the keys of such a pipeline, as it can those of any other long one. No format changed.
+**The cost.** A lost shard could hold the keys of such a pipeline, until [that was fixed](bug-long-hostage.md) for all long ones. No format changed.

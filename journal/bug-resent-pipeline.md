@@ -14,5 +14,5 @@ They also span shards on a shared connection that is falling behind. An idle clu
 
 **Wrong guesses.** Refusing what is left after 3 seconds would fail every bulk load, and a pipeline that the node reads in parts would still be too slow.
 
-**The cost.** A lost shard can again hold keys of a long pipeline, or of a busy shared connection, on healthy shards, which `tools/defects/long_hostage.py` shows. [Avoiding both harms](bug-long-hostage.md) would take a second kind of commit.
+**The cost.** A lost shard could again hold keys of a long pipeline, or of a busy shared connection, on healthy shards, which `tools/defects/long_hostage.py` shows. That has [since been fixed](bug-long-hostage.md).
 A write that is made twice is the worse of the two. No format changed.

@@ -16,10 +16,10 @@ That holds for a loader that writes each command by itself too, as long as it se
 **Wrong guesses.**
 
 - Sending each shard's part at once, as separate transactions, lets a reader see a later write without an earlier one.
-- Letting a shard drop its part when the anchor is lost needs a second commit protocol, and could drop an earlier write while a later one stays. [That may be allowed](bug-long-hostage.md).
+- Letting a shard drop its part when the anchor is lost needs a second commit protocol, and could drop an earlier write while a later one stays. [That is allowed](bug-long-hostage.md).
 - Giving the extra time to every queue of more than 128 broke the bound of 3 seconds in four of 2,000 simulator seeds.
 
-**This went too far** for long pipelines, which [span shards again](bug-resent-pipeline.md), so for them the bug is open. The rest of this entry is from before that.
+**This went too far** for long pipelines, which [span shards again](bug-resent-pipeline.md), and needed [another fix](bug-long-hostage.md). The rest of this entry is from before that.
 
 **The cost** is large for an ordered pipeline of writes to scattered keys, which now takes a round of consensus for each. These are the seconds for 100,000 keys on one connection, with three nodes and six shards on four busy cores. None was refused.
 
