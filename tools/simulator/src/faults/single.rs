@@ -218,25 +218,27 @@ impl Run {
         let is_late = self.rng.chance(0.5);
         self.cluster.network.storm = match is_late {
             true => Some(Storm::of_late_appends(millis(50))),
-            false => self.rng.chance(0.5).then(Storm::of_lost_outcomes),
+            false => Some(Storm::of_lost_outcomes()),
         };
         let mut loose = Vec::new();
-        for _ in 0..self.rng.pick(&[0, 4]) {
+        for _ in 0..4 {
             let shards = (0..self.cluster.setup.shards).map(GroupId);
             let mut keys: Vec<_> =
                 shards.clone().chain(shards).map(|it| self.unused_key(it)).collect();
             self.rng.shuffle(&mut keys);
             keys.truncate(6);
             let steps = keys.iter().map(|key| set(key, None, "x".into())).collect();
-            let tied = keys.drain(..self.rng.pick(&[0, 2])).collect();
+            let count = self.rng.pick(&[0, keys.len() / 3]);
+            let tied = keys.drain(..count).collect();
             let machine = self.rng.pick(&self.cluster.running());
             self.cluster.request(machine, Request::MergedWrite { steps, tied });
             loose.extend(keys);
             let pause = self.rng.up_to(self.cluster.network.latency * 4);
             self.pass(pause)?;
         }
-        for _ in 0..self.rng.below(if is_late && !loose.is_empty() { 20 } else { 1 }) {
-            for _ in 0..4 {
+        // The longer this takes, the more of them have committed.
+        for _ in 0..self.rng.below(25) {
+            for _ in 0..if is_late { 4 } else { 0 } {
                 let key = self.rng.pick(&loose);
                 self.cluster.request(self.rng.pick(&self.cluster.running()), read(&[key]));
             }
