@@ -106,6 +106,7 @@ impl Run {
                 if majority { &mut serving } else { &mut refusing }.push(shard);
             }
         }
+        let loose = self.start_batches()?;
         let mut under_way = self.trade_with_far_anchors(&serving, &refusing, &far)?;
         under_way.extend(self.start_transactions_at(&near)?);
         say!(self.cluster, "== {near:?} lose {far:?}");
