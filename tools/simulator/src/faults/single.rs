@@ -109,6 +109,11 @@ impl Run {
         let loose = self.start_batches()?;
         let mut under_way = self.trade_with_far_anchors(&serving, &refusing, &far)?;
         under_way.extend(self.start_transactions_at(&near)?);
+        // Nor has one whose move has begun meanwhile.
+        let latest = self.cluster.map.as_ref().expect("it is formed");
+        let stays = |shard: &GroupId| latest.groups[shard].is_met_by(&leaders[shard].1.membership);
+        serving.retain(stays);
+        refusing.retain(stays);
         say!(self.cluster, "== {near:?} lose {far:?}");
         if self.rng.chance(0.5) {
             far.iter().for_each(|&machine| self.power_off(machine, THROUGHOUT));
