@@ -7,7 +7,8 @@
 //! 1. **Poll** every member. Those that the operator named must be silent, and all others must answer.
 //! 2. **Summarise** the surviving replicas of each group that has no leader, and choose a source.
 //! 3. **Audit** every shard's log against those summaries, for the transactions that are affected.
-//!    A shard with intents in doubt is audited again, until their coordinators have given them up.
+//!    A shard with intents in doubt is audited again after all the others, and until their coordinators
+//!    have given them up.
 //! 4. Report. Without `--accept-data-loss` the run ends here.
 //! 5. **Apply** the plan, and wait until every node has it and every rebuilt group has a leader.
 
@@ -68,6 +69,8 @@ struct Run {
     audits: BTreeMap<GroupId, Audit>,
     /// The attempts in doubt that their coordinators will never make take effect.
     given_up: BTreeSet<Attempt>,
+    /// Whether every shard has been audited once.
+    has_audited_all: bool,
     /// The round in which each replica was last sent the present phase's inspection.
     inspected: BTreeMap<(GroupId, NodeId), u32>,
     phase: Phase,
@@ -131,11 +134,12 @@ impl Recoveries {
 
     pub fn inspected(&mut self, run: u64, group: GroupId, result: InspectionResult) {
         let Some(run) = self.run(run) else { return };
-        match (result, &run.phase) {
+        match (result, &mut run.phase) {
             (InspectionResult::Survivor(survivor), Phase::Summarizing) => {
                 run.survivors.insert((group, survivor.replica), survivor);
             }
-            (InspectionResult::Audit(audit), Phase::Auditing(..)) => {
+            (InspectionResult::Audit(audit), Phase::Auditing(plan, _)) => {
+                plan::add_commits(plan, &audit);
                 run.audits.insert(group, audit);
             }
             _ => {}
@@ -176,6 +180,7 @@ impl Run {
             survivors: BTreeMap::new(),
             audits: BTreeMap::new(),
             given_up: BTreeSet::new(),
+            has_audited_all: false,
             inspected: BTreeMap::new(),
             phase: Phase::Summarizing,
             answer: waiting("to begin"),
@@ -258,6 +263,14 @@ impl Run {
                 None => return AdminAnswer::Refused(CHANGED.into()),
             }
         }
+        // A copy of a record may have committed an intent since its shard's audit, and been dropped
+        // before its own shard's. If the intent still stands now, any copy has been seen.
+        if awaited.is_empty() && !std::mem::replace(&mut self.has_audited_all, true) {
+            self.audits
+                .retain(|shard, it| it.in_doubt.is_empty() || audit.rebuilt.contains_key(shard));
+            self.inspected.clear();
+            return self.audit(audit, map, out);
+        }
         if awaited.is_empty() {
             let doubts = doubts(&self.audits, &self.given_up, &audit, &self.poll, map);
             if let Some((coordinator, _)) = doubts.first() {
@@ -269,7 +282,6 @@ impl Run {
                 }
                 return answer;
             }
-            plan::add_commits(plan, &self.audits);
             let report =
                 Box::new(report::write(map, plan, &self.poll, &self.survivors, &self.audits));
             self.phase = Phase::Planned(Arc::new(plan.clone()), report.clone());

@@ -102,12 +102,17 @@ fn most_up_to_date(survivors: &[&Survivor]) -> Option<ReplicaId> {
     usable.max_by_key(|survivor| (survivor.last, survivor.can_vote)).map(|best| best.replica)
 }
 
-/// Gives each rebuilt shard the commits that the audits found for its intents.
-pub(super) fn add_commits(plan: &mut RecoveryPlan, audits: &BTreeMap<GroupId, Audit>) {
-    for (shard, attempt, commit) in audits.values().flat_map(|audit| &audit.commits) {
+/// Gives each rebuilt shard the commits that an audit found for it. They stand even if a later audit
+/// no longer finds their records.
+pub(super) fn add_commits(plan: &mut RecoveryPlan, audit: &Audit) {
+    for (shard, attempt, commit) in &audit.commits {
         if let Some(rebuild) = plan.groups.get_mut(shard).and_then(|it| it.rebuild.as_mut()) {
             rebuild.commits.push((*attempt, commit.clone()));
         }
+    }
+    for rebuild in plan.groups.values_mut().filter_map(|it| it.rebuild.as_mut()) {
+        rebuild.commits.sort_by_key(|(attempt, _)| *attempt);
+        rebuild.commits.dedup_by_key(|(attempt, _)| *attempt);
     }
 }
 

@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use tallyport_model::{
-    ClusterId,
+    ClusterId, Endpoint, Timestamp,
     disk::{Membership, Position},
     placement::{LeaderStatus, Participation, Profile, ReplicaReport},
-    quorum_recovery::TxnSummary,
+    protocol::Commit,
+    quorum_recovery::{Finding, PartState, TxnOutcome, TxnSummary},
 };
 
 use super::*;
@@ -28,6 +29,8 @@ struct Script {
     logs: BTreeMap<u64, Position>,
     /// What every node runs under. A reboot changes it.
     evidence: u64,
+    /// Shards that node 1 leads alone, each with what its next audits will say.
+    healthy: BTreeMap<GroupId, Vec<Audit>>,
     proposed: Option<Arc<RecoveryPlan>>,
 }
 
@@ -53,8 +56,12 @@ fn membership() -> Membership {
 
 impl Script {
     fn without(silent: &[u64]) -> Script {
+        Script::with_shards(1, silent)
+    }
+
+    fn with_shards(shards: u16, silent: &[u64]) -> Script {
         let nodes = (1..=5).map(profile).collect();
-        let mut map = layout::first_map(ClusterId(7), nodes, Some(1), &Tuning::default());
+        let mut map = layout::first_map(ClusterId(7), nodes, Some(shards), &Tuning::default());
         for assignment in map.groups.values_mut() {
             Arc::make_mut(assignment).target = (1..=5).map(replica).collect();
         }
@@ -69,6 +76,7 @@ impl Script {
             leader: None,
             logs: BTreeMap::new(),
             evidence: 0,
+            healthy: BTreeMap::new(),
             proposed: None,
         }
     }
@@ -103,6 +111,12 @@ impl Script {
                     self.recoveries.record_response(call, &self.report(node))
                 }
                 (Message::Inspect { .. }, _) if self.starting.contains(&node) => {}
+                (Message::Inspect { run, .. }, Some(group))
+                    if let Some(audits) = self.healthy.get_mut(&group) =>
+                {
+                    let audit = if audits.is_empty() { Audit::default() } else { audits.remove(0) };
+                    self.recoveries.inspected(run, group, InspectionResult::Audit(audit));
+                }
                 (Message::Inspect { run, inspection }, Some(group)) => {
                     self.recoveries.inspected(run, group, self.inspect(node, &inspection));
                 }
@@ -130,6 +144,11 @@ impl Script {
             doubt: None,
         };
         report.replicas = running.map(idle).collect();
+        let led = |it: &&mut ReplicaReport| node == 1 && self.healthy.contains_key(&it.group);
+        for it in report.replicas.iter_mut().filter(led) {
+            let membership = Membership { voters: vec![replica(1)], ..Membership::default() };
+            it.leading = Some(LeaderStatus { membership, ..LeaderStatus::default() });
+        }
         NodeReport { evidence: self.evidence, ..report }
     }
 
@@ -267,4 +286,48 @@ fn an_instruction_lapses_once_its_group_grows_even_under_the_same_evidence() {
     assert!(assignment.pending_rebuild(script.evidence).is_some());
     assignment.target.push(replica(6));
     assert!(assignment.pending_rebuild(script.evidence).is_none());
+}
+
+/// Shard 0 was the anchor, and its coordinator is lost too. Shard 1 has the ID, and a copy of the record
+/// that it drops as soon as shard 2 has resolved its intent.
+#[test]
+fn an_intent_that_a_copy_of_its_record_commits_between_two_audits_is_not_listed_as_not_applied() {
+    let attempt = Attempt::default();
+    let part = |state, fate| Finding {
+        attempt,
+        first_start: None,
+        is_committed: false,
+        fate: Some(fate),
+        rebuilt: vec![GroupId(0)],
+        id: None,
+        writes: vec!["ADD k 1".into()],
+        state,
+    };
+    let coordinator = Address { node: NodeId(5), endpoint: Endpoint::Coordinator(0) };
+    let findings = vec![part(PartState::Applied, TxnOutcome::HalfApplied)];
+    let applied = Audit { findings, ..Audit::default() };
+    let findings = vec![part(PartState::Pending, TxnOutcome::InDoubt)];
+    let open = Audit { findings, in_doubt: vec![(attempt, coordinator)], ..Audit::default() };
+    let with_copy = Audit {
+        commits: vec![(
+            GroupId(0),
+            attempt,
+            Commit { at: Timestamp(1), receipt: None, relay: None },
+        )],
+        in_doubt: vec![(Attempt { incarnation: 9, ..attempt }, coordinator)],
+        ..applied.clone()
+    };
+    // The copy has gone by its shard's first audit, or by a second that another intent has caused.
+    for (of_id, second) in
+        [(vec![applied.clone()], &applied), (vec![with_copy, applied.clone()], &open)]
+    {
+        let mut script = Script::with_shards(3, &[3, 4, 5]);
+        script.healthy =
+            [(GroupId(1), of_id), (GroupId(2), vec![open.clone(), second.clone()])].into();
+        let parts = script.listing(&[3, 4, 5]).transactions.remove(0).parts;
+        assert_eq!(
+            Vec::from_iter(parts.iter().map(|it| it.state)),
+            [PartState::Applied, second.findings[0].state]
+        );
+    }
 }
