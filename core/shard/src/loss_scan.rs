@@ -379,7 +379,8 @@ impl LogScan {
     }
 
     /// A copy of a record will commit the intents that it reaches. So an anchor that has lost the record
-    /// is given it back, or it would abort the others, and nobody could list which were which.
+    /// is given it back, or it would abort the others, and nobody could list which were which. A rebuilt
+    /// participant is given the commit too, since its anchor may have forgotten it.
     fn examine_copies(&mut self, page: &[u8], request: &AuditRequest) -> Result<(), Malformed> {
         for (attempt, record) in decode_page(page)? {
             let Some(Record { result: Ok(done), keeper: Some(_), anchor, unresolved, .. }) = record
@@ -396,6 +397,14 @@ impl LogScan {
                 let relay = Relay::to_others(anchor, &unresolved);
                 let commit = Commit { at: done.at, receipt: None, relay };
                 self.audit.commits.push((shard, attempt, commit));
+            }
+            for shard in unresolved.iter().map(|participant| participant.shard(self.shards)) {
+                if let Some(Some(summary)) = request.rebuilt.get(&shard)
+                    && let Some(AttemptState::Prepared { .. }) = summary.attempts.get(&attempt)
+                {
+                    let commit = Commit { at: done.at, receipt: None, relay: None };
+                    self.audit.commits.push((shard, attempt, commit));
+                }
             }
         }
         Ok(())

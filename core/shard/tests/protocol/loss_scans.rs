@@ -161,3 +161,28 @@ fn a_write_that_a_retry_has_applied_is_not_only_listed_as_aborted() {
     }
     harness.route_to('a', successor);
 }
+
+#[test]
+fn a_rebuilt_participant_is_given_a_commit_that_only_the_ids_shard_remembers() {
+    let mut harness = Harness::new();
+    let trade = harness.prepare("ID b7, ADD a 1, ADD b 1, ADD c 1");
+    let survivor = Replica::of(&mut harness, 'c');
+    harness.delay(Resolved);
+    assert_eq!(harness.decide(&trade), "ok");
+    harness.pass(100);
+
+    // Shard `c` is lost when it has acknowledged the anchor's Resolve, and not yet the copy's.
+    let mut acknowledgements = harness.intercept(Resolved);
+    acknowledgements.retain(|letter| letter.involves('a'));
+    harness.shard('c').cut_off();
+    harness.deliver(&acknowledgements);
+    harness.pass(5000);
+    assert_eq!(harness.run("SET a 1"), "ok");
+    let anchor = Replica::of(&mut harness, 'a');
+    let of_anchor = Replica { first: anchor.end, ..anchor }.audit(&mut harness, &[survivor]);
+    assert_eq!((fates(&of_anchor), of_anchor.commits.len()), (vec![Some(TxnOutcome::InDoubt)], 0));
+
+    // The copy would commit the survivor's intent, so that must not be listed as not applied.
+    let audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]);
+    assert_eq!(Vec::from_iter(audit.commits.iter().map(|it| it.0)), [survivor.group()]);
+}
