@@ -73,6 +73,8 @@ struct Settings {
     is_interrupted: bool,
     /// The term of the last rebuild that interrupted history.
     rebuilt_in: u64,
+    /// The clock at that rebuild.
+    rebuilt_at: Timestamp,
     /// No page is in an earlier bucket. With `None`, there are no pages at all.
     first_bucket: Option<TimeBucket>,
     leases: Leases,
@@ -279,13 +281,19 @@ impl Leader {
     /// Tells the leader that its shard was rebuilt from one replica in this term. It may have lost
     /// transactions that consumers have seen, or its part of others, so the feed stops until an
     /// operator enables history again. Repeating the call changes nothing.
-    pub fn note_rebuilt(&mut self, term: u64) {
+    pub fn note_rebuilt(&mut self, term: u64, clock: &Clock) {
         let (is_on, settings) = (self.history.is_on(), &mut self.history.settings);
         if settings.rebuilt_in < term {
             (settings.rebuilt_in, settings.is_interrupted) = (term, is_on);
+            settings.rebuilt_at = clock.reading();
             self.outbox.put(row_keys::HISTORY, settings);
             self.outbox.expedite(self.outbox.open_batch());
         }
+    }
+
+    /// Whether the shard has been rebuilt since this time, and so may have lost what it logged then.
+    pub(crate) fn was_rebuilt_since(&self, at: Timestamp) -> bool {
+        at < self.history.settings.rebuilt_at
     }
 
     /// Does what is due for queries and for the retention period.

@@ -74,7 +74,7 @@ impl Replica {
     pub(super) fn replay_recovered_commits(&mut self, ctx: &mut WorkerContext) {
         let Some(rebuild) = &self.assignment.rebuild else { return };
         let Some(leader) = self.leader_state.leader_mut() else { return };
-        leader.note_rebuilt(rebuild.term);
+        leader.note_rebuilt(rebuild.term, &ctx.router.clock);
         for (attempt, commit) in rebuild.commits.iter().cloned() {
             leader.replay_commit(attempt, commit, &mut ctx.router.clock);
         }

@@ -559,6 +559,10 @@ impl Leader {
     /// For an attempt whose ID has a receipt here. Only the attempt that stored it can commit, and the
     /// copy of that one's record stays until every participant has resolved.
     pub(crate) fn send_status_by_receipt(&mut self, attempt: Attempt, to: Slot) {
+        // A rebuild may have lost the attempt's own receipt, and another has then taken its place.
+        if self.was_rebuilt_since(attempt.start_ts) && self.txn_records.record(attempt).is_none() {
+            return;
+        }
         coverage::reached("the ID's shard tells a participant how an attempt ended");
         let unrecorded = (Status::TooOld, self.outbox.open_batch());
         let (status, batch) = self.final_status(attempt, to).unwrap_or(unrecorded);

@@ -198,7 +198,7 @@ fn a_lease_lapses_although_no_leader_lasts_as_long() {
 fn a_backup_does_not_go_on_across_a_recovery() {
     let mut harness = Harness::new();
     let backup = Backup::begin(&mut harness);
-    harness.shard('b').leader.note_rebuilt(7);
+    harness.shard('b').note_rebuilt(7);
     assert_eq!(backup.changes(&mut harness), Err(LogGap::Rebuilt));
 }
 

@@ -239,7 +239,7 @@ impl Harness {
     pub fn rebuild_empty(&mut self, name: char) {
         let clock = Clock::new(self.now, Timestamp(self.now.0));
         let mut empty = Shard::elect(BTreeMap::new(), &self.tuning.shard, clock);
-        empty.leader.note_rebuilt(7);
+        empty.note_rebuilt(7);
         self.route_to(name, empty);
     }
 

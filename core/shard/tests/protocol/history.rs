@@ -341,7 +341,7 @@ fn a_shard_loads_pages_for_only_a_few_queries_at_once() {
 fn a_rebuilt_shard_stops_the_feed_and_keeps_its_keys_history() {
     let mut harness = with_history();
     assert_eq!(harness.run(TRANSFER), "ok");
-    harness.shard('b').leader.note_rebuilt(7);
+    harness.shard('b').note_rebuilt(7);
     let request = HistoryRequest::Changes(Start::Oldest, Partition::WHOLE);
     assert_eq!(ask(&mut harness, request), HistoryAnswer::Interrupted);
     ask(&mut harness, HistoryRequest::Configure(3600));

@@ -45,6 +45,20 @@ fn an_acknowledged_commit_keeps_its_outputs_when_its_coordinator_and_every_leade
     assert_eq!([harness.wait(again), harness.outputs(again)], ["ok", "10 10 1"]);
 }
 
+/// The receipt's shard has heard nothing, so the outputs are only in the anchor's record.
+#[test]
+fn so_does_one_whose_receipt_has_yet_to_be_logged() {
+    let mut harness = Harness::new();
+    send_without(&mut harness, "ID c7, SET c 1, GET b, GET a, GET c", Resolve);
+    assert_eq!(['a', 'b', 'c'].map(|shard| harness.report(shard).open_intents), [0, 1, 1]);
+    harness.kill_coordinator();
+    "abc".chars().for_each(|shard| drop(harness.fail_over(shard)));
+    harness.pass(1500);
+    assert_eq!(['a', 'b', 'c'].map(|shard| harness.report(shard).open_intents), [0; 3]);
+    let again = harness.send("OUTCOME c7");
+    assert_eq!([harness.wait(again), harness.outputs(again)], ["ok", "10 10 1"]);
+}
+
 #[test]
 fn an_acknowledged_commit_that_is_not_yet_resolved_is_neither_fenced_nor_repeated() {
     for line in ["OUTCOME a7", TRADE] {
@@ -308,4 +322,26 @@ fn a_report_of_a_receipt_may_be_early_or_lost() {
     assert_eq!(harness.answer(trade), "ok");
     let trade = send_without(&mut harness, "ID b8, ADD a 1, ADD b 1", ReceiptLogged);
     assert_eq!([harness.answer(trade), harness.wait(trade)], [WAITING, "ok"]);
+}
+
+#[test]
+fn a_rebuilt_shard_takes_no_receipt_as_proof_against_an_attempt_that_it_may_have_lost() {
+    let mut harness = Harness::new();
+    acknowledged_by_a_lost_anchor(&mut harness, FAR_TRADE);
+    harness.kill_coordinator();
+    harness.rebuild_empty('b');
+    // Between real nodes, the envelopes of a recovery would have brought its clock up to date.
+    assert_eq!(harness.run("SET b1 1"), "ok");
+    harness.shard('b').note_rebuilt(8);
+    assert_ne!(harness.run("OUTCOME b7"), "ok");
+    harness.fail_over('b');
+    harness.pass(3000);
+    restore_anchor(&mut harness);
+    harness.fail_over('a');
+    assert_eq!(harness.run("GET a, GET c"), "11 11");
+
+    // It still settles the attempts that began after it was rebuilt.
+    send_without(&mut harness, "ID b8, ADD a 1, IF b GE 11, ADD c 1", Release);
+    lose_anchor_and_coordinator(&mut harness);
+    assert_eq!(harness.run("GET c"), "11");
 }

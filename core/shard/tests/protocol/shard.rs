@@ -71,6 +71,10 @@ impl Shard {
         (self.stalls.log, self.stalls.rounds) = (true, true);
     }
 
+    pub fn note_rebuilt(&mut self, term: u64) {
+        self.leader.note_rebuilt(term, &self.clock);
+    }
+
     /// What a successor would find.
     pub fn committed_rows(&self) -> BTreeMap<Blob, Blob> {
         let mut rows = self.rows.clone();
