@@ -111,6 +111,18 @@ impl Disaster<'_> {
         self.run.rng.shuffle(&mut machines);
         let count = self.run.rng.pick(&[2, 2, 2, 3]).min(machines.len() - 1);
         self.lost = machines.drain(..count).collect();
+        if self.run.rng.chance(0.3) {
+            // Either way, the copies of records that IDs' shards keep are still there for the recovery.
+            let deaf = self.run.rng.pick(&machines);
+            let kinds: &[_] = if self.run.rng.chance(0.5) {
+                &[Kind::Resolved]
+            } else {
+                &[Kind::Resolve, Kind::Status]
+            };
+            say!(self.run.cluster, "== m{deaf} gets no {kinds:?}");
+            self.run.cluster.network.blocked.extend(kinds.iter().map(|&kind| (deaf, kind)));
+            self.trade_for(millis(100))?;
+        }
         if self.run.rng.chance(0.7) {
             let behind = machines[0];
             say!(self.run.cluster, "== m{behind} falls behind");
@@ -122,8 +134,7 @@ impl Disaster<'_> {
             say!(self.run.cluster, "== only coordinators hear of commits, and nobody hears a push");
             let network = &mut self.run.cluster.network;
             network.storm = Some(Storm::of_lost_outcomes());
-            network.blocked =
-                machines.iter().chain(&self.lost).map(|&it| (it, Kind::Push)).collect();
+            network.blocked.extend(machines.iter().chain(&self.lost).map(|&it| (it, Kind::Push)));
             self.trade_for(millis(20))?;
             self.run.cluster.network.storm = None;
         }
@@ -506,11 +517,13 @@ impl Disaster<'_> {
         let (number, total) = (self.trades.len(), self.run.cluster.setup.shards);
         let mut shards: Vec<_> = (0..total).map(GroupId).collect();
         self.run.rng.shuffle(&mut shards);
-        shards.truncate(self.run.rng.pick(&[1, 2, 2, 3]));
+        shards.truncate(self.run.rng.pick(&[1, 2, 2, 3, 3]));
         let (mut steps, mut keys) = (Vec::new(), Vec::new());
-        for &shard in &shards {
+        for (place, &shard) in shards.iter().enumerate() {
             keys.push(name_on(&format!("key-{number}"), shard, total));
-            steps.push(set(&keys[keys.len() - 1], None, "x".into()));
+            // A large value draws the anchor away from the ID's shard.
+            let length = if place == 1 && self.run.rng.chance(0.5) { 400 } else { 1 };
+            steps.push(set(&keys[place], None, "x".repeat(length).as_str().into()));
             if self.run.rng.chance(0.3) {
                 steps.push(add(&name_on("counter", shard, total), None, 1));
             }
