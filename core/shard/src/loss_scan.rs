@@ -301,7 +301,12 @@ impl LogScan {
         if is_broken {
             let state = if applied { PartState::Applied } else { PartState::Aborted };
             let finding = intent.describe(attempt, vec![intent.anchor], state);
-            self.report(Finding { fate: Some(TxnOutcome::HalfApplied), ..finding });
+            // A survivor that was a deposed leader can revive the first attempt, which may fill the gap.
+            let first = Attempt { start_ts: intent.first_start, ..attempt };
+            let is_revived =
+                applied && anchor.attempts.get(&first) == Some(&AttemptState::Committed);
+            let fate = if is_revived { TxnOutcome::InDoubt } else { TxnOutcome::HalfApplied };
+            self.report(Finding { fate: Some(fate), ..finding });
         }
     }
 

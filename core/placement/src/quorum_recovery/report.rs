@@ -84,7 +84,9 @@ fn merge_findings(
         if let Some(earlier) = transactions.remove(&first) {
             // A survivor that was a deposed leader can revive an attempt that was retried. The two
             // attempts may then fill each other's gaps, or may not.
-            let both_took_effect = earlier.fate.min(later.fate) > TxnOutcome::InDoubt;
+            let is_applied = later.parts.iter().any(|part| part.state == PartState::Applied);
+            let both_took_effect = earlier.fate > TxnOutcome::InDoubt
+                && (later.fate > TxnOutcome::InDoubt || is_applied);
             later.fate =
                 if both_took_effect { TxnOutcome::InDoubt } else { earlier.fate.max(later.fate) };
             later.id = later.id.or(earlier.id);
@@ -146,6 +148,27 @@ mod tests {
     use tallyport_model::protocol::Commit;
 
     use super::*;
+
+    #[test]
+    fn a_revived_attempt_and_an_applied_retry_are_together_in_doubt() {
+        let finding = |start, fate, state| Finding {
+            attempt: Attempt { start_ts: Timestamp(start), incarnation: 1 },
+            first_start: Some(Timestamp(1)),
+            is_committed: false,
+            fate: Some(fate),
+            rebuilt: vec![GroupId(0)],
+            id: None,
+            writes: vec!["ADD k 1".into()],
+            state,
+        };
+        let findings = vec![
+            finding(1, TxnOutcome::HalfApplied, PartState::Aborted),
+            finding(2, TxnOutcome::InDoubt, PartState::Applied),
+        ];
+        let audits = [(GroupId(1), Audit { findings, ..Audit::default() })].into();
+        let listed = merge_findings(&audits, &BTreeSet::new());
+        assert_eq!(Vec::from_iter(listed.iter().map(|it| it.fate)), [TxnOutcome::InDoubt]);
+    }
 
     #[test]
     fn an_intent_that_the_plan_commits_is_shown_so_though_its_anchors_finding_is_omitted() {

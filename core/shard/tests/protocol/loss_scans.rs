@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use tallyport_model::{
     GroupId,
-    quorum_recovery::{Audit, AuditRequest, PartState, TxnOutcome},
+    quorum_recovery::{AttemptState, Audit, AuditRequest, PartState, TxnOutcome},
 };
 use tallyport_shard::{Leader, LogScan};
 
@@ -185,4 +185,26 @@ fn a_rebuilt_participant_is_given_a_commit_that_only_the_ids_shard_remembers() {
     // The copy would commit the survivor's intent, so that must not be listed as not applied.
     let audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]);
     assert_eq!(Vec::from_iter(audit.commits.iter().map(|it| it.0)), [survivor.group()]);
+}
+
+#[test]
+fn a_retry_is_only_in_doubt_if_its_anchors_survivor_has_committed_the_first_attempt() {
+    let mut harness = Harness::new();
+    let (anchor, nothing) =
+        (Replica::of(&mut harness, 'a'), AuditRequest { rebuilt: BTreeMap::new() });
+    let mut summary = anchor.scan(&mut harness, &nothing).summarize().unwrap();
+    harness.delay(Decide);
+    let transfer = harness.send(TRANSFER);
+    let prepared = Replica::of(&mut harness, 'b').scan(&mut harness, &nothing).summarize().unwrap();
+    let (&first, _) = prepared.attempts.last_key_value().unwrap();
+    harness.pass(1200);
+    harness.allow(Decide);
+    assert_eq!(harness.wait(transfer), "ok");
+    harness.pass(100);
+
+    // The survivor was a deposed leader, so the first attempt may fill the gap that the retry leaves.
+    summary.attempts.insert(first, AttemptState::Committed);
+    let request = AuditRequest { rebuilt: [(anchor.group(), Some(summary))].into() };
+    let audit = Replica::of(&mut harness, 'b').scan(&mut harness, &request).finish(true, &request);
+    assert_eq!(fates(&audit.unwrap()), [TxnOutcome::HalfApplied, TxnOutcome::InDoubt].map(Some));
 }
