@@ -44,3 +44,8 @@ Three nodes and the generator shared three cores of a busy machine, for two alte
 
 The simulator's overload tests pass unchanged. Of 58 of its first overload seeds, 13 fall short of their goodput, and none gave `UNKNOWN` with no fault. Twelve of those were run without the fix too, and eight fell short then as well.
 Seeds 29, 37 and 53 are now less prompt afterwards, and seed 46, a drop on nodes that are 3 ms apart, has a capacity of 1,543 a second against a floor of 1,800.
+None of the four is a livelock or a collapse, and each serves every client in the end. Seeds 29 and 53 keep up with their load, with a p99 just above the 100 ms that counts as prompt. Seed 37 drains its backlog steadily, at 3,900 requests a second where it served 4,200 before, and seed 46 has lost 15% of its capacity.
+Over 58 further seeds, the median capacity is 4% below that of an earlier build without the fix.
+
+**Later.** The copy and the receipt could [contradict a recovery](bug-recover-record-copies.md). And the story in which a commit keeps its outputs had begun to let the receipt be logged before the leaders failed,
+so `so_does_one_whose_receipt_has_yet_to_be_logged` again checks that the anchor's record has them.
