@@ -3,7 +3,7 @@
 After `tallyport recover`, the shard of a transaction's ID could commit a write that was listed as not applied, or abort one that had committed.
 
 **How it showed.** By reading [the change](bug-acked-far-anchor.md) that lets the ID's shard settle attempts. Each case needs a lost majority, and a transaction on three shards whose anchor is not its ID's. None was released.
-Disasters seldom had such a transaction: 99 of 1,500 seeds ever made a copy of a record. Now 1,577 of 2,500 do, and some lose the messages that would let a copy go. Without the fixes, seed 5865 then listed a write as not applied that was present.
+Disasters seldom had such a transaction: 99 of 1,500 seeds ever made a copy of a record. Now 1,577 of 2,500 do, and some lose the messages that would let a copy go. Without the fixes, one seed of about 6,000 then listed a write as not applied that was present.
 
 | the cause | the fix | the test |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 `tallyport recover` could call a transaction half applied although all of it was there, if the survivor of its anchor was a deposed leader.
 
-**How it showed.** Disaster seed 4618, once disasters had [more transactions on three shards](bug-recover-record-copies.md).
+**How it showed.** One disaster seed of 8,500, once disasters had [more transactions on three shards](bug-recover-record-copies.md).
 
 **The cause.** The deposed leader had logged a commit of the first attempt, which its group never got. The retry committed under its successor, and the participants applied that. The rebuild then kept the first attempt's part on the anchor, which filled the gap.
 The listing calls such a pair in doubt if it has found both. But the participants' logs no longer showed the first attempt, so it saw only a retry that the anchor lacked.
