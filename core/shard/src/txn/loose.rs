@@ -38,7 +38,8 @@ impl Leader {
             return self.release_intent(attempt, intent);
         }
         coverage::reached("a participant keeps the keys that a command ties to other shards");
-        let is_loose = |id| !tied.contains(&self.cache[id].name);
+        // No batch has an ID, but a faulty peer's may, and the new plan will not keep it in the cache.
+        let is_loose = |id| intent.plan.receipt == Some(id) || !tied.contains(&self.cache[id].name);
         let loose = Vec::from_iter(intent.requests.extract_if(.., |it| is_loose(it.lock.key)));
         self.locks.release(&intent.holder, &loose);
         let kept = intent.plan.steps.iter().filter(|step| tied.contains(&step.key));
