@@ -50,7 +50,8 @@ pub struct Barrier {
 
 impl Leader {
     /// A barrier at the present moment.
-    pub fn barrier(&self) -> Barrier {
+    pub fn barrier(&mut self) -> Barrier {
+        self.intents.values_mut().for_each(|intent| intent.is_awaited = true);
         let committing = self.intents.iter().filter(|(_, intent)| intent.ends_unaided());
         Barrier { committing: committing.map(|(&attempt, _)| attempt).collect(), batch: None }
     }

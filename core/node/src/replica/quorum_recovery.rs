@@ -130,7 +130,9 @@ impl Replica {
         let (report, is_overdue) = (self.raft.report(), held.asks >= MAX_ASKS);
         let is_complete = match &held.inspection {
             Inspection::Audit(request) if !request.rebuilt.contains_key(&self.group) => {
-                if let Some(leader) = self.leader_state.leader().filter(|_| held.index.is_none()) {
+                if let Some(leader) =
+                    self.leader_state.leader_mut().filter(|_| held.index.is_none())
+                {
                     held.barrier.take_if(|(term, _)| *term != report.term);
                     let (_, barrier) =
                         held.barrier.get_or_insert_with(|| (report.term, leader.barrier()));

@@ -118,8 +118,12 @@ impl Leader {
         clock: &mut Clock,
     ) {
         let can_be_settled = |intent: &Intent| is_included(intent.anchor);
-        let awaited = self.intents.iter().filter(|(_, intent)| can_be_settled(intent));
-        if self.pins.fix(caller, pin, awaited.map(|(&attempt, _)| attempt), context!(self)) {
+        let awaited = self.intents.iter_mut().filter(|(_, intent)| can_be_settled(intent));
+        let awaited = awaited.map(|(&attempt, intent)| {
+            intent.is_awaited = true;
+            attempt
+        });
+        if self.pins.fix(caller, pin, awaited, context!(self)) {
             clock.observe(pin.at);
             self.txn_records.cover(pin.at, &self.tuning, &mut self.outbox);
             self.sweep_pins(clock.now());

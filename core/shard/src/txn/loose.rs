@@ -7,19 +7,49 @@
 //! - Nothing is revealed of such a key until the log has committed its write, or that it was dropped.
 //! - The batch is acknowledged only once this shard has reported that it has logged its whole part.
 //! - A drop leaves a record, so that the part is never taken for one that was applied.
+//!
+//! A drop can leave a gap in a pipeline, so it is the last resort. Somebody must be waiting for the
+//! intent, and the anchor must have stayed silent while this shard's own log was working.
 
 use std::collections::BTreeSet;
 
 use tallyport_model::{
-    Address, Blob, coverage,
+    Address, Blob, Instant, coverage,
     protocol::{Attempt, Refusal, ToCoordinator},
 };
 
 use super::records::Record;
-use crate::{Effect, Leader, eval::plan::Plan, row_keys};
+use crate::{Effect, Leader, Tuning, eval::plan::Plan, ids::BatchId, outbox::Outbox, row_keys};
 
 /// For an intent that has loose keys, the others.
 pub type TiedKeys = Option<BTreeSet<Blob>>;
+
+/// How far an intent with loose keys has got in giving up on its anchor.
+#[derive(Clone, Copy)]
+pub enum Patience {
+    Untried,
+    /// The anchor has been pushed. Its silence counts once this batch has committed, since a stalled
+    /// disk that the two shards share is no sign that it is lost.
+    AwaitingLog(BatchId),
+    Until(Instant),
+}
+
+impl Patience {
+    /// To be asked in each sweep after the first push.
+    pub fn has_run_out(&mut self, now: Instant, tuning: &Tuning, outbox: &mut Outbox) -> bool {
+        match *self {
+            Patience::Untried => {
+                outbox.expedite(outbox.open_batch());
+                *self = Patience::AwaitingLog(outbox.open_batch());
+            }
+            Patience::AwaitingLog(batch) if outbox.has_committed(batch) => {
+                *self = Patience::Until(now + tuning.stuck);
+            }
+            Patience::AwaitingLog(_) | Patience::Until(_) => {}
+        }
+        matches!(*self, Patience::Until(end) if end <= now)
+    }
+}
 
 impl Leader {
     /// Drops the steps on an intent's loose keys. What is left is an ordinary intent.

@@ -18,13 +18,16 @@ use tallyport_model::{
     step::{Op, Step, Test},
 };
 
-use super::{loose::TiedKeys, records::MAX_BACKOFF};
+use super::{
+    loose::{Patience, TiedKeys},
+    records::MAX_BACKOFF,
+};
 use crate::{
     Effect, Leader,
     eval::plan::{Limits, Plan},
     history::Origin,
     ids::BatchId,
-    locks::{HolderStatus, LockHolder, LockId, LockRequest, Owner},
+    locks::{HolderStatus, LockHolder, LockId, LockRequest, LockTable, Owner},
     mvcc::{
         cache::{BlockedRequest, Stamp},
         header::Value,
@@ -41,6 +44,9 @@ pub struct Intent {
     pub(super) plan: Plan,
     /// If it is part of a batch and has [loose](super::loose) keys, its other keys.
     pub(super) tied: TiedKeys,
+    patience: Patience,
+    /// Whether a pin or a recovery has waited for it. Neither of those is in the queue of any lock.
+    pub is_awaited: bool,
     pub requests: Vec<LockRequest>,
     pub holder: LockHolder,
     /// Who sent its Prepare.
@@ -79,10 +85,14 @@ impl Intent {
         )
     }
 
-    /// Whether it will soon change even if its anchor is lost. Either it is known to have committed,
-    /// though that has yet to be logged, or it has loose keys.
+    /// Whether it will soon change for one who awaits it, even if its anchor is lost. Either it is known
+    /// to have committed, though that has yet to be logged, or it has loose keys.
     pub fn ends_unaided(&self) -> bool {
         self.commit.is_some() || self.tied.is_some()
+    }
+
+    fn is_queued_for(&self, locks: &LockTable) -> bool {
+        self.requests.iter().filter_map(|it| locks.get(&it.lock)).any(|it| it.queue_length() > 0)
     }
 
     /// Whether it may change this key.
@@ -194,6 +204,8 @@ impl Leader {
             participant,
             plan,
             tied,
+            patience: Patience::Untried,
+            is_awaited: false,
             requests,
             holder,
             coordinator,
@@ -501,19 +513,23 @@ impl Leader {
         let now = clock.now();
         let (mut overdue, mut awaited, mut stranded) = (Vec::new(), Vec::new(), Vec::new());
         for (&attempt, intent) in &mut self.intents {
-            let is_stuck = intent.pushed.is_some_and(|(first, _)| first + self.tuning.stuck <= now);
-            if is_stuck && intent.tied.is_some() && intent.commit.is_none() {
+            let may_drop = intent.tied.is_some() && intent.commit.is_none();
+            if may_drop
+                && intent.pushed.is_some()
+                && intent.patience.has_run_out(now, &self.tuning, &mut self.outbox)
+                && (intent.is_awaited || intent.is_queued_for(&self.locks))
+            {
                 stranded.push(attempt);
                 continue;
             }
-            if is_stuck && intent.holder.status != HolderStatus::Stuck {
+            let is_stuck = intent.pushed.is_some_and(|(first, _)| first + self.tuning.stuck <= now);
+            if is_stuck && !may_drop && intent.holder.status != HolderStatus::Stuck {
                 let mark = |holder: &mut LockHolder| holder.status = HolderStatus::Stuck;
                 self.locks.update(&mut intent.holder, &intent.requests, mark);
             }
             let last_push = intent.pushed.map(|(_, last)| last);
             if last_push.map_or(intent.suspect_at, |last| last + self.tuning.resend) <= now {
-                let mut locks = intent.requests.iter().filter_map(|it| self.locks.get(&it.lock));
-                let harmless = locks.all(|lock| lock.queue_length() == 0);
+                let harmless = !intent.is_queued_for(&self.locks);
                 // Only a push for which nobody waits backs off.
                 let backoff = |(first, last): (Instant, Instant)| {
                     last + (last - first).min(self.tuning.resend * MAX_BACKOFF)

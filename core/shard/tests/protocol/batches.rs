@@ -47,11 +47,47 @@ fn a_batch_is_whole_if_only_its_coordinator_and_its_leaders_fail() {
 }
 
 #[test]
+fn a_batch_is_whole_if_nobody_wants_its_keys_while_its_anchor_is_away() {
+    let mut harness = Harness::new();
+    commit_and_lose_anchor(&mut harness, BATCH);
+    harness.pass(4 * STRANDED_MILLIS);
+    harness.allow(Status);
+    assert_eq!(harness.run("GET a, GET b, GET c"), "1 1 1");
+}
+
+#[test]
+fn a_batch_is_whole_after_a_stall_of_a_disk_that_its_shards_share() {
+    let mut harness = Harness::new();
+    let batch = harness.prepare(BATCH);
+    "abc".chars().for_each(|shard| harness.shard(shard).stalls.log = true);
+    harness.decide(&batch);
+    for _ in 0..8 {
+        harness.send("GET b");
+        harness.pass(500);
+    }
+    "abc".chars().for_each(|shard| harness.shard(shard).stalls.log = false);
+    assert_eq!(harness.run("GET a, GET b, GET c"), "1 1 1");
+}
+
+#[test]
+fn a_write_has_a_loose_key_dropped_as_a_read_does() {
+    for (write, value) in [("SET b 5", "5"), ("DEL b", "nil"), ("SET b 5, SET c 5", "5")] {
+        let mut harness = Harness::new();
+        commit_and_lose_anchor(&mut harness, BATCH);
+        harness.pass(4 * STRANDED_MILLIS);
+        assert_eq!(harness.run(write), "ok");
+        harness.allow(Status);
+        assert_eq!(harness.run("GET b"), value);
+    }
+}
+
+#[test]
 fn the_tied_keys_of_a_batch_are_written_together_though_its_loose_keys_are_dropped() {
     for fails_over in [false, true] {
         let mut harness = Harness::new();
         commit_and_lose_anchor(&mut harness, "BATCH a b: SET b1 1, SET b 1, SET a 1");
         harness.pass(STRANDED_MILLIS);
+        assert_eq!(harness.run("GET b1"), "nil");
         if fails_over {
             harness.fail_over('b');
         }
@@ -90,9 +126,10 @@ fn a_drop_that_a_successor_may_undo_is_not_read() {
     let mut harness = Harness::tuned(|it| it.shard.max_read_ts_lead *= 1000);
     commit_and_lose_anchor(&mut harness, BATCH);
     assert_eq!(harness.run("GET b1"), "nil");
-    harness.shard('b').stalls.log = true;
     harness.pass(STRANDED_MILLIS);
+    harness.shard('b').stalls.log = true;
     let read = harness.send("GET b");
+    harness.pass(100);
     assert_eq!(harness.answer(read), WAITING);
 }
 
@@ -111,6 +148,7 @@ fn a_batch_of_which_a_part_was_dropped_is_never_acknowledged() {
     for line in ["BATCH: SET b1 1, SET a 1", "BATCH a b: SET b1 1, SET b 1, SET a 1"] {
         let mut harness = Harness::tuned(|it| it.shard.stuck /= 10);
         let batch = commit_in_secret(&mut harness, line);
+        harness.send("GET b1");
         harness.pass(1300);
         harness.allow(Resolve);
         harness.allow(Status);
