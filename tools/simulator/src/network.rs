@@ -120,7 +120,12 @@ impl Storm {
 
     /// No participant is told how an attempt has ended, unless it asks.
     pub fn of_lost_outcomes() -> Storm {
-        Storm { lost: &[Kind::Resolve, Kind::Release], ..Storm::default() }
+        Storm::of_lost(&[Kind::Resolve, Kind::Release])
+    }
+
+    /// Messages of these kinds never arrive.
+    pub fn of_lost(lost: &'static [Kind]) -> Storm {
+        Storm { lost, ..Storm::default() }
     }
 }
 

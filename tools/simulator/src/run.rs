@@ -180,6 +180,10 @@ impl Run {
             self.read_from_a_deposed_leader()?;
             self.recover()?;
         }
+        if self.cluster.setup.features.pipelines {
+            self.read_a_part_that_is_never_logged()?;
+            self.recover()?;
+        }
         self.race_slow_logs()?;
         self.recover()
     }

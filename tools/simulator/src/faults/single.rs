@@ -226,6 +226,9 @@ impl Run {
             true => Some(Storm::of_late_appends(millis(50))),
             false => Some(Storm::of_lost_outcomes()),
         };
+        // The other clients go on meanwhile, and then for as long as they had left.
+        let left = self.clients_until - self.cluster.now;
+        self.clients_until = self.clients_until + THROUGHOUT;
         let mut loose = Vec::new();
         for _ in 0..4 {
             let shards = (0..self.cluster.setup.shards).map(GroupId);
@@ -250,8 +253,49 @@ impl Run {
             }
             self.pass(millis(4))?;
         }
+        self.clients_until = self.cluster.now + left;
         self.cluster.network.storm = None;
         Ok(loose)
+    }
+
+    /// Promise 2. A leader applies or drops its part of a batch while a read waits for it, and dies
+    /// before that is logged. Its successor does the opposite. The checker of the history judges the reads.
+    pub fn read_a_part_that_is_never_logged(&mut self) -> Verdict {
+        const OUTCOMES: &[Kind] = &[Kind::Resolve, Kind::Status];
+        let shards = (0..self.cluster.setup.shards).map(GroupId);
+        let mut shards: Vec<_> = shards.collect();
+        if !self.cluster.tolerates_a_failure() || shards.len() < 2 {
+            return Ok(());
+        }
+        say!(self.cluster, "== single fault: a part of a batch that is never logged");
+        self.rng.shuffle(&mut shards);
+        let [key, other, anchored] = [0, 0, 1].map(|place| self.unused_key(shards[place]));
+        let Some(&(leader, _)) = self.cluster.leaders().get(&shards[0]) else { return Ok(()) };
+        let mut others = self.cluster.running();
+        others.retain(|&machine| machine != leader);
+        let (client, round_trips) = (self.rng.pick(&others), self.cluster.network.latency * 10);
+        // The shard that has most to log is the anchor.
+        let long = "x".repeat(400);
+        let steps = vec![set(&key, None, "x".into()), set(&anchored, None, long.as_str().into())];
+        self.cluster.network.storm = Some(Storm::of_lost(OUTCOMES));
+        self.cluster.request(client, Request::MergedWrite { steps, tied: BTreeSet::new() });
+        let drops = self.rng.chance(0.5);
+        self.pass(if drops { seconds(3) } else { round_trips + millis(50) })?;
+        // This raises the leader's bound, so that the next read need not wait for the log to do so.
+        self.call(client, read(&[other]))?;
+        self.cluster.request(client, read(std::slice::from_ref(&key)));
+        let delay = self.rng.up_to(round_trips);
+        self.pass(delay)?;
+        let lost: &[Kind] = match drops {
+            true => &[Kind::Resolve, Kind::Status, Kind::Replication],
+            false => &[Kind::Replication],
+        };
+        self.cluster.network.storm = Some(Storm::of_lost(lost));
+        self.pass(millis(250))?;
+        self.power_off(leader, THROUGHOUT);
+        self.cluster.network.storm = (!drops).then(|| Storm::of_lost(OUTCOMES));
+        self.pass(SETTLE_WITHIN)?;
+        self.call(client, read(&[key])).map(drop)
     }
 
     /// Whatever has become of a batch's anchor and its coordinator, its loose keys are served. Another
