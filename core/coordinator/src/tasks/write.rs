@@ -269,6 +269,11 @@ impl Write {
         if let Phase::Preparing { txn_meta, above, since } = self.phase
             && self.participants().all(|batch| batch.outputs.is_some())
         {
+            if self.batch.as_ref().is_some_and(|it| it.would_end_late(now - since, deadline, now)) {
+                coverage::reached("a batch has no time left for its third round");
+                self.abandon(context, now);
+                return self.give_up(Answer::Overloaded, context);
+            }
             let anchor = self.shard_batches.batches[self.anchor].shard;
             // After a long wait for a lock, the anchor is silent only because nobody has asked it.
             let may_yet_answer =

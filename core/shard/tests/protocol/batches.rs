@@ -1,8 +1,14 @@
 //! Batches of pipelined commands, whose loose keys a participant drops if the anchor is lost.
 
-use tallyport_model::request::Ticket;
+use tallyport_model::{
+    Timestamp,
+    request::{Request, Ticket},
+};
 
-use crate::harness::{Harness, Kind::*, WAITING};
+use crate::{
+    harness::{Harness, Kind::*, WAITING},
+    script,
+};
 
 /// Shard `a` is the anchor.
 const BATCH: &str = "BATCH: SET b 1, SET c 1, SET a 1";
@@ -107,6 +113,26 @@ fn a_batch_is_acknowledged_only_when_every_participant_has_logged_its_part() {
     assert_eq!(harness.answer(batch.ticket), WAITING);
     harness.shard('c').stalls.log = false;
     assert_eq!(harness.wait(batch.ticket), "ok");
+}
+
+/// Each of its three rounds takes 400 ms.
+#[test]
+fn a_batch_that_has_no_time_for_its_third_round_is_refused_and_not_left_in_doubt() {
+    for (waited, answer, values) in [(500, "ok", "1 1"), (1500, "Overloaded", "10 10")] {
+        let mut harness = Harness::new();
+        let (begun, request) = (harness.now, Box::new(script::request(BATCH, Timestamp(0))));
+        harness.pass(waited);
+        "abc".chars().for_each(|shard| harness.shard(shard).stalls.log = true);
+        let batch = harness.submit(Request::Continuation { begun, is_pipelined: true, request });
+        for shards in ["bc", "a", "bc"] {
+            harness.pass(400);
+            shards.chars().for_each(|shard| harness.shard(shard).stalls.log = false);
+            harness.pass(1);
+            shards.chars().for_each(|shard| harness.shard(shard).stalls.log = true);
+        }
+        "abc".chars().for_each(|shard| harness.shard(shard).stalls.log = false);
+        assert_eq!([harness.wait(batch), harness.run("GET a, GET b")], [answer, values]);
+    }
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! A participant whose anchor is silent may drop its loose keys, even after the anchor has committed.
 //! So the batch is acknowledged only when each such participant has logged its part as applied.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use tallyport_model::{
     Blob, GroupId, Instant, coverage,
@@ -33,6 +33,12 @@ impl Batch {
         }
         self.awaited.push(shard);
         Some(keys().filter(|&key| self.tied.contains(key)).cloned().collect())
+    }
+
+    /// Whether the two rounds that are left would leave it in doubt, if each took a little longer than
+    /// its Prepares have. A deadline allows only for one.
+    pub fn would_end_late(&self, round: Duration, deadline: Deadline, now: Instant) -> bool {
+        !self.awaited.is_empty() && deadline.is_overdue(now + round * 5 / 2)
     }
 
     /// A new attempt begins.
