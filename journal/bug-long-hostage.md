@@ -13,7 +13,7 @@ happens once or not at all. So the order binds the commands that take effect, an
 If no write may fail, what they show together must be a prefix of the pipeline. So B may not log anything that would have it show write n + 1 until A has logged what has it show write n, and the other way round. That is a round of consensus for each write.
 
 **The fix** lets such a write fail. A batch's *tied* keys are those of its commands that themselves write across shards, and its other keys are *loose*. It prepares and decides as before, so all that takes effect does so at one timestamp.
-A participant that has had no answer from the anchor or the coordinator for 1.5 seconds used to refuse the intent's keys. It now [drops the steps on the loose ones](../core/shard/src/txn/loose.rs), and keeps an ordinary intent for the rest. These rules make that safe:
+A participant that has had no answer from the anchor or the coordinator for 1.5 seconds used to refuse the intent's keys. It now [drops the steps on the loose ones](../core/shard/src/txn/loose.rs) [if somebody wants them](bug-pipeline-gap.md), and keeps an ordinary intent for the rest. These rules make that safe:
 
 | rule | what would happen without it |
 |---|---|
@@ -40,7 +40,7 @@ It learns of drops from the committed logs, replays the history without those ke
 **The cost.**
 
 - Such a batch takes three rounds and not two. On three busy cores, 100,000 scattered `SET`s took 1.6 to 1.9 seconds, against 1.3 to 1.6. Those `APPEND`s take 2.3 to 3.0.
-- A batch that gets `UNKNOWN`, or no reply, may now have taken effect in part: a later write can stay though an earlier one, on a healthy shard, never lands. That needs a participant to hear from neither the anchor nor the coordinator for 1.5 seconds.
+- A batch that gets `UNKNOWN`, or no reply, may now have taken effect in part: a later write can stay though an earlier one, on a healthy shard, never lands. That needs a participant to hear from neither the anchor nor the coordinator for 1.5 seconds in which its own log works, and somebody to wait for its keys.
 - A batch gets `UNKNOWN` if a participant loses its majority just after it has prepared. It used to be acknowledged.
 - A pipeline that keeps writing one key both across shards and together with fresh keys of its own shard goes in small batches, at worst one for each command.
 - Batches do not share a counter on a participant. The tied keys of a batch still share its anchor.
