@@ -364,18 +364,18 @@ pub const SMALL_WRITE_BYTES: usize = 4 << 10;
 /// About how many bytes these steps take in a message, or in the log if they pad a string.
 pub fn weigh(steps: &[Step]) -> usize {
     let weight = |step: &Step| match &step.op {
-        Op::Set { value, .. } => step.key.len() + value.len(),
+        Op::Set { value, .. } => value.len(),
         Op::WriteOp { edit, .. } => match &**edit {
-            WriteOp::Store { value, .. } => step.key.len() + value.len(),
+            WriteOp::Store { value, .. } => value.len(),
+            WriteOp::Insert(member) | WriteOp::Remove(member) => member.len(),
             WriteOp::Splice { offset, text } => {
-                step.key.len() + MAX_VALUE_BYTES.min(offset.unwrap_or(0) as usize + text.len())
+                MAX_VALUE_BYTES.min(offset.unwrap_or(0) as usize + text.len())
             }
-            WriteOp::SetBit { offset, .. } => {
-                step.key.len() + MAX_VALUE_BYTES.min(*offset as usize / 8)
-            }
-            _ => step.key.len(),
+            WriteOp::SetBit { offset, .. } => MAX_VALUE_BYTES.min(*offset as usize / 8),
+            _ => 0,
         },
-        _ => step.key.len(),
+        _ => 0,
     };
-    steps.iter().map(weight).sum()
+    let names = |step: &Step| step.key.len() + step.op.field().map_or(0, |field| field.len());
+    steps.iter().map(|step| names(step) + weight(step)).sum()
 }
