@@ -58,6 +58,8 @@ pub struct Write {
     phase: Phase,
     /// When the first copy of this attempt's Decide left.
     first_decide: Option<Sent>,
+    /// Whether that Decide has ever waited for a lock.
+    has_decide_waited: bool,
     submitted: Instant,
     /// The first attempt's start, which is every attempt's priority in wound-wait.
     first_start_ts: Option<Timestamp>,
@@ -137,6 +139,7 @@ impl Write {
             edited_bytes: 0,
             phase,
             first_decide: None,
+            has_decide_waited: false,
             submitted: now,
             first_start_ts: None,
             has_used_admission: false,
@@ -293,7 +296,8 @@ impl Write {
             }
             let decide = self.decide(txn_meta, above);
             context.recent_attempts.note_deciding(&decide, &self.shard_batches.batches);
-            (self.phase, self.first_decide) = (Phase::Deciding(decide), None);
+            self.phase = Phase::Deciding(decide);
+            (self.first_decide, self.has_decide_waited) = (None, false);
         }
 
         // Decide: send the Decide, and repeat it until the anchor answers or time runs out.
@@ -302,7 +306,7 @@ impl Write {
             // A wait for a lock or for a new leader says nothing about the next commit. Nor does a
             // small write, which is slow only in a stall, and a stall's backlog is to be served.
             self.first_decide = self.first_decide.or(anchor.sent);
-            if let Some(sent) = self.first_decide.filter(|_| !anchor.is_waiting)
+            if let Some(sent) = self.first_decide.filter(|_| !self.has_decide_waited)
                 && self.cost.bytes > SMALL_WRITE_BYTES
                 && !context.routes.leader_changed_since(anchor.shard, sent)
             {
@@ -592,7 +596,7 @@ impl Write {
                 return None;
             }
             (ToCoordinator::Waiting { .. }, Phase::Deciding(_)) if index == self.anchor => {
-                batch.is_waiting = true;
+                (batch.is_waiting, self.has_decide_waited) = (true, true);
                 self.yield_if_deadlock_is_possible(context, clock.now());
                 return None;
             }
