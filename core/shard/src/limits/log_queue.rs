@@ -4,15 +4,16 @@
 //! behind it, refusals included. Each coordinator limits its own writes, but any number of them may
 //! choose the same shard, and a slow disk makes no turn longer. So a leader puts no more bytes into
 //! its log than that log has just shown that it can commit. A sizeable write that finds no room waits
-//! for some, in order, where it can still be refused. Small writes never wait.
+//! for some, in order, where it can still be refused. Small writes never wait, and so they must
+//! not be able to take all of the room.
 
 use std::{collections::VecDeque, time::Duration};
 
-use tallyport_model::{Clock, Instant, coverage, protocol::Attempt, step::SMALL_WRITE_BYTES};
+use tallyport_model::{Clock, Instant, coverage, protocol::Attempt};
 
 use crate::{Leader, ids::BatchId, outbox::Outbox};
 
-/// A write is taken while no more than this is uncommitted, however slow the log is.
+/// A write is taken while no more than this of sizeable writes is uncommitted, however slow the log is.
 const LEAST_BYTES: u64 = 256 << 10;
 /// Beyond that, as much may be uncommitted as was both proposed and committed in this time. A full
 /// log then takes half of this time to commit an entry.
@@ -29,6 +30,8 @@ pub struct LogQueue {
     proposed: VecDeque<Proposed>,
     /// The bytes in all of the batches that this leader has proposed.
     total: u64,
+    /// The sizeable writes that may be uncommitted, each with its batch and its bytes in that.
+    sizeable: VecDeque<(BatchId, u64)>,
     waiting: VecDeque<Waiting>,
     /// Whether a batch has committed since the writes that wait were last tried.
     may_have_room: bool,
@@ -83,12 +86,11 @@ impl LogQueue {
 }
 
 impl Leader {
-    /// Judges a job that is ready to run. One that must wait will be woken as by a load.
-    #[inline]
+    /// Judges a sizeable write that is ready to run. One that must wait will be woken as by a load.
     pub(crate) fn admit_to_log(&mut self, attempt: Attempt, bytes: usize, now: Instant) -> Verdict {
         let queue = &self.log_queue;
         let is_next = queue.waiting.is_empty() || queue.first == Some(attempt);
-        if bytes <= SMALL_WRITE_BYTES || is_next && self.log_has_room(now) {
+        if is_next && self.log_has_room(now) {
             return Verdict::Run;
         }
         let waiting: usize = queue.waiting.iter().map(|it| it.bytes).sum();
@@ -98,6 +100,13 @@ impl Leader {
         coverage::reached("a write waits for the log");
         self.log_queue.waiting.push_back(Waiting { attempt, bytes, until: now + MAX_WAIT });
         Verdict::Wait
+    }
+
+    /// A sizeable write has just put this much into the open batch.
+    pub(crate) fn note_sizeable_write(&mut self, bytes: usize) {
+        let sizeable = &mut self.log_queue.sizeable;
+        while sizeable.pop_front_if(|(batch, _)| self.outbox.has_committed(*batch)).is_some() {}
+        sizeable.push_back((self.outbox.open_batch(), bytes as u64));
     }
 
     /// Wakes the writes for which there is now room, and refuses those that have waited too long.
@@ -129,6 +138,16 @@ impl Leader {
         let committed = queue.bytes_while(|it| self.outbox.has_committed(it.batch));
         let recent = committed.saturating_sub(queue.bytes_while(|it| now - it.at > HORIZON));
         let uncommitted = queue.total - committed + self.unlogged_bytes() as u64;
-        uncommitted <= LEAST_BYTES + recent && !self.batch_is_full()
+        let has_room = uncommitted <= LEAST_BYTES + recent || self.has_few_sizeable_writes();
+        has_room && !self.batch_is_full()
+    }
+
+    fn has_few_sizeable_writes(&self) -> bool {
+        let mut bytes = 0;
+        let newest_first = self.log_queue.sizeable.iter().rev();
+        newest_first.take_while(|(batch, _)| !self.outbox.has_committed(*batch)).all(|(_, more)| {
+            bytes += more;
+            bytes <= LEAST_BYTES
+        })
     }
 }

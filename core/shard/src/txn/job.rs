@@ -13,7 +13,7 @@ use tallyport_model::{
     cpu_cost::CpuCost,
     protocol::{Attempt, Decide, Refusal, RequestId, ToCoordinator, TxnMeta, WriteResult},
     request::{Outcome, Receipt, max_reply_bytes},
-    step::{Output, Reason, Step, StepError, weigh},
+    step::{Output, Reason, SMALL_WRITE_BYTES, Step, StepError, weigh},
 };
 
 use crate::{
@@ -398,8 +398,11 @@ impl Leader {
         if job.loads == 0 && !matches!(job.task, Task::Expire) {
             job.loads = self.defer_if_over_budget(blocked_request, clock.now()).into();
         }
-        if job.loads == 0 && !matches!(job.task, Task::Expire) {
-            match self.admit_to_log(job.attempt, weigh(&job.plan.steps), clock.now()) {
+        let is_ready = job.loads == 0 && !matches!(job.task, Task::Expire);
+        let bytes = if is_ready { weigh(&job.plan.steps) } else { 0 };
+        let is_sizeable = bytes > SMALL_WRITE_BYTES;
+        if is_sizeable {
+            match self.admit_to_log(job.attempt, bytes, clock.now()) {
                 Verdict::Run => {}
                 Verdict::Wait => job.loads = 1,
                 Verdict::Refuse => return self.refuse(job, Refusal::Busy, clock),
@@ -449,6 +452,11 @@ impl Leader {
             }
             Ok(evaluation) if !self.has_room_for(&evaluation) => {
                 self.refuse(job, Refusal::Busy, clock)
+            }
+            Ok(evaluation) if is_sizeable => {
+                let before = self.unlogged_bytes();
+                self.run(job, evaluation, clock);
+                self.note_sizeable_write(self.unlogged_bytes().saturating_sub(before));
             }
             Ok(evaluation) => self.run(job, evaluation, clock),
             Err(fault) => self.refuse(job, Refusal::Failed(fault), clock),

@@ -3,12 +3,13 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
-    Instant, Timestamp,
+    Blob, Instant, Timestamp,
     request::{Request, Ticket},
+    step::{Op, Step, WriteOp},
 };
 
 use crate::{
-    harness::{Harness, WAITING},
+    harness::{Harness, Kind, WAITING},
     script,
 };
 
@@ -82,4 +83,87 @@ fn a_write_leaves_as_much_time_for_its_reply_as_the_last_commits_needed() {
     assert_eq!([answer_after(0, 1 << 20, 900), answer_after(0, 100, 900)], ["Overloaded"; 2]);
     assert_eq!([answer_after(0, 1 << 20, 100), answer_after(0, 100, 700)], ["ok"; 2]);
     assert_eq!(answer_after(5000, 1 << 20, 900), "ok");
+}
+
+/// Lets time pass while every entry of shard `d` takes `latency` milliseconds to commit, and calls
+/// `each` before every millisecond.
+fn with_latency(
+    harness: &mut Harness,
+    latency: usize,
+    milliseconds: usize,
+    mut each: impl FnMut(&mut Harness, usize),
+) {
+    let mut lengths = Vec::new();
+    for millisecond in 0..milliseconds {
+        each(harness, millisecond);
+        let shard = harness.shard('d');
+        lengths.push(shard.log.len());
+        if let Some(then) = millisecond.checked_sub(latency) {
+            shard.committed = lengths[then];
+            shard.leader.committed(shard.committed as u64);
+        }
+        harness.pass(1);
+    }
+}
+
+#[test]
+fn small_writes_on_a_slow_log_do_not_shut_out_a_larger_one() {
+    let mut harness = Harness::tuned(|tuning| tuning.coordinator.initial_window = 1024);
+    harness.pass(2000);
+    harness.shard('d').stalls.log = true;
+    let (mut small, mut larger) = (Vec::new(), Vec::new());
+    with_latency(&mut harness, 400, 9000, |harness, millisecond| {
+        if millisecond < 7000 && millisecond % 3 == 0 {
+            small.push(write(harness, millisecond, 4000, 0));
+        }
+        if (1000..4000).contains(&millisecond) && millisecond % 1000 == 1 {
+            larger.push(write(harness, 9000 + millisecond, 5000, 0));
+        }
+    });
+    let stored = small.iter().filter(|&&it| harness.answer(it) == "ok").count();
+    assert!(stored > small.len() / 2, "{stored} of {} small writes were stored", small.len());
+    assert_eq!(larger.iter().map(|&it| harness.answer(it)).collect::<Vec<_>>(), ["ok"; 3]);
+}
+
+#[test]
+fn the_names_of_fields_and_members_wait_for_the_log_as_values_do() {
+    let name = |number: u32| Blob::from(format!("{number:x>4000}").as_str());
+    let field = |number| Op::Set { field: Some(name(number)), value: "1".into() };
+    let member =
+        |number| Op::WriteOp { field: None, edit: Box::new(WriteOp::Insert(name(number))) };
+    for op in [&field as &dyn Fn(u32) -> Op, &member] {
+        let mut harness = with_stalled_log();
+        write(&mut harness, 0, 300_000, 0);
+        let step =
+            |number| Step { key: script::key("d1"), op: op(number), position: 1, answered: false };
+        let steps = (0..100).map(step).collect();
+        let ticket = harness.submit(Request::Write { steps, idempotency_key: None });
+        assert_eq!(harness.report('d').parked_writes, 1);
+        harness.shard('d').stalls.log = false;
+        assert_eq!(harness.wait(ticket), "ok");
+    }
+}
+
+#[test]
+fn a_wait_for_a_lock_that_ends_in_a_wound_is_not_taken_for_a_slow_commit() {
+    let mut harness = Harness::new();
+    harness.pass(2000);
+    let value = "x".repeat(5000);
+    // The oldest transaction is held back, so that the youngest takes `b` first.
+    harness.delay(Kind::Prepare);
+    let oldest = harness.send(&format!("SET a 1, SET a2 {value}, SET b 1"));
+    let prepare = harness.intercept(Kind::Prepare);
+    harness.delay(Kind::Decide);
+    let holder = harness.send(&format!("SET c {value}, SET d 2"));
+    let decide = harness.intercept(Kind::Decide);
+    let youngest = harness.send(&format!("SET b 3, SET d {value}"));
+    harness.pass(450);
+    harness.deliver(&prepare);
+    harness.pass(40);
+    harness.deliver(&decide);
+    assert_eq!([oldest, holder, youngest].map(|it| harness.wait(it)), ["ok"; 3]);
+    assert!(harness.sent(Kind::Wound) > 0);
+
+    let late = write(&mut harness, 1, 100, 1500);
+    assert_eq!(harness.wait(late), "ok");
 }
