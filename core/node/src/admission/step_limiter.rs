@@ -39,8 +39,10 @@ pub(crate) struct StepLimiter {
     /// The last request that was taken, and when. Its messages to the worker's other shards are taken
     /// too, since it can commit only with all of them.
     last: Option<(RequestId, Instant)>,
-    /// The steps that were taken at that instant, which is to say in that turn.
+    /// The steps that were taken in that turn.
     steps: usize,
+    /// Whether that turn is this one. The time cannot tell, since it leaps in a turn of over a second.
+    is_this_turn: bool,
     paused_until: Instant,
     /// The last request that had more steps than a turn takes, for as long as it is loading.
     huge: Option<RequestId>,
@@ -66,13 +68,13 @@ impl StepLimiter {
         if steps <= FEW_STEPS {
             return true;
         }
-        let taken = if self.last.is_some_and(|(_, at)| at == now) { self.steps } else { 0 };
+        let taken = if self.is_this_turn { self.steps } else { 0 };
         let is_under_way = self.last.is_some_and(|(last, _)| last == id);
         let is_huge = steps > STEPS_PER_TURN;
         let has_room = taken < STEPS_PER_TURN && !(is_huge && self.huge.is_some_and(|it| it != id));
         let is_admitted = is_under_way || now >= self.paused_until && has_room;
         if is_admitted {
-            (self.last, self.steps) = (Some((id, now)), taken + steps);
+            (self.last, self.steps, self.is_this_turn) = (Some((id, now)), taken + steps, true);
         }
         is_admitted
     }
@@ -84,6 +86,7 @@ impl StepLimiter {
         ended: Instant,
         is_loading: impl FnOnce(RequestId) -> bool,
     ) {
+        self.is_this_turn = false;
         let length = ended - began;
         let is_recent = |(_, at)| began - at < BLAME_TTL;
         let last = self.last.filter(|&last| is_recent(last));
@@ -122,6 +125,13 @@ mod tests {
         assert_eq!(taken, [true, false, true, true]);
         limiter.end_turn(at(10), at(30), |_| false);
         assert!(limiter.admit(request(4), 300, at(30)));
+    }
+
+    #[test]
+    fn a_turn_that_has_lasted_a_second_takes_no_second_huge_write() {
+        let mut limiter = StepLimiter::default();
+        assert!(limiter.admit(request(1), 20_000, at(0)));
+        assert!(!limiter.admit(request(2), 20_000, at(1000)));
     }
 
     #[test]
