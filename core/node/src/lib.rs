@@ -46,7 +46,7 @@ mod wall_clocks;
 mod worker;
 mod worker_message;
 
-pub use admission::intake::IntakeBudget;
+pub use admission::{giant_gate::GiantGate, intake::IntakeBudget};
 pub use api::{Config, Counters, Effect, Input, Location, QuickLoad, ReplicaState, Report, Tuning};
 pub use health::links::LinkTuning;
 pub use tallyport_coordinator::Latency;

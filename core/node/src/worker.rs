@@ -276,6 +276,11 @@ impl Worker {
         std::mem::take(&mut self.replica_set.engine_lags)
     }
 
+    /// Gives it the gate that all of its node's workers share. Until then it has one of its own.
+    pub fn set_giant_gate(&mut self, gate: crate::GiantGate) {
+        self.ctx.step_limiter.set_gate(gate);
+    }
+
     /// Changes what the leaders' caches may hold between them, which at first is `Config::memory`.
     pub fn set_cache_allowance(&mut self, bytes: usize) {
         self.cache_allowance = bytes;

@@ -14,7 +14,7 @@ use tallyport_model::{
     NodeId,
     disk::{DiskCondition, DiskEvent},
 };
-use tallyport_node::{self as node, Input, Stop, Worker};
+use tallyport_node::{self as node, GiantGate, Input, Stop, Worker};
 use tallyport_placement::Identity;
 
 use crate::{
@@ -92,12 +92,15 @@ pub fn run_once(
     });
 
     // Rebuild each worker from what the disk held. Only then may clients connect.
-    let mut drivers = Vec::new();
+    let (mut drivers, giant_gate) = (Vec::new(), GiantGate::default());
     for (index, receiver) in (0..).zip(receivers) {
         let memory = shares.caches / usize::from(config.threads);
         let worker_config = worker_config(&shared, index, memory, files.is_separating());
         match Worker::new(worker_config, &recovered, shared.now()) {
-            Ok(worker) => drivers.push(Driver::new(shared.clone(), index, worker, receiver)?),
+            Ok(mut worker) => {
+                worker.set_giant_gate(giant_gate.clone());
+                drivers.push(Driver::new(shared.clone(), index, worker, receiver)?);
+            }
             Err(error) => return Ok(Some(Stop::Foreign(format!("the node's record ({error})")))),
         }
     }

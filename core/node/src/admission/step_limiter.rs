@@ -7,7 +7,8 @@
 //! take are refused as busy before anything is spent on them, and their coordinators try again.
 //!
 //! A huge write loads its keys over many turns before it runs. No other is taken meanwhile, since
-//! they would finish loading together and run back to back, or even in one turn.
+//! they would finish loading together and run back to back, or even in one turn. The very largest must
+//! also pass the [gate](super::giant_gate) of the whole node.
 //!
 //! A read counts as a large write if it would fill a turn alone. One that is not taken is dropped,
 //! since its coordinator sends it again and keeps what the other shards have answered.
@@ -18,6 +19,8 @@ use tallyport_model::{
     Instant,
     protocol::{RequestId, ToShard},
 };
+
+use super::giant_gate::{GIANT_STEPS, GiantGate, GiantPass};
 
 /// A message with no more steps than this is always taken.
 const FEW_STEPS: usize = 256;
@@ -46,9 +49,14 @@ pub(crate) struct StepLimiter {
     paused_until: Instant,
     /// The last request that had more steps than a turn takes, for as long as it is loading.
     huge: Option<RequestId>,
+    giants: GiantPass,
 }
 
 impl StepLimiter {
+    pub fn set_gate(&mut self, gate: GiantGate) {
+        self.giants.gate = gate;
+    }
+
     /// Whether to take this message.
     #[inline]
     pub fn admits(&mut self, message: &ToShard, now: Instant) -> bool {
@@ -56,7 +64,8 @@ impl StepLimiter {
             ToShard::Prepare { txn_meta, steps, .. } => (txn_meta.attempt.into(), steps.len()),
             ToShard::Decide(decide) => (decide.txn_meta.attempt.into(), decide.steps.len()),
             ToShard::Read { request_id, steps, .. } if steps.len() > STEPS_PER_TURN => {
-                (*request_id, steps.len())
+                // A read is cheaper than a write of as many steps, and is never a giant.
+                (*request_id, steps.len().min(GIANT_STEPS))
             }
             _ => return true,
         };
@@ -72,7 +81,10 @@ impl StepLimiter {
         let is_under_way = self.last.is_some_and(|(last, _)| last == id);
         let is_huge = steps > STEPS_PER_TURN;
         let has_room = taken < STEPS_PER_TURN && !(is_huge && self.huge.is_some_and(|it| it != id));
-        let is_admitted = is_under_way || now >= self.paused_until && has_room;
+        let is_admitted = is_under_way
+            || now >= self.paused_until
+                && has_room
+                && (steps <= GIANT_STEPS || self.giants.enter(id, now));
         if is_admitted {
             (self.last, self.steps, self.is_this_turn) = (Some((id, now)), taken + steps, true);
         }
@@ -93,6 +105,7 @@ impl StepLimiter {
         let may_be_cause = self.huge.is_some() || self.steps >= MANY_STEPS && last.is_some();
         let newest = last.filter(|_| self.steps > STEPS_PER_TURN).map(|(id, _)| id);
         self.huge = self.huge.or(newest).filter(|&id| is_loading(id));
+        self.giants.end_turn(length, ended, self.huge.is_some());
         if length >= LONG_TURN && may_be_cause {
             self.paused_until = self.paused_until.max(ended + MAX_PAUSE.min(length * PAUSE_FACTOR));
         }
@@ -145,6 +158,38 @@ mod tests {
         limiter.end_turn(at(700), at(900), |_| false);
         assert!(!limiter.admit(request(2), 120_000, at(1299)));
         assert!(limiter.admit(request(2), 120_000, at(1300)));
+    }
+
+    fn workers_of_one_node() -> [StepLimiter; 2] {
+        let (gate, mut workers) = (GiantGate::default(), <[StepLimiter; 2]>::default());
+        workers.iter_mut().for_each(|worker| worker.set_gate(gate.clone()));
+        workers
+    }
+
+    #[test]
+    fn a_node_runs_one_giant_at_a_time() {
+        let [mut first, mut second] = workers_of_one_node();
+        assert!(first.admit(request(1), 120_000, at(0)));
+        assert!(!second.admit(request(2), 120_000, at(0)));
+        first.end_turn(at(0), at(30), |_| true);
+        assert!(!second.admit(request(2), 120_000, at(40)));
+        assert!(second.admit(request(3), 20_000, at(40)));
+        second.end_turn(at(40), at(50), |_| false);
+        first.end_turn(at(50), at(300), |_| false);
+        assert!(second.admit(request(2), 120_000, at(300)));
+    }
+
+    #[test]
+    fn a_starved_node_pauses_for_other_giants_but_not_for_the_rest_of_the_same_one() {
+        let [mut first, mut second] = workers_of_one_node();
+        assert!(first.admit(request(1), 60_000, at(0)));
+        first.end_turn(at(0), at(800), |_| false);
+        assert!(second.admit(request(1), 60_000, at(900)));
+        second.end_turn(at(900), at(1000), |_| false);
+        assert!(first.admit(request(2), 20_000, at(2000)));
+        first.end_turn(at(2000), at(2010), |_| false);
+        assert!(!first.admit(request(3), 120_000, at(3799)));
+        assert!(first.admit(request(3), 120_000, at(3800)));
     }
 
     #[test]
