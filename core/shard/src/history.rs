@@ -34,7 +34,7 @@ use tallyport_model::{
     history::{HistoryStatus, TimeBucket},
     protocol::{Attempt, RequestId},
     step::UnixMillis,
-    wall_time::DISPUTE,
+    wall_time::{DISPUTE, MAX_AGE},
 };
 
 pub use self::record::{MAX_OLD_VALUE_BYTES, Origin, recorded_bytes};
@@ -164,7 +164,7 @@ impl History {
         }
         (self.wall_reached, self.next_redate) =
             (clock.wall_reached(), clock.now() + REDATE_INTERVAL);
-        if !clock.agreed_wall(clock.now()).is_narrow() {
+        if !clock.is_time_sure() {
             return;
         }
         let (settings, now) = (&mut self.settings, clock.wall());
@@ -189,18 +189,23 @@ impl History {
         clock: &Clock,
         outbox: &mut Outbox,
     ) -> UnixMillis {
-        if !clock.agreed_wall(clock.now()).is_narrow() {
+        if !clock.is_time_sure() {
             let settings = &mut self.settings;
             if is_far_ahead(clock.wall(), settings.doubtful_date) {
                 settings.doubtful_date = clock.wall();
                 outbox.put(row_keys::HISTORY, settings);
             }
-            // A shard's only voter may have nothing but its own clock, which may be slow. No start by
-            // time may then be before clocks agree, or it could miss this commit.
-            let may_be_early = prepared_at.is_none() && !clock.witnesses().have_told_time();
-            if may_be_early && settings.complete_since < UNDATED {
-                settings.complete_since = UNDATED;
-                outbox.put(row_keys::HISTORY, settings);
+            // A shard's only voter may have nothing but its own clock, which may be slow or have stopped.
+            // No start by time may then be before clocks agree, or it could miss this commit.
+            let may_have_slept = clock.is_doubt_unanswered();
+            if prepared_at.is_none() && (may_have_slept || !clock.witnesses().have_told_time()) {
+                if std::mem::replace(&mut settings.complete_since, UNDATED) < UNDATED {
+                    outbox.put(row_keys::HISTORY, settings);
+                }
+                // Readings from before a sleep would agree on too early a time.
+                if may_have_slept {
+                    self.next_redate = clock.now() + MAX_AGE;
+                }
             }
         }
         prepared_at.unwrap_or_else(|| clock.wall_at(at))

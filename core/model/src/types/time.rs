@@ -64,6 +64,8 @@ pub struct Timestamp(
 
 /// A suspension that is shorter than this is not told from drift.
 const LEAST_SLEEP: Duration = Duration::from_millis(100);
+/// No more of one step counts as a wait for other clocks, since this node may have stood still.
+const MAX_WAIT_STEP: Duration = Duration::from_millis(250);
 
 /// No clock starts later than this, the year 2116, so none runs out of timestamps.
 const LATEST_START: Timestamp = Timestamp(1 << 62);
@@ -108,9 +110,11 @@ pub struct Clock {
     agreed_wall: Interval,
     /// When that was last narrow.
     last_agreement: Instant,
-    /// Set while this machine may have slept. It is the reading when that was last suspected, and the
-    /// instant since which no other clock has been read.
-    doubt: Option<(Timestamp, Instant)>,
+    /// Set while this machine may have slept. It is the reading when that was last suspected.
+    doubt: Option<Timestamp>,
+    /// Set while a shard's only voter has such a doubt. It is the reading when it last had one, and
+    /// for how long this node has run since without reading another clock.
+    lone_doubt: Option<(Timestamp, Duration)>,
 }
 
 impl Clock {
@@ -121,8 +125,17 @@ impl Clock {
         let witnesses = Witnesses::alone();
         let agreed_wall = witnesses.agree(wall, now);
         let (base, own_wall) = ((reading, now), (wall, now));
-        let (last_agreement, doubt) = (now, None);
-        Clock { now, reading, base, own_wall, witnesses, agreed_wall, last_agreement, doubt }
+        Clock {
+            now,
+            reading,
+            base,
+            own_wall,
+            witnesses,
+            agreed_wall,
+            last_agreement: now,
+            doubt: None,
+            lone_doubt: None,
+        }
     }
 
     /// A clock that takes nothing from this node's wall clock, which may be fast. Other clocks would
@@ -155,8 +168,11 @@ impl Clock {
         self.set_wall(self.now.max(self.own_wall.1), self.own_wall());
         // No answer that has already come may pass for one that is later than a new doubt.
         self.observe(self.witnesses.last_stamp());
-        let is_open = |&(stamp, _): &_| !self.witnesses.is_alone && !self.is_confirmed_after(stamp);
-        self.doubt = self.doubt.filter(is_open).map(|(stamp, _)| (stamp, self.now));
+        let is_open = |stamp| !self.witnesses.is_alone && !self.is_confirmed_after(stamp);
+        (self.doubt, self.lone_doubt) = (
+            self.doubt.filter(|&stamp| is_open(stamp)),
+            self.lone_doubt.filter(|it| is_open(it.0)).map(|(stamp, _)| (stamp, Duration::ZERO)),
+        );
     }
 
     /// Tells what another node's own wall clock showed when it sent a message, whose timestamp has been
@@ -164,14 +180,16 @@ impl Clock {
     #[inline]
     pub fn hear_wall(&mut self, theirs: Timestamp) {
         if theirs > self.latest_if_awake() {
-            self.doubt();
+            self.doubt = Some(self.reading).filter(|_| !self.witnesses.is_alone);
         }
     }
 
-    /// Supposes that this machine has slept, until other clocks have been read again.
+    /// Supposes that this machine has slept, until other clocks have been read again. This is for a
+    /// shard's only voter, which must go on if no other node answers.
     pub fn doubt(&mut self) {
         if !self.witnesses.is_alone {
-            self.doubt = Some((self.reading, self.doubt.map_or(self.now, |(_, since)| since)));
+            let waited = self.lone_doubt.map_or(Duration::ZERO, |(_, waited)| waited);
+            (self.doubt, self.lone_doubt) = (Some(self.reading), Some((self.reading, waited)));
         }
     }
 
@@ -185,9 +203,17 @@ impl Clock {
         self.witnesses.least_shown_after(reading).is_some_and(|it| it <= self.latest_if_awake())
     }
 
+    /// Whether a shard's only voter has given up waiting to learn if this machine has slept. The wall
+    /// time may then be later than it seems, by any amount.
     #[inline]
-    fn is_doubt_unanswered(&self) -> bool {
-        self.doubt.is_some_and(|(_, since)| self.now - since > MAX_ROUND_TRIP)
+    pub fn is_doubt_unanswered(&self) -> bool {
+        self.lone_doubt.is_some_and(|(_, waited)| waited > MAX_ROUND_TRIP)
+    }
+
+    /// Whether the wall time is known well enough for a date to be believed.
+    #[inline]
+    pub fn is_time_sure(&self) -> bool {
+        self.agreed_wall(self.now).is_narrow() && !self.is_doubt_unanswered()
     }
 
     /// What this node knows of the other nodes' wall clocks.
@@ -245,8 +271,8 @@ impl Clock {
     }
 
     /// Whether this machine may have been suspended, with its clocks stopped, before the hybrid clock
-    /// read this. New readings of the other clocks will tell. If none come, waiting is of no use, and
-    /// nothing [limits](Clock::wall_limit) the wall time.
+    /// read this. New readings of the other clocks will tell. If none come, a shard's only voter stops
+    /// waiting, and nothing [limits](Clock::wall_limit) the wall time.
     #[inline]
     pub fn may_have_slept(&self, reading: Timestamp) -> bool {
         self.doubt.is_some() && !self.is_doubt_unanswered() && !self.is_confirmed_after(reading)
@@ -273,6 +299,9 @@ impl Clock {
     /// Lets time pass.
     pub fn advance(&mut self, now: Instant) {
         self.catch_up(now);
+        if let Some((_, waited)) = &mut self.lone_doubt {
+            *waited += MAX_WAIT_STEP.min(now - self.now);
+        }
         self.now = self.now.max(now);
     }
 

@@ -23,7 +23,7 @@ pub const MAX_WITNESSES: usize = 4;
 /// An answer that took longer than this says too little about the time.
 pub const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// An older reading no longer counts. Nor does anything grow old over a longer pause.
-pub(crate) const MAX_AGE: Duration = Duration::from_secs(2);
+pub const MAX_AGE: Duration = Duration::from_secs(2);
 /// A reading is carried forward by the monotonic clock, which may gain or lose this fraction.
 const DRIFT_DIVISOR: u32 = 10;
 /// A node may read its clocks this long before it reads its sockets.

@@ -139,6 +139,36 @@ fn a_backup_does_not_believe_a_date_from_clocks_that_are_a_second_apart() {
 }
 
 #[test]
+fn a_backup_does_not_believe_the_date_of_an_only_voter_that_may_have_slept() {
+    use tallyport_model::{NodeId, wall_time};
+
+    let mut harness = Harness::new();
+    harness.pass(10);
+    let backup = Backup::begin(&mut harness);
+    let clock = &mut harness.shard('b').clock;
+    let (now, own, mut witnesses) =
+        (clock.now(), clock.own_wall(), wall_time::Witnesses::default());
+    let (node, stamp) = (NodeId(2), clock.reading());
+    let reading = wall_time::Reading {
+        node,
+        time: own,
+        stamp,
+        asked: now,
+        own_when_asked: own,
+        answered: now,
+    };
+    witnesses.add(reading, own);
+    clock.set_witnesses(witnesses);
+    clock.doubt();
+    // That reading still counts, though no other has come.
+    harness.pass(1100);
+    assert_eq!(harness.run("SET b 1"), "ok");
+    assert_eq!(backup.changes(&mut harness).unwrap()[0].time, i64::MAX);
+    harness.shard('b').clock.set_witnesses(wall_time::Witnesses::alone());
+    harness.pass(6000);
+}
+
+#[test]
 fn an_intent_that_is_resolved_after_an_outage_is_not_dated_after_it() {
     for trade in [TRANSFER, "ID b1, ADD a -1, ADD b 1"] {
         let mut harness = Harness::new();

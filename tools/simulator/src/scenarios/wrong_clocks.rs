@@ -662,3 +662,72 @@ fn history_is_kept_for_its_period_when_every_node_restarts_just_after_pages_were
     drill.pass(seconds(50));
     assert_eq!(drill.feed(Start::Oldest), 1);
 }
+
+impl Drill {
+    /// Whether a feed that starts at this time is refused.
+    fn is_too_old(&mut self, since: UnixMillis) -> bool {
+        let request = HistoryRequest::Changes(Start::Since(since), Partition::WHOLE);
+        self.run.ask_about_history(request).unwrap() == HistoryAnswer::TooOld
+    }
+
+    fn commit_through(&mut self, machine: usize) {
+        let answer = self.run.call(machine, write(from_ref(&self.key))).unwrap();
+        assert!(matches!(answer, Some(Answer::Final(Outcome::Committed { .. }))), "{answer:?}");
+    }
+}
+
+/// The links may be mended while the readings from before the sleep still count, or later.
+#[test]
+fn a_start_by_time_misses_no_commit_of_an_only_voter_that_slept_while_it_was_cut_off() {
+    for cut in [7100, 7400, 7700, 12_000] {
+        let mut drill = Drill::with_sole_voters();
+        drill.run.configure_history(30 * DAY).unwrap();
+        drill.pass(seconds(10));
+        drill.await_reading();
+        drill.run.cut(millis(cut), |from, to| from != to);
+        drill.stop_clocks(seconds(6));
+        drill.pass(seconds(6));
+        let since = drill.now();
+        drill.commit_through(0);
+        drill.pass(seconds(10));
+        assert!(drill.is_too_old(since) || drill.feed(Start::Since(since)) == 1, "{cut}");
+        let since = drill.now();
+        drill.trade(1);
+        drill.pass(seconds(1));
+        assert_eq!(drill.feed(Start::Since(since)), 1);
+    }
+}
+
+/// A clock that is a little fast keeps every other node in doubt.
+#[test]
+fn no_pause_or_partition_costs_a_start_by_time_while_one_clock_is_fast() {
+    for (is_paused, length) in
+        [900, 1200, 1600, 2500].into_iter().flat_map(|it| [(true, it), (false, it)])
+    {
+        for mut drill in [Drill::new(), Drill::with_sole_voters()] {
+            if !is_paused && drill.run.cluster.leaders().values().all(|(at, _)| *at == 0) {
+                continue;
+            }
+            drill.run.configure_history(30 * DAY).unwrap();
+            drill.run.cluster.setup.skew = seconds(1);
+            drill.run.cluster.machines[1].process.as_mut().unwrap().wall_error = millis(300);
+            drill.pass(seconds(5));
+            let since = drill.now();
+            drill.trade(1);
+            drill.run.cluster.request(0, write(from_ref(&drill.key)));
+            drill.pass(millis(1));
+            let until = drill.run.cluster.now + millis(length);
+            match is_paused {
+                true => drill.run.cluster.machines[0].process.as_mut().unwrap().pause(until),
+                false => drill.run.cut(millis(length), |from, to| from != to),
+            }
+            drill.pass(millis(length - 1));
+            for machine in (0..3).cycle().take(60) {
+                drill.run.cluster.request(machine, write(from_ref(&drill.key)));
+                drill.pass(millis(10));
+            }
+            drill.pass(seconds(5));
+            assert!(!drill.is_too_old(since), "{is_paused} {length}");
+        }
+    }
+}
