@@ -199,6 +199,7 @@ impl Session {
     /// The first `count` bytes of the output have been sent.
     pub fn written(&mut self, count: usize) {
         self.needs_poll |= self.must_yield();
+        self.note_sent(count);
         self.client.replies.mark_sent(count);
         self.run_bytes = 0;
         self.is_client_stalled |= self.is_output_full();

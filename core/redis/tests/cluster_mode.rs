@@ -261,6 +261,20 @@ fn so_does_one_whose_moved_was_late() {
 }
 
 #[test]
+fn a_redirected_connection_ends_although_its_client_never_catches_up_with_its_replies() {
+    for is_reading in [true, false] {
+        let mut connection = Connection::new(true);
+        assert_eq!(connection.moved("GET foo", 8), [8]);
+        for _ in 0..25 {
+            connection.session.receive(b"GET foo\r\n", connection.now);
+            connection.wait(100);
+            connection.session.written(if is_reading { 10 } else { 0 });
+        }
+        assert_eq!(connection.session.is_closing(), is_reading);
+    }
+}
+
+#[test]
 fn no_change_to_the_users_follows_a_moved() {
     let mut connection = Connection::new(true);
     assert_eq!(connection.moved("GET foo", 8), [8]);

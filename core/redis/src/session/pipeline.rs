@@ -106,6 +106,11 @@ impl Pipeline {
         self.entries.len()
     }
 
+    /// How many commands have left it, with their replies in the output.
+    pub fn answered(&self) -> u64 {
+        self.first
+    }
+
     /// How many plain commands are unanswered.
     pub fn plain_len(&self) -> usize {
         self.plain.len()

@@ -74,25 +74,50 @@ pub struct Redirects {
     next_sample: Instant,
     /// How many samples in a row have found the node cut off.
     cut_off: usize,
-    /// If it has been answered `MOVED`: how long it has lingered, and when that was last counted.
-    lingered: Option<(Duration, Instant)>,
+    /// Set once it has been answered `MOVED`.
+    linger: Option<Linger>,
+}
+
+/// How near a redirected connection is to its end.
+struct Linger {
+    /// The `MOVED` is in the output once the pipeline has answered so many commands.
+    behind: u64,
+    /// From then on, how much is still to be sent of what the output held.
+    unsent: Option<usize>,
+    /// How long it has lingered, when that was last counted, and whether any reply has been sent since.
+    time: Duration,
+    counted_at: Instant,
+    has_sent: bool,
 }
 
 impl Session {
     /// Whether it has answered `MOVED`. It then ends at some later poll, so poll it every 250 ms.
     pub fn is_redirected(&self) -> bool {
-        self.redirects.lingered.is_some()
+        self.redirects.linger.is_some()
     }
 
     /// Ends a redirected session once whatever was behind its `MOVED` has had time to be refused.
     pub(super) fn linger(&mut self, now: Instant) {
-        let Some((mut lingered, counted_at)) = self.redirects.lingered else { return };
-        if !self.is_waiting() && self.output().is_empty() {
-            lingered += MAX_LINGER_STEP.min(now - counted_at);
+        let is_all_sent = self.output().is_empty();
+        let Some(linger) = &mut self.redirects.linger else { return };
+        let step = now - std::mem::replace(&mut linger.counted_at, now);
+        // A client that has stopped reading may have yet to see the `MOVED`.
+        let is_reading = std::mem::take(&mut linger.has_sent) || is_all_sent;
+        if is_reading && linger.unsent == Some(0) {
+            linger.time += MAX_LINGER_STEP.min(step);
         }
-        self.redirects.lingered = Some((lingered, now));
         // A client would send the rest of an open block again, and that would run by itself.
-        self.client.closing |= lingered >= LINGER && !self.has_open_block();
+        self.client.closing |= linger.time >= LINGER && !self.has_open_block();
+    }
+
+    /// Follows a `MOVED` out. The output still holds the bytes that have just been sent.
+    pub(super) fn note_sent(&mut self, count: usize) {
+        let output = self.output().len();
+        let Some(linger) = &mut self.redirects.linger else { return };
+        if self.pipeline.answered() >= linger.behind {
+            linger.unsent = Some(linger.unsent.unwrap_or(output).saturating_sub(count));
+            linger.has_sent |= count > 0;
+        }
     }
 
     /// Returns the next command's slot, if the node should be asked whether it is cut off from it.
@@ -120,7 +145,13 @@ impl Session {
         {
             return;
         }
-        self.redirects.lingered = Some((Duration::ZERO, self.redirects.next_sample));
+        self.redirects.linger = Some(Linger {
+            behind: self.pipeline.answered() + self.pipeline.len() as u64,
+            unsent: None,
+            time: Duration::ZERO,
+            counted_at: self.redirects.next_sample,
+            has_sent: false,
+        });
         coverage::reached("a command is answered MOVED");
         self.parser.consume();
         let (unsent, (host, port)) = (self.output().len(), host_and_port(&address));
