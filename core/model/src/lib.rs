@@ -36,7 +36,7 @@ pub use types::{
     overload::{OverloadDetector, TOLERABLE_WAIT},
     pressure::Pressure,
     slot::Slot,
-    time::{Clock, Instant, TimeLeft, Timestamp},
+    time::{Clock, Instant, Mark, TimeLeft, Timestamp},
     wall_time,
 };
 

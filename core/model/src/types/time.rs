@@ -112,9 +112,18 @@ pub struct Clock {
     last_agreement: Instant,
     /// Set while this machine may have slept. It is the reading when that was last suspected.
     doubt: Option<Timestamp>,
-    /// Set while a shard's only voter has such a doubt. It is the reading when it last had one, and
-    /// for how long this node has run since without reading another clock.
-    lone_doubt: Option<(Timestamp, Duration)>,
+    /// Set while a shard's only voter has such a doubt. It is when it last had one, and for how long
+    /// this node has run since without reading another clock.
+    lone_doubt: Option<(Mark, Duration)>,
+}
+
+/// A moment, by which the readings of other clocks that are later can be told.
+#[derive(Debug, Clone, Copy)]
+pub struct Mark {
+    /// A later answer has a higher timestamp, once some message has brought this clock up to date.
+    pub(crate) stamp: Timestamp,
+    /// An only voter has had no such message, so its question must also be later than this.
+    pub(crate) asked_after: Instant,
 }
 
 impl Clock {
@@ -168,10 +177,10 @@ impl Clock {
         self.set_wall(self.now.max(self.own_wall.1), self.own_wall());
         // No answer that has already come may pass for one that is later than a new doubt.
         self.observe(self.witnesses.last_stamp());
-        let is_open = |stamp| !self.witnesses.is_alone && !self.is_confirmed_after(stamp);
+        let is_open = |mark| !self.witnesses.is_alone && !self.is_confirmed_after(mark);
         (self.doubt, self.lone_doubt) = (
-            self.doubt.filter(|&stamp| is_open(stamp)),
-            self.lone_doubt.filter(|it| is_open(it.0)).map(|(stamp, _)| (stamp, Duration::ZERO)),
+            self.doubt.filter(|&stamp| is_open(Mark { stamp, ..self.mark() })),
+            self.lone_doubt.filter(|it| is_open(it.0)).map(|(mark, _)| (mark, Duration::ZERO)),
         );
     }
 
@@ -189,8 +198,16 @@ impl Clock {
     pub fn doubt(&mut self) {
         if !self.witnesses.is_alone {
             let waited = self.lone_doubt.map_or(Duration::ZERO, |(_, waited)| waited);
-            (self.doubt, self.lone_doubt) = (Some(self.reading), Some((self.reading, waited)));
+            let mark = Mark { stamp: self.reading, asked_after: self.base.1 };
+            (self.doubt, self.lone_doubt) = (Some(mark.stamp), Some((mark, waited)));
         }
+    }
+
+    /// The present moment, for [`Clock::may_have_slept`].
+    #[inline]
+    pub fn mark(&self) -> Mark {
+        let asked_after = self.lone_doubt.map_or(Instant(0), |(mark, _)| mark.asked_after);
+        Mark { stamp: self.reading, asked_after }
     }
 
     #[inline]
@@ -198,9 +215,9 @@ impl Clock {
         self.agreed_wall.latest + (self.base.1 - self.own_wall.1) + LEAST_SLEEP
     }
 
-    /// Whether another clock has borne the wall time out since the hybrid clock read this.
-    fn is_confirmed_after(&self, reading: Timestamp) -> bool {
-        self.witnesses.least_shown_after(reading).is_some_and(|it| it <= self.latest_if_awake())
+    /// Whether another clock has borne the wall time out since this moment.
+    fn is_confirmed_after(&self, mark: Mark) -> bool {
+        self.witnesses.least_shown_after(mark).is_some_and(|it| it <= self.latest_if_awake())
     }
 
     /// Whether a shard's only voter has given up waiting to learn if this machine has slept. The wall
@@ -270,12 +287,12 @@ impl Clock {
             && time >= (self.agreed_wall.earliest.0 / 1_000_000) as UnixMillis
     }
 
-    /// Whether this machine may have been suspended, with its clocks stopped, before the hybrid clock
-    /// read this. New readings of the other clocks will tell. If none come, a shard's only voter stops
+    /// Whether this machine may have been suspended, with its clocks stopped, before this
+    /// moment. New readings of the other clocks will tell. If none come, a shard's only voter stops
     /// waiting, and nothing [limits](Clock::wall_limit) the wall time.
     #[inline]
-    pub fn may_have_slept(&self, reading: Timestamp) -> bool {
-        self.doubt.is_some() && !self.is_doubt_unanswered() && !self.is_confirmed_after(reading)
+    pub fn may_have_slept(&self, mark: Mark) -> bool {
+        self.doubt.is_some() && !self.is_doubt_unanswered() && !self.is_confirmed_after(mark)
     }
 
     /// The latest that the wall time can be now, which is how things are dated.

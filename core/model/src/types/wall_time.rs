@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Instant, NodeId, Timestamp, step::UnixMillis};
+use crate::{Instant, Mark, NodeId, Timestamp, step::UnixMillis};
 
 /// A node heeds the clocks of at most this many others.
 pub const MAX_WITNESSES: usize = 4;
@@ -202,9 +202,10 @@ impl Witnesses {
         })
     }
 
-    /// The earliest time that another clock has shown since the hybrid clocks read `stamp`.
-    pub(crate) fn least_shown_after(&self, stamp: Timestamp) -> Option<Timestamp> {
-        self.readings.iter().filter(|it| it.stamp > stamp).map(|it| it.time).min()
+    /// The earliest time that another clock has shown since this moment.
+    pub(crate) fn least_shown_after(&self, mark: Mark) -> Option<Timestamp> {
+        let is_later = |it: &&Reading| it.stamp > mark.stamp && it.asked > mark.asked_after;
+        self.readings.iter().filter(is_later).map(|it| it.time).min()
     }
 
     pub(crate) fn last_stamp(&self) -> Timestamp {

@@ -18,7 +18,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
-    Address, Blob, Clock, Instant, Slot, Threshold, Timestamp,
+    Address, Blob, Clock, Instant, Mark, Slot, Threshold, Timestamp,
     codec::Malformed,
     coverage,
     protocol::{Attempt, Refusal, WriteResult},
@@ -55,8 +55,8 @@ const CLOCK_INTERVAL: Duration = Duration::from_millis(4);
 pub enum Arrival {
     /// It came before this round began.
     BeforeRound(RoundId),
-    /// It came before the hybrid clock read this, and another node's wall clock has been heard since.
-    BeforeStamp(Timestamp),
+    /// It came before this moment, and another node's wall clock has been heard since.
+    BeforeMark(Mark),
     /// The wall time can have been no later than this.
     By(UnixMillis),
 }
@@ -78,9 +78,9 @@ impl Arrival {
                     outbox.want_round(round);
                     return None;
                 }
-                Arrival::BeforeRound(_) => Arrival::BeforeStamp(clock.reading()),
-                Arrival::BeforeStamp(stamp) if clock.may_have_slept(stamp) => return None,
-                Arrival::BeforeStamp(_) => Arrival::By(clock.wall_limit()),
+                Arrival::BeforeRound(_) => Arrival::BeforeMark(clock.mark()),
+                Arrival::BeforeMark(mark) if clock.may_have_slept(mark) => return None,
+                Arrival::BeforeMark(_) => Arrival::By(clock.wall_limit()),
                 Arrival::By(time) => return Some(time.min(clock.wall_limit())),
             }
         }
@@ -92,8 +92,8 @@ impl Arrival {
 enum Question {
     /// Whether this time, which is a key's, has passed.
     HasPassed(UnixMillis),
-    /// Whether this machine had slept when the hybrid clock read this.
-    HasSlept(Timestamp),
+    /// Whether this machine had slept before this moment.
+    HasSlept(Mark),
 }
 
 /// The requests that wait to learn the time.
@@ -119,7 +119,7 @@ impl Leader {
     #[inline]
     pub(crate) fn arrival_from(&self, from: Address, clock: &Clock) -> Arrival {
         match self.node.is_some_and(|node| node != from.node) {
-            true => Arrival::BeforeStamp(clock.reading()),
+            true => Arrival::BeforeMark(clock.mark()),
             false => Arrival::now(clock, &self.outbox),
         }
     }
@@ -174,8 +174,8 @@ impl Leader {
             Arrival::BeforeRound(round) => {
                 self.awaiting_clocks.by_round.entry(round).or_default().push(blocked_request)
             }
-            Arrival::BeforeStamp(stamp) => {
-                self.ask_clocks(blocked_request, Question::HasSlept(stamp), clock)
+            Arrival::BeforeMark(mark) => {
+                self.ask_clocks(blocked_request, Question::HasSlept(mark), clock)
             }
             Arrival::By(_) => {}
         }
@@ -224,7 +224,7 @@ impl Leader {
                     (clock.wall_reached()..clock.wall_limit()).contains(&at)
                         && !clock.is_disputed(at)
                 }
-                Question::HasSlept(stamp) => clock.may_have_slept(stamp),
+                Question::HasSlept(mark) => clock.may_have_slept(mark),
             };
             let has_ended = match request {
                 BlockedRequest::Job(attempt) => !self.jobs.contains_key(&attempt),

@@ -731,3 +731,23 @@ fn no_pause_or_partition_costs_a_start_by_time_while_one_clock_is_fast() {
         }
     }
 }
+
+/// The answer is given just after the suspension begins, and is read just after a request.
+#[test]
+fn an_answer_that_was_on_its_way_does_not_hide_a_suspension() {
+    for (shard, micros) in (0..2).flat_map(|shard| (0..10).map(move |step| (shard, step * 500))) {
+        let mut drill = Drill::with_sole_voters();
+        drill.key = drill.run.unused_key(GroupId(shard));
+        drill.run.cluster.network.latency = millis(10);
+        drill.set_until(drill.now() + 3000);
+        let asked = |run: &Run| run.cluster.network.time_questions[0];
+        let before = asked(&drill.run);
+        while asked(&drill.run) == before {
+            drill.pass(Duration::from_micros(50));
+        }
+        drill.pass(Duration::from_micros(micros));
+        drill.stop_clocks(seconds(6));
+        drill.pass(millis(5999));
+        drill.expect_key_to_stay_unseen(0);
+    }
+}
