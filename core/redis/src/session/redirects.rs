@@ -112,9 +112,10 @@ impl Session {
 
     /// Follows a `MOVED` out. The output still holds the bytes that have just been sent.
     pub(super) fn note_sent(&mut self, count: usize) {
-        let output = self.output().len();
         let Some(linger) = &mut self.redirects.linger else { return };
-        if self.pipeline.answered() >= linger.behind {
+        let replies = &self.client.replies;
+        if self.pipeline.answered() >= linger.behind && replies.stream_bytes() == 0 {
+            let output = replies.unsent().len();
             linger.unsent = Some(linger.unsent.unwrap_or(output).saturating_sub(count));
             linger.has_sent |= count > 0;
         }
