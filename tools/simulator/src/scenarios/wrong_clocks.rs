@@ -676,7 +676,7 @@ impl Drill {
     }
 }
 
-/// The links may be mended while the readings from before the sleep still count, or later.
+/// One link is mended, while the other node's reading from before the sleep still counts, or later.
 #[test]
 fn a_start_by_time_misses_no_commit_of_an_only_voter_that_slept_while_it_was_cut_off() {
     for cut in [7100, 7400, 7700, 12_000] {
@@ -684,6 +684,7 @@ fn a_start_by_time_misses_no_commit_of_an_only_voter_that_slept_while_it_was_cut
         drill.run.configure_history(30 * DAY).unwrap();
         drill.pass(seconds(10));
         drill.await_reading();
+        drill.run.cluster.crash(2);
         drill.run.cut(millis(cut), |from, to| from != to);
         drill.stop_clocks(seconds(6));
         drill.pass(seconds(6));
@@ -691,6 +692,9 @@ fn a_start_by_time_misses_no_commit_of_an_only_voter_that_slept_while_it_was_cut
         drill.commit_through(0);
         drill.pass(seconds(10));
         assert!(drill.is_too_old(since) || drill.feed(Start::Since(since)) == 1, "{cut}");
+        // With a third clock, a later start is served again.
+        drill.run.cluster.start(2);
+        drill.pass(seconds(5));
         let since = drill.now();
         drill.trade(1);
         drill.pass(seconds(1));
