@@ -9,7 +9,7 @@ This happened if its only follower had slept too, though that one's wall clock w
 It was not consulted at all once clocks had failed to agree for half a second, which includes every node that has lost its witnesses. And an only voter's round of ReadIndex asks nobody.
 
 **The fix.** A message whose wall clock is more than 100 ms ahead of the agreed time [raises a doubt](../core/model/src/types/time.rs), and so does a round that needed no other node.
-While there is a doubt, a request that depends on the time waits until a new reading of another clock bears the time out. If no clock at all is read for a second, nothing limits the time. Keys with a lifetime are then refused, and other commits go on.
+While there is a doubt, a request that depends on the time waits until a new reading of another clock bears the time out. If an only voter reads no clock at all for a second, nothing limits the time. Keys with a lifetime are then refused, and other commits go on.
 
 **The tests.** `a_suspension_is_seen_although_the_only_other_node_has_slept_too`, `a_suspension_is_seen_although_it_began_while_no_other_clock_could_be_read` and `a_shards_only_voter_that_was_suspended_serves_no_key_that_expired_meanwhile` fail without the fix.
 `a_shards_only_voter_that_is_cut_off_still_commits_while_history_is_on` guards its cost.
@@ -17,7 +17,20 @@ While there is a doubt, a request that depends on the time waits until a new rea
 **Wrong guesses.** Reading the clocks for every such request needs no new field, but would slow every commit while history is on.
 
 **What remains.** A suspension of less than 100 ms looks just like a clock that is so much behind. A key can be used for that long after its time, and such suspensions do not add up: see `suspensions_that_are_too_short_to_be_seen_do_not_add_up`.
-Every reading of another clock is inexact, so some such margin is needed. An only voter that sleeps while it can reach no other node dates its commits too early, as the node of a cluster of one does.
+Every reading of another clock is inexact, so some such margin is needed. An only voter that sleeps while it can reach no other node dates its commits too early, and [those dates are not believed](bug-clock-lone-sleep.md).
 
-**The cost.** Each message between nodes is six bytes longer. While one of three or more clocks is over 100 ms fast, a request on a key with a lifetime waits 4 to 8 ms for a reading, as does each commit that history or a backup records.
-If the only witness with a right clock dies just then, they wait for up to two seconds. An only voter in a larger cluster always waits for a reading, and refuses keys with a lifetime while it can reach no other node.
+**The cost.** Each message between nodes is six bytes longer. While another of three or more clocks is over 100 ms fast, a request on a key with a lifetime waits for a reading, as does each commit that history or a backup records.
+These are medians for one client on the leader's node, with real processes on loopback. Other requests were no slower.
+
+| three nodes | `GET` of a key with a lifetime | `INCR` with history on | longest `INCR` when a follower with a right clock is killed |
+|---|---|---|---|
+| clocks agree | 0.2 ms | 0.7 to 1.0 ms | 0.01 s |
+| a follower is 0.3 s fast | 4.6 to 4.7 ms | 5.4 ms | 2.0 s |
+| a follower is a year fast | up to 4.8 ms | 5.3 to 5.7 ms | 2.0 s |
+| a follower is a year slow, or the leader a year fast | 0.1 to 0.2 ms | 0.7 to 0.9 ms | 0.02 s |
+
+So one client's rate of such writes falls to about a seventh, and the 99th percentile rises from about 5 ms to 12. When the only witness with a right clock dies, all such requests stop for two seconds.
+That is a request's whole deadline, so the first of them can be refused: one got `OVERLOADED` in seven such runs with eight clients.
+Among five or seven nodes, with one clock a year fast or all spread over a second, the medians were at most 5 ms, and no request waited over 0.04 s when other nodes were killed.
+
+An only voter in a larger cluster always waits for a reading, which takes 4 ms in the simulator and sometimes 8. It refuses keys with a lifetime while it can reach no other node.

@@ -21,4 +21,7 @@ Refusing the input of clients that have hung up is wrong too, since a client may
 
 **The cost.** After a standstill, writes whose clients are still waiting are refused too. A leap of a leader's clock by 4 seconds costs the attempts in flight a retry. A worker reads the clock once more for each message from a peer. No format changed.
 
+**A shorter pause.** A Decide that was on its way out when its node was paused still commits if the node resumes within those 4 seconds. That is the "few seconds" of [the guarantees](../docs/guarantees.md#not-promised).
+With 24 clients that gave up after half a second, a write landed on resumption in 6 of 47 pauses of 3.6 s, and in none of 48 pauses of 4.3 s.
+
 **What no node can see.** A write that the network holds back, or that waits for a machine whose monotonic clock stops with it, looks like one that has just been sent. Only an ID protects against that.
