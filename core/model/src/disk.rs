@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Blob, ClusterId, GroupId, NodeId, ReplicaId,
-    replication::KnownIncarnations,
+    replication::{KnownIncarnations, TERMS_PER_GENERATION},
     rows::{Query, Row},
 };
 
@@ -164,6 +164,18 @@ impl Fork {
     /// A trusted disk leaps to the first half of a block of this many terms, or to the second half if
     /// it is known to be old. So the log itself tells every replica which it was.
     pub const TERMS_PER_BLOCK: u64 = 1 << 11;
+
+    /// A trusted disk skips at least this many terms, which is more than it can have forgotten. It is
+    /// far less than the leap of a recovery's term.
+    pub const SKIPPED_TERMS: u64 = 1 << 16;
+
+    /// The fork, if there is one, between an entry of this term and the entry that comes next.
+    pub fn between(term: u64, next: Position) -> Option<Fork> {
+        let is_fork = next.term.saturating_sub(term) >= Self::SKIPPED_TERMS
+            && next.term / TERMS_PER_GENERATION == term / TERMS_PER_GENERATION;
+        let last = Position { term, index: next.index.saturating_sub(1) };
+        is_fork.then_some(Fork { last, term: next.term })
+    }
 
     /// Whether a disk that was known to be old leapt to this term, or to one a few elections before.
     pub fn is_old_disks_term(term: u64) -> bool {
@@ -628,6 +640,15 @@ pub struct RecoveredReplica {
 }
 
 impl RecoveredReplica {
+    /// The latest fork that the replica has committed, unless it knows that it has left its group.
+    pub fn last_fork(&self) -> Option<Fork> {
+        let ReplicaRecord { replica, commit, terms, verification, .. } = &self.record;
+        let committed = terms.windows(2).filter(|pair| pair[1].index <= *commit);
+        let logged = committed.filter_map(|pair| Fork::between(pair[0].term, pair[1]));
+        let is_member = self.applied.as_ref().is_none_or(|it| it.membership.contains(*replica));
+        logged.chain(verification.forks.iter().copied()).max().filter(|_| is_member)
+    }
+
     /// Whether the replica holds commits that its group lost at one of these forks.
     pub fn has_diverged_at(&self, forks: &[Fork]) -> bool {
         let end = self.record.terms.last().copied().unwrap_or_default();

@@ -226,8 +226,15 @@ impl ReplicaSet {
     fn check_forks(&mut self, view: &PlacementView) {
         for (group, replica) in self.on_disk() {
             let Some(assignment) = view.map.groups.get(&group) else { continue };
-            let forks = assignment.forks_for(replica);
-            if forks.is_empty() || assignment.target.contains(&replica) {
+            if assignment.target.contains(&replica) {
+                continue;
+            }
+            let last_fork = match self.get(group) {
+                Some(running) => running.raft.last_fork(),
+                None => self.recovered.get(&group).and_then(RecoveredReplica::last_fork),
+            };
+            let forks = assignment.forks_for(replica, last_fork);
+            if forks.is_empty() {
                 continue;
             }
             if let Some(running) = self.touch(group) {

@@ -441,7 +441,7 @@ impl Agent {
         {
             self.stop(Stop::DeclaredLost);
         } else if is_due {
-            self.stop(Stop::Removed);
+            self.stop(self.heartbeater.diverged_group().map_or(Stop::Removed, Stop::Diverged));
         }
     }
 
@@ -458,6 +458,7 @@ impl Agent {
         }
         match message {
             // Damaged or old files. A node whose files are unusable ignores everything else.
+            Message::RedundancyResponse { .. } if self.holds_unknown_fork() => {}
             Message::RedundancyResponse { cluster, redundancy }
                 if from == self.out.me.id || self.redundancy.is_unusable() =>
             {
@@ -708,8 +709,21 @@ impl Agent {
     fn diverged_group(&self, map: &ShardMap) -> Option<GroupId> {
         let is_left_out = |found: &&RecoveredReplica| {
             let assignment = map.groups.get(&found.group);
-            assignment.is_some_and(|it| found.has_diverged_at(it.forks_for(found.record.replica)))
+            let forks = assignment.map(|it| it.forks_for(found.record.replica, found.last_fork()));
+            forks.is_some_and(|forks| found.has_diverged_at(forks))
         };
         self.replicas_at_start.iter().find(is_left_out).map(|found| found.group)
+    }
+
+    /// Whether a replica went on from a trusted disk, and its group is not known to have done so too.
+    /// A majority without these files may then be a majority without the writes that are in them.
+    fn holds_unknown_fork(&self) -> bool {
+        let Some(map) = self.local_map_store.published() else { return false };
+        self.replicas_at_start.iter().any(|found| {
+            map.groups
+                .get(&found.group)
+                .zip(found.last_fork())
+                .is_some_and(|(it, fork)| it.lacks(fork))
+        })
     }
 }

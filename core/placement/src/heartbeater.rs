@@ -119,6 +119,11 @@ impl Heartbeater {
         led.map(|replica| replica.group).collect()
     }
 
+    pub fn diverged_group(&self) -> Option<GroupId> {
+        let mut replicas = self.replicas.iter().flatten();
+        replicas.find(|it| it.participation == Participation::Diverged).map(|it| it.group)
+    }
+
     pub fn waiting_replicas(&self) -> usize {
         let replicas = self.replicas.iter().flatten();
         replicas.filter(|replica| replica.participation == Participation::Waiting).count()

@@ -37,10 +37,7 @@ use crate::{context::Context, incarnation::Incarnations, quorum};
 const MAX_WITNESSES: usize = 64;
 /// A replica says that it waits once it has done so for this many times `restart_timeout`.
 const REPORT_WAIT_AFTER: u32 = 3;
-/// A trusted disk skips at least this many terms, which is more than it can have forgotten. It is
-/// far less than the leap of a recovery's term.
-pub(crate) const SKIPPED_TERMS: u64 = 1 << 16;
-/// It also skips to a term that grows with wall time, by this many a millisecond. Until the year
+/// A trusted disk skips to a term that grows with wall time, by this many a millisecond. Until the year
 /// 2109 that stays in the lower half of the terms between two recoveries.
 const TERMS_PER_MILLISECOND: u64 = 2;
 /// The random part of that term, which is worth about four seconds.
@@ -316,16 +313,31 @@ impl Recovery {
         let by_time = highest - highest % TERMS_PER_GENERATION
             + wall.saturating_mul(TERMS_PER_MILLISECOND).min(TERMS_PER_GENERATION / 2)
             + ctx.rng.u64(..TERM_JITTER);
-        let term = by_time.max(highest + ctx.rng.u64(SKIPPED_TERMS..2 * SKIPPED_TERMS));
+        let term = by_time.max(highest + ctx.rng.u64(Fork::SKIPPED_TERMS..2 * Fork::SKIPPED_TERMS));
 
         // This leap may hide that of an old disk, which has yet to show in any log.
         let logged = self.responses().map(|it| it.last.term).fold(ctx.last().term, u64::max);
-        let follows_old_disk =
-            highest.saturating_sub(logged) >= SKIPPED_TERMS && Fork::is_old_disks_term(highest);
+        let follows_old_disk = highest.saturating_sub(logged) >= Fork::SKIPPED_TERMS
+            && Fork::is_old_disks_term(highest);
         let half = Fork::TERMS_PER_BLOCK / 2;
         let start = if is_old || follows_old_disk { half } else { 0 };
         let offset = start + ctx.rng.u64(..half - ELECTIONS_AFTER_LEAP);
         ctx.become_follower(term.next_multiple_of(Fork::TERMS_PER_BLOCK) + offset);
+    }
+
+    /// Whether a leader and its majority have yet to reach the term of a fork that we had committed
+    /// before we asked. In one history, some of that majority would have helped to commit it.
+    pub fn is_left_behind_at(&self, fork: Fork) -> bool {
+        let is_before =
+            |it: &Response| it.term < fork.term && it.credibility == Credibility::Current;
+        let has_majority = |leader: &Response| {
+            let follows = |id| {
+                let response = self.witnesses.get(&id).and_then(Option::as_ref);
+                response.is_some_and(|it| is_before(it) && it.term == leader.term)
+            };
+            leader.membership.as_ref().is_some_and(|led| quorum::is_quorum(led, follows))
+        };
+        self.silent && self.responses().any(|it| it.leads && has_majority(it))
     }
 
     /// Whether a witness is fit to lead, and has a log that is as good as ours.

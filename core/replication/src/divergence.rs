@@ -10,13 +10,16 @@
 //!
 //! A replica may not have heard that its last entries committed. If the disk that was trusted was known
 //! to be old, it therefore stops for those too.
+//!
+//! The history that was lost may still have a majority, because the group had moved. Then it is the
+//! trusted replica that stops, since that majority never heard of its fork.
 
 use tallyport_model::{
     disk::{Fork, Position},
-    replication::{Body, TERMS_PER_GENERATION},
+    replication::Body,
 };
 
-use crate::{context::Context, disk_verification::SKIPPED_TERMS};
+use crate::context::Context;
 
 /// A group remembers this many forks. An older one is forgotten.
 const MAX_FORKS: usize = 32;
@@ -26,20 +29,12 @@ const MAX_FORKS: usize = 32;
 pub(crate) fn forks<'a>(ctx: &Context, known: impl IntoIterator<Item = &'a Fork>) -> Vec<Fork> {
     let mut forks: Vec<Fork> = known.into_iter().copied().collect();
     for pair in ctx.log().terms().windows(2).filter(|pair| pair[1].index <= ctx.committed()) {
-        forks.extend(fork_between(pair[0].term, pair[1]));
+        forks.extend(Fork::between(pair[0].term, pair[1]));
     }
     forks.sort();
     forks.dedup();
     forks.drain(..forks.len().saturating_sub(MAX_FORKS));
     forks
-}
-
-/// The fork, if there is one, between an entry of this term and the entry that comes next.
-fn fork_between(term: u64, next: Position) -> Option<Fork> {
-    let is_fork = next.term.saturating_sub(term) >= SKIPPED_TERMS
-        && next.term / TERMS_PER_GENERATION == term / TERMS_PER_GENERATION;
-    let last = Position { term, index: next.index.saturating_sub(1) };
-    is_fork.then_some(Fork { last, term: next.term })
 }
 
 /// Whether the group has gone on, at one of these forks, without commits that we hold.
@@ -78,7 +73,7 @@ pub(crate) fn is_contradicted(ctx: &Context, term: u64, body: &Body) -> bool {
         Body::Append { previous, entries, .. } => {
             let positions = || entries.iter().map(|entry| entry.position);
             let pairs = std::iter::once(*previous).chain(positions()).zip(positions());
-            let mut forks = pairs.filter_map(|(before, next)| fork_between(before.term, next));
+            let mut forks = pairs.filter_map(|(before, next)| Fork::between(before.term, next));
             // A leader that has forgotten the previous entry's term gives zero.
             let is_lost_at = |fork: Fork| fork.last.term > 0 && is_left_out(ctx, &[fork]);
             contradicts(*previous)

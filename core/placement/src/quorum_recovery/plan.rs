@@ -163,9 +163,6 @@ pub(crate) fn amend(map: &ShardMap, plan: &RecoveryPlan) -> Option<Delta> {
             (new.target, new.defers_promotion) = (vec![*source], false);
             new.initial_voters = if is_new { vec![*source] } else { Vec::new() };
             new.rebuild = Some(rebuild.clone());
-            if is_new {
-                new.forks.clear();
-            }
         }
         delta.groups.insert(group, Arc::new(new));
     }

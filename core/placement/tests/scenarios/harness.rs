@@ -14,7 +14,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use tallyport_model::{
     Blob, ClusterId, GroupId, HashMap, Instant, NodeId, ReplicaId, codec,
-    disk::{DiskCondition, Fork, Recovered},
+    disk::{DiskCondition, Fork, Recovered, RecoveredReplica},
     event::Event,
     placement::{
         AdminAnswer, AdminRequest, DiskDoubt, Message, Participation, ReplicaReport, ShardMap,
@@ -42,6 +42,7 @@ pub struct Disk {
     sync_seq: u64,
     pub condition: DiskCondition,
     pub quarantined: Vec<ClusterId>,
+    pub replicas: Vec<RecoveredReplica>,
 }
 
 impl Disk {
@@ -177,8 +178,9 @@ impl Harness {
     }
 
     pub fn empty_disk(&mut self) -> Disk {
-        let (record, sync_seq, condition, quarantined) = Default::default();
-        Disk { id: NodeId::from_random(self.rng.u64(..)), record, sync_seq, condition, quarantined }
+        let (record, sync_seq, condition, quarantined, replicas) = Default::default();
+        let id = NodeId::from_random(self.rng.u64(..));
+        Disk { id, record, sync_seq, condition, quarantined, replicas }
     }
 
     pub fn start(&mut self, index: usize) {
@@ -190,6 +192,7 @@ impl Harness {
             sync_seq: disk.sync_seq,
             condition: disk.condition,
             quarantined: disk.quarantined.clone(),
+            replicas: disk.replicas.clone(),
             ..Recovered::default()
         };
         let (seed, tuning) = (self.rng.u64(..), self.tuning.clone());

@@ -128,6 +128,10 @@ impl Group {
         }
 
         let voters = recovery.record_response(&self.ctx, witness, term, health, state);
+        let forks = divergence::forks(&self.ctx, &self.earlier_forks);
+        if forks.last().is_some_and(|&fork| recovery.is_left_behind_at(fork)) {
+            return self.diverge();
+        }
         voters.into_iter().for_each(|voter| self.note_witness(voter));
         self.advance_recovery();
     }
@@ -198,6 +202,11 @@ impl Group {
     /// The latest places where the group went on from a disk that an operator had trusted.
     pub fn forks(&self) -> Vec<Fork> {
         divergence::forks(&self.ctx, &self.earlier_forks)
+    }
+
+    /// The latest of those, unless this replica knows that it has left its group.
+    pub fn last_fork(&self) -> Option<Fork> {
+        self.forks().pop().filter(|_| self.ctx.membership.contains(self.ctx.replica))
     }
 
     /// Stops as diverged, if at one of these forks the group left out an entry that we have committed.

@@ -511,6 +511,57 @@ fn a_copy_that_is_trusted_twice_loses_neither_history_unnoticed_whatever_the_clo
 }
 
 #[test]
+fn a_trusted_replica_stops_if_the_history_that_it_lacked_still_has_a_majority() {
+    let mut harness = Harness::new();
+    harness.write(5);
+    harness.run(200);
+    let copies = [1, 2].map(|node| harness.nodes[node].disk.clone());
+    harness.set_target(&[0, 1, 3], None);
+    harness.run(3000);
+    harness.write(5);
+
+    harness.checks_promises = false;
+    [0, 3].into_iter().for_each(|node| harness.kill(node));
+    harness.lose_messages();
+    harness.set_target(&[0, 1, 2], None);
+    for (node, copy) in [1, 2].into_iter().zip(copies) {
+        harness.restore(node, copy);
+        harness.group(node).trust_disk();
+    }
+    harness.run(5000);
+    assert!(harness.group(1).last_fork().is_some());
+
+    [1, 2].into_iter().for_each(|node| harness.kill(node));
+    harness.lose_messages();
+    harness.set_target(&[0, 1, 3], None);
+    [0, 3].into_iter().for_each(|node| harness.restart(node));
+    harness.run(3000);
+    harness.reboot(1);
+    harness.within(5000, |harness| has_diverged(harness, 1));
+}
+
+#[test]
+fn a_paused_leader_and_an_old_disk_do_not_stop_a_replica_that_was_rightly_trusted() {
+    let mut harness = Harness::new();
+    harness.write(5);
+    harness.run(200);
+    let copy = harness.nodes[2].disk.clone();
+    let paused = std::mem::take(&mut harness.nodes[0]);
+    harness.lose_messages();
+    harness.reboot(2);
+    harness.group(2).trust_disk();
+    harness.run(5000);
+    assert!(harness.group(1).last_fork().is_some());
+
+    harness.lose_messages();
+    harness.restore(2, copy);
+    harness.reboot(1);
+    harness.nodes[0] = paused;
+    harness.run(5000);
+    assert!(!has_diverged(&mut harness, 1));
+}
+
+#[test]
 fn a_replica_that_is_proved_old_vouches_for_no_second_old_disk() {
     for reboots in [false, true] {
         let mut harness = Harness::new();

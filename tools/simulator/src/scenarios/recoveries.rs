@@ -1,5 +1,7 @@
 //! Faults that come during `tallyport recover`, or while its instruction is still in the shard map.
 
+use std::sync::Arc;
+
 use tallyport_model::{
     Address, Blob, Endpoint, Envelope, GroupId, Message, Slot, Timestamp,
     placement::{self, AdminAnswer, AdminRequest, LostVersions, RecoverRequest, ShardMap},
@@ -451,6 +453,34 @@ fn a_diverged_replica_in_the_place_of_its_successor_does_not_hold_up_a_recovery(
         command.finish(&mut run);
         assert!(is_present(&mut run, &keys[0]));
     }
+}
+
+#[test]
+fn a_replica_that_went_on_from_a_trusted_disk_is_kept_by_a_map_that_never_heard_of_that() {
+    let mut run = cluster(3);
+    let shard = GroupId(0);
+    run.pass(seconds(10)).unwrap();
+    let mut other = ShardMap::clone(run.cluster.map.as_ref().unwrap());
+    (0..2).for_each(|machine| run.cluster.crash(machine));
+    run.cluster.machines[1].disk.last_marks.clear();
+    run.cluster.start(1);
+    run.pass(seconds(4)).unwrap();
+    run.ask(1, AdminRequest::TrustDisk).unwrap();
+    run.commit_on_every_shard().unwrap();
+
+    // In the other history the shard has left this node.
+    run.cluster.crash(2);
+    let [from, to] =
+        [0, 1].map(|it| Address { node: run.cluster.machines[it].node, endpoint: Endpoint::Agent });
+    other.version = other.version_after_recovery();
+    let moved = Arc::make_mut(other.groups.get_mut(&shard).unwrap());
+    moved.generation += 1;
+    moved.target.retain(|replica| replica.node() != to.node);
+    let offer = Message::Placement(Box::new(placement::Message::Map(other.into())));
+    run.cluster.expects_divergence = true;
+    run.cluster.post(1, 0, Input::Envelope(Envelope::new(from, to, Timestamp(0), offer)));
+    run.pass(seconds(3)).unwrap();
+    assert!(run.cluster.machines[1].disk.contents.is_diverged(shard));
 }
 
 #[test]

@@ -112,12 +112,20 @@ impl Assignment {
 
     /// The forks by which a replica outside the target must judge whether it has diverged. One that was
     /// added by a map that is lost has never been let go, so all that it holds is missing from this history.
-    pub fn forks_for(&self, replica: ReplicaId) -> &[Fork] {
+    /// Nor was one let go as it is now, if its `last_fork` is unknown, since a release records the forks.
+    pub fn forks_for(&self, replica: ReplicaId, last_fork: Option<Fork>) -> &[Fork] {
         const BEFORE_EVERY_ENTRY: Fork =
             Fork { term: u64::MAX, last: Position { term: 0, index: 0 } };
-        let is_unknown =
-            replica.generation() >= self.generation && self.replicas().all(|it| it != replica);
+        let is_unknown = self.replicas().all(|it| it != replica)
+            && (replica.generation() >= self.generation
+                || last_fork.is_some_and(|fork| self.lacks(fork)));
         if is_unknown { &[BEFORE_EVERY_ENTRY] } else { &self.forks }
+    }
+
+    /// Whether the group's leaders have yet to report this fork, or have gone on without it.
+    pub fn lacks(&self, fork: Fork) -> bool {
+        let first = Position { term: fork.term, index: fork.last.index + 1 };
+        Some(&fork) > self.forks.last() || self.forks.iter().any(|later| later.leaves_out(first))
     }
 
     /// The recovery's instruction, if a source that runs under this `evidence` may still have to carry
