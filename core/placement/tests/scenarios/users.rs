@@ -382,3 +382,32 @@ fn a_map_that_leapt_at_a_rival_fork_is_merged_before_it_is_replaced() {
         assert_eq!(harness.nodes[0].view.as_ref().unwrap().map, harness.map());
     }
 }
+
+#[test]
+fn a_map_that_was_lost_after_two_forks_in_quick_succession_is_merged_after_a_third() {
+    let mut harness = Harness::formed(3);
+    harness.busy = false;
+    propose(&mut harness, 0, table(1, "leaver"));
+    harness.run(seconds(15));
+    let (rows, copies) = (harness.map_rows(), [1, 2].map(|it| harness.nodes[it].disk.clone()));
+    let fork_at = |harness: &mut Harness, rows, minutes: u64| {
+        harness.roll_back_map(rows);
+        let forks = &mut harness.groups.get_mut(&GroupId::MAP).unwrap().forks;
+        forks.last_mut().unwrap().term = (1 << 41) + minutes * 120_000;
+    };
+    for minutes in [0, 2] {
+        let rows = harness.map_rows();
+        fork_at(&mut harness, rows, minutes);
+        (0..3).for_each(|node| harness.start(node));
+        harness.run(seconds(5));
+    }
+
+    fork_at(&mut harness, rows, 4);
+    [1, 2].into_iter().zip(copies).for_each(|(node, copy)| harness.restart_with(node, copy));
+    harness.run(seconds(5));
+    let later = table(harness.map().users.edition + 1, "later");
+    propose(&mut harness, 1, later.clone());
+    harness.start(0);
+    harness.run(seconds(5));
+    assert!(harness.nodes.iter().all(|node| node.view.as_ref().unwrap().map.users == later));
+}

@@ -228,8 +228,8 @@ impl Delta {
 impl ShardMap {
     /// The version that `init` writes. Every later one was committed by the map's own group.
     pub const FIRST_VERSION: u64 = 1;
-    /// No group for the map commits this many versions.
-    const VERSIONS_PER_GROUP: u64 = 1 << 40;
+    /// No group for the map commits this many versions, and a fork's leap stays within them.
+    const VERSIONS_PER_GROUP: u64 = TERMS_PER_GENERATION;
 
     /// The version with which a new group for the map begins. It is above any that the old group
     /// can reach, so every node prefers the recovered map.
@@ -239,9 +239,10 @@ impl ShardMap {
 
     /// The version with which the map goes on after its group has forked at `term`. It is above any that
     /// the lost history is likely to have reached, even by such a leap, since those terms grow with time.
+    /// The least leap is less than that of the terms, so that forks have their versions in the same order.
     pub fn version_after_fork(&self, term: u64) -> u64 {
         let first = self.version - self.version % Self::VERSIONS_PER_GROUP;
-        (first + term % TERMS_PER_GENERATION / 64).max(self.version + (1 << 20))
+        (first + term % TERMS_PER_GENERATION).max(self.version + Fork::SKIPPED_TERMS / 2)
     }
 
     /// Whether the map with this version and stamp was lost at a fork, and has yet to be merged into this.
