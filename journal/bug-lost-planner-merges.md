@@ -14,6 +14,6 @@ A history that was lost at `trust-disk` can have a majority of the map's group, 
 
 **The tests.** In [`users.rs`](../core/placement/tests/scenarios/users.rs): `a_planner_of_a_lost_history_does_not_merge_the_map_that_its_group_went_on_with`, `a_map_that_leapt_at_a_rival_fork_is_merged_before_it_is_replaced` and `a_planner_commits_no_version_before_it_knows_whether_its_group_has_forked`.
 
-**The wrong guess** was that the trusted disks always win. If both histories have a majority of a shard, either may. The other's replicas keep their writes and say `DIVERGED`, and the shard may be left without a majority.
+**The wrong guess** was that the trusted disks always win. If both histories have a majority of a shard, [either may](bug-two-majorities.md). The other's replicas keep their writes and say `DIVERGED`, and the shard may be left without a majority.
 
 **The cost.** A new planner's first change waits for up to a quarter of a second.

@@ -21,6 +21,9 @@ pub fn run(Args { host }: Args) -> Result<()> {
         AdminAnswer::DiskTrusted { replicas } => {
             println!("{replicas} replicas on {node} now take part, with the disk as it is");
             println!("if it was moved or copied, erase the other copies: none may ever run again");
+            println!(
+                "if it is an older copy, missing nodes that return may overrule what it acknowledges"
+            );
         }
         other => bail!(reason_to_wait(other)?),
     }
