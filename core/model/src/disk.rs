@@ -124,27 +124,36 @@ pub struct DiskVerification {
     pub is_salvaged: bool,
 }
 
+/// What a node can find out about where its files are. A reboot changes neither number.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Fingerprint {
+    /// A hash of the machine's ID. Machines that have none, or are clones, have the same.
+    pub machine: u32,
+    /// A hash of what a copy of the files does not keep. A snapshot of their volume has the same.
+    pub files: u32,
+}
+
 /// Where a node runs.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Site {
-    /// Part of the cluster's ID. Both fields are short, since the record goes with most appends.
+    /// Part of the cluster's ID. The fields are short, since the record goes with most appends.
     cluster: u32,
-    /// A hash of the node's peer address.
-    address: u32,
+    /// A hash of the node's peer address and of [`Fingerprint::machine`].
+    host: u32,
+    /// See [`Fingerprint::files`].
+    files: u32,
 }
 
 impl Site {
-    /// The site of a node of this cluster that has this peer address.
-    pub fn new(cluster: ClusterId, peer: &str) -> Site {
-        Site {
-            cluster: cluster.0 as u32,
-            address: xxhash_rust::xxh3::xxh3_64(peer.as_bytes()) as u32,
-        }
+    /// The site of a node of this cluster that has this peer address and this fingerprint.
+    pub fn new(cluster: ClusterId, peer: &str, found: Fingerprint) -> Site {
+        let host = xxhash_rust::xxh3::xxh3_64_with_seed(peer.as_bytes(), found.machine.into());
+        Site { cluster: cluster.0 as u32, host: host as u32, files: found.files }
     }
 
     /// Whether a disk that comes from `former` may have left an original there, in the same cluster.
     pub fn is_move_from(self, former: Site) -> bool {
-        self.cluster == former.cluster && self.address != former.address
+        self.cluster == former.cluster && self != former
     }
 }
 
@@ -512,6 +521,8 @@ pub struct Recovered {
     pub sync_seq: u64,
     /// Whether the disk is as the last process left it.
     pub evidence: Evidence,
+    /// Where the files are now.
+    pub fingerprint: Fingerprint,
     /// Whether the files can be used.
     pub condition: DiskCondition,
     /// The clusters from whose nodes the directory keeps files in quarantine.

@@ -16,7 +16,8 @@ use tallyport_model::{
     consistency::Consistency,
     coverage,
     disk::{
-        DiskCondition, DiskOp, DiskRequest, DiskUsage, Evidence, Recovered, RecoveredReplica, Site,
+        DiskCondition, DiskOp, DiskRequest, DiskUsage, Evidence, Fingerprint, Recovered,
+        RecoveredReplica, Site,
     },
     replication, verify,
 };
@@ -42,6 +43,7 @@ pub(crate) struct ReplicaSet {
     /// Each slot's `timer`, in the order in which they fall due.
     timers: BTreeSet<(Instant, GroupId)>,
     evidence: Evidence,
+    fingerprint: Fingerprint,
     peer_address: String,
     /// The node has run before this start, so its disk may have forgotten founding a group.
     has_run_before: bool,
@@ -76,6 +78,7 @@ impl ReplicaSet {
             touched: Vec::new(),
             timers: BTreeSet::new(),
             evidence: recovered.evidence,
+            fingerprint: recovered.fingerprint,
             peer_address,
             has_run_before: recovered.node.is_some(),
             disk_full: false,
@@ -203,7 +206,8 @@ impl ReplicaSet {
         }
 
         // Update the wanted ones that are running, and start the rest unless they are damaged.
-        ctx.tuning.replication.site = Some(Site::new(view.map.cluster, &self.peer_address));
+        ctx.tuning.replication.site =
+            Some(Site::new(view.map.cluster, &self.peer_address, self.fingerprint));
         for (group, wanted) in assignments {
             let assignment = &view.map.groups[&group];
             if let Some(slot) = self.running.get_mut(&group) {

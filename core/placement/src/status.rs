@@ -235,18 +235,18 @@ fn note_disks(responses: &Responses, status: &mut Status) {
         status.verdict += &match doubt(report) {
             // This node may have moved too, and have kept its address.
             None if doubts.any(|doubt| doubt == Some(DiskDoubt::Moved)) => format!(
-                "; {waiting_replicas} replicas on {addr} wait{others}, some of which have moved: bring \
-                 back any node that is down, or erase the files that the move left behind, for each \
-                 node that moved, and then {command}, which {risk}"
+                "; {waiting_replicas} replicas on {addr} wait{others}, some of which have moved or \
+                 been copied: bring back any node that is down, or erase the files that the move left \
+                 behind, for each node that moved, and then {command}, which {risk}"
             ),
             None => format!(
                 "; {waiting_replicas} replicas on {addr} wait for {awaited} to confirm that their \
                  disk is current{others}: {remedy} {command}, which {risk}"
             ),
             Some(DiskDoubt::Moved) => format!(
-                "; {waiting_replicas} replicas on {addr} have moved, and wait for replicas that have \
-                 not{others}: bring back any node that is down, or erase the files that the move left \
-                 behind and then {command}, which {risk}"
+                "; {waiting_replicas} replicas on {addr} have moved or been copied, and wait for \
+                 replicas that have not{others}: bring back any node that is down, or erase the files \
+                 that the move left behind and then {command}, which {risk}"
             ),
             Some(DiskDoubt::RolledBack) => format!(
                 "; {waiting_replicas} replicas on {addr} wait on a disk that is KNOWN TO BE OLD{others}: \

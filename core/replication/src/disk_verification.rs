@@ -16,7 +16,7 @@
 //! The answers are enough only while one disk at most is old. So a replica that knows that it was
 //! rolled back is no witness, and itself believes only those whose disks are known to be current.
 //!
-//! The same holds for a replica that has moved. What it records as a witness would not reach the
+//! The same holds for a replica that has moved or been copied. What it records would not reach the
 //! files that it left behind, so the originals of two that moved together would accept each other.
 //!
 //! The passing of time is not evidence, unless an operator has said to trust the disk.

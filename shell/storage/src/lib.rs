@@ -25,6 +25,7 @@ mod directory;
 mod engine;
 mod error;
 mod evidence;
+mod fingerprint;
 mod fresh_marker;
 mod fs_util;
 mod layout;

@@ -18,6 +18,7 @@ use crate::{
     directory::Directory,
     engine::Engine,
     evidence::EvidenceFile,
+    fingerprint,
     fs_util::random,
     log::{self, Files},
     notifier::Notifier,
@@ -65,6 +66,7 @@ pub(crate) fn recover(
         replicas,
         sync_seq: writer.sync_seq(),
         evidence: evidence.as_ref().map_or(unrecorded, |file| file.evidence),
+        fingerprint: fingerprint::take(&config.dir)?,
         quarantined: quarantine::list(&config.dir)?.into_iter().map(|set| set.0).collect(),
         ..Recovered::default()
     };

@@ -256,7 +256,9 @@ impl Cluster {
             self.leaps.allow_start(wall_fault);
         }
         let workers = rng.pick(&setup.workers);
-        let recovered = machine.open_disk(|| NodeId::from_random(rng.bits()));
+        let mut recovered = machine.open_disk(|| NodeId::from_random(rng.bits()));
+        // Every copy is a snapshot of a volume, and some machines have one ID, as clones do.
+        recovered.fingerprint.machine = index as u32 % 2;
         let tuning = &setup.tuning;
         let thread = |worker| {
             let config = Config {

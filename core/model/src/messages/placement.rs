@@ -350,7 +350,7 @@ pub struct ReplicaReport {
 /// Why a replica is no witness for others, the lesser reason first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum DiskDoubt {
-    /// It has come from another address, and has yet to take part at this one.
+    /// It has come from another address or machine, or is a copy, and has yet to take part here.
     Moved,
     /// Its disk has lost synced writes, and it has yet to make up for them.
     RolledBack,

@@ -2,7 +2,7 @@
 
 use tallyport_model::{
     ClusterId,
-    disk::{Evidence, Position, Site},
+    disk::{Evidence, Fingerprint, Position, Site},
     placement::{DiskDoubt, Participation},
     protocol::LeaderAck,
     replication::{Body, Health, Message},
@@ -592,7 +592,7 @@ fn a_replica_that_is_proved_old_vouches_for_no_second_old_disk() {
 
 /// Starts the node's disk at another address, on a machine that knows nothing of it.
 fn start_elsewhere(harness: &mut Harness, node: usize) {
-    harness.sites[node] = Site::new(ClusterId(1), "elsewhere");
+    harness.sites[node] = Site::new(ClusterId(1), "elsewhere", Fingerprint::default());
     harness.reboot(node);
 }
 
@@ -617,6 +617,30 @@ fn two_replicas_that_move_together_wait_for_an_operator_even_if_one_keeps_its_ad
         }
         harness.group(2).trust_disk();
         harness.within(5000, |harness| (0..3).all(|node| harness.report(node).verified));
+        harness.write(1);
+    }
+}
+
+#[test]
+fn so_do_two_that_keep_their_addresses_if_they_are_copies_or_are_on_other_machines() {
+    for (machine, files) in [(1, 0), (0, 1)] {
+        let mut harness = Harness::new();
+        harness.write(5);
+        harness.run(200);
+        for node in [1, 2] {
+            harness.sites[node] = Site::new(ClusterId(1), "home", Fingerprint { machine, files });
+            harness.reboot(node);
+        }
+        harness.run(5000);
+        for node in [1, 2] {
+            assert!(harness.report(node).silent);
+            assert_eq!(harness.group(node).doubt(), Some(DiskDoubt::Moved));
+        }
+        harness.group(2).trust_disk();
+        harness.within(5000, |harness| (0..3).all(|node| harness.report(node).verified));
+        // The move is over, so a power cut is like any other.
+        harness.run(200);
+        (0..3).for_each(|node| harness.reboot(node));
         harness.write(1);
     }
 }
@@ -650,7 +674,7 @@ fn new_addresses_need_no_operator_on_the_same_machines_or_in_a_new_cluster() {
         let mut harness = Harness::new();
         harness.write(5);
         harness.run(200);
-        harness.sites.fill(Site::new(ClusterId(cluster), "elsewhere"));
+        harness.sites.fill(Site::new(ClusterId(cluster), "elsewhere", Fingerprint::default()));
         (0..3).for_each(|node| if reboots { harness.reboot(node) } else { harness.restart(node) });
         harness.write(1);
     }

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use tallyport_model::{
     Blob, ClusterId, GroupId, Instant, NodeId, ReplicaId,
-    disk::{DiskRequest, Evidence, Site},
+    disk::{DiskRequest, Evidence, Fingerprint, Site},
     protocol::LeaderAck,
     replication::{Body, Message},
     rows::{Change, Changes},
@@ -90,7 +90,7 @@ impl Harness {
             mischief: 0,
             checks_promises: true,
             transferees_are_ready: true,
-            sites: [Site::new(ClusterId(1), "home"); NODES],
+            sites: [Site::new(ClusterId(1), "home", Fingerprint::default()); NODES],
             committed: BTreeSet::new(),
             messages_sent: 0,
             entry_bytes_sent: 0,

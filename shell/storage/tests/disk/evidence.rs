@@ -56,6 +56,20 @@ fn a_copy_in_another_directory_has_none_of_its_originals_evidence() {
 }
 
 #[test]
+fn a_fingerprint_outlives_a_reboot_and_a_renaming_but_no_copy_has_it() {
+    let (root, other) = (scratch(), scratch());
+    let (dir, renamed) = (root.path().join("first"), root.path().join("second"));
+    let after_reboot = |dir: &Path| open(dir, scratch().path()).recovered.fingerprint;
+    let first = after_reboot(&dir);
+    fs::rename(&dir, &renamed).unwrap();
+    assert_eq!(after_reboot(&renamed), first);
+    // A file's time of birth may be as coarse as the kernel's tick.
+    std::thread::sleep(Duration::from_millis(20));
+    copy(&renamed, other.path()).unwrap();
+    assert_ne!(after_reboot(other.path()).files, first.files);
+}
+
+#[test]
 fn a_copy_that_lacks_one_acknowledged_write_is_known_to_be_rolled_back() {
     let (dir, run_dir) = (crate::harness::scratch(), scratch());
     let mut harness = open(dir.path(), run_dir.path());

@@ -45,13 +45,25 @@ fn one_disk_that_fails_again_and_again_loses_nothing_and_needs_no_operator() {
 
 #[test]
 fn the_originals_of_two_nodes_that_moved_together_miss_nothing() {
-    let (mut run, moves) = (cluster(3), [(1, 3), (2, 4)]);
+    move_two_nodes_and_start_their_originals([(1, 3), (2, 4)], false);
+}
+
+#[test]
+fn nor_do_they_if_the_nodes_kept_their_addresses_on_machines_with_other_ids() {
+    move_two_nodes_and_start_their_originals([(1, 4), (2, 3)], true);
+}
+
+fn move_two_nodes_and_start_their_originals(moves: [(usize, usize); 2], keep_addresses: bool) {
+    let mut run = cluster(3);
     open_accounts(&mut run);
     for (from, to) in moves {
         run.cluster.crash(from);
         let [from, to] = run.cluster.machines.get_disjoint_mut([from, to]).unwrap();
         (to.node, to.disk.contents) = (from.node, from.disk.contents.clone());
         (to.in_service, to.disk_spoiled, from.disk_spoiled) = (true, true, true);
+        if keep_addresses {
+            to.address = from.address;
+        }
     }
     moves.into_iter().for_each(|(_, to)| run.cluster.start(to));
     run.run_clients_for(seconds(8));
@@ -60,7 +72,8 @@ fn the_originals_of_two_nodes_that_moved_together_miss_nothing() {
     run.cluster.crash(0);
     for (from, to) in moves {
         run.cluster.erase(to);
-        run.cluster.machines[to].in_service = false;
+        let machine = &mut run.cluster.machines[to];
+        (machine.in_service, machine.address) = (false, to);
         run.cluster.start(from);
     }
     run.run_clients_for(seconds(4));
