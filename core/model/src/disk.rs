@@ -155,6 +155,11 @@ impl Site {
     pub fn is_move_from(self, former: Site) -> bool {
         self.cluster == former.cluster && self != former
     }
+
+    /// Whether the files are a copy of those that ran at `former`, and so may be of any age.
+    pub fn is_copy_from(self, former: Site) -> bool {
+        self.cluster == former.cluster && self.files != former.files
+    }
 }
 
 /// A place where a group's log went on from a disk that an operator had trusted. If that disk was
@@ -171,7 +176,7 @@ pub struct Fork {
 
 impl Fork {
     /// A trusted disk leaps to the first half of a block of this many terms, or to the second half if
-    /// it is known to be old. So the log itself tells every replica which it was.
+    /// it is known to be old or a copy. So the log itself tells every replica which it was.
     pub const TERMS_PER_BLOCK: u64 = 1 << 11;
 
     /// A trusted disk skips at least this many terms, which is more than it can have forgotten. It is
@@ -186,13 +191,13 @@ impl Fork {
         is_fork.then_some(Fork { last, term: next.term })
     }
 
-    /// Whether a disk that was known to be old leapt to this term, or to one a few elections before.
+    /// Whether a disk that was known to be old or a copy leapt to this term, or to one just before.
     pub fn is_old_disks_term(term: u64) -> bool {
         term % Self::TERMS_PER_BLOCK >= Self::TERMS_PER_BLOCK / 2
     }
 
     /// Whether a replica holds commits that were lost here. It may not have heard that its `last`
-    /// entry committed, so that counts too if the disk from which the group went on was known to be old.
+    /// entry committed, so that counts too if the trusted disk was known to be old or a copy.
     pub fn loses_commits_of(&self, committed: Position, last: Position) -> bool {
         self.leaves_out(committed)
             || Self::is_old_disks_term(self.term) && last > self.last && last.term < self.term

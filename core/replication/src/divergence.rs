@@ -9,7 +9,7 @@
 //! of a snapshot, and into the shard map with every replacement.
 //!
 //! A replica may not have heard that its last entries committed. If the disk that was trusted was known
-//! to be old, it therefore stops for those too.
+//! to be old, or to be a copy, it therefore stops for those too.
 //!
 //! The history that was lost may still have a majority, because the group had moved. Then it is the
 //! trusted replica that stops, since that majority never heard of its fork.

@@ -148,7 +148,9 @@ impl Group {
             NextStep::ResumeAs(incarnation) => self.end_silence(incarnation),
             NextStep::ResumeOnTrust => {
                 coverage::reached("replication: took part on an operator's word");
-                let is_old = self.is_rolled_back;
+                let sites = self.ctx.tuning.site.zip(self.site);
+                let is_copy = sites.is_some_and(|(present, former)| present.is_copy_from(former));
+                let is_old = self.is_rolled_back || is_copy;
                 recovery.skip_forgotten_terms(&mut self.ctx, self.wall_at_start, is_old);
                 self.observe_raft();
                 self.end_silence(self.incarnations.next(self.ctx.replica));

@@ -740,3 +740,29 @@ fn a_last_entry_that_may_have_committed_is_kept_if_the_trusted_disk_was_known_to
         assert_eq!(harness.report(0).last_index == before.last_index, is_old);
     }
 }
+
+#[test]
+fn so_it_is_if_the_trusted_files_were_a_copy_but_not_if_they_had_only_moved() {
+    for (peer, files) in [("home", 1), ("elsewhere", 1), ("elsewhere", 0)] {
+        let mut harness = Harness::new();
+        harness.write(5);
+        harness.run(300);
+        let copy = harness.nodes[2].disk.clone();
+        harness.isolate(1);
+        harness.write(1);
+        harness.kill(0);
+        harness.lose_messages();
+        harness.cuts.clear();
+        harness.committed.clear();
+        harness.sites[2] = Site::new(ClusterId(1), peer, Fingerprint { machine: 0, files });
+        harness.restore(2, copy);
+        harness.group(2).trust_disk();
+        harness.write(5);
+        harness.restart(0);
+        let before = harness.report(0);
+        assert!(before.committed < before.last_index);
+        harness.run(5000);
+        assert_eq!(has_diverged(&mut harness, 0), files != 0);
+        assert_eq!(harness.report(0).last_index == before.last_index, files != 0);
+    }
+}
