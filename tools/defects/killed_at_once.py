@@ -14,7 +14,7 @@ from rig import CONTROL, eventually, failed, judge, require
 A, B, C = 0, 1, 2
 
 
-def check(reboots=False):
+def check(reboots=False, is_snapshot=False):
     with Machines() as cluster:
         cluster.write_sample()
         cluster.stop(B, how=signal.SIGTERM)
@@ -30,8 +30,11 @@ def check(reboots=False):
         if reboots:
             shutil.rmtree(f"{cluster.memory}/{C}")
 
-        shutil.rmtree(cluster.dir(C))
-        shutil.copytree(cluster.root / "copy", cluster.dir(C))
+        if is_snapshot:
+            cluster.roll_back_volume(C, cluster.root / "copy")
+        else:
+            shutil.rmtree(cluster.dir(C))
+            shutil.copytree(cluster.root / "copy", cluster.dir(C))
         cluster.start(B, C)
         for _ in range(3):
             time.sleep(3)

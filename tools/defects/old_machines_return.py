@@ -29,13 +29,16 @@ class Moving(Machines):
     def dir(self, node):
         return self.root / f"node{node}{'.new' * (node in self.moved)}"
 
+    def copy_to_new_machine(self, node):
+        shutil.copytree(self.dir(node), f"{self.dir(node)}.new")
+
 
 def check(machines=Moving):
     with machines() as cluster:
         cluster.settle()
         cluster.stop(B, C, how=signal.SIGTERM)
         for node in (B, C):
-            shutil.copytree(cluster.dir(node), f"{cluster.dir(node)}.new")
+            cluster.copy_to_new_machine(node)
             cluster.moved.add(node)
         cluster.start(B, C)
         time.sleep(6)

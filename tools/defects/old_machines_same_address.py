@@ -1,7 +1,6 @@
 """As in old_machines_return, but the two nodes take their peer addresses with them, as with a floating IP address.
-Reads may be refused, but none may miss the acknowledged keys. The new machines see just what they would after a reboot,
-and the old ones just what they would after a restart, and both are promised to serve
-(journal/bug-old-machines-same-address.md). The control starts the new directories."""
+Reads may be refused, but none may miss the acknowledged keys. Only a new address counted as a move, so the copies
+passed for rebooted (journal/bug-old-machines-same-address.md). The control starts the new directories."""
 
 from old_machines_return import Moving, check
 from rig import judge
