@@ -141,7 +141,7 @@ pub struct Site {
     /// A hash of the node's peer address and of [`Fingerprint::machine`].
     host: u32,
     /// See [`Fingerprint::files`].
-    files: u32,
+    pub files: u32,
 }
 
 impl Site {
@@ -624,14 +624,20 @@ pub struct LastSyncSeq {
     pub sync_seq: u64,
 }
 
+impl LastSyncSeq {
+    /// Whether a disk at `sync_seq` is as the process left it, which may have ended between a write and
+    /// noting it. A disk that is further on than that has been run somewhere else.
+    pub fn covers(self, sync_seq: u64) -> bool {
+        (self.sync_seq..=self.sync_seq + 1).contains(&sync_seq)
+    }
+}
+
 impl Evidence {
     /// The evidence for a disk that opens at `sync_seq`. It has `new_id`, unless `last` shows
     /// that the disk is unchanged.
     pub fn weigh(last: Option<LastSyncSeq>, sync_seq: u64, new_id: u64) -> Evidence {
         match last {
-            // A process may end between a write and noting it. A disk that is further on than that
-            // has been run somewhere else.
-            Some(last) if (last.sync_seq..=last.sync_seq + 1).contains(&sync_seq) => last.evidence,
+            Some(last) if last.covers(sync_seq) => last.evidence,
             // After one rollback the mark is an old disk's, so a disk beyond it may be old too.
             _ => Evidence {
                 id: new_id,

@@ -63,6 +63,8 @@ pub(crate) struct EvidenceFile {
     owner: Owner,
     superseding: Once,
     pub evidence: Evidence,
+    /// The evidence of each other directory on this machine of which this may be an exact copy.
+    pub originals: Vec<u64>,
 }
 
 impl EvidenceFile {
@@ -97,8 +99,11 @@ impl EvidenceFile {
         let contents = [header, checksummed(&codec::encode(&owner))].concat();
         file.write_all_at(&contents, 0)?;
         file.set_len(contents.len() as u64)?;
+        let others = marks_of(run_dir, &owner)?.into_iter().filter(|(other, ..)| *other != path);
+        let level = others.filter(|(_, last, _)| last.covers(sync_seq));
+        let originals = level.map(|(_, last, _)| last.evidence.id).collect();
         remove_orphans(run_dir);
-        Ok(EvidenceFile { file, path, owner, superseding: Once::new(), evidence })
+        Ok(EvidenceFile { file, path, owner, superseding: Once::new(), evidence, originals })
     }
 
     /// The directory is about to run as its node in `cluster`. Only the first call does anything.

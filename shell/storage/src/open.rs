@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use tallyport_model::{
     GroupId,
-    disk::{Applied, Evidence, Recovered, RecoveredReplica},
+    disk::{Applied, DiskVerification, Evidence, Recovered, RecoveredReplica},
 };
 
 use crate::{
@@ -46,7 +46,7 @@ pub(crate) fn recover(
     let (log, writer, node) = log::recover(config, &directory, files(Access::ReadWrite))?;
     let engine = Engine::open(config, &directory, space.clone(), Access::ReadWrite)?;
     let mut stored = engine.flushed()?;
-    let replicas = replicas(&writer, &mut stored)?;
+    let mut replicas = replicas(&writer, &mut stored)?;
     // The log is whole and has no record of these groups, so their replicas were dropped.
     engine.forget(stored.into_keys())?;
     replicas.iter().for_each(|replica| engine.set_written(replica.group, Some(0)));
@@ -60,13 +60,25 @@ pub(crate) fn recover(
         }
         None => Err(std::io::Error::other("no run directory was given")),
     };
+    let fingerprint = fingerprint::take(&config.dir)?;
+    // An exact copy is as good as a renaming if its original is on this machine, and so will be superseded.
+    let originals = evidence.as_ref().map_or(&[][..], |file| &file.originals);
+    for DiskVerification { evidence, site, .. } in
+        replicas.iter_mut().map(|it| &mut it.record.verification)
+    {
+        if let Some(site) =
+            site.as_mut().filter(|_| evidence.is_some_and(|id| originals.contains(&id)))
+        {
+            site.files = fingerprint.files;
+        }
+    }
     let unrecorded = Evidence { id: random(), is_rolled_back: false };
     let recovered = Recovered {
         node,
         replicas,
         sync_seq: writer.sync_seq(),
         evidence: evidence.as_ref().map_or(unrecorded, |file| file.evidence),
-        fingerprint: fingerprint::take(&config.dir)?,
+        fingerprint,
         quarantined: quarantine::list(&config.dir)?.into_iter().map(|set| set.0).collect(),
         ..Recovered::default()
     };

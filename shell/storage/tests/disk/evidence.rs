@@ -9,11 +9,11 @@ use std::{
 
 use tallyport_model::{
     ClusterId,
-    disk::{Discard, Evidence},
+    disk::{Append, Discard, DiskOp, Evidence, Site},
 };
 use tallyport_storage::Config;
 
-use crate::harness::{Harness, config, copy, listing};
+use crate::harness::{Harness, config, copy, listing, record};
 
 /// Evidence counts only if it is in memory.
 fn scratch() -> tempfile::TempDir {
@@ -67,6 +67,31 @@ fn a_fingerprint_outlives_a_reboot_and_a_renaming_but_no_copy_has_it() {
     std::thread::sleep(Duration::from_millis(20));
     copy(&renamed, other.path()).unwrap();
     assert_ne!(after_reboot(other.path()).files, first.files);
+}
+
+#[test]
+fn a_copy_has_moved_unless_it_is_exact_and_this_machine_has_verified_its_original() {
+    for case in ["exact", "another machine", "older", "unverified"] {
+        let (original, other, run_dir, elsewhere) = (scratch(), scratch(), scratch(), scratch());
+        let site = |it: &Harness| Site::new(ClusterId(1), "home", it.recovered.fingerprint);
+        let mut harness = open(original.path(), run_dir.path());
+        let mut record = record(1);
+        record.verification.site = Some(site(&harness));
+        record.verification.evidence =
+            (case != "unverified").then_some(harness.recovered.evidence.id);
+        let (discard, record) = (Discard::Nothing, Some(record));
+        harness.ask(1, DiskOp::Append(Append { write: 1, discard, record, entries: vec![] }));
+        drop(harness);
+        std::thread::sleep(Duration::from_millis(20));
+        copy(original.path(), other.path()).unwrap();
+        if case == "older" {
+            run(original.path(), run_dir.path());
+        }
+        let machine = if case == "another machine" { elsewhere } else { run_dir };
+        let harness = open(other.path(), machine.path());
+        let former = harness.recovered.replicas[0].record.verification.site.unwrap();
+        assert_eq!(site(&harness).is_move_from(former), case != "exact", "{case}");
+    }
 }
 
 #[test]
