@@ -14,4 +14,4 @@ A replica that had not heard of its last commits let them be overwritten after `
 
 **The cost.** After a disk that is known to be old has been trusted, a node may say `DIVERGED` for entries that were never acknowledged. No format changed.
 
-**What is left.** A disk that [nothing knew to be old](bug-killed-and-rebooted.md).
+**What was left.** A disk that [nothing knew to be old](bug-killed-and-rebooted.md).

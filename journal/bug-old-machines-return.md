@@ -21,4 +21,4 @@ The script used to demand that the two serve with no operator, which no safe des
 
 **The cost.** A shard waits for `trust-disk` if one of its nodes moves while another has moved or rebooted and has yet to be verified. [A power cut after which one disk comes back at a new address](bug-power-cut-new-address.md) is such a case. Each record has about 10 more bytes, and the format on disk changed.
 
-**What is left.** Two nodes that [both keep their addresses](bug-old-machines-same-address.md).
+**What was left.** Two nodes that [both keep their addresses](bug-old-machines-same-address.md).
