@@ -15,7 +15,7 @@
 //! broken one says [`DiskEvent::Damaged`] or [`DiskEvent::Failed`].
 //! The queues need no cap of their own, because each replica bounds what it has outstanding.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, num::NonZeroU32};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -137,7 +137,7 @@ pub struct Fingerprint {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Site {
     /// Part of the cluster's ID. The fields are short, since the record goes with most appends.
-    cluster: u32,
+    cluster: NonZeroU32,
     /// A hash of the node's peer address and of [`Fingerprint::machine`].
     host: u32,
     /// See [`Fingerprint::files`].
@@ -148,7 +148,8 @@ impl Site {
     /// The site of a node of this cluster that has this peer address and this fingerprint.
     pub fn new(cluster: ClusterId, peer: &str, found: Fingerprint) -> Site {
         let host = xxhash_rust::xxh3::xxh3_64_with_seed(peer.as_bytes(), found.machine.into());
-        Site { cluster: cluster.0 as u32, host: host as u32, files: found.files }
+        let cluster = NonZeroU32::new(cluster.0 as u32).unwrap_or(NonZeroU32::MIN);
+        Site { cluster, host: host as u32, files: found.files }
     }
 
     /// Whether a disk that comes from `former` may have left an original there, in the same cluster.
