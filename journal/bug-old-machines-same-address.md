@@ -34,7 +34,14 @@ In the third run, A and the clones have the same disks, flags and messages as in
 
 **The attempt to give up the second run.** In a prototype, a replica with evidence took part only once it had heard from every voter, or from one that was already taking part, or had been trusted. `old_machines_cloned.py` passed. This is what it broke.
 
-STRICT
+| what was run | what failed |
+|---|---|
+| Three nodes are killed, and two are started. | All 6 shards refused work for the 20 s allowed. That breaks P6. P63 still holds, but only if the other node never stopped. |
+| The fault scenarios *mixed* and *lost-majority* | In *mixed*, 10 of 16 shards committed nothing for 10 s after every node was killed, which breaks `MajorityServes`. |
+| Some 40 other scripts that restart nodes | `known_rollbacks`, `advice_after_restart` and `proved_old_witness`, each on starting two stopped nodes of three. |
+| The tests of replication | 7 of 138, which leave a group without a leader after restarts. |
+| 41 process tests of disks, copies, crashes and recovery | 6: four in `old_disks.rs`, and one each in `bad_disks.rs` and `copies.rs`. |
+| 300 seeds, and 70 s of the auditor's `restart`, `majority`, `killall` and `powercut` | Nothing. |
 
 It is not in use, because it breaks the fourth promise for plain kills and restarts, in order to guard against an operator who starts directories that the runbook says to erase.
 Nor is it complete: two machines that are cloned while they are paused, and later wake, have not restarted. Waiting only after a long stop would be unsound, since a volume is snapshotted while its node runs, and a clone can commit within a second of its start.
