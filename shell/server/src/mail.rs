@@ -2,7 +2,11 @@
 
 use std::time::Instant;
 
-use tallyport_model::{ClusterId, Envelope, NodeId, event::Event, request::Ticket};
+use tallyport_model::{
+    ClusterId, Envelope, NodeId,
+    event::Event,
+    request::{Answer, Request, Ticket},
+};
 use tallyport_node::{Input, Stop};
 use tallyport_redis::Response;
 
@@ -15,6 +19,8 @@ use crate::{
 pub enum Mail {
     /// An input for the core, passed on unchanged.
     Input(Input),
+    /// A request from a client of another worker, which this one is to coordinate.
+    Forwarded(Forwarded),
     /// An envelope for a peer, on a lane that this worker owns.
     Outgoing(Lane, Envelope),
     /// A response from another worker or the authenticator, for a client of this worker.
@@ -37,6 +43,22 @@ pub enum Mail {
     CloseIdleClients(usize),
     /// End the thread after this turn.
     Exit,
+}
+
+/// A request that one worker has let in and passes to another.
+pub struct Forwarded {
+    pub ticket: Ticket,
+    pub request: Request,
+    /// The edition of the users against which its rights were checked.
+    pub users_edition: u64,
+}
+
+impl Forwarded {
+    /// The request, or else its refusal. Workers take up new users at different moments, and shards
+    /// suppose that all which a worker sends was let in under its own edition.
+    pub fn admit(self, users_edition: u64) -> Result<Request, Answer> {
+        if self.users_edition == users_edition { Ok(self.request) } else { Err(Answer::Overloaded) }
+    }
 }
 
 /// A message for the main thread.

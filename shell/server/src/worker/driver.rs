@@ -25,7 +25,7 @@ use tallyport_redis::{Call, LoadShedder, Location, Moment, Response};
 use crate::{
     auth,
     clients::{self, Clients, console_requests::ConsoleResponse},
-    mail::{Mail, Notice},
+    mail::{Forwarded, Mail, Notice},
     mailbox::{MAIL, MailboxReceiver},
     observe::metrics::MetricsPublisher,
     peers::{self, CopyThrottle, Lane, Peers, Target},
@@ -271,6 +271,16 @@ impl Driver {
         for mail in self.mail.drain(..) {
             match mail {
                 Mail::Input(input) => self.worker.handle(now, input),
+                Mail::Forwarded(forwarded) => {
+                    let ticket = forwarded.ticket;
+                    match forwarded.admit(self.clients.users_edition()) {
+                        Ok(request) => self.worker.handle(now, Input::Request(ticket, request)),
+                        Err(answer) => {
+                            let refusal = Effect::Answer(ticket, answer);
+                            self.dispatcher.dispatch(refusal, &mut self.clients, now);
+                        }
+                    }
+                }
                 Mail::Outgoing(lane, envelope) => self.dispatcher.for_peers.push((lane, envelope)),
                 Mail::Response(ticket, response) => {
                     if let Response::Answer(answer) = &*response {
@@ -334,7 +344,8 @@ impl Driver {
                     let Dispatcher { node, index, .. } = &self.dispatcher;
                     let coordinator = coordinator_of(&request, *index, node.config.memory);
                     if coordinator != *index {
-                        let mail = Mail::Input(Input::Request(ticket, request));
+                        let users_edition = self.clients.users_edition();
+                        let mail = Mail::Forwarded(Forwarded { ticket, request, users_edition });
                         self.dispatcher.send_to_worker(coordinator, mail);
                         continue;
                     }
@@ -585,5 +596,12 @@ mod tests {
         assert_eq!(workers(&page, 256), [0, 0, 0, 0]);
         assert_eq!(workers(&page, 2048), [0, 1, 0, 1]);
         assert_eq!(workers(&Request::Pin, 256), [0, 1, 2, 3]);
+    }
+
+    #[test]
+    fn a_worker_coordinates_nothing_that_was_let_in_under_other_users() {
+        let disable = || Request::History(HistoryRequest::Configure(0).into());
+        let forwarded = || Forwarded { ticket: Ticket(1), request: disable(), users_edition: 7 };
+        assert_eq!([6, 7, 8].map(|it| forwarded().admit(it).is_ok()), [false, true, false]);
     }
 }
