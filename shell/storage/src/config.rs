@@ -5,6 +5,7 @@ use std::path::PathBuf;
 pub(crate) const MIB: u64 = 1 << 20;
 
 const MEMORY_PER_FETCHER: usize = 96 << 20;
+const MEMORY_PER_HISTORY_READER: usize = 96 << 20;
 const DEFAULT_RESERVE: u64 = 1024 * MIB;
 /// The reserve holds this many write buffers: what has yet to be flushed, and one compaction.
 const BUFFERS_IN_RESERVE: u64 = 8;
@@ -77,6 +78,11 @@ impl Config {
     /// How many threads read old log entries. Each keeps two copies of the last write that it read.
     pub(crate) fn fetchers(&self) -> usize {
         self.readers.div_ceil(2).min(self.memory / MEMORY_PER_FETCHER).max(1)
+    }
+
+    /// How many threads read the change log. Each may hold several copies of the largest transaction.
+    pub(crate) fn history_readers(&self) -> usize {
+        self.readers.min(self.memory / MEMORY_PER_HISTORY_READER).max(1)
     }
 
     pub(crate) fn reserve(&self) -> u64 {

@@ -7,7 +7,7 @@
 mod activity;
 mod change;
 mod cursor;
-mod keys;
+pub mod keys;
 mod options;
 mod read;
 mod receipt_bound;

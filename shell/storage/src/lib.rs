@@ -8,6 +8,7 @@
 //! | log writer | `log` | writes all that is queued with one write and one fsync (group commit) |
 //! | engine writer | `engine` | applies checkpoints, and has a second thread that reads snapshots |
 //! | readers, fetchers | `reader` | load the rows that missed the cache, and old log entries |
+//! | history readers | `history_reader` | load pages of the change log, no faster than workers take them |
 //! | prefetcher | `reader` | loads rows that no request is waiting for |
 //! | maintenance | `maintenance` | flushes the engine, trims the log and watches free space |
 //! | reclaimer | `engine::reclaim` | compacts deleted rows away |
@@ -28,6 +29,7 @@ mod evidence;
 mod fingerprint;
 mod fresh_marker;
 mod fs_util;
+mod history_reader;
 mod layout;
 mod log;
 mod maintenance;
@@ -89,6 +91,7 @@ pub struct Disk {
     reads: Producer<(Requester, reader::Job)>,
     /// Fetches have their own threads, since raft-engine keeps a whole write in memory for each thread.
     fetches: Producer<(Requester, reader::Job)>,
+    history_reads: Producer<(Requester, reader::Job)>,
     /// These have a single thread, since several would crowd the log's thread off its core.
     prefetches: Producer<(Requester, reader::Job)>,
     _stop_background: Sender<()>,
@@ -119,6 +122,7 @@ struct Shared {
     engine: Engine,
     space: Arc<Space>,
     notifier: Arc<Notifier>,
+    untaken_history: history_reader::Untaken,
     /// An error says why there is none.
     evidence: std::io::Result<EvidenceFile>,
     /// This field is last, so that the lock is held until all else is closed.
@@ -185,6 +189,7 @@ impl Disk {
         let (engine_jobs, engine_queue) = unbounded();
         let (reads, read_queue) = queue::new();
         let (fetches, fetch_queue) = queue::new();
+        let (history_reads, history_queue) = queue::new();
         let (prefetches, prefetch_queue) = queue::new();
         let (_stop_background, stop) = unbounded();
         let (maintenance_tasks, maintenance_queue) = unbounded();
@@ -211,12 +216,16 @@ impl Disk {
         for (name, queue) in readers.chain(repeat_n(("fetcher", fetch_queue), config.fetchers())) {
             threads.spawn(name, move |shared| reader::run(shared, &queue))?;
         }
+        for queue in repeat_n(history_queue, config.history_readers()) {
+            threads.spawn("history", move |shared| history_reader::run(shared, &queue))?;
+        }
         Ok((
             Disk {
                 log_jobs,
                 engine_jobs,
                 reads,
                 fetches,
+                history_reads,
                 prefetches,
                 _stop_background,
                 _threads: threads,
@@ -253,6 +262,9 @@ impl Disk {
         use engine::Job;
         let job = match work {
             DiskOp::Append(append) => return writes.push(log::Job::Append(requester, append)),
+            DiskOp::Load { load, query } if history_reader::serves(&query) => {
+                return self.history_reads.push((requester, reader::Job::Load { load, query }));
+            }
             DiskOp::Load { load, query } => {
                 return self.reads.push((requester, reader::Job::Load { load, query }));
             }
@@ -281,6 +293,12 @@ impl Disk {
             }
         };
         send(&self.engine_jobs, (requester, job));
+    }
+
+    /// Says that a worker is dealing with this event. Large pages of history are loaded only as fast
+    /// as that is said of them.
+    pub fn note_taken(&self, event: &DiskEvent) {
+        self.shared.untaken_history.remove(event);
     }
 
     /// Answers a query on the caller's thread, if that is quick and takes no I/O. Otherwise the

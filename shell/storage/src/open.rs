@@ -83,7 +83,16 @@ pub(crate) fn recover(
         ..Recovered::default()
     };
     Ok((
-        Shared { config: config.clone(), log, engine, space, notifier, evidence, directory },
+        Shared {
+            untaken_history: Default::default(),
+            config: config.clone(),
+            log,
+            engine,
+            space,
+            notifier,
+            evidence,
+            directory,
+        },
         writer,
         recovered,
     ))

@@ -59,6 +59,10 @@ impl<T> Queue<T> {
         state.jobs.pop_front()
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.lock().closed
+    }
+
     pub fn try_pop(&self) -> Option<T> {
         self.lock().jobs.pop_front()
     }

@@ -32,7 +32,11 @@ pub(crate) fn run_in_batches(shared: &Shared, jobs: &Queue<(Requester, Job)>) {
     }
 }
 
-fn perform(shared: &Shared, group: GroupId, job: Job) -> Result<DiskCompletion, DiskError> {
+pub(crate) fn perform(
+    shared: &Shared,
+    group: GroupId,
+    job: Job,
+) -> Result<DiskCompletion, DiskError> {
     match job {
         Job::Load { load, query } => {
             shared.engine.load(group, &query).map(|rows| DiskCompletion::Loaded { load, rows })

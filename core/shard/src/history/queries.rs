@@ -19,7 +19,12 @@ use tallyport_model::{
     rows::{Range, Row},
 };
 
-use super::{key_walk::KeyWalk, pages::PendingLoad, scan::Scan, seek::Seek};
+use super::{
+    key_walk::KeyWalk,
+    pages::PendingLoad,
+    scan::{Gaps, Scan},
+    seek::Seek,
+};
 use crate::{Leader, context::Caller, ids::LoadFor};
 
 /// Further queries are dropped, and their coordinators ask again.
@@ -35,6 +40,7 @@ pub struct Queries {
     waiting: Vec<Waiting>,
     next_poll: Instant,
     running: Slab<Running>,
+    gaps: Gaps,
 }
 
 /// A query that waits for its turn, and for the end of the intents whose commits it must not miss.
@@ -154,8 +160,13 @@ impl Leader {
                     Selection::Only(positions) => positions.last().copied().unwrap_or_default(),
                     Selection::Through(last, _) => Position::end_of(*last),
                 };
-                let scan = Scan::new(after, through, selection, max_bytes);
-                let range = scan.start();
+                let mut scan = Scan::new(after, through, selection, max_bytes);
+                let gap_end = self.history.queries.gaps.end_for(&scan);
+                if let Some(end) = gap_end {
+                    coverage::reached("history: a scan is answered from a known gap");
+                    scan.through = scan.through.min(end);
+                }
+                let range = scan.start().filter(|_| gap_end.is_none());
                 (Reader::Scan(scan), range)
             }
             ShardQuery::Seek(time) => {
@@ -233,7 +244,10 @@ impl Leader {
         let epochs =
             if let Reader::Scan(scan) = &reader { self.seal_scan(scan, clock) } else { vec![] };
         let result = match reader {
-            Reader::Scan(scan) => scan.finish()?,
+            Reader::Scan(scan) => {
+                self.history.queries.gaps.note(&scan);
+                scan.finish()?
+            }
             Reader::Seek(seek) => seek.finish(),
             Reader::Key(walk) => walk.finish(),
         };

@@ -1,5 +1,7 @@
 //! Reading records in order of position, for the feed or for chosen transactions.
 
+use std::collections::VecDeque;
+
 use tallyport_model::{
     Blob, Threshold,
     codec::{self, Malformed},
@@ -17,6 +19,32 @@ const SPARSE_ROWS: Threshold = Threshold::new(8, 2);
 const MAX_LOADS: Threshold = Threshold::new(64, 2);
 /// Records up to this size are never abridged, since that costs their reader another round.
 const SMALL_BYTES: Threshold = Threshold::new(32 << 10, 200);
+/// A leader remembers so many [`Gaps`].
+const MAX_GAPS: usize = 8;
+
+/// Stretches of the feed that have no record, and end just before one that is too large for a page.
+/// Without them, a consumer would have that record loaded again for every page until it got there.
+#[derive(Default)]
+pub struct Gaps(VecDeque<(Partition, Position, Position)>);
+
+impl Gaps {
+    /// Takes a scan that has ended. It stayed within the resolved timestamp, so its gap stays empty.
+    pub fn note(&mut self, scan: &Scan) {
+        if let Selection::Partition(partition) = scan.selection
+            && scan.has_left_out
+            && scan.found.is_empty()
+        {
+            self.0.truncate(MAX_GAPS - 1);
+            self.0.push_front((partition, scan.after, scan.through));
+        }
+    }
+
+    /// Where the gap ends in which this scan begins, if it is known to begin in one.
+    pub fn end_for(&self, scan: &Scan) -> Option<Position> {
+        let mut gaps = self.0.iter().filter(|it| scan.selection == Selection::Partition(it.0));
+        gaps.find(|(_, after, through)| (*after..*through).contains(&scan.after)).map(|it| it.2)
+    }
+}
 
 pub struct Scan {
     pub after: Position,
@@ -27,12 +55,22 @@ pub struct Scan {
     /// Encoded records, in no order, each with its [size](Scan::size_of) once that is known.
     found: Vec<(Position, Blob, Option<usize>)>,
     loads: usize,
+    /// Whether it has loaded a record for which it had no room.
+    has_left_out: bool,
 }
 
 impl Scan {
     pub fn new(after: Position, through: Position, selection: Selection, max_bytes: u32) -> Scan {
         let max_bytes = max_bytes as usize;
-        Scan { after, through, selection, max_bytes, found: Vec::new(), loads: 0 }
+        Scan {
+            after,
+            through,
+            selection,
+            max_bytes,
+            found: Vec::new(),
+            loads: 0,
+            has_left_out: false,
+        }
     }
 
     /// The first pages to load, if any are needed.
@@ -97,6 +135,7 @@ impl Scan {
                 let position = *position;
                 self.through = self.through.min(position.previous());
                 self.found.retain(|(kept, ..)| *kept < position);
+                self.has_left_out = true;
                 break;
             }
         }

@@ -270,7 +270,12 @@ impl Driver {
         self.worker.notice_standstill(self.dispatcher.node.now());
         for mail in self.mail.drain(..) {
             match mail {
-                Mail::Input(input) => self.worker.handle(now, input),
+                Mail::Input(input) => {
+                    if let Input::Disk(event) = &input {
+                        self.dispatcher.node.disk.note_taken(event);
+                    }
+                    self.worker.handle(now, input);
+                }
                 Mail::Forwarded(forwarded) => {
                     let ticket = forwarded.ticket;
                     match forwarded.admit(self.clients.users_edition()) {

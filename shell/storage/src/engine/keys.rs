@@ -23,6 +23,9 @@ pub const ROW_HEADER: usize = 3;
 /// What the names of receipts start with, if a time of six bytes follows.
 pub const TIMED_RECEIPTS: &[u8] = &[2, 1];
 
+/// What the names of the change log's pages start with.
+pub const HISTORY_PAGES: &[u8] = &[4];
+
 /// A column family.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Family {

@@ -355,3 +355,21 @@ fn a_directory_that_everyone_shares_is_not_made_private() {
     let _harness = Harness::open(dir.path());
     assert_eq!(fs::metadata(dir.path()).unwrap().permissions().mode() & 0o7777, 0o1777);
 }
+
+#[test]
+fn large_pages_of_history_are_loaded_no_faster_than_they_are_taken() {
+    let dir = scratch();
+    let mut harness = Harness::open(dir.path());
+    harness.append(0, Discard::Nothing, vec![]);
+    harness.checkpoint(0, 1, vec![body([put(&[4, 1], &vec![7; 1 << 20])])]);
+    let range = Range { from: Blob::new(&[4]), prefix: Blob::new(&[4]), limit: 1, heads: false };
+    let began = std::time::Instant::now();
+    for load in 0..3 {
+        harness.tell(0, DiskOp::Load { load, query: Query::Range(Box::new(range.clone())) });
+    }
+    let is_loaded =
+        |it: &_| matches!(it, DiskEvent::Replica { done: DiskCompletion::Loaded { .. }, .. });
+    std::iter::repeat_with(|| harness.next_event()).filter(is_loaded).nth(2);
+    // Nobody takes them, so the third comes only when the reader has given up waiting.
+    assert!(began.elapsed().as_millis() >= 500);
+}
