@@ -184,8 +184,8 @@ impl Task {
     }
 
     /// Whether it must keep its permit for a page of history, however late its replies are.
-    pub fn needs_room(&self) -> bool {
-        matches!(self, Task::Broadcast(broadcast) if broadcast.needs_room())
+    pub fn needs_room(&self, is_silent: impl Fn(GroupId) -> bool) -> bool {
+        matches!(self, Task::Broadcast(broadcast) if broadcast.needs_room(is_silent))
     }
 
     pub fn is_read(&self) -> bool {

@@ -324,6 +324,7 @@ impl Coordinator {
             return;
         }
         let is_overdue = now - call.granted >= tuning.resend_timeout;
+        let needs_room = self.calls[index].task.needs_room(is_silent);
         self.release_permits(index, |call, resource| match resource {
             Resource::Shard { shard, .. } => {
                 call.locked_on == Some(shard)
@@ -333,7 +334,7 @@ impl Coordinator {
             // Its replies may still come, and must find room.
             Resource::LargeReads => false,
             // It may be waiting for a stalled intent, so it goes to the back of the queue.
-            Resource::BackgroundReads => is_overdue && !call.task.needs_room(),
+            Resource::BackgroundReads => is_overdue && !needs_room,
         });
     }
 

@@ -8,7 +8,10 @@
 //! A timestamp from a client never takes the cluster's clocks forward. An operator's order may bring
 //! one shard up to a timestamp, but is refused unless another clock has already reached it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use tallyport_model::{
     Clock, GroupId, Instant,
@@ -117,8 +120,10 @@ impl Broadcast {
     }
 
     /// Whether it must keep its permit however late its replies are, since they must find room.
-    pub fn needs_room(&self) -> bool {
+    /// A shard that waits for an intent answers its pings, and one that is sending records may not.
+    pub fn needs_room(&self, is_silent: impl Fn(GroupId) -> bool) -> bool {
         self.holds_many_records()
+            || self.is_background_read() && self.awaited.keys().copied().any(is_silent)
             || matches!(&self.purpose, Purpose::History(task, _) if task.scans_feed())
     }
 
@@ -167,8 +172,13 @@ impl Broadcast {
         let shards = self.awaited.keys().copied();
         if let Some(shard) = shards.filter(|&shard| !context.reach(shard, now)).min() {
             let (silence, tuning) = (context.routes.silence(shard, now), &context.tuning);
-            let is_brief = silence < tuning.leader_timeout && !deadline.has_passed(now);
-            if has_permit && is_brief && self.holds_many_records() {
+            let patience = match self.sent_to(shard) {
+                // Over a slow link, its leader's pongs are behind the records that it is sending.
+                Some(_) if self.is_background_read() => tuning.outage_timeout(),
+                _ if self.holds_many_records() => tuning.leader_timeout,
+                _ => Duration::ZERO,
+            };
+            if has_permit && silence < patience && !deadline.has_passed(now) {
                 return Progress::AwaitingMajority(shard);
             }
             return match self.leave_room() {

@@ -14,7 +14,9 @@
 use std::time::Duration;
 
 use crate::{
-    Endpoint, Envelope, GroupId, Instant, Message, health,
+    Endpoint, Envelope, GroupId, Instant, Message,
+    control::ControlResponse,
+    health,
     protocol::{ToCoordinator, ToShard},
     replication::Body,
 };
@@ -238,6 +240,12 @@ impl Envelope {
     pub fn fingerprint(&self, encoded: &[u8]) -> u64 {
         use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
         let addresses = crate::codec::encode(&(self.from, self.to));
+        // Two answers to one query of history differ in how far their shard had come, and either will do.
+        if let Message::Coordinator(ToCoordinator::Control { request_id, response }) = &self.message
+            && matches!(**response, ControlResponse::History(_))
+        {
+            return xxh3_64_with_seed(&crate::codec::encode(request_id), xxh3_64(&addresses));
+        }
         let clocks = crate::codec::encode(&(self.clock, self.wall));
         xxh3_64_with_seed(&encoded[addresses.len() + clocks.len()..], xxh3_64(&addresses))
     }
@@ -249,6 +257,28 @@ mod tests {
     use crate::{Slot, protocol::RequestId};
 
     const FLEET: PacketBudget = PacketBudget { rate: DEFAULT_PACKET_RATE, links: 400 };
+
+    #[test]
+    fn a_later_answer_to_the_same_query_of_history_is_a_copy() {
+        use crate::{
+            Address, NodeId, Timestamp,
+            history::{QueryResult, ShardReport},
+        };
+
+        let fingerprint = |incarnation, head| {
+            let (status, epochs) = Default::default();
+            let report =
+                ShardReport { status, result: QueryResult::None, head: Timestamp(head), epochs };
+            let request_id = RequestId { incarnation, ..RequestId::default() };
+            let response = Box::new(ControlResponse::History(report.into()));
+            let message = Message::Coordinator(ToCoordinator::Control { request_id, response });
+            let address = Address { node: NodeId(1), endpoint: Endpoint::Coordinator(0) };
+            let envelope = Envelope::new(address, address, Timestamp(0), message);
+            envelope.fingerprint(&crate::codec::encode(&envelope))
+        };
+        assert_eq!(fingerprint(1, 5), fingerprint(1, 6));
+        assert_ne!(fingerprint(1, 5), fingerprint(2, 5));
+    }
 
     #[test]
     fn a_quiet_link_does_not_wait() {

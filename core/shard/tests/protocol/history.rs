@@ -703,15 +703,83 @@ fn one_consumer_at_a_time_fetches_records_however_slow_a_shard_is() {
 }
 
 #[test]
-fn a_consumer_that_waits_for_a_leader_holds_no_large_record() {
+fn only_one_consumer_that_waits_for_a_leader_holds_a_large_record() {
     let mut harness = with_history();
     let request = large_page(&mut harness);
     harness.shard('b').loaded_bytes = 0;
     harness.shard('c').cut_off();
-    let consumer = send(&mut harness, request);
+    let consumers = [(); 3].map(|()| send(&mut harness, request.clone()));
     harness.pass(1000);
+    assert_eq!(harness.shard('b').loaded_bytes / 900_000, 1);
     harness.fail_over('c');
-    assert!(wait(&mut harness, consumer).memory() > 900_000);
-    assert_eq!(harness.shard('b').loaded_bytes / 900_000, 2);
+    assert!(wait(&mut harness, consumers[0]).memory() > 900_000);
+    harness.pass(3000);
+    end_history(harness);
+}
+
+/// Commits a large value on shard `b` together with key `a`, and returns the request for its history.
+fn large_key_page(harness: &mut Harness) -> HistoryRequest {
+    assert_eq!(harness.run(&format!("SET a 1, SET b1 {}", "v".repeat(900_000))), "ok");
+    harness.pass(8000);
+    key_request("a")
+}
+
+#[test]
+fn a_reader_that_has_lost_its_turn_holds_no_large_record() {
+    let mut harness = with_history();
+    let request = large_key_page(&mut harness);
+    harness.shard('b').loaded_bytes = 0;
+    harness.shard('b').stalls.loads = true;
+    let readers = [(); 2].map(|()| send(&mut harness, request.clone()));
+    harness.pass(700);
+    harness.shard('b').stalls.loads = false;
+    for reader in readers {
+        assert!(wait(&mut harness, reader).memory() > 900_000);
+    }
+    assert_eq!(harness.shard('b').loaded_bytes / 900_000, 3);
+    end_history(harness);
+}
+
+/// How often shard `b` loads its large record for a request, if its pongs are as late as its answer.
+fn loads_over_slow_link(harness: &mut Harness, request: HistoryRequest) -> usize {
+    harness.shard('b').loaded_bytes = 0;
+    harness.shard('b').stalls.loads = true;
+    harness.delay(Kind::Leading);
+    let consumer = send(harness, request);
+    harness.pass(1400);
+    harness.shard('b').stalls.loads = false;
+    harness.pass(10);
+    harness.allow(Kind::Leading);
+    assert!(wait(harness, consumer).memory() > 900_000);
+    harness.shard('b').loaded_bytes / 900_000
+}
+
+#[test]
+fn a_large_page_is_kept_although_its_leaders_pongs_were_behind_it() {
+    let mut harness = with_history();
+    let request = large_page(&mut harness);
+    assert_eq!(loads_over_slow_link(&mut harness, request), 1);
+    end_history(harness);
+}
+
+#[test]
+fn so_is_a_large_page_of_a_keys_history() {
+    let mut harness = with_history();
+    let request = large_key_page(&mut harness);
+    assert_eq!(loads_over_slow_link(&mut harness, request), 1);
+    end_history(harness);
+}
+
+#[test]
+fn a_large_record_is_not_loaded_for_every_page_that_comes_before_it() {
+    let mut harness = with_history();
+    for key in ["a1", "a2", "a3", "a4", "b1"] {
+        assert_eq!(harness.run(&format!("SET {key} {}", "v".repeat(1 << 20))), "ok");
+        harness.pass(2000);
+    }
+    harness.shard('b').loaded_bytes = 0;
+    let mut cursor = None;
+    let shown: usize = (0..4).map(|_| read_on(&mut harness, &mut cursor).len()).sum();
+    assert_eq!((shown, harness.shard('b').loaded_bytes >> 20), (5, 2));
     end_history(harness);
 }
