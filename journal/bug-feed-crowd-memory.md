@@ -13,11 +13,11 @@ Those wait in the coordinator's queue, and get `OVERLOADED` at their deadline. T
 A request [holds more than 64 KiB of records](../core/coordinator/src/tasks/broadcast.rs) only while it has its turn. A page of the feed keeps its turn however slow the shards are, so it still gets on over a slow link.
 One that must wait for a leader drops its records, and asks for them again.
 
-**The tests.** `only_as_many_workers_fetch_history_as_the_node_has_room_for_pages`, `one_consumer_at_a_time_fetches_records_however_slow_a_shard_is` and `a_consumer_that_waits_for_a_leader_holds_no_large_record`.
+**The tests.** `only_as_many_workers_fetch_history_as_the_node_has_room_for_pages`, `one_consumer_at_a_time_fetches_records_however_slow_a_shard_is` and `a_reader_that_has_lost_its_turn_holds_no_large_record`.
 
 **Wrong guesses.** A shard could tell the size of a record before it sends it. But it must load the record to measure it, so a crowd would still fill the nodes that lead. That was not built.
 
 **The cost.** A node merges at most three pages at once, two at 2 GiB, and one at 256 MiB. What that costs many consumers of ordinary pages was not measured. A slow shard now holds up the other readers of history on that worker for longer.
 A request that was passed on may get `OVERLOADED` when the users change. A large page of a key's history is refused if a shard that it needs is long without a leader. No format changed.
 
-**What remains.** A shard serves four queries at once, and does not count their bytes. So consumers on many more nodes than three, all at one huge line, could still fill a small node that leads its shards. That was not tried.
+**What remained.** Consumers could still [fill a small node that leads its shards](bug-feed-leader-memory.md). And a request that dropped its records [could not get past a large line over a slow link](bug-feed-slow-link.md), so it now keeps its turn while a shard that it has asked is silent.

@@ -17,7 +17,7 @@ use crate::{
     Endpoint, Envelope, GroupId, Instant, Message,
     control::ControlResponse,
     health,
-    protocol::{ToCoordinator, ToShard},
+    protocol::{RequestId, ToCoordinator, ToShard},
     replication::Body,
 };
 
@@ -235,16 +235,24 @@ impl Envelope {
         bytes > if is_chunk { QueueLimits::SERVER.large_message } else { BULK_MESSAGE }
     }
 
+    /// The query of history that this envelope answers, if it does.
+    pub fn history_query(&self) -> Option<RequestId> {
+        match &self.message {
+            Message::Coordinator(ToCoordinator::Control { request_id, response }) => {
+                matches!(**response, ControlResponse::History(_)).then_some(*request_id)
+            }
+            _ => None,
+        }
+    }
+
     /// A hash of everything but the sender's clocks, which a message shares with its resends.
     /// `encoded` is this envelope's encoding.
     pub fn fingerprint(&self, encoded: &[u8]) -> u64 {
         use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
         let addresses = crate::codec::encode(&(self.from, self.to));
         // Two answers to one query of history differ in how far their shard had come, and either will do.
-        if let Message::Coordinator(ToCoordinator::Control { request_id, response }) = &self.message
-            && matches!(**response, ControlResponse::History(_))
-        {
-            return xxh3_64_with_seed(&crate::codec::encode(request_id), xxh3_64(&addresses));
+        if let Some(request_id) = self.history_query() {
+            return xxh3_64_with_seed(&crate::codec::encode(&request_id), xxh3_64(&addresses));
         }
         let clocks = crate::codec::encode(&(self.clock, self.wall));
         xxh3_64_with_seed(&encoded[addresses.len() + clocks.len()..], xxh3_64(&addresses))
@@ -254,7 +262,7 @@ impl Envelope {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Slot, protocol::RequestId};
+    use crate::Slot;
 
     const FLEET: PacketBudget = PacketBudget { rate: DEFAULT_PACKET_RATE, links: 400 };
 

@@ -56,6 +56,8 @@ pub struct AddressBook {
     pub(super) frame_budget: ReceiveBudget,
     /// For the fragments of unfinished large messages.
     pub(super) fragment_budget: ReceiveBudget,
+    /// For huge pages of history that have yet to be sent.
+    pub(super) page_budget: ReceiveBudget,
     pub(super) dial_budget: DialBudget,
 }
 
@@ -74,6 +76,7 @@ impl AddressBook {
         let (cluster, addresses, known) = Default::default();
         let frame_budget = ReceiveBudget::for_node_with(memory);
         let fragment_budget = ReceiveBudget::for_node_with(memory);
+        let page_budget = ReceiveBudget::for_pages(memory);
         AddressBook {
             node,
             packet_rate: DEFAULT_PACKET_RATE,
@@ -83,6 +86,7 @@ impl AddressBook {
             known,
             frame_budget,
             fragment_budget,
+            page_budget,
             dial_budget: DialBudget::default(),
         }
     }

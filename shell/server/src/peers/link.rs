@@ -87,7 +87,10 @@ impl Link {
     ) -> Link {
         Link {
             socket: None,
-            outbound: SendQueue::new(address_book.greet(to, lane)),
+            outbound: SendQueue::new(
+                address_book.greet(to, lane),
+                address_book.page_budget.clone(),
+            ),
             inbound_memory: address_book.frame_budget.empty_reservation(),
             fragments: Reassembly::new(&address_book.fragment_budget),
             dialled: None,

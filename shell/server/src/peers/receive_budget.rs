@@ -1,7 +1,8 @@
 //! A bound on the memory for bytes that have arrived from peers but cannot be decoded yet.
 //!
 //! A bound for each link would not be enough, since anyone who reaches the peer port can open more
-//! links. So all of a node's links draw on the same budgets.
+//! links. So all of a node's links draw on the same budgets. One more of them bounds the huge pages of
+//! history that wait to be [sent](super::send_queue).
 
 use std::sync::{
     Arc,
@@ -9,6 +10,8 @@ use std::sync::{
 };
 
 use tallyport_model::rows::MAX_ENTRY_BYTES;
+
+use crate::resources::memory::Shares;
 
 /// The largest message always fits, however little memory the node has.
 const MIN_BYTES: usize = MAX_ENTRY_BYTES + (16 << 20);
@@ -31,6 +34,17 @@ pub struct Reservation {
 impl ReceiveBudget {
     pub fn for_node_with(memory: usize) -> ReceiveBudget {
         ReceiveBudget { limit: MIN_BYTES.max(memory / MEMORY_DIVISOR), used: Arc::default() }
+    }
+
+    /// The budget for pages of history is as large as the clients' share of memory.
+    pub fn for_pages(memory: usize) -> ReceiveBudget {
+        ReceiveBudget { limit: Shares::of(memory).clients, used: Arc::default() }
+    }
+
+    /// Reserves so many bytes if there is room. More than the whole budget needs only all of it.
+    pub fn reserve(&self, bytes: usize) -> Option<Reservation> {
+        let mut reservation = self.empty_reservation();
+        reservation.resize(bytes.min(self.limit)).then_some(reservation)
     }
 
     pub fn empty_reservation(&self) -> Reservation {

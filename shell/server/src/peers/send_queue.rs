@@ -3,16 +3,26 @@
 //! A small message goes straight into a frame. A large one waits in a queue of its own, and is cut
 //! into fragments only as fast as the socket takes them. So small messages never wait for more than
 //! a few fragments, and a message of any size can be sent.
+//!
+//! A huge page of history is also dropped if the node's links hold too many, since consumers on any
+//! number of nodes may ask for one over and over.
 
-use std::{collections::VecDeque, io};
+use std::{collections::VecDeque, io, time::Duration};
 
-use tallyport_model::{ClusterId, Envelope, GroupId, transport::QueueLimits};
+use tallyport_model::{ClusterId, Envelope, GroupId, Timestamp, transport::QueueLimits};
 
-use super::frame::{FRAGMENT_BYTES, Outbound};
+use super::{
+    frame::{FRAGMENT_BYTES, Outbound},
+    receive_budget::{ReceiveBudget, Reservation},
+};
 
 const LIMITS: QueueLimits = QueueLimits::SERVER;
 /// The most that one flush cuts into fragments, so that a fast link cannot hold up a turn.
 const FRAGMENT_BYTES_PER_FLUSH: usize = 2 << 20;
+/// A page of history is larger than this only if it has a large transaction.
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// Every request has been answered this long after it began, so nobody awaits its pages any more.
+const PAGE_LIFETIME: Duration = Duration::from_secs(3);
 
 pub struct SendQueue {
     frames: Outbound,
@@ -23,6 +33,7 @@ pub struct SendQueue {
     until_last_fragment: usize,
     /// Whether part of a [bulk](Envelope::is_bulk) message has been framed since this was last taken.
     pub sent_bulk: bool,
+    page_budget: ReceiveBudget,
 }
 
 /// A large message, or a small append that must stay behind one.
@@ -33,13 +44,22 @@ struct LargeMessage {
     is_bulk: bool,
     fingerprint: u64,
     append_stream: Option<GroupId>,
+    /// For a huge page of history, when it was queued and its part of the node's budget.
+    page: Option<(Timestamp, Reservation)>,
 }
 
 impl SendQueue {
     /// A queue whose first frames are `greeting`.
-    pub fn new(greeting: Outbound) -> SendQueue {
+    pub fn new(greeting: Outbound, page_budget: ReceiveBudget) -> SendQueue {
         let (large, large_backlog, until_last_fragment) = Default::default();
-        SendQueue { frames: greeting, large, large_backlog, until_last_fragment, sent_bulk: false }
+        SendQueue {
+            frames: greeting,
+            large,
+            large_backlog,
+            until_last_fragment,
+            sent_bulk: false,
+            page_budget,
+        }
     }
 
     /// Queues `envelope`, unless its queue is full or already holds a copy of it.
@@ -101,6 +121,12 @@ impl SendQueue {
         }
         let fingerprint = envelope.fingerprint(&encoded);
         if self.large.iter().all(|queued| queued.fingerprint != fingerprint) {
+            let mut page = None;
+            if encoded.len() > HUGE_PAGE_BYTES && envelope.history_query().is_some() {
+                self.drop_old_pages(envelope.clock);
+                let Some(reservation) = self.page_budget.reserve(encoded.len()) else { return };
+                page = Some((envelope.clock, reservation));
+            }
             self.large_backlog += encoded.len();
             let append_stream = envelope.append_stream();
             let is_bulk = envelope.is_bulk(encoded.len());
@@ -110,8 +136,19 @@ impl SendQueue {
                 is_bulk,
                 fingerprint,
                 append_stream,
+                page,
             });
         }
+    }
+
+    /// Otherwise one slow link would come to hold the whole budget.
+    fn drop_old_pages(&mut self, now: Timestamp) {
+        self.large.retain(|queued| {
+            let is_old = queued.page.as_ref().is_some_and(|(at, _)| *at + PAGE_LIFETIME < now);
+            let is_dropped = is_old && queued.framed == 0;
+            self.large_backlog -= if is_dropped { queued.encoded.len() } else { 0 };
+            !is_dropped
+        });
     }
 
     /// Once the last fragments are written, frames as many bytes of large messages as there are of
@@ -135,5 +172,54 @@ impl SendQueue {
         self.large_backlog -= cut;
         self.until_last_fragment = self.frames.backlog();
         cut
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyport_model::{
+        Address, Blob, Endpoint, Message, NodeId,
+        control::ControlResponse,
+        history::{ChangeRecord, KeyChanges, Position, QueryResult, ShardReport, Transaction},
+        protocol::{RequestId, ToCoordinator},
+    };
+
+    use super::*;
+
+    const PAGE_BYTES: usize = 7 << 20;
+
+    /// A huge page that is sent at this second.
+    fn page(second: u64) -> Envelope {
+        let (key, position) = (Blob::new(&vec![0; PAGE_BYTES]), Position::default());
+        let keys = vec![KeyChanges { key, changes: Vec::new(), expiry: None, previous: 0 }];
+        let part = Transaction { position, time: 0, receipt: None, keys };
+        let (peers, is_time_in_doubt, emptied, status, head, epochs) = Default::default();
+        let records = vec![ChangeRecord { part, peers, is_time_in_doubt, emptied }];
+        let result = QueryResult::Records { records, through: position };
+        let response =
+            ControlResponse::History(ShardReport { status, result, head, epochs }.into());
+        let request_id = RequestId { incarnation: second, ..RequestId::default() };
+        let message = ToCoordinator::Control { request_id, response: response.into() };
+        let address = Address { node: NodeId(1), endpoint: Endpoint::Coordinator(0) };
+        let clock = Timestamp(0) + Duration::from_secs(second);
+        Envelope::new(address, address, clock, Message::Coordinator(message))
+    }
+
+    #[test]
+    fn all_links_together_hold_only_so_many_huge_pages() {
+        let budget = ReceiveBudget::for_pages(256 << 20);
+        let mut queues = [(); 20].map(|()| SendQueue::new(Outbound::default(), budget.clone()));
+        queues.iter_mut().for_each(|queue| queue.push(&page(0), None));
+        let queued: usize = queues.iter().map(|queue| queue.large_backlog).sum();
+        assert!((PAGE_BYTES..=32 << 20).contains(&queued));
+        drop(queues);
+        assert_eq!(budget.used(), 0);
+    }
+
+    #[test]
+    fn a_slow_link_keeps_no_page_that_nobody_awaits() {
+        let mut queue = SendQueue::new(Outbound::default(), ReceiveBudget::for_pages(256 << 20));
+        (0..9).for_each(|number| queue.push(&page(2 * number), None));
+        assert_eq!(queue.large_backlog / PAGE_BYTES, 2);
     }
 }
