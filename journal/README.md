@@ -119,6 +119,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [backup-among-readers](bug-backup-among-readers.md) | A request that met an overdue large hash deleted it while pins were being made, and now waits a moment for them. |
 | [backup-directory](bug-backup-directory.md) | The name of a backup's directory was never synced, and the draft of a failed first manifest made it count as not empty. |
 | [backup-large-record](bug-backup-large-record.md) | The buffer for a record of 17 MiB doubled past a small node's budget for clients, and is now made at the right size. |
+| [backup-many-jobs](bug-backup-many-jobs.md) | Each job of a backup may fetch a whole transaction at once, and the node counts none of them; this is open. |
 | [backup-never-ends](bug-backup-never-ends.md) | Deleting a large hash lost every pin that was being made on its shard, so such a write now waits a moment for them. |
 | [backup-older-disks](bug-backup-older-disks.md) | A backup went on after every node went back to older disks, so each checkpoint now waits until every shard has confirmed the seals that came with its data. |
 | [backup-run-twice](bug-backup-run-twice.md) | The slower of two runs wrote its unfinished manifest over the finished one, which compare-and-swap now prevents in directories too. |
@@ -130,6 +131,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [called-off-move](bug-called-off-move.md) | A leader with an old map could carry out a move that the planner had called off, and the newcomer's node then deleted a voter's data, which lost acknowledged commits if one more disk failed. |
 | [certificate-not-yet-valid](bug-certificate-not-yet-valid.md) | A node whose wall clock was more than a day before its certificate was made refused its peers, and would not restart. |
 | [circling-leaders](bug-circling-leaders.md) | A hot shard that made its leader look slow was moved every seven seconds without end, where the hold-down should have made such moves ever rarer. |
+| [clock-answer-on-its-way](bug-clock-answer-on-its-way.md) | A shard's only voter took a reading from the start of its suspension for one from after it, and it now counts only the answers to later questions. |
 | [clock-backup-period](bug-clock-backup-period.md) | The time from which a backup can be restored was fixed at its first checkpoint, and came from the slowest leader. |
 | [clock-behind-and-slow](bug-clock-behind-and-slow.md) | A node with a wrong wall clock that had just lost its witnesses could start a lifetime, or date a commit, up to a fifth of a second early. |
 | [clock-counter-leap](bug-clock-counter-leap.md) | A node believed its own wall clock if that had kept time with its monotonic clock, although one counter drives them both. |
@@ -139,6 +141,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [clock-history-period](bug-clock-history-period.md) | Setting history's period moved its cutoff by the leader's own clock, and now moves it by the time that a majority of clocks have reached. |
 | [clock-lone-dates](bug-clock-lone-dates.md) | `--since` believed the dates of commits that only one clock vouched for, so it could leave some out or take in old ones, and it now goes by the moment at which clocks agreed again. |
 | [clock-lone-memory](bug-clock-lone-memory.md) | A node's memory of the time settled a dispute between two clocks, and now only a third clock does. |
+| [clock-lone-sleep](bug-clock-lone-sleep.md) | A shard's only voter that could read no other clock dated its commits from before its suspension, and those dates are no longer believed. |
 | [clock-near-until](bug-clock-near-until.md) | Two clocks that were up to two seconds apart counted as agreed, so a restore believed dates that were that much too late. |
 | [clock-outage-until](bug-clock-outage-until.md) | A participant dated its part of a commit by the hybrid clock, which stands still through an outage once a fast clock has put it ahead. |
 | [clock-paused-witness](bug-clock-paused-witness.md) | Two nodes whose memories of the time have differed now believe neither until clocks agree again, although one of them is paused or restarted. |
@@ -180,9 +183,11 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [fast-start-reorders](bug-fast-start-reorders.md) | A node's hybrid clock no longer starts at its own wall time, but follows its peers or the time that several clocks agree on. |
 | [feed-crowd-memory](bug-feed-crowd-memory.md) | Each worker fetched its own copy of a large transaction, and a node now fetches only as many pages of history at once as it has room for. |
 | [feed-large-transaction](bug-feed-large-transaction.md) | A long line now uses base64 wherever that is shorter, and a transaction whose old values cannot fit in a reply is given without them. |
+| [feed-leader-memory](bug-feed-leader-memory.md) | Nothing bounded the large records that a node loaded for its shards or queued for its peers, and both are now bounded for the whole node. |
 | [feed-long-line](bug-feed-long-line.md) | A line that no reply could hold now shows each deleted hash as one change, as it always did a large one. |
 | [feed-long-values](bug-feed-long-values.md) | A long line is now written only as fast as its client reads it, and each node makes room for one such line at a time. |
 | [feed-older-disks](bug-feed-older-disks.md) | After every node went back to older disks, a consumer's cursor was still accepted, so cursors now carry a fingerprint of the leaders that sealed what they have seen. |
+| [feed-slow-link](bug-feed-slow-link.md) | A large record was dropped when it arrived, or was sent several times, and it is now sent once and kept. |
 | [fenced-auction](bug-fenced-auction.md) | Recipes that named their ID after the event could never be tried again once `OUTCOME` had fenced it. |
 | [first-password-returns](bug-first-password-returns.md) | A node with an empty disk let the first admin password queue edits of the users, and committed those that were still queued when it joined. |
 | [forged-restore](bug-forged-restore.md) | An admin could fill an empty cluster with a hash whose counts were false, and a shard now checks all that it was given before it serves. |
@@ -198,7 +203,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [history-memory](bug-history-memory.md) | A coordinator now learns the size of a transaction's old values before it fetches them. |
 | [key-history-no-ops](bug-key-history-no-ops.md) | A page of a key's history now ends after a bounded number of fruitless reads, and a run of writes that change nothing is skipped in one step. |
 | [keys-memory](bug-keys-memory.md) | A long key scan now takes room among the large reads, and ends when its names would fill a reply. |
-| [killed-and-rebooted](bug-killed-and-rebooted.md) | This bug is open: after `trust-disk` on an old disk that nothing knew to be old, commits from the last quarter of a second before their only holder was killed are overwritten with no `DIVERGED`. |
+| [killed-and-rebooted](bug-killed-and-rebooted.md) | After `trust-disk` on an old copy whose machine had rebooted, the last commits were overwritten with no `DIVERGED`, so a copy of the files now counts as a disk that may be old, and the bug stays open only for a rollback in place. |
 | [killed-at-once](bug-killed-at-once.md) | A replica that had not heard of its last commits let them be overwritten after `trust-disk`, so it now keeps its last entries and says `DIVERGED` if the trusted disk was known to be old. |
 | [killed-witness](bug-killed-witness.md) | A replica that was killed forgot how much was committed and so could not say `DIVERGED`, and it now saves its commit index with every write, and once more when its log falls quiet. |
 | [known-rollbacks](bug-known-rollbacks.md) | Two nodes logged that they had been rolled back and then voted on each other's word, so a replica that knows this is now no witness, and believes only disks that are known to be current. |
@@ -208,6 +213,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [late-after-stutter](bug-late-after-stutter.md) | A node that stood still for one to two seconds while a stale backlog was arriving took that time for its client's silence, and the rest for new. |
 | [late-backlog](bug-late-backlog.md) | Writes that a paused node's closed window had kept in the client's kernel passed for new ones, and replaced values that had been acknowledged meanwhile. |
 | [late-behind-proxy](bug-late-behind-proxy.md) | A proxy that decrypted a slow client's abandoned backlog handed it to a resumed node in whole commands, which the node took for new and ran. |
+| [late-beside-giants](bug-late-beside-giants.md) | Beside twelve clients that wrote hashes of 120,000 fields, replies took up to 4.6 seconds with no fault, and on very scarce cores some still take more than 3. |
 | [late-bursts](bug-late-bursts.md) | When 3,000 connections each sent a burst, the node read them all at once, and answered the last 14 seconds later. |
 | [late-huge-backlog](bug-late-huge-backlog.md) | A paused node judged by counts of bytes and seconds where a backlog ended, and now waits for evidence that its client has nothing left to send. |
 | [late-lease](bug-late-lease.md) | A late request hid what a shard had granted since, and the check that it confused has been removed. |
@@ -217,9 +223,12 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [late-under-tls](bug-late-under-tls.md) | TLS hid from a node that its input had been cut in the middle of a command, so it took an abandoned backlog for new writes and ran it. |
 | [late-witness](bug-late-witness.md) | A replica that was sent a snapshot, or had been replaced, never saw the entries that contradicted its own, so a group now remembers where it went on from a trusted disk and tells such replicas. |
 | [late-write](bug-late-write.md) | A node that was resumed after a pause ran the writes that had waited for it, over newer values that had been acknowledged meanwhile. |
+| [leaps-outrun-time](bug-leaps-outrun-time.md) | The map's version leapt further than the terms did, so a node with a lost map could be shut out for good, and the version now leaps to the fork's term. |
 | [lease-never-lapses](bug-lease-never-lapses.md) | Each new leader gave a lease its full five minutes again, so leaders now log what is left. |
 | [listing-drops-voters](bug-listing-drops-voters.md) | A recovery imposes its map on the holders of a lost one, even for a listing, and they deleted every replica that it did not know, so they now keep those as diverged. |
+| [log-queue-gaps](bug-log-queue-gaps.md) | The [fix for bulk loads](bug-unknown-in-bulk-load.md) let small writes shut out larger ones, did not see the bytes of fields and members, and took a wait for a lock for a slow disk. |
 | [long-hostage](bug-long-hostage.md) | A long or backlogged pipeline of plain writes shared transactions across shards, so a lost shard could block its keys on healthy ones. |
+| [loose-receipt](bug-loose-receipt.md) | A participant that dropped its loose keys could keep a lock on a receipt that it no longer held in memory, and it now drops that lock too. |
 | [lost-anchor](bug-lost-anchor.md) | A transaction's keys on a healthy shard stayed blocked for the whole outage of its anchor, although its coordinator was running and had already answered the client. |
 | [lost-map-replaced](bug-lost-map-replaced.md) | Whole maps were compared by version alone, which brought deleted users back after `trust-disk`, so the version now leaps at a fork and a lost map is kept until it has been merged. |
 | [lost-planner-merges](bug-lost-planner-merges.md) | A history that was lost at `trust-disk` can have a majority of the map's group, and its planner put its own users over the cluster's, so it now merges no map which says that its own was lost. |
@@ -230,7 +239,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [newer-map-returns](bug-newer-map-returns.md) | After `trust-disk`, a map that the map's own group had lost made the planner take itself for superseded for ever, so the planner now merges such a map and commits the result under a higher version. |
 | [no-descriptors](bug-no-descriptors.md) | Clients got three quarters of the limit on open files, whatever the rest of the node held, so the log could fail to open its next file. |
 | [old-machines-return](bug-old-machines-return.md) | Two nodes that moved together vouched for each other and left behind a majority that knew nothing of it, so a replica that has moved is now no witness, and believes only disks that are known to be current. |
-| [old-machines-same-address](bug-old-machines-same-address.md) | This bug is open, and no design can fix it: if two nodes move together to other machines and keep their peer addresses, their leftovers can start again and miss acknowledged writes. |
+| [old-machines-same-address](bug-old-machines-same-address.md) | Only a new address counted as a move, so a copy of the files or another machine ID now does too, and the bug stays open only for clones, which differ in neither. |
 | [old-map-rebuilds-again](bug-old-map-rebuilds-again.md) | A survivor that was put back to a copy from before `tallyport recover` obeyed it again if a peer still had the recovery's map, so the instruction now holds only under the evidence that the survivor had when it was chosen. |
 | [original-never-told](bug-original-never-told.md) | The planner's verdict on an old copy was addressed by the node's ID, which could lead to the moved node instead, so it now goes to the copy's own address as well. |
 | [originals-return](bug-originals-return.md) | Two nodes that had moved to new directories missed acknowledged keys when they were started on the old ones, so a directory that runs as a node now marks that node's other directories on the machine as rolled back. |
@@ -246,6 +255,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [paused-bursts](bug-paused-bursts.md) | After a standstill a node read every connection's burst at once, and answered some up to 15 seconds later. |
 | [paused-original](bug-paused-original.md) | An original that was only paused wrote over the file that said it was rolled back, so its copy now replaces that file with a new one. |
 | [ping-storm](bug-ping-storm.md) | After a short outage of a limited network, idle nodes kept that network full for good with their pings, and shards with a majority refused work. |
+| [pipeline-gap](bug-pipeline-gap.md) | When a disk that several shards shared stalled for 2.8 seconds, some writes of a batch were dropped and later ones took effect, though no shard was lost. |
 | [pipelined-locate](bug-pipelined-locate.md) | Sixty pipelined `LOCATE`s took 6 seconds during an outage, because only requests to the coordinator had their command's deadline. |
 | [planned-reboot](bug-planned-reboot.md) | This bug is open: the shard waits for `trust-disk`, because every way to end the wait either admits an old disk that is refused today or makes an ordinary restart wait instead. |
 | [pooled-block](bug-pooled-block.md) | A pipeline of the Python client could put a connection back in mid-block, so that another thread's `GET` returned `QUEUED` as if it were the value. |
@@ -262,9 +272,12 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [recover-denies-recorded-commit](bug-recover-denies-recorded-commit.md) | The listing of `tallyport recover` could disagree with a commit that an anchor had recorded, so an operator who followed it would have made writes twice, or not at all. |
 | [recover-diverged-successor](bug-recover-diverged-successor.md) | If the shard map had put a new replica on a node that kept a diverged replica of the same shard, `tallyport recover` waited without end for the new one to be read. |
 | [recover-hides-retry](bug-recover-hides-retry.md) | `tallyport recover` could list a write only as aborted although a later attempt of the same transaction had applied it, so an operator would have made it twice. |
+| [recover-record-copies](bug-recover-record-copies.md) | After `tallyport recover`, the shard of a transaction's ID could commit a write that was listed as not applied, or abort one that had committed. |
+| [recover-revived-attempt](bug-recover-revived-attempt.md) | `tallyport recover` could call a transaction half applied although all of it was there, if the survivor of its anchor was a deposed leader. |
 | [recover-stalled-coordinator](bug-recover-stalled-coordinator.md) | A coordinator could have a write applied that `tallyport recover` had listed as not applied, or leave a transaction half applied that was not listed at all. |
 | [recover-stalled-disk](bug-recover-stalled-disk.md) | `tallyport recover` read only what disks had finished writing, so a write that was stalled took effect after a listing that left it out or denied it. |
 | [recover-waits-for-ever](bug-recover-waits-for-ever.md) | `tallyport recover` waited without end if its source had stopped as old, was found damaged or had rebooted, and running it again did not always help. |
+| [redirected-for-good](bug-redirected-for-good.md) | A client that sent commands faster than it read their replies was refused for ever after a `MOVED`, and its connection now ends two seconds after that reply is sent. |
 | [refused-block-id](bug-refused-block-id.md) | A block with a malformed or forbidden `WATCH`, or with an overlong key in some commands, stored an abort under its ID, so the corrected block could never run under it. |
 | [refused-watch-reads-as-final](bug-refused-watch-reads-as-final.md) | `EXEC` answered `EXECABORT` after a `WATCH` that had only been refused as `UNAVAILABLE` or `OVERLOADED`, and now treats it as any other `WATCH` that failed. |
 | [resent-after-hang-up](bug-resent-after-hang-up.md) | A node that hung up on a long pipeline after a standstill made its client send the whole of it again, with the writes that had committed. |
@@ -275,6 +288,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [restore-until-again](bug-restore-until-again.md) | A restore was named by a position that moved with every checkpoint, and is now named by its last transaction. |
 | [restored-beside](bug-restored-beside.md) | Two nodes that were started on old copies in other directories vouched for each other although neither machine had rebooted, so a machine now compares a disk with every mark that it has for that node. |
 | [restored-over](bug-restored-over.md) | raft-engine panicked at a gap between two log files, so the files are now checked to follow on from each other first, and a gap is reported as damage. |
+| [revoked-between-workers](bug-revoked-between-workers.md) | A request that one worker passed to another went on under the newer users, and it is now refused unless both go by the same edition. |
 | [revoked-on-stalled-disk](bug-revoked-on-stalled-disk.md) | A node enforced new users only once it had saved them, and went on coordinating meanwhile. |
 | [revoked-without-seeds](bug-revoked-without-seeds.md) | Only the node that a client spoke to checked its rights, and that node learnt of a revocation only from the planner or its `--join`. |
 | [runbook-no-survivor](bug-runbook-no-survivor.md) | For a shard with no survivor, the runbook said to copy its keys from a backup, which duplicates items. |
@@ -306,10 +320,13 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [stored-abort-refused](bug-stored-abort-refused.md) | If the reply to a stored fence or abort was lost and the shard was then busy, the request got `OVERLOADED` or `UNAVAILABLE`, although it had settled its ID for good. |
 | [stranger-files](bug-stranger-files.md) | Connections that never logged in could hold so many descriptors that a secure node exited when its log needed a file. |
 | [stranger-memory](bug-stranger-memory.md) | What TLS holds now counts against the clients' memory, and unfinished handshakes have a bound in bytes. |
+| [third-round-unknown](bug-third-round-unknown.md) | On slow disks, a batch of pipelined writes could commit and still be answered `UNKNOWN`, because its deadline allowed for one round after its Prepares and it needed two. |
 | [throttled-key](bug-throttled-key.md) | A slow node refused most writes to a key that had once been contended, for as long as anybody wrote it. |
+| [trusted-after-move](bug-trusted-after-move.md) | If a shard had moved in the history that its trusted disks lacked, that history could go on, and the trusted disks were then deleted as leftovers, so a replica whose fork its group never saw now stops as diverged. |
 | [trusted-twice](bug-trusted-twice.md) | No design can tell which of two such histories is the later, but whichever gives way is now kept and reported as `DIVERGED`. |
+| [two-majorities](bug-two-majorities.md) | This bug is open: if a shard has moved since its trusted disks were copied, the other history can serve it again without the writes that were acknowledged after `trust-disk`, and no design can prevent that. |
 | [unanswered-racers](bug-unanswered-racers.md) | With 240 coordinators, a surge of races for hot keys fell to a hundredth of its rate of final answers; that livelock is fixed, but its seed still fails for its latency. |
-| [unavailable-beside-giants](bug-unavailable-beside-giants.md) | Beside huge `HSET`s, requests got `UNAVAILABLE` and `UNKNOWN` with no fault, and on starved cores a few still do. |
+| [unavailable-beside-giants](bug-unavailable-beside-giants.md) | Beside huge `HSET`s, requests got `UNAVAILABLE` and `UNKNOWN` with no fault, and on starved cores some still do. |
 | [unbounded-turn](bug-unbounded-turn.md) | A turn took every message that had arrived, so links that cleared after congestion could make a reply miss the 3 seconds. |
 | [undo-drops-expiry](bug-undo-drops-expiry.md) | `undo.py` made keys anew, without their expiry times. |
 | [undo-repeats-serial](bug-undo-repeats-serial.md) | `undo.py` wound back a counter of serial numbers as if it were a balance. |

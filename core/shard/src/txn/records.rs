@@ -132,7 +132,7 @@ pub fn commits_in(row: &[u8], value: &[u8]) -> Vec<(Attempt, Timestamp)> {
 }
 
 /// The attempts that a logged row shows to have been blocked on this shard. If one of those has
-/// committed, the shard was a participant, and has dropped its [loose](super::loose) keys.
+/// committed, the shard was a participant, and has dropped its loose keys.
 pub fn drops_in(row: &[u8], value: &[u8]) -> Vec<Attempt> {
     let blocked = records_in(row, value).filter(|(_, it)| it.result == Err(Refusal::Blocked));
     blocked.map(|(attempt, _)| attempt).collect()
