@@ -57,8 +57,8 @@ pub struct Tuning {
     pub links: LinkTuning,
     /// The delay of a worker's inputs at which coordinators send it next to nothing.
     pub delay_target: Duration,
-    /// How many messages may wait for a new leader to load its transaction records. The rest are
-    /// dropped.
+    /// How many messages may wait for a new leader to load its transaction records, or for a leader
+    /// to learn the time. The senders of the rest are told to look for the leader again.
     pub max_pending_messages: usize,
     /// How stale the agent's idea of this worker's counters may be.
     pub report_interval: Duration,

@@ -223,6 +223,9 @@ impl Replica {
             self.pending.push((from, message));
         } else {
             coverage::reached("too many messages waited for a new leader");
+            // The sender then pings, and sends again as soon as the shard answers. If it heard nothing,
+            // it would wait out a timeout, and a Decide may have time for only one more copy.
+            redirect(self.group, None, from, message, &mut ctx.router);
         }
     }
 

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use tallyport_model::{
     GroupId,
-    request::{Answer, Request},
+    request::{Answer, Outcome, Request},
     step::Op,
 };
 
 use super::cluster_with;
-use crate::{rng::seconds, run::Run, steps::answered};
+use crate::{faults::single::write, rng::seconds, run::Run, steps::answered};
 
 #[test]
 fn no_clock_leaps_when_a_leaving_node_transfers_its_leaderships() {
@@ -53,5 +53,29 @@ fn no_clock_leaps_when_a_node_starts_with_a_fast_wall_clock() {
         run.cluster.start(0);
         // `StrictOrder` fails the run at the first leap.
         run.recover().unwrap();
+    }
+}
+
+/// A leader whose wall clock has jumped serves nothing until it has read the other clock twice.
+#[test]
+fn a_write_that_cannot_wait_for_its_leader_to_learn_the_time_is_sent_again_at_once() {
+    let mut run = cluster_with(2, |setup| {
+        (setup.skew, setup.tuning.max_pending_messages) = (seconds(3600), 0);
+    });
+    let shard = GroupId(1);
+    let (key, leader) = (run.unused_key(shard), run.cluster.leaders()[&shard].0);
+    let commit = |run: &mut Run| {
+        let answer = run.call(1 - leader, write(std::slice::from_ref(&key))).unwrap();
+        assert!(matches!(answer, Some(Answer::Final(Outcome::Committed { .. }))), "{answer:?}");
+    };
+    for error in [0, 1200, 2400, 3600] {
+        run.pass(seconds(1)).unwrap();
+        // Coordinators that have just heard from the leader send their Decides without a ping.
+        (0..8).for_each(|_| commit(&mut run));
+        run.cluster.machines[leader].process.as_mut().unwrap().wall_error = seconds(error);
+        let sent = run.cluster.now;
+        commit(&mut run);
+        let waited = run.cluster.now - sent;
+        assert!(waited < run.cluster.setup.tuning.coordinator.resend_timeout, "{waited:?}");
     }
 }
