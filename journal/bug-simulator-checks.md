@@ -1,6 +1,6 @@
 # Checks of the simulator that were wrong or too weak
 
-Eleven seeds failed through faults of the simulator and not of the system, and two of its checks asked less than is promised.
+Fourteen seeds failed through faults of the simulator and not of the system, and two of its checks asked less than is promised.
 
 **Checks that were wrong.** Each correction was made to the commit at which its seeds failed, and they then passed. Seed 329200562, which was [a real bug](bug-called-off-move.md), still failed.
 
@@ -11,7 +11,7 @@ Eleven seeds failed through faults of the simulator and not of the system, and t
 | disaster 420402459 | The planner began a repair, and `recover` rightly asked to be run again. | It is run again once, but only if a group that it would rebuild has changed since the plan was made, and nothing was rebuilt. |
 | 510007004 | The model started a lifetime at a session's question about outages, which carries no command. | It starts at the request that carries the command. |
 | 510010883 | History was turned on while a restore's last request was under way, and was taken to be whole from then on. | The restore ends when that request is answered, and not when it is sent. |
-| 992, 550000416 | The only node of a cluster had just restarted with an earlier clock, and keys were held to the time of its last process. | A clock that has just stopped counts only for other machines, which may have read it. |
+| 992, 550000416, 550003374, 550007387, 570000675 | The only node of a cluster had just restarted with an earlier clock, and keys were held to the time of its last process. | A clock that has just stopped counts only for other machines, which may have read it. |
 
 **Checks that were too weak.**
 
