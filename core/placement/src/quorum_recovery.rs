@@ -52,6 +52,8 @@ const CONCURRENT_AUDITS: usize = 16;
 /// A plan that is not in the map after this many rounds has been overtaken. A rebuilt group then has as
 /// many again to elect its leader.
 const APPLY_ROUNDS: u32 = 150;
+/// A source that was rebuilt before it rebooted leads again within this many rounds of its start.
+const ELECTION_ROUNDS: u32 = 15;
 const CHANGED: &str = "the cluster changed while the recovery was being planned; run it again";
 
 #[derive(Default)]
@@ -361,8 +363,9 @@ impl Run {
             let rebuild = assignment.rebuild.as_ref().filter(|it| term < Some(it.term))?;
             Some(assignment.target == [rebuild.source] && !self.can_obey(group, rebuild))
         });
-        let is_stuck = unfinished.clone().any(|has_lost_source| has_lost_source)
-            || self.round > since_round + APPLY_ROUNDS;
+        let has_lost_source = unfinished.clone().any(|has_lost_source| has_lost_source);
+        let patience = if has_lost_source { ELECTION_ROUNDS } else { APPLY_ROUNDS };
+        let is_stuck = self.round > since_round + patience;
         match unfinished.count() {
             0 => AdminAnswer::Recovered,
             count if is_stuck => AdminAnswer::Refused(format!(

@@ -222,6 +222,31 @@ fn a_recovery_whose_source_reboots_can_be_run_again() {
     }
 }
 
+#[test]
+fn a_recovery_that_is_run_again_waits_for_a_rebooted_source_that_was_already_rebuilt() {
+    let mut run = cluster_with(3, |setup| {
+        let shard = &mut setup.tuning.shard;
+        (shard.max_read_ts_lead, shard.max_succession_wait) = (seconds(2), seconds(2));
+        setup.tuning.replication.prefer_availability = true;
+    });
+    let keys: Vec<_> = (0..SHARDS).map(|shard| run.unused_key(GroupId(shard))).collect();
+    run.retry_until_final(write(&keys)).unwrap();
+    run.pass(seconds(1)).unwrap();
+    recover_from_the_loss(&mut run);
+    run.cluster.crash(SURVIVOR);
+    run.cluster.machines[SURVIVOR].disk.last_marks.clear();
+    run.cluster.start(SURVIVOR);
+    run.pass(seconds(2)).unwrap();
+    // The next leaders must wait for the bound that this read leaves.
+    run.retry_until_final(read(&keys)).unwrap();
+    run.cluster.crash(SURVIVOR);
+    run.cluster.start(SURVIVOR);
+
+    let mut command = Command::new(&mut run, SURVIVOR, &LOST);
+    assert!(command.list(&mut run).shards.is_empty());
+    command.finish(&mut run);
+}
+
 /// A trade between a shard that will lose its leader and its majority, and one that will stay healthy.
 struct Trade {
     request: Request,
