@@ -10,4 +10,4 @@ No design can tell which of two such histories is the later, but whichever gives
 That now holds if they [were killed](bug-killed-witness.md) or [return late](bug-late-witness.md) as well.
 `a_copy_that_is_trusted_twice_loses_neither_history_unnoticed_whatever_the_clock_says` tries both orders of the clock, and a tie.
 
-**What is left.** If the two clocks read within four seconds of each other, the two sides draw the very same term with a chance of at most one in 8,192. Their entries could then not be told apart.
+**What is left.** If the two clocks read within a quarter of a second of each other, the two sides draw the very same term with a chance of at most one in 8,192. Their entries could then not be told apart.

@@ -9,7 +9,6 @@ If both pairs run and cannot reach each other, both take writes. The runbook spo
 
 **What does hold.** When the two meet, either may win. The replicas of the other stop, [keep their writes](bug-trusted-after-move.md) and say `DIVERGED`. If they include a voter of the winner, the shard may need `recover`.
 
-**A second way to it.** The second of two trusted disks leaps 33 to 66 seconds' worth of terms past the first. So if the other history had a trust of its own within about a minute, it may have the higher term, and win even while the trusted disks run.
-That makes `tools/defects/fork_from_older_copy.py` fail in about one run of three. A shorter second leap has not been tried.
+**A second way to it.** If the other history had a trust of its own just before, it may have the higher term, and win even while the trusted disks run. That took up to a minute, and [now takes two trusts within about five seconds](bug-second-leap.md), or a wrong clock.
 
 **What was changed.** `trust-disk` now says so, and the runbook says to keep the other nodes stopped if the disk is an older copy. `recover` does that by itself, wherever a node that knows of it can be reached.

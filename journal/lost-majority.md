@@ -27,7 +27,7 @@ timer and moves only when the command polls it.
 - If the map's group has its majority, its planner commits the edit. If not, nothing else can change the map, so one node edits the newest copy that any
   survivor holds and founds a new group for it. We considered always founding a new group, which would be one path and not two. But a live planner could
   then finish a move between the survey and the edit, and the new map would ask for a replica that had been deleted.
-- The new term is the group's generation times 2^44, and a recovered map's version leaps to the next multiple of 2^44. Every existing comparison
+- The new term is the group's generation times 2^48, and a recovered map's version leaps to the next multiple of 2^48. Every existing comparison
   then prefers the recovered side, with no epoch field in any message. The term cannot be "the survivor's, plus one": the lost pair may be ahead of it.
 - Every member must answer or be named. A member that missed the recovery would still trust the lost nodes.
 

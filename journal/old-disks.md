@@ -117,7 +117,7 @@ A reader who had not written the design attacked it on real processes. Four atta
 | Move a shard's only voter while a second copy is being made, grow the cluster, and start the original alone. | 953 writes were lost. | The learner's answer counted as evidence, but a learner cannot refuse an original that is a majority by itself. | A sole voter without evidence always waits for an operator. Making it ask its learners even with evidence was argued, but a dead learner would then stop it, and a frozen original asks nobody. |
 | Move and trust a node while a follower is away. Later start the original beside that follower. | Both sides acknowledged writes. | Followers do not speak to each other, so that one never learnt the new incarnation. | A replica that meets a new number announces it until every member has recorded it. At first only its owner did, which failed when the owner was frozen as the follower returned. Putting the numbers in every heartbeat was argued, and would cost something for ever. |
 | Trust an old disk, write, and bring back the missing node. | 80 writes that were acknowledged *after* the trust vanished, and `status` said `HEALTHY`. | The group used a term again, so two entries had one position. | A trusted replica skips 2^16 to 2^17 terms. That replaced the leap that only `--new-cluster` made. |
-| Trust one old copy twice, beside a different replica each time. | The second trust could draw the lower term, so the first history could prevail over the later one. | Neither side of the second trust knows anything of the first. | The term also grows with wall time, which is the only thing that can order the two. A wrong clock, or two trusts within four seconds, leaves the order to chance. |
+| Trust one old copy twice, beside a different replica each time. | The second trust could draw the lower term, so the first history could prevail over the later one. | Neither side of the second trust knows anything of the first. | The term also grows with wall time, which is the only thing that can order the two. A wrong clock, or two trusts [within a few seconds](bug-second-leap.md), leaves the order to chance. |
 
 Two more attacks stopped shards. A node that was found old fell silent, so a rebooted replica of its shard waited for it, while it waited for that shard's majority. And snapshots of every
 node, restored at their old addresses, proved each other old and all waited. An old node now keeps its replicas open until it is replaced. Those that were proved old still answered questions, [which proved unsafe](bug-proved-old-witness.md).

@@ -39,8 +39,11 @@ const MAX_WITNESSES: usize = 64;
 const REPORT_WAIT_AFTER: u32 = 3;
 /// A trusted disk skips to a term that grows with wall time, by this many a millisecond. Until the year
 /// 2109 that stays in the lower half of the terms between two recoveries.
-const TERMS_PER_MILLISECOND: u64 = 2;
-/// The random part of that term, which is worth about four seconds.
+///
+/// A leap from the term of a recent one lands ahead of the clock, and outranks any trust of an older copy
+/// until the clock has caught up. At this rate, that takes two to four seconds.
+const TERMS_PER_MILLISECOND: u64 = 32;
+/// The random part of that term, which is worth about a quarter of a second.
 const TERM_JITTER: u64 = 1 << 13;
 /// How many elections may fail after the leap before its term no longer tells whether the disk was old.
 const ELECTIONS_AFTER_LEAP: u64 = 128;

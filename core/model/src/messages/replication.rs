@@ -12,7 +12,7 @@ use crate::{
 
 /// A rebuilt group's term is its generation times this. Generations only rise, and no group uses this
 /// many terms, so the term is above all earlier ones even if no survivor knows them.
-pub const TERMS_PER_GENERATION: u64 = 1 << 44;
+pub const TERMS_PER_GENERATION: u64 = 1 << 48;
 
 /// A message from one replica of a group to another.
 #[derive(Debug, Clone, Serialize, Deserialize)]

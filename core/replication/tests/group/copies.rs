@@ -264,6 +264,37 @@ fn a_copy_that_is_trusted_again_later_takes_a_higher_term() {
     assert!(terms.is_sorted(), "{terms:?}");
 }
 
+/// Trusts node 1 and then node 2, which has seen its leap. Returns the term in which they commit.
+fn trust_in_turn(harness: &mut Harness, second: i64) -> u64 {
+    harness.lose_messages();
+    for node in [1, 2] {
+        harness.group(node).set_start_time((1_800_000_000 + second) * 1000);
+        harness.group(node).trust_disk();
+        harness.run(1000);
+    }
+    harness.run(2000);
+    harness.group(2).last_fork().unwrap().term
+}
+
+#[test]
+fn copies_that_are_trusted_ten_seconds_after_two_other_disks_take_a_higher_term() {
+    // The second disk of each pair leaps from the term of the first, and so ahead of the clock.
+    let mut harness = Harness::new();
+    harness.write(5);
+    harness.run(200);
+    let copies = [1, 2].map(|node| (node, harness.nodes[node].disk.clone()));
+    harness.kill(0);
+    harness.checks_promises = false;
+    for second in (0..200).step_by(20) {
+        [1, 2].into_iter().for_each(|node| harness.reboot(node));
+        let lost = trust_in_turn(&mut harness, second);
+
+        copies.clone().into_iter().for_each(|(node, copy)| harness.restore(node, copy));
+        let later = trust_in_turn(&mut harness, second + 10);
+        assert!(later > lost, "at second {second}, {later} is not above {lost}");
+    }
+}
+
 #[test]
 fn a_sole_voter_that_has_moved_waits_though_its_learner_answers() {
     let mut harness = Harness::new();
