@@ -53,6 +53,17 @@ fn a_batch_is_whole_if_only_its_coordinator_and_its_leaders_fail() {
 }
 
 #[test]
+fn nor_does_a_new_leader_drop_its_part_for_a_read_before_the_anchor_has_had_time_to_answer() {
+    let mut harness = Harness::new();
+    commit_and_lose_anchor(&mut harness, BATCH);
+    "abc".chars().for_each(|shard| drop(harness.fail_over(shard)));
+    let read = harness.send("GET b, GET c");
+    harness.pass(1000);
+    harness.allow(Status);
+    assert_eq!([harness.wait(read), harness.run("GET a, GET b, GET c")], ["1 1", "1 1 1"]);
+}
+
+#[test]
 fn a_batch_is_whole_if_nobody_wants_its_keys_while_its_anchor_is_away() {
     let mut harness = Harness::new();
     commit_and_lose_anchor(&mut harness, BATCH);
