@@ -7,7 +7,7 @@ Before [batches could be dropped](bug-long-hostage.md), they were all there or n
 
 **The cause.** A participant dropped its loose keys 1.5 seconds after its first push, whatever the reason for the silence and whether or not anybody wanted them. The anchor's commit was only waiting for the disk.
 
-**The fix.** Those 1.5 seconds now begin when the participant's own log has committed an entry after that push. And it drops its part only when a request waits for one of the intent's keys, or a pin or a recovery has waited for the intent.
+**The fix.** Those 1.5 seconds now begin when the participant's own log has committed an entry after that push. And it drops its part only when a request waits for one of the intent's keys, or a pin, a recovery or [a key's history](bug-loose-key-history.md) has waited for the intent.
 So a load of keys that nobody else touches stays whole through an outage of any length.
 
 **The tests.** `a_batch_is_whole_after_a_stall_of_a_disk_that_its_shards_share` and `a_batch_is_whole_if_nobody_wants_its_keys_while_its_anchor_is_away`.

@@ -149,6 +149,12 @@ impl Leader {
         let is_busy = self.history.queries.running.len() >= MAX_RUNNING.get();
         if is_busy || !waiting.intents.is_empty() || !self.has_stored_inherited() {
             coverage::reached("history: a query waits");
+            // Any other query that awaits an intent needs its anchor's answer too.
+            if matches!(waiting.query, ShardQuery::Key(_)) {
+                for &attempt in &waiting.intents {
+                    self.intents.entry(attempt).and_modify(|it| it.is_awaited = true);
+                }
+            }
             self.history.queries.next_poll = clock.now() + POLL_INTERVAL;
             return self.history.queries.waiting.push(waiting);
         }

@@ -45,7 +45,7 @@ pub struct Intent {
     /// If it is part of a batch and has [loose](super::loose) keys, its other keys.
     pub(super) tied: TiedKeys,
     patience: Patience,
-    /// Whether a pin or a recovery has waited for it. Neither of those is in the queue of any lock.
+    /// Whether a pin, a recovery or a key's history has waited for it. Those are in no lock's queue.
     pub is_awaited: bool,
     pub requests: Vec<LockRequest>,
     pub holder: LockHolder,

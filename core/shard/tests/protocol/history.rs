@@ -783,3 +783,18 @@ fn a_large_record_is_not_loaded_for_every_page_that_comes_before_it() {
     assert_eq!((shown, harness.shard('b').loaded_bytes >> 20), (5, 2));
     end_history(harness);
 }
+
+#[test]
+fn a_lost_anchor_holds_no_history_of_a_batchs_loose_key() {
+    let mut harness = with_history();
+    assert_eq!(harness.run("SET b 2"), "ok");
+    harness.delay(Kind::Resolve);
+    harness.send("BATCH: SET b 1, SET a 1");
+    harness.kill_coordinator();
+    harness.delay(Kind::Status);
+    harness.pass(5000);
+    assert_eq!(listed(ask(&mut harness, key_request("b"))), ["b"]);
+    harness.allow(Kind::Resolve);
+    harness.allow(Kind::Status);
+    end_history(harness);
+}
