@@ -472,6 +472,7 @@ impl Peers {
             self.failed_dials.extend(link.unanswered_dial(CHECK_INTERVAL, now));
             self.stalls.extend(link.stalled_peer(now));
             self.packet_counts.extend(link.count_packets());
+            link.abandon_late_pages(&self.address_book, now);
             link.trim_if_quiet(now);
             link.acknowledge(now);
             match link.check_timeouts(now) {

@@ -35,6 +35,7 @@ pub enum Kind {
     Messages,
     /// The next piece of a large message. Frames of whole messages may come between its pieces.
     Fragment,
+    /// An empty one says that its sender has given the message up.
     LastFragment,
 }
 

@@ -174,6 +174,7 @@ impl Link {
                 self.fragments.push(frame.payload);
                 if frame.kind == Kind::LastFragment
                     && let Some(encoded) = self.fragments.finish()
+                    && !frame.payload.is_empty()
                 {
                     deliver(codec::decode(&encoded).map_err(|_| LinkError::Malformed)?);
                 }
@@ -203,6 +204,10 @@ impl Link {
         if self.unacknowledged_since.take_if(|since| now - *since >= ACK_DELAY).is_some() {
             self.outbound.push_empty();
         }
+    }
+
+    pub fn abandon_late_pages(&mut self, address_book: &AddressBook, now: Instant) {
+        self.outbound.abandon_late_pages(address_book.cluster(), now);
     }
 
     pub fn trim_if_quiet(&mut self, now: Instant) {

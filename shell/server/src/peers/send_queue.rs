@@ -5,11 +5,12 @@
 //! a few fragments, and a message of any size can be sent.
 //!
 //! A huge page of history is also dropped if the node's links hold too many, since consumers on any
-//! number of nodes may ask for one over and over.
+//! number of nodes may ask for one over and over. So that a slow link cannot keep the others' room,
+//! it gives up a page that has come too late, even if it has sent part of it.
 
 use std::{collections::VecDeque, io, time::Duration};
 
-use tallyport_model::{ClusterId, Envelope, GroupId, Timestamp, transport::QueueLimits};
+use tallyport_model::{ClusterId, Envelope, GroupId, Instant, Timestamp, transport::QueueLimits};
 
 use super::{
     frame::{FRAGMENT_BYTES, Outbound},
@@ -34,6 +35,8 @@ pub struct SendQueue {
     /// Whether part of a [bulk](Envelope::is_bulk) message has been framed since this was last taken.
     pub sent_bulk: bool,
     page_budget: ReceiveBudget,
+    /// Set while the link takes no huge page, because it has lately been too slow for one.
+    pages_refused_until: Option<Instant>,
 }
 
 /// A large message, or a small append that must stay behind one.
@@ -46,6 +49,8 @@ struct LargeMessage {
     append_stream: Option<GroupId>,
     /// For a huge page of history, when it was queued and its part of the node's budget.
     page: Option<(Timestamp, Reservation)>,
+    /// When [`SendQueue::abandon_late_pages`] first met that page.
+    noticed: Option<Instant>,
 }
 
 impl SendQueue {
@@ -59,6 +64,7 @@ impl SendQueue {
             until_last_fragment,
             sent_bulk: false,
             page_budget,
+            pages_refused_until: None,
         }
     }
 
@@ -109,6 +115,27 @@ impl SendQueue {
         self.large.shrink_to_fit();
     }
 
+    /// Drops every huge page if one has outlived its request, and leaves their room to other links for
+    /// as long again. To be called now and then.
+    pub fn abandon_late_pages(&mut self, cluster: Option<ClusterId>, now: Instant) {
+        self.pages_refused_until.take_if(|until| *until <= now);
+        let pages = self.large.iter_mut().filter(|queued| queued.page.is_some());
+        let oldest = pages.map(|queued| *queued.noticed.get_or_insert(now)).min();
+        if oldest.is_none_or(|oldest| now - oldest <= PAGE_LIFETIME) {
+            return;
+        }
+        self.pages_refused_until = Some(now + PAGE_LIFETIME);
+        self.large.retain(|queued| {
+            if queued.page.is_some() {
+                self.large_backlog -= queued.encoded.len() - queued.framed;
+                if queued.framed > 0 {
+                    self.frames.push_fragment(&[], true, cluster);
+                }
+            }
+            queued.page.is_none()
+        });
+    }
+
     fn must_follow_large(&self, envelope: &Envelope) -> bool {
         let same_stream =
             |stream| self.large.iter().any(|queued| queued.append_stream == Some(stream));
@@ -123,6 +150,9 @@ impl SendQueue {
         if self.large.iter().all(|queued| queued.fingerprint != fingerprint) {
             let mut page = None;
             if encoded.len() > HUGE_PAGE_BYTES && envelope.history_query().is_some() {
+                if self.pages_refused_until.is_some() {
+                    return;
+                }
                 self.drop_old_pages(envelope.clock);
                 let Some(reservation) = self.page_budget.reserve(encoded.len()) else { return };
                 page = Some((envelope.clock, reservation));
@@ -137,6 +167,7 @@ impl SendQueue {
                 fingerprint,
                 append_stream,
                 page,
+                noticed: None,
             });
         }
     }
@@ -214,6 +245,28 @@ mod tests {
         assert!((PAGE_BYTES..=32 << 20).contains(&queued));
         drop(queues);
         assert_eq!(budget.used(), 0);
+    }
+
+    #[test]
+    fn slow_links_leave_room_for_the_page_of_another() {
+        let at = |second| Instant(0) + Duration::from_secs(second);
+        let budget = ReceiveBudget::for_pages(256 << 20);
+        let new_queue = || SendQueue::new(Outbound::default(), budget.clone());
+        let (mut slow, mut fast) = ([(); 4].map(|()| new_queue()), new_queue());
+        for second in [0, 2, 4] {
+            for queue in &mut slow {
+                queue.abandon_late_pages(None, at(second));
+                queue.push(&page(second), None);
+                queue.flush(None, |_| Ok(0)).unwrap();
+                queue.abandon_late_pages(None, at(second));
+            }
+            fast.push(&page(second), None);
+            assert_eq!(fast.large_backlog / PAGE_BYTES, usize::from(second == 4));
+        }
+        assert!(slow.iter().all(|queue| queue.large_backlog == 0));
+        slow[0].abandon_late_pages(None, at(7));
+        slow[0].push(&page(7), None);
+        assert_eq!(slow[0].large_backlog / PAGE_BYTES, 1);
     }
 
     #[test]

@@ -406,6 +406,22 @@ fn a_message_that_outgrows_the_nodes_budget_is_dropped_and_its_link_goes_on() {
 }
 
 #[test]
+fn a_message_that_its_sender_gives_up_is_dropped_and_its_link_goes_on() {
+    let mut end = End::new(2, 7);
+    end.read_size = 1 << 20;
+    let next = end.envelope(2, 9);
+    let _stream = send_raw(
+        &mut end,
+        fragments(1, |outbound| {
+            outbound.push_fragment(&[], true, None);
+            outbound.push(&next, None);
+        }),
+    );
+    run_until(&mut end, &mut End::new(3, 7), |end, _| end.received == [9]);
+    assert_eq!(end.address_book.fragment_budget.used(), 0);
+}
+
+#[test]
 fn links_with_unfinished_frames_are_closed_once_they_hold_too_much_together() {
     let mut end = End::new(2, 7);
     end.read_size = 1 << 20;
