@@ -125,6 +125,7 @@ impl Cluster {
                 unused: None,
                 relocating: None,
                 address: index,
+                id: 0,
             }
         };
         let machines: Vec<_> = (0..setup.nodes + Setup::SPARES).map(blank).collect();
@@ -257,8 +258,8 @@ impl Cluster {
         }
         let workers = rng.pick(&setup.workers);
         let mut recovered = machine.open_disk(|| NodeId::from_random(rng.bits()));
-        // Every copy is a snapshot of a volume, and some machines have one ID, as clones do.
-        recovered.fingerprint.machine = index as u32 % 2;
+        // Every copy is a snapshot of a volume, which is the hardest kind to notice.
+        recovered.fingerprint.machine = machine.id;
         let tuning = &setup.tuning;
         let thread = |worker| {
             let config = Config {

@@ -31,6 +31,8 @@ pub struct Machine {
     pub node: NodeId,
     /// The machine whose addresses it uses. That is itself, unless it runs a copy of another's disk.
     pub address: usize,
+    /// What it gives as its ID. Unless a scenario says otherwise all have one, as clones do.
+    pub id: u32,
     pub disk: Disk,
     pub process: Option<Process>,
     /// Meant to be running as a member of the cluster, and not a spare.

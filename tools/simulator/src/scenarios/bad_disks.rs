@@ -62,7 +62,7 @@ fn move_two_nodes_and_start_their_originals(moves: [(usize, usize); 2], keep_add
         (to.node, to.disk.contents) = (from.node, from.disk.contents.clone());
         (to.in_service, to.disk_spoiled, from.disk_spoiled) = (true, true, true);
         if keep_addresses {
-            to.address = from.address;
+            (to.address, to.id) = (from.address, from.id + 1);
         }
     }
     moves.into_iter().for_each(|(_, to)| run.cluster.start(to));
