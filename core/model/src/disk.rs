@@ -124,7 +124,7 @@ pub struct DiskVerification {
     pub is_salvaged: bool,
 }
 
-/// What a node can find out about where its files are. A reboot changes neither number.
+/// What a node can find out about where its files are. A reboot should change neither number.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Fingerprint {
     /// A hash of the machine's ID. Machines that have none, or are clones, have the same.
