@@ -196,6 +196,11 @@ impl Recovery {
         self.is_trusted = true;
     }
 
+    /// From now on only witnesses that are known to be current count.
+    pub fn doubt(&mut self) {
+        self.required = Credibility::Current;
+    }
+
     /// Whether nothing has yet spoken for the disk.
     pub fn is_unverified(&self) -> bool {
         self.silent && !self.has_evidence

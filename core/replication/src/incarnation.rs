@@ -6,6 +6,9 @@
 //! carries its sender's number, and one with an older number is refused. Any majority that counts
 //! the original includes one of those witnesses.
 //!
+//! A replica records its claim before it makes it. So one that hears of a higher number for itself knows
+//! that its disk has been superseded or rolled back, and is treated as old.
+//!
 //! A trusted disk takes its number without them. So a replica that starts, or meets a new number in
 //! use, announces the numbers to each other member until that one has recorded them.
 //!
@@ -29,7 +32,7 @@ const MAX_KNOWN: usize = 32;
 pub(crate) struct Incarnations {
     /// The number under which this replica speaks.
     own: u64,
-    /// The highest number heard of for each replica, this one included. Zero is left out.
+    /// The highest number heard of for each replica, with this one's own claims. Zero is left out.
     highest: KnownIncarnations,
     /// The request to which each replica's highest number was granted. A restart forgets these, and
     /// a request that is repeated is then refused, and replaced by a higher one.
@@ -73,7 +76,7 @@ impl Incarnations {
     }
 
     /// The numbers that go with a message. Ordinary traffic carries none.
-    pub fn to_send_with(&self, body: &Body) -> Option<Box<KnownIncarnations>> {
+    pub fn to_send_with(&self, sender: ReplicaId, body: &Body) -> Option<Box<KnownIncarnations>> {
         let is_needed = match body {
             _ if self.highest.0.is_empty() => false,
             Body::Append { entries, .. } => {
@@ -85,7 +88,10 @@ impl Incarnations {
             | Body::Announce { .. } => true,
             _ => false,
         };
-        is_needed.then(|| Box::new(self.highest.clone()))
+        let mut known = is_needed.then(|| Box::new(self.highest.clone()))?;
+        // A witness that heard of our claim in this way would take it for another's, and refuse it.
+        known.0.retain(|&replica, &mut number| replica != sender || number <= self.own);
+        Some(known)
     }
 
     /// Learns of a number. Returns whether it is the highest yet, and so must be recorded.

@@ -80,7 +80,7 @@ impl Group {
         let Some(recovery) = self.disk_status.recovery() else { return };
         let request = recovery.request();
         for witness in recovery.witnesses() {
-            self.send(witness, request.clone());
+            self.send_request(witness, request.clone());
         }
         let mut known: Vec<_> = quorum::voters(&self.ctx.membership).collect();
         if known == [self.ctx.replica] {
@@ -96,7 +96,17 @@ impl Group {
             && recovery.add_witness(&self.ctx, witness)
         {
             let request = recovery.request();
-            self.send(witness, request);
+            self.send_request(witness, request);
+        }
+    }
+
+    /// A claim is recorded first, so that after a crash it does not look like another copy's.
+    fn send_request(&mut self, witness: ReplicaId, request: Body) {
+        match request {
+            Body::RecoveryRequest { claim: Some(_), .. } => {
+                self.send_once_recorded(witness, request)
+            }
+            _ => self.send(witness, request),
         }
     }
 
@@ -162,6 +172,7 @@ impl Group {
         let Some(recovery) = self.disk_status.recovery_mut() else { return };
         let incarnation = self.incarnations.next(self.ctx.replica);
         recovery.claim(&mut self.ctx, incarnation);
+        self.raise_incarnation(self.ctx.replica, incarnation);
         self.ask_witnesses();
     }
 
@@ -275,7 +286,13 @@ impl Group {
     pub(super) fn check_incarnations(&mut self, message: &Message) -> bool {
         if let Some(known) = &message.known {
             for (&replica, &number) in &known.0 {
-                self.raise_incarnation(replica, number);
+                let is_ours = replica == self.ctx.replica;
+                if self.raise_incarnation(replica, number)
+                    && is_ours
+                    && number > self.incarnations.own()
+                {
+                    self.note_superseded();
+                }
             }
             if self.incarnations.known(self.ctx.replica) > self.incarnations.own() {
                 self.recover_again();
@@ -308,6 +325,15 @@ impl Group {
             self.step_down();
         }
         true
+    }
+
+    /// A number that this disk never asked for shows that another copy has run since, or that this one
+    /// has been rolled back. Two such disks must not vouch for each other.
+    fn note_superseded(&mut self) {
+        self.is_rolled_back = true;
+        if let Some(recovery) = self.disk_status.recovery_mut() {
+            recovery.doubt();
+        }
     }
 
     /// Another process has claimed this replica's name, so whatever evidence we had is void. So is

@@ -90,6 +90,70 @@ fn so_it_is_by_a_member_that_became_a_voter_after_the_move() {
 }
 
 #[test]
+fn the_originals_of_two_replicas_that_moved_in_turn_do_not_vouch_for_each_other() {
+    for has_rebooted in [false, true] {
+        let mut harness = Harness::new();
+        let originals = [1, 2].map(|node| {
+            let left_behind = original(&mut harness, node);
+            move_node(&mut harness, node);
+            (node, left_behind)
+        });
+        harness.kill(0);
+        harness.write(5);
+        harness.lose_messages();
+        for (node, left_behind) in originals {
+            start_original(&mut harness, node, left_behind);
+            if has_rebooted {
+                harness.reboot(node);
+            }
+        }
+        harness.restart(0);
+        // They remember what they have heard.
+        for _start in 0..2 {
+            harness.run(10_000);
+            for node in [1, 2] {
+                assert_eq!(harness.group(node).participation(), Participation::Waiting);
+                assert_eq!(harness.group(node).doubt(), Some(DiskDoubt::RolledBack));
+            }
+            (0..3).for_each(|node| harness.reboot(node));
+        }
+    }
+}
+
+#[test]
+fn nor_does_one_that_has_yet_to_hear_that_it_was_superseded() {
+    let mut harness = Harness::new();
+    let originals = [1, 2].map(|node| {
+        let left_behind = original(&mut harness, node);
+        move_node(&mut harness, node);
+        (node, left_behind)
+    });
+    harness.kill(0);
+    harness.write(5);
+    harness.lose_messages();
+    originals.into_iter().for_each(|(node, disk)| start_original(&mut harness, node, disk));
+    harness.run(1000);
+    harness.cuts.extend([(0, 2), (2, 0)]);
+    harness.restart(0);
+    harness.run(10_000);
+    assert_eq!(harness.group(1).participation(), Participation::Waiting);
+}
+
+#[test]
+fn a_second_power_cut_never_makes_a_replica_take_its_own_claim_for_that_of_a_copy() {
+    for (millis, is_stalled) in (0..20).flat_map(|millis| [(millis, false), (millis, true)]) {
+        let mut harness = Harness::new();
+        harness.write(5);
+        (0..3).for_each(|node| harness.reboot(node));
+        harness.nodes[2].disk.log_stalled = is_stalled;
+        harness.run(millis);
+        harness.nodes[2].disk.log_stalled = false;
+        (0..3).for_each(|node| harness.reboot(node));
+        harness.write(1);
+    }
+}
+
+#[test]
 fn a_claim_is_granted_only_once_it_is_durable() {
     let mut harness = Harness::new();
     harness.write(1);

@@ -296,6 +296,23 @@ impl Harness {
         }
     }
 
+    /// Lets a node's disk finish its work, and takes the messages that the node then wants to send.
+    pub fn sent_once_written(&mut self, index: usize) -> Vec<Message> {
+        let mut sent = Vec::new();
+        for _ in 0..10 {
+            for effect in self.group(index).effects().collect::<Vec<_>>() {
+                match effect {
+                    Effect::Send { message, .. } => sent.push(message),
+                    effect => self.perform(index, effect),
+                }
+            }
+            for done in self.nodes[index].disk.run() {
+                self.group(index).disk_done(replica(index), done);
+            }
+        }
+        sent
+    }
+
     fn perform(&mut self, index: usize, effect: Effect) {
         let node = &mut self.nodes[index];
         match effect {

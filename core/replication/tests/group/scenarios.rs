@@ -6,7 +6,6 @@ use tallyport_model::{
     disk::Position,
     replication::{Body, Credibility, Health, Message, RecoveryState},
 };
-use tallyport_replication::Effect;
 
 use crate::{
     disk::Disk,
@@ -663,14 +662,11 @@ fn a_restarted_replica_votes_in_no_term_that_has_begun() {
     };
     send(&mut harness, 0, 9, request_vote.clone());
     for granted in [false, true] {
-        let nonce = harness.group(2).effects().filter_map(|effect| match effect {
-            Effect::Send { message, .. } => match message.body {
-                Body::RecoveryRequest { nonce, .. } => Some(nonce),
-                _ => panic!("it is silent"),
-            },
-            _ => None,
+        let nonce = harness.sent_once_written(2).into_iter().map(|message| match message.body {
+            Body::RecoveryRequest { nonce, .. } => nonce,
+            _ => panic!("it is silent"),
         });
-        let nonce = nonce.last().expect("it asks");
+        let nonce = nonce.collect::<Vec<_>>().pop().expect("it asks");
         let state = RecoveryState {
             last,
             electable: true,
