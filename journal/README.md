@@ -176,11 +176,13 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [deleted-admin-recovers](bug-deleted-admin-recovers.md) | This bug is open: a node that missed an admin's deletion, and can reach no node that knows of it, lets that admin run `recover` or `trust-disk`. |
 | [deleted-admin-returns](bug-deleted-admin-returns.md) | An edit of the users was applied to the newest table without asking whether its sender was still an admin there, so a revocation could be undone for good. |
 | [deleted-admin-trusts](bug-deleted-admin-trusts.md) | A node that had not yet heard of an admin's deletion carried out that admin's `trust-disk` at once, even beside nodes that knew. |
+| [dropped-while-waiting](bug-dropped-while-waiting.md) | A leader with too many messages waiting dropped the rest without a word, so a write could end in `UNKNOWN` although no node or link had failed. |
 | [early-deletion](bug-early-deletion.md) | This lead is ruled out: files in quarantine go early only when a majority of every shard holds all that they held. |
 | [effect-before-cause](bug-effect-before-cause.md) | A new leader now waits for its clock to reach its predecessor's read-timestamp bound, where it used to leap there. |
 | [empty-node-damaged](bug-empty-node-damaged.md) | A node that had given up its last replica could refuse its own sound files at the next start, because a compaction had made its engine look as if it had lost a table. |
 | [expiry-after-outage](bug-expiry-after-outage.md) | Just after an outage a leader still went by the time at which it began, so it wrote to keys that it deleted a moment later. |
 | [fast-start-reorders](bug-fast-start-reorders.md) | A node's hybrid clock no longer starts at its own wall time, but follows its peers or the time that several clocks agree on. |
+| [feed-beside-slow-links](bug-feed-beside-slow-links.md) | Pages that could no longer arrive in time held a node's whole budget for huge pages, and a link now gives them up. |
 | [feed-crowd-memory](bug-feed-crowd-memory.md) | Each worker fetched its own copy of a large transaction, and a node now fetches only as many pages of history at once as it has room for. |
 | [feed-large-transaction](bug-feed-large-transaction.md) | A long line now uses base64 wherever that is shorter, and a transaction whose old values cannot fit in a reply is given without them. |
 | [feed-leader-memory](bug-feed-leader-memory.md) | Nothing bounded the large records that a node loaded for its shards or queued for its peers, and both are now bounded for the whole node. |
@@ -228,6 +230,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [listing-drops-voters](bug-listing-drops-voters.md) | A recovery imposes its map on the holders of a lost one, even for a listing, and they deleted every replica that it did not know, so they now keep those as diverged. |
 | [log-queue-gaps](bug-log-queue-gaps.md) | The [fix for bulk loads](bug-unknown-in-bulk-load.md) let small writes shut out larger ones, did not see the bytes of fields and members, and took a wait for a lock for a slow disk. |
 | [long-hostage](bug-long-hostage.md) | A long or backlogged pipeline of plain writes shared transactions across shards, so a lost shard could block its keys on healthy ones. |
+| [loose-key-history](bug-loose-key-history.md) | `HISTORY KEY` was refused for a key on a healthy shard, for as long as the anchor of a batch that wrote it was away. |
 | [loose-receipt](bug-loose-receipt.md) | A participant that dropped its loose keys could keep a lock on a receipt that it no longer held in memory, and it now drops that lock too. |
 | [lost-anchor](bug-lost-anchor.md) | A transaction's keys on a healthy shard stayed blocked for the whole outage of its anchor, although its coordinator was running and had already answered the client. |
 | [lost-map-replaced](bug-lost-map-replaced.md) | Whole maps were compared by version alone, which brought deleted users back after `trust-disk`, so the version now leaps at a fork and a lost map is kept until it has been merged. |
@@ -238,6 +241,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [moved-pipeline](bug-moved-pipeline.md) | A read in a pipeline that TCP had cut was answered `MOVED` although a write beside it ran, so a client that resends whole pipelines made that write twice. |
 | [newer-map-returns](bug-newer-map-returns.md) | After `trust-disk`, a map that the map's own group had lost made the planner take itself for superseded for ever, so the planner now merges such a map and commits the result under a higher version. |
 | [no-descriptors](bug-no-descriptors.md) | Clients got three quarters of the limit on open files, whatever the rest of the node held, so the log could fail to open its next file. |
+| [old-machines-in-turn](bug-old-machines-in-turn.md) | A disk that was told that it had been superseded only asked again, as after a reboot, so two such disks and a node that was behind lost acknowledged writes, and such a disk now counts as known to be old. |
 | [old-machines-return](bug-old-machines-return.md) | Two nodes that moved together vouched for each other and left behind a majority that knew nothing of it, so a replica that has moved is now no witness, and believes only disks that are known to be current. |
 | [old-machines-same-address](bug-old-machines-same-address.md) | Only a new address counted as a move, so a copy of the files or another machine ID now does too, and the bug stays open only for clones, which differ in neither. |
 | [old-map-rebuilds-again](bug-old-map-rebuilds-again.md) | A survivor that was put back to a copy from before `tallyport recover` obeyed it again if a peer still had the recovery's map, so the instruction now holds only under the evidence that the survivor had when it was chosen. |
@@ -262,6 +266,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [pooled-snapshot](bug-pooled-snapshot.md) | The Python client let one thread pin a connection that another thread then read stale values from. |
 | [power-cut-bad-disk](bug-power-cut-bad-disk.md) | This bug is open: the two sound nodes wait for `trust-disk`, because they cannot be told from a pair in which one disk is old. |
 | [power-cut-new-address](bug-power-cut-new-address.md) | This bug is open, and is the price of a worse one's fix: if every node reboots and one comes back at a new peer address, its shards wait for `trust-disk`. |
+| [power-cut-new-fingerprint](bug-power-cut-new-fingerprint.md) | This bug is open, and is the price of a worse one's fix: if machines draw a new ID at each boot, or their file system numbers its inodes anew at each mount and has no times of birth, every reboot counts as a move. |
 | [preferred-old-disk](bug-preferred-old-disk.md) | With `--prefer-availability`, a node that had found its disk rolled back voted after half a second, so the flag no longer covers a disk that is known to be old. |
 | [proved-old-witness](bug-proved-old-witness.md) | A node that a leader had proved old answered as if it had merely rebooted, so a second old disk took part on its word; the proof now counts as a known rollback. |
 | [quit-after-pause](bug-quit-after-pause.md) | A node that had stood still kept the last byte of its replies, and the connection, for good if the client had sent `QUIT` and closed its sending side. |
@@ -271,6 +276,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [recover-dates](bug-recover-dates.md) | `tallyport recover` printed readings of the logical clock as if they were dates, and now says what they are and how far that clock is from the wall time. |
 | [recover-denies-recorded-commit](bug-recover-denies-recorded-commit.md) | The listing of `tallyport recover` could disagree with a commit that an anchor had recorded, so an operator who followed it would have made writes twice, or not at all. |
 | [recover-diverged-successor](bug-recover-diverged-successor.md) | If the shard map had put a new replica on a node that kept a diverged replica of the same shard, `tallyport recover` waited without end for the new one to be read. |
+| [recover-gives-up-early](bug-recover-gives-up-early.md) | `tallyport recover`, run again just after its survivor had restarted, could report a failure although every group had been rebuilt and elected its leader. |
 | [recover-hides-retry](bug-recover-hides-retry.md) | `tallyport recover` could list a write only as aborted although a later attempt of the same transaction had applied it, so an operator would have made it twice. |
 | [recover-record-copies](bug-recover-record-copies.md) | After `tallyport recover`, the shard of a transaction's ID could commit a write that was listed as not applied, or abort one that had committed. |
 | [recover-revived-attempt](bug-recover-revived-attempt.md) | `tallyport recover` could call a transaction half applied although all of it was there, if the survivor of its anchor was a deposed leader. |
@@ -298,11 +304,12 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [salvage-understates](bug-salvage-understates.md) | `tallyport salvage` counted losses only against the records that survived, and it now also reports the writes that are missing from the log's end, and any record that is lost from within it. |
 | [salvage-without-map](bug-salvage-without-map.md) | A quiet node had a single copy of its own record, without which `tallyport salvage` gave up, so the log now always holds spare copies. |
 | [salvage-without-witness](bug-salvage-without-witness.md) | With `WITNESS` lost, a salvage said that any amount might be missing and yet did not mark the replicas as rolled back, and it now does. |
+| [second-leap](bug-second-leap.md) | The second of two trusted disks leapt up to a minute's worth of terms ahead of the clock, so its history could prevail over a later trust, and terms now grow 16 times as fast with time. |
 | [second-slow-node](bug-second-slow-node.md) | A node that was well again still counted as its copyset's one slow node, so a second that became slow kept its leaders for up to five minutes. |
 | [shared-hostage](bug-shared-hostage.md) | Pipelined writes without IDs shared one transaction across shards, so the loss of its anchor blocked keys on healthy shards that had each been written alone. |
 | [shared-outage](bug-shared-outage.md) | A shared connection whose callers kept resending for a lost shard was taken to be overloaded, and then refused the commands for healthy shards too. |
 | [shop-negative-price](bug-shop-negative-price.md) | A listing at a negative price gave its buyer coins that were never in the game. |
-| [simulator-checks](bug-simulator-checks.md) | Eleven seeds failed through faults of the simulator and not of the system, and two of its checks asked less than is promised. |
+| [simulator-checks](bug-simulator-checks.md) | Fourteen seeds failed through faults of the simulator and not of the system, and two of its checks asked less than is promised. |
 | [since-after-recovery](bug-since-after-recovery.md) | A start by time is no longer moved up to where history is whole, and a shard that was rebuilt notes when its history begins. |
 | [slow-disk-bursts](bug-slow-disk-bursts.md) | A node with a slow disk could keep its leaders for over five seconds, because each large write made its disk look busy and not slow. |
 | [snapshot-writes](bug-snapshot-writes.md) | Inside a snapshot, a write that reads first was answered from the old moment if it found nothing to do there, so `FLUSHALL` could say `OK` and delete nothing. |
