@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use slab::Slab;
 use tallyport_model::{
-    Clock, Instant, Threshold, Timestamp,
+    Blob, Clock, Instant, Threshold, Timestamp,
     codec::Malformed,
     control::ControlResponse,
     coverage,
@@ -132,6 +132,15 @@ impl Leader {
                 awaited.map(|(&attempt, _)| attempt).collect()
             }
             _ => Vec::new(),
+        }
+    }
+
+    /// An intent has dropped some keys and kept the rest, so the history of the former waits no longer.
+    pub(crate) fn stop_awaiting(&mut self, attempt: Attempt, is_dropped: impl Fn(&Blob) -> bool) {
+        for waiting in &mut self.history.queries.waiting {
+            if matches!(&waiting.query, ShardQuery::Key(query) if is_dropped(&query.key)) {
+                waiting.intents.retain(|&other| other != attempt);
+            }
         }
     }
 

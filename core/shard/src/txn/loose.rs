@@ -77,6 +77,7 @@ impl Leader {
         std::mem::replace(&mut intent.plan, plan).finish(&mut self.cache);
         self.outbox.put(&row_keys::intent(attempt), &intent.row(None));
         self.intents.insert(attempt, intent);
+        self.stop_awaiting(attempt, |key| !tied.contains(key));
     }
 
     /// Tells a coordinator that this shard has applied its whole part, once that is in the log.

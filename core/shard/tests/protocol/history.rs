@@ -798,3 +798,21 @@ fn a_lost_anchor_holds_no_history_of_a_batchs_loose_key() {
     harness.allow(Kind::Status);
     end_history(harness);
 }
+
+#[test]
+fn nor_do_the_tied_keys_that_are_left_hold_the_history_of_a_dropped_one() {
+    let mut harness = with_history();
+    assert_eq!(harness.run("SET b 2"), "ok");
+    harness.delay(Kind::Resolve);
+    harness.send("BATCH a b1: SET b 1, SET b1 1, SET a 1");
+    harness.kill_coordinator();
+    harness.delay(Kind::Status);
+    harness.pass(5000);
+    let tied = send(&mut harness, key_request("b1"));
+    assert_eq!(listed(ask(&mut harness, key_request("b"))), ["b"]);
+    assert_eq!(harness.answer(tied), WAITING);
+    harness.allow(Kind::Resolve);
+    harness.allow(Kind::Status);
+    assert_eq!(listed(wait(&mut harness, tied)), ["a"]);
+    end_history(harness);
+}
