@@ -14,8 +14,9 @@ use tallyport_coordinator::{self as coordinator, Coordinator, Directory};
 use tallyport_model::{
     Address, Blob, Clock, Endpoint, GroupId, Instant, Message, NodeId, Pressure, ReplicaId,
     Timestamp,
-    control::{ControlRequest, Pin},
-    protocol::{Confirmation, LeaderAck, ToCoordinator, ToShard},
+    control::{ControlRequest, ControlResponse, Pin},
+    history::QueryResult,
+    protocol::{Confirmation, LeaderAck, RequestId, ToCoordinator, ToShard},
     request::{Answer, Outcome, Request, Ticket},
 };
 use tallyport_shard::{self as shard, Effect};
@@ -54,6 +55,8 @@ pub enum Kind {
     ReadPinned,
     StoreOutcome,
     ReceiptLogged,
+    /// An answer about history that has records.
+    Page,
     Other,
 }
 
@@ -68,6 +71,14 @@ impl Letter {
     /// Whether it comes from this shard, or goes to it.
     pub fn involves(&self, name: char) -> bool {
         [self.from, self.to].contains(&Endpoint::Group(GroupId(shard_number(name) as u16)))
+    }
+
+    /// The control request that it answers, if it does.
+    pub fn answers(&self) -> Option<RequestId> {
+        match self.message {
+            Message::Coordinator(ToCoordinator::Control { request_id, .. }) => Some(request_id),
+            _ => None,
+        }
     }
 
     fn kind(&self) -> Kind {
@@ -97,6 +108,13 @@ impl Letter {
             Message::Coordinator(ToCoordinator::Applied { .. }) => Kind::Applied,
             Message::Coordinator(ToCoordinator::Wound { .. }) => Kind::Wound,
             Message::Coordinator(ToCoordinator::LeaderPong) => Kind::Leading,
+            Message::Coordinator(ToCoordinator::Control { response, .. })
+                if let ControlResponse::History(report) = &**response
+                    && let QueryResult::Records { records, .. } = &report.result
+                    && !records.is_empty() =>
+            {
+                Kind::Page
+            }
             _ => Kind::Other,
         }
     }
@@ -304,6 +322,10 @@ impl Harness {
 
     pub fn answer(&self, ticket: Ticket) -> String {
         self.answers[ticket.0 as usize].as_ref().map_or(WAITING.into(), script::describe)
+    }
+
+    pub fn has_answer(&self, ticket: Ticket, answer: &Answer) -> bool {
+        self.answers[ticket.0 as usize].as_ref() == Some(answer)
     }
 
     /// Lets time pass until there is an answer, which is promised within three seconds.

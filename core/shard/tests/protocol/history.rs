@@ -1,6 +1,6 @@
 //! The change feed and a key's history, in the races that could tear a transaction or skip one.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use tallyport_model::{
     ClusterId, GroupId, Timestamp,
@@ -13,7 +13,7 @@ use tallyport_model::{
 };
 
 use crate::{
-    harness::{Harness, Kind, TRANSFER, WAITING},
+    harness::{Harness, Kind, Letter, TRANSFER, WAITING},
     script,
     transferee::Transferee,
 };
@@ -768,6 +768,51 @@ fn so_is_a_large_page_of_a_keys_history() {
     let request = large_key_page(&mut harness);
     assert_eq!(loads_over_slow_link(&mut harness, request), 1);
     end_history(harness);
+}
+
+/// How many of twelve consumers get one page within a minute, if their node's link takes so long for
+/// each. They begin at different times, and each asks again until it has the page.
+fn served_of_twelve(page_millis: u64) -> usize {
+    let mut harness = with_history();
+    let request = large_page(&mut harness);
+    let (mut consumers, mut link) = (Vec::new(), VecDeque::<(u64, Letter)>::new());
+    harness.delay(Kind::Page);
+    for now in (0..60_000).step_by(10) {
+        if now % 170 == 0 && consumers.len() < 12 {
+            consumers.push(send(&mut harness, request.clone()));
+        }
+        for consumer in &mut consumers {
+            if harness.has_answer(*consumer, &Answer::Overloaded) {
+                *consumer = send(&mut harness, request.clone());
+            }
+        }
+        harness.pass(10);
+        for page in harness.intercept(Kind::Page) {
+            if link.iter().all(|(_, queued)| queued.answers() != page.answers()) {
+                link.push_back((link.back().map_or(now, |(due, _)| *due) + page_millis, page));
+            }
+        }
+        harness.delay(Kind::Page);
+        if let Some((_, page)) = link.pop_front_if(|(due, _)| *due <= now) {
+            harness.deliver(&[page]);
+        }
+    }
+    let is_served = |it: &&Ticket| matches!(harness.wait_for_answer(**it), Answer::History(_));
+    let served = consumers.iter().filter(is_served).count();
+    end_history(harness);
+    served
+}
+
+#[test]
+fn a_queue_of_consumers_gets_past_a_page_that_takes_half_a_second() {
+    assert_eq!(served_of_twelve(500), 12);
+}
+
+/// An expected failure: journal/bug-feed-slow-queue.md says why.
+#[test]
+#[should_panic(expected = "their turns came too late")]
+fn a_queue_of_consumers_gets_past_any_page_that_one_alone_would() {
+    assert_eq!(served_of_twelve(1300), 12, "their turns came too late");
 }
 
 #[test]
