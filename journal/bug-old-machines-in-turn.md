@@ -10,7 +10,7 @@ A disk that was told that it had been superseded only asked again, as after a re
 
 - A replica records its claim to an incarnation before it sends it. So a higher number than any in its record was claimed by another copy, or by a past that it has lost.
 - A replica that hears of such a number records that it is rolled back. It is then no witness, and believes only disks that are known to be current.
-- A witness that calls itself current under an earlier incarnation is not believed, since it may be cut off from the node that could tell it.
+- A witness may be cut off from the node that could tell it. So [whoever asks it tells it](bug-unaware-witness.md).
 
 **The tests.** In [`copies.rs`](../core/replication/tests/group/copies.rs), in the same order: `a_second_power_cut_never_makes_a_replica_take_its_own_claim_for_that_of_a_copy`,
 `the_originals_of_two_replicas_that_moved_in_turn_do_not_vouch_for_each_other` and `nor_does_one_that_has_yet_to_hear_that_it_was_superseded`. The mutants are `unrecorded_claim`, `superseded_witness` and `unaware_original`.

@@ -7,7 +7,8 @@
 //! the original includes one of those witnesses.
 //!
 //! A replica records its claim before it makes it. So one that hears of a higher number for itself knows
-//! that its disk has been superseded or rolled back, and is treated as old.
+//! that its disk has been superseded or rolled back, and is treated as old. Whoever asks it to be a
+//! witness tells it the number.
 //!
 //! A trusted disk takes its number without them. So a replica that starts, or meets a new number in
 //! use, announces the numbers to each other member until that one has recorded them.
@@ -76,11 +77,21 @@ impl Incarnations {
     }
 
     /// The numbers that go with a message. Ordinary traffic carries none.
-    pub fn to_send_with(&self, sender: ReplicaId, body: &Body) -> Option<Box<KnownIncarnations>> {
+    pub fn to_send_with(
+        &self,
+        sender: ReplicaId,
+        receiver: ReplicaId,
+        body: &Body,
+    ) -> Option<Box<KnownIncarnations>> {
         let is_needed = match body {
             _ if self.highest.0.is_empty() => false,
             Body::Append { entries, .. } => {
                 entries.iter().any(|entry| entry.kind == EntryKind::Membership)
+            }
+            // A witness must know that it has been superseded before it says how credible it is.
+            Body::RecoveryRequest { .. } => {
+                let number = *self.highest.0.get(&receiver)?;
+                return Some(Box::new(KnownIncarnations([(receiver, number)].into())));
             }
             Body::SnapshotOffer { .. }
             | Body::RecoveryResponse { .. }

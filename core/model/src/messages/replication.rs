@@ -27,7 +27,8 @@ pub struct Message {
     pub health: Health,
     /// The sender's incarnation. A receiver that knows of a higher one refuses the message.
     pub incarnation: u64,
-    /// All the incarnations that the sender knows, in the few messages that need them.
+    /// The incarnations that the sender knows, in the few messages that need them. A `RecoveryRequest`
+    /// has only the receiver's.
     pub known: Option<Box<KnownIncarnations>>,
     /// The message itself.
     pub body: Body,

@@ -4,7 +4,7 @@ use raft::eraftpb::{self, MessageType as Type};
 use tallyport_model::{
     NodeId, ReplicaId, coverage,
     disk::{Entry, Position},
-    replication::{Body, Credibility, Health, Message},
+    replication::{Body, Health, Message},
 };
 
 use super::Group;
@@ -30,18 +30,13 @@ impl Group {
         }
 
         self.note_response(&message);
-        let Message { from, term, health, body, incarnation, .. } = message;
+        let Message { from, term, health, body, .. } = message;
         self.commit_source.note(term, &body);
         self.retention.note_message(&self.ctx, term, &body);
         match body {
             // Recovery goes on even while this replica is silent.
             Body::RecoveryRequest { nonce, claim } => self.on_recovery_request(from, nonce, claim),
-            Body::RecoveryResponse { nonce, mut state } => {
-                // An original may have yet to hear that its evidence is void.
-                let is_superseded = incarnation < self.incarnations.known(from);
-                if is_superseded && state.credibility == Credibility::Current {
-                    state.credibility = Credibility::InDoubt;
-                }
+            Body::RecoveryResponse { nonce, state } => {
                 self.on_recovery_response(from, term, health, nonce, state)
             }
             Body::Superseded => {}

@@ -140,6 +140,30 @@ fn nor_does_one_that_has_yet_to_hear_that_it_was_superseded() {
 }
 
 #[test]
+fn nor_does_one_that_has_rebooted_and_is_asked_before_it_asks() {
+    let mut harness = Harness::new();
+    let (left_behind, _) = original(&mut harness, 2);
+    move_node(&mut harness, 2);
+    harness.run(200);
+    (0..3).for_each(|node| harness.trim(node));
+    harness.run(200);
+    let copy = harness.nodes[1].disk.clone();
+    harness.kill(0);
+    harness.write(5);
+    harness.kill(1);
+    harness.lose_messages();
+    harness.restore(2, left_behind);
+    harness.run(1000);
+    // The others come back just after it has asked them in vain.
+    harness.run_until_tick();
+    harness.run(4);
+    harness.reboot(0);
+    harness.restore(1, copy);
+    harness.run(10_000);
+    assert_eq!(harness.group(1).participation(), Participation::Waiting);
+}
+
+#[test]
 fn a_second_power_cut_never_makes_a_replica_take_its_own_claim_for_that_of_a_copy() {
     for (millis, is_stalled) in (0..20).flat_map(|millis| [(millis, false), (millis, true)]) {
         let mut harness = Harness::new();
