@@ -196,8 +196,10 @@ impl Recovery {
         self.is_trusted = true;
     }
 
-    /// From now on only witnesses that are known to be current count.
-    pub fn doubt(&mut self) {
+    /// From now on only witnesses that are known to be current count. Whatever an operator has said
+    /// did not speak for an old disk, unless it was to make a new cluster of the files as they are.
+    pub fn doubt(&mut self, ctx: &Context) {
+        self.is_trusted &= ctx.tuning.is_separating;
         self.required = Credibility::Current;
     }
 

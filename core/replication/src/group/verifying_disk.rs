@@ -330,9 +330,9 @@ impl Group {
     /// A number that this disk never asked for shows that another copy has run since, or that this one
     /// has been rolled back. Two such disks must not vouch for each other.
     fn note_superseded(&mut self) {
-        self.is_rolled_back = true;
-        if let Some(recovery) = self.disk_status.recovery_mut() {
-            recovery.doubt();
+        let is_news = !std::mem::replace(&mut self.is_rolled_back, true);
+        if is_news && let Some(recovery) = self.disk_status.recovery_mut() {
+            recovery.doubt(&self.ctx);
         }
     }
 

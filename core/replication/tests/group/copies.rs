@@ -305,6 +305,35 @@ fn a_superseded_replica_waits_though_its_operator_prefers_availability() {
 }
 
 #[test]
+fn so_it_does_if_its_machine_has_rebooted() {
+    let mut harness = Harness::new();
+    let (disk, _) = original(&mut harness, 2);
+    move_node(&mut harness, 2);
+    harness.tuning.prefer_availability = true;
+    let rebooted = Evidence { id: 7, is_rolled_back: false };
+    original_makes_no_majority(harness, (disk, rebooted), 1);
+}
+
+#[test]
+fn a_superseded_disk_takes_part_in_a_new_cluster_or_on_a_later_word_of_its_operator() {
+    for is_separating in [false, true] {
+        let mut harness = Harness::new();
+        let (disk, _) = original(&mut harness, 2);
+        move_node(&mut harness, 2);
+        harness.kill(0);
+        harness.lose_messages();
+        harness.tuning.is_separating = is_separating;
+        harness.restore(2, disk);
+        harness.run(100);
+        assert_eq!(harness.group(2).doubt(), Some(DiskDoubt::RolledBack));
+        if !is_separating {
+            harness.group(2).trust_disk();
+        }
+        harness.within(5000, |harness| harness.report(2).verified);
+    }
+}
+
+#[test]
 fn what_is_committed_after_an_old_disk_was_trusted_is_kept() {
     let mut harness = Harness::new();
     harness.run(20);
