@@ -247,6 +247,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [old-map-rebuilds-again](bug-old-map-rebuilds-again.md) | A survivor that was put back to a copy from before `tallyport recover` obeyed it again if a peer still had the recovery's map, so the instruction now holds only under the evidence that the survivor had when it was chosen. |
 | [original-never-told](bug-original-never-told.md) | The planner's verdict on an old copy was addressed by the node's ID, which could lead to the moved node instead, so it now goes to the copy's own address as well. |
 | [originals-return](bug-originals-return.md) | Two nodes that had moved to new directories missed acknowledged keys when they were started on the old ones, so a directory that runs as a node now marks that node's other directories on the machine as rolled back. |
+| [outrun-claim](bug-outrun-claim.md) | Each of two rebooted replicas heard of the other's claim from the third before the claim arrived, and refused it as taken, so their shard never served, and the news now says whose claim it was. |
 | [overflow-oracle](bug-overflow-oracle.md) | `TXN`'s `ADD` needed only the right to write, although whether it overflows tells what the counter holds. |
 | [overload-never-ends](bug-overload-never-ends.md) | After two seconds of overload, a connection had 97% of its later pipelines refused, for good. |
 | [overtaken-after-pause](bug-overtaken-after-pause.md) | The two seconds for which a redirected connection stays open could pass before its client had seen the `MOVED`, so the write behind it was left unanswered, and was sent again first. |

@@ -126,6 +126,10 @@ impl Incarnations {
         self.granted_to.insert(asker, nonce);
     }
 
+    pub fn grants(&self) -> Box<[(ReplicaId, u64)]> {
+        self.granted_to.iter().map(|(&asker, &nonce)| (asker, nonce)).collect()
+    }
+
     pub fn is_granted(&self, asker: ReplicaId, nonce: u64) -> bool {
         self.granted_to.get(&asker) == Some(&nonce)
     }

@@ -204,6 +204,9 @@ pub struct RecoveryState {
     pub electable: bool,
     /// It has durably given the claimed incarnation to this request, and refuses all earlier ones.
     pub granted: bool,
+    /// For each replica, the nonce of the request to which the responder granted the incarnation that
+    /// comes with this message, as far as it remembers.
+    pub grants: Box<[(ReplicaId, u64)]>,
     /// From a leader: the last entry that the asker accepted. Its term is zero if forgotten.
     pub accepted: Option<Position>,
     /// Who votes now. The asker's disk may list replicas that are long gone, and lack new ones.

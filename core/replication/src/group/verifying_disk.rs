@@ -260,7 +260,9 @@ impl Group {
             credibility => credibility,
         };
         let last = self.ctx.last();
-        let state = RecoveryState { last, electable, granted, accepted, membership, credibility };
+        let grants = self.incarnations.grants();
+        let state =
+            RecoveryState { last, electable, granted, grants, accepted, membership, credibility };
         let response = Body::RecoveryResponse { nonce, state };
         if granted { self.send_once_recorded(asker, response) } else { self.send(asker, response) }
     }
@@ -286,11 +288,12 @@ impl Group {
     pub(super) fn check_incarnations(&mut self, message: &Message) -> bool {
         if let Some(known) = &message.known {
             for (&replica, &number) in &known.0 {
-                let is_ours = replica == self.ctx.replica;
-                if self.raise_incarnation(replica, number)
-                    && is_ours
-                    && number > self.incarnations.own()
-                {
+                if !self.raise_incarnation(replica, number) {
+                    continue;
+                }
+                if replica != self.ctx.replica {
+                    self.adopt_grant(replica, &message.body);
+                } else if number > self.incarnations.own() {
                     self.note_superseded();
                 }
             }
@@ -325,6 +328,16 @@ impl Group {
             self.step_down();
         }
         true
+    }
+
+    /// News of a claim may outrun the claim, which would then find its number taken. So a number that we
+    /// first hear of from another witness goes to the same request, as if that witness had relayed it.
+    fn adopt_grant(&mut self, replica: ReplicaId, body: &Body) {
+        if let Body::RecoveryResponse { state, .. } = body
+            && let Some(&(_, nonce)) = state.grants.iter().find(|(asker, _)| *asker == replica)
+        {
+            self.incarnations.grant(replica, nonce);
+        }
     }
 
     /// A number that this disk never asked for shows that another copy has run since, or that this one

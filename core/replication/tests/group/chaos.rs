@@ -173,6 +173,7 @@ fn nonsense(rng: &mut fastrand::Rng, term: u64, index: u64) -> Body {
                 last: at,
                 electable: yes,
                 granted: also,
+                grants: [].into(),
                 accepted: Some(other),
                 membership: None,
                 credibility: Credibility::Current,

@@ -178,6 +178,19 @@ fn a_second_power_cut_never_makes_a_replica_take_its_own_claim_for_that_of_a_cop
 }
 
 #[test]
+fn two_rebooted_replicas_take_part_although_the_link_between_them_is_slow() {
+    for (first, delay_ms) in [(0, 60), (0, 400), (1, 60), (1, 400)] {
+        let mut harness = Harness::new();
+        harness.write(5);
+        // Each hears of the other's claim from node 0, before the claim itself arrives.
+        harness.delays_ms.extend([((1, 2), delay_ms), ((2, 1), delay_ms)]);
+        (first..3).for_each(|node| harness.reboot(node));
+        harness.within(5000, |harness| (0..3).all(|node| harness.report(node).verified));
+        harness.write(1);
+    }
+}
+
+#[test]
 fn a_claim_is_granted_only_once_it_is_durable() {
     let mut harness = Harness::new();
     harness.write(1);

@@ -3,7 +3,10 @@
 //! Whatever the scenario, the rig checks that a term has one leader, that a new leader has every
 //! committed row, and that no leader is confirmed after another has been elected.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use tallyport_model::{
     Blob, ClusterId, GroupId, Instant, NodeId, ReplicaId,
@@ -44,6 +47,8 @@ pub struct Harness {
     pub nodes: [Node; NODES],
     /// Messages from the first to the second are lost.
     pub cuts: BTreeSet<(usize, usize)>,
+    /// Messages from the first to the second take this many milliseconds longer.
+    pub delays_ms: BTreeMap<(usize, usize), u64>,
     /// The chance, in percent, that a message is lost, and again that it is repeated much later.
     pub mischief: u8,
     pub checks_promises: bool,
@@ -87,6 +92,7 @@ impl Harness {
         let mut harness = Harness {
             nodes: Default::default(),
             cuts: BTreeSet::new(),
+            delays_ms: BTreeMap::new(),
             mischief: 0,
             checks_promises: true,
             transferees_are_ready: true,
@@ -357,7 +363,7 @@ impl Harness {
 
     fn send(&mut self, link: (usize, usize), message: Message) {
         self.messages_sent += 1;
-        let mut delay_ms = 1;
+        let mut delay_ms = 1 + self.delays_ms.get(&link).unwrap_or(&0);
         if let Body::Append { entries, .. } = &message.body {
             self.entry_bytes_sent += entries.iter().map(|entry| entry.body.len()).sum::<usize>();
             delay_ms += self.append_delay_ms;

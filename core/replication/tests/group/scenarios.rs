@@ -671,6 +671,7 @@ fn a_restarted_replica_votes_in_no_term_that_has_begun() {
             last,
             electable: true,
             granted,
+            grants: [].into(),
             accepted: None,
             membership: None,
             credibility: Credibility::Current,
