@@ -345,6 +345,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [unknown-at-a-transfer](bug-unknown-at-a-transfer.md) | A request could be answered `UNKNOWN` with no fault, if the shard of its ID changed leaders just as its 2 seconds ran out. |
 | [unknown-in-bulk-load](bug-unknown-in-bulk-load.md) | On saturated disks a leader logged more than it could commit in time, so writes got `UNKNOWN` although nothing had failed. |
 | [unknown-on-shared-disks](bug-unknown-on-shared-disks.md) | This bug is open: where several shards share a saturated disk, some large writes get `UNKNOWN` or `UNAVAILABLE` although nothing has failed. |
+| [unrecorded-trust](bug-unrecorded-trust.md) | A trusted replica spoke under its new incarnation before it had recorded it, so after a crash it took that number for another copy's, and its messages now wait for the record. |
 | [unsent-withdrawal](bug-unsent-withdrawal.md) | A trade for a shard that was already lost blocked its keys on a healthy shard, if its coordinator paused past the deadline. |
 | [users-after-two-trusts](bug-users-after-two-trusts.md) | A lost table of users was taken only if it was lost at the last fork, so a leap of the edition now counts as no change to the users. |
 | [wound-thrashing](bug-wound-thrashing.md) | Transactions on several hot keys aborted each other with no deadlock, so after a stall the cluster served fewer than it was offered and never recovered. |

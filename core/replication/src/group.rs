@@ -314,7 +314,7 @@ impl Group {
     /// Sends something that promises nothing about our disk, and so need not wait for it.
     fn send(&mut self, to: ReplicaId, body: Body) {
         let message = self.message(to, self.ctx.raft.term, body);
-        self.ctx.post(message);
+        self.writer.post_after(&mut self.ctx, WriteId::default(), message);
     }
 
     fn message(&self, to: ReplicaId, term: u64, body: Body) -> Message {

@@ -37,6 +37,8 @@ pub(crate) struct LogWriter {
     is_record_stale: bool,
     /// The last write that carried the record.
     record_write: WriteId,
+    /// No message at all leaves before this write is durable.
+    barrier: WriteId,
     /// The commit index last written.
     commit: u64,
     initial_voters: Vec<ReplicaId>,
@@ -99,8 +101,14 @@ impl LogWriter {
         }
     }
 
+    /// Makes every later message wait for the writes that have been asked for so far.
+    pub fn hold_messages(&mut self) {
+        self.barrier = self.latest;
+    }
+
     /// Sends `message` as soon as `write` is durable.
     pub fn post_after(&mut self, ctx: &mut Context, write: WriteId, message: Message) {
+        let write = write.max(self.barrier);
         if self.pending.front().is_none_or(|oldest| write < oldest.id) {
             ctx.post(message);
         } else if self.held.len() < MAX_HELD {

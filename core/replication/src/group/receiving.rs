@@ -11,6 +11,7 @@ use super::Group;
 use crate::{
     disk_verification, divergence, log,
     wire::{self, addressed},
+    write::WriteId,
 };
 
 impl Group {
@@ -115,7 +116,8 @@ impl Group {
             Body::ReadIndexRequest { round }
                 if term >= self.ctx.raft.term && !self.ctx.is_blank() =>
             {
-                self.ctx.post(self.message(from, term, Body::ReadIndexResponse { round }));
+                let response = self.message(from, term, Body::ReadIndexResponse { round });
+                self.writer.post_after(&mut self.ctx, WriteId::default(), response);
             }
             Body::ReadIndexRequest { .. } => {}
             Body::ReadIndexResponse { round } => self.on_read_index_response(from, term, round),

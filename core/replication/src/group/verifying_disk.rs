@@ -164,6 +164,9 @@ impl Group {
                 recovery.skip_forgotten_terms(&mut self.ctx, self.wall_at_start, is_old);
                 self.observe_raft();
                 self.end_silence(self.incarnations.next(self.ctx.replica));
+                // Like a claim, this number is recorded before anyone hears of it.
+                self.write(Discard::Nothing);
+                self.writer.hold_messages();
             }
         }
     }

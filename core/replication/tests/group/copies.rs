@@ -191,6 +191,22 @@ fn two_rebooted_replicas_take_part_although_the_link_between_them_is_slow() {
 }
 
 #[test]
+fn a_crash_just_after_a_trust_does_not_make_a_sound_disk_look_old() {
+    let mut harness = Harness::new();
+    harness.write(5);
+    harness.kill(0);
+    harness.tuning.prefer_availability = true;
+    harness.reboot(2);
+    harness.nodes[2].disk.log_stalled = true;
+    harness.within(1000, |harness| !harness.report(2).silent);
+    harness.run(2000);
+    harness.restart(2);
+    harness.run(100);
+    assert_eq!(harness.group(2).doubt(), None);
+    harness.write(1);
+}
+
+#[test]
 fn a_claim_is_granted_only_once_it_is_durable() {
     let mut harness = Harness::new();
     harness.write(1);
