@@ -10,7 +10,7 @@ use raft::{
 use tallyport_model::{
     ReplicaId,
     disk::{Entry, Membership, Position},
-    replication::{Body, Message},
+    replication::{Body, Message, TERMS_PER_GENERATION},
 };
 
 use crate::{
@@ -19,13 +19,15 @@ use crate::{
     quorum,
 };
 
-/// No real term or index gets this far, and arithmetic below it cannot overflow.
-const MAX_NUMBER: u64 = 1 << 60;
+/// No real index gets this far, and arithmetic below it cannot overflow.
+const MAX_INDEX: u64 = 1 << 60;
+/// Likewise for terms. In the last generation, a trusted disk may leap just past the middle.
+const MAX_TERM: u64 = u64::MAX - TERMS_PER_GENERATION / 4;
 
 /// Whether a correct peer could have sent this message.
 pub(crate) fn is_well_formed(message: &Message) -> bool {
     let is_entry =
-        |at: Position| (1..=message.term).contains(&at.term) && (1..MAX_NUMBER).contains(&at.index);
+        |at: Position| (1..=message.term).contains(&at.term) && (1..MAX_INDEX).contains(&at.index);
     let has_term = match message.body {
         // raft-rs takes a message without a term for a command from its own application.
         Body::RecoveryRequest { .. }
@@ -52,7 +54,7 @@ pub(crate) fn is_well_formed(message: &Message) -> bool {
         }
         _ => true,
     };
-    has_term && is_sensible && message.term < MAX_NUMBER && message.from.0 != raft::INVALID_ID
+    has_term && is_sensible && message.term < MAX_TERM && message.from.0 != raft::INVALID_ID
 }
 
 /// A message for raft-rs with only its type, sender and term.

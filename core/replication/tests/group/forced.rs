@@ -3,6 +3,7 @@
 use tallyport_model::{
     GroupId, Instant,
     disk::{Applied, DiskOp, DiskRequest, Position, RecoveredReplica, ReplicaRecord},
+    replication::TERMS_PER_GENERATION,
 };
 use tallyport_replication::{Effect, Group, Tuning};
 
@@ -32,6 +33,27 @@ fn a_forced_survivor_keeps_the_commits_that_it_never_heard_were_committed() {
     harness.set_target(&[2, 3, 4], None);
     harness.write(5);
     harness.within(5000, |harness| harness.is_settled());
+}
+
+#[test]
+fn a_group_can_be_rebuilt_in_any_generation() {
+    for generation in [1, 4096, u16::MAX] {
+        let mut harness = Harness::new();
+        harness.write(5);
+        harness.kill(0);
+        harness.kill(1);
+        harness.group(2).force_sole_voter(u64::from(generation) * TERMS_PER_GENERATION);
+        harness.set_target(&[2, 3, 4], None);
+        harness.within(5000, |harness| harness.is_settled());
+
+        // A trust leaps furthest when the clock is far ahead.
+        harness.kill(2);
+        harness.reboot(3);
+        harness.group(3).set_start_time(i64::MAX);
+        harness.group(3).trust_disk();
+        harness.within(5000, |harness| harness.report(3).verified);
+        harness.write(1);
+    }
 }
 
 #[test]
