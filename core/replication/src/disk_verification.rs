@@ -79,7 +79,7 @@ pub(crate) struct Recovery {
 
 struct Response {
     term: u64,
-    /// The least that it has told us. Whatever we forgot was there from the first, and what it has
+    /// The least that it has credibly told us. Whatever we forgot was there from the first, and what it has
     /// lost since, by a crash, it had never accepted.
     last: Position,
     electable: bool,
@@ -267,11 +267,18 @@ impl Recovery {
         RecoveryState { last, electable, accepted, membership, credibility, .. }: RecoveryState,
     ) -> Vec<ReplicaId> {
         let slot = self.witnesses.get_mut(&witness).expect("the response was expected");
+        // An answer that does not count may be from an older disk than one that does, whichever came first.
+        let counts = credibility >= self.required;
+        let earlier = slot.as_ref().filter(|earlier| earlier.credibility >= self.required);
+        if earlier.is_some() && !counts {
+            return Vec::new();
+        }
+        let last = earlier.map_or(last, |earlier| earlier.last.min(last));
         let membership = membership.filter(|membership| quorum::is_well_formed(membership));
         let voters = membership.iter().flat_map(|named| quorum::voters(named)).collect();
         *slot = Some(Response {
             term,
-            last: slot.as_ref().map_or(last, |earlier| earlier.last.min(last)),
+            last,
             electable,
             fit: health == Health::Fit,
             leads: accepted.is_some(),

@@ -206,6 +206,57 @@ fn a_crash_just_after_a_trust_does_not_make_a_sound_disk_look_old() {
     harness.write(1);
 }
 
+/// Node 0 has moved, and has committed with node 1, which is now on an older disk. Node 2 is behind.
+/// Returns the files that node 0 left behind.
+fn old_disk_beside_a_moved_one(harness: &mut Harness) -> (Disk, Evidence) {
+    let left_behind = original(harness, 0);
+    move_node(harness, 0);
+    let (copy, _) = original(harness, 1);
+    harness.kill(2);
+    harness.write(5);
+    harness.lose_messages();
+    harness.restore(1, copy);
+    [0, 2].into_iter().for_each(|node| harness.restart(node));
+    left_behind
+}
+
+#[test]
+fn the_answer_of_a_leftover_does_not_lower_the_log_that_an_old_disk_must_match() {
+    let mut harness = Harness::new();
+    let left_behind = old_disk_beside_a_moved_one(&mut harness);
+    harness.cuts.extend([(0, 2), (2, 0)]);
+    harness.within(1000, |harness| !harness.report(1).silent);
+    harness.lose_messages();
+    start_original(&mut harness, 0, left_behind);
+    harness.run(10_000);
+    assert_eq!(harness.group(1).participation(), Participation::Waiting);
+
+    // The leftover does not stand in the way of an operator.
+    harness.checks_promises = false;
+    harness.group(1).trust_disk();
+    harness.within(5000, |harness| harness.report(1).verified);
+}
+
+#[test]
+fn nor_does_it_if_it_comes_before_the_answer_of_the_current_disk() {
+    let mut harness = Harness::new();
+    let left_behind = old_disk_beside_a_moved_one(&mut harness);
+    harness.cuts.extend([(0, 2), (2, 0)]);
+    harness.within(1000, |harness| {
+        let claims = |it: &Message| matches!(it.body, Body::RecoveryRequest { claim: Some(_), .. });
+        harness.messages_on_the_way().any(claims)
+    });
+    harness.kill(0);
+    let current = (harness.nodes[0].disk.clone(), harness.nodes[0].evidence);
+    start_original(&mut harness, 0, left_behind);
+    harness.run(1000);
+    start_original(&mut harness, 0, current);
+    harness.within(1000, |harness| !harness.report(1).silent);
+    harness.kill(0);
+    harness.run(10_000);
+    assert_eq!(harness.group(1).participation(), Participation::Waiting);
+}
+
 #[test]
 fn a_claim_is_granted_only_once_it_is_durable() {
     let mut harness = Harness::new();

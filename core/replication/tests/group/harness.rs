@@ -187,6 +187,10 @@ impl Harness {
         self.cuts.extend((0..NODES).flat_map(|other| [(node, other), (other, node)]));
     }
 
+    pub fn messages_on_the_way(&self) -> impl Iterator<Item = &Message> {
+        self.network.iter().map(|(_, message)| message)
+    }
+
     pub fn lose_messages(&mut self) {
         self.network.clear();
     }
