@@ -2,7 +2,7 @@
 
 Each of two rebooted replicas heard of the other's claim from the third before the claim arrived, and refused it as taken, so their shard never served, and the news now says whose claim it was.
 
-**How it showed.** Two replicas of three reboot, or all three, and the link between two of them takes 60 ms longer than the others. No message is lost, and every disk is sound. In 20 of 20 runs the group had no leader after 30 seconds. At 40 ms it recovered.
+**How it showed.** Two replicas of three reboot, or all three, and the link between two of them takes 60 ms longer than the others. No message is lost, and every disk is sound. In 20 of 20 runs the group had no leader after 30 seconds. At 40 ms it recovered. On three real processes, with 80 ms on one link, no shard served in the 25 seconds after a power cut. With the fix, all did within about two.
 
 **The cause.** B claims an incarnation from A and C. A grants it at once. C, which asks A on every tick, learns the number from A's answer. When B's claim reaches C, the number is known and was granted to nobody, so it may be another copy's, and C refuses it.
 B claims the next number, and the same happens again. Meanwhile C's own claims meet the same end at B, so neither ever stops asking.
