@@ -314,7 +314,7 @@ impl Group {
     /// Sends something that promises nothing about our disk, and so need not wait for it.
     fn send(&mut self, to: ReplicaId, body: Body) {
         let message = self.message(to, self.ctx.raft.term, body);
-        self.ctx.post(message);
+        self.writer.post_after(&mut self.ctx, WriteId::default(), message);
     }
 
     fn message(&self, to: ReplicaId, term: u64, body: Body) -> Message {
@@ -323,7 +323,7 @@ impl Group {
             health => health,
         };
         let incarnation = self.incarnations.own();
-        let known = self.incarnations.to_send_with(self.ctx.replica, &body);
+        let known = self.incarnations.to_send_with(self.ctx.replica, to, &body);
         Message { from: self.ctx.replica, to, term, health, incarnation, known, body }
     }
 }

@@ -164,6 +164,9 @@ impl Group {
                 recovery.skip_forgotten_terms(&mut self.ctx, self.wall_at_start, is_old);
                 self.observe_raft();
                 self.end_silence(self.incarnations.next(self.ctx.replica));
+                // Like a claim, this number is recorded before anyone hears of it.
+                self.write(Discard::Nothing);
+                self.writer.hold_messages();
             }
         }
     }
@@ -260,7 +263,9 @@ impl Group {
             credibility => credibility,
         };
         let last = self.ctx.last();
-        let state = RecoveryState { last, electable, granted, accepted, membership, credibility };
+        let grants = self.incarnations.grants();
+        let state =
+            RecoveryState { last, electable, granted, grants, accepted, membership, credibility };
         let response = Body::RecoveryResponse { nonce, state };
         if granted { self.send_once_recorded(asker, response) } else { self.send(asker, response) }
     }
@@ -286,11 +291,12 @@ impl Group {
     pub(super) fn check_incarnations(&mut self, message: &Message) -> bool {
         if let Some(known) = &message.known {
             for (&replica, &number) in &known.0 {
-                let is_ours = replica == self.ctx.replica;
-                if self.raise_incarnation(replica, number)
-                    && is_ours
-                    && number > self.incarnations.own()
-                {
+                if !self.raise_incarnation(replica, number) {
+                    continue;
+                }
+                if replica != self.ctx.replica {
+                    self.adopt_grant(replica, &message.body);
+                } else if number > self.incarnations.own() {
                     self.note_superseded();
                 }
             }
@@ -327,12 +333,22 @@ impl Group {
         true
     }
 
+    /// News of a claim may outrun the claim, which would then find its number taken. So a number that we
+    /// first hear of from another witness goes to the same request, as if that witness had relayed it.
+    fn adopt_grant(&mut self, replica: ReplicaId, body: &Body) {
+        if let Body::RecoveryResponse { state, .. } = body
+            && let Some(&(_, nonce)) = state.grants.iter().find(|(asker, _)| *asker == replica)
+        {
+            self.incarnations.grant(replica, nonce);
+        }
+    }
+
     /// A number that this disk never asked for shows that another copy has run since, or that this one
     /// has been rolled back. Two such disks must not vouch for each other.
     fn note_superseded(&mut self) {
-        self.is_rolled_back = true;
-        if let Some(recovery) = self.disk_status.recovery_mut() {
-            recovery.doubt();
+        let is_news = !std::mem::replace(&mut self.is_rolled_back, true);
+        if is_news && let Some(recovery) = self.disk_status.recovery_mut() {
+            recovery.doubt(&self.ctx);
         }
     }
 

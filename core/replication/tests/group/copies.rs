@@ -140,6 +140,30 @@ fn nor_does_one_that_has_yet_to_hear_that_it_was_superseded() {
 }
 
 #[test]
+fn nor_does_one_that_has_rebooted_and_is_asked_before_it_asks() {
+    let mut harness = Harness::new();
+    let (left_behind, _) = original(&mut harness, 2);
+    move_node(&mut harness, 2);
+    harness.run(200);
+    (0..3).for_each(|node| harness.trim(node));
+    harness.run(200);
+    let copy = harness.nodes[1].disk.clone();
+    harness.kill(0);
+    harness.write(5);
+    harness.kill(1);
+    harness.lose_messages();
+    harness.restore(2, left_behind);
+    harness.run(1000);
+    // The others come back just after it has asked them in vain.
+    harness.run_until_tick();
+    harness.run(4);
+    harness.reboot(0);
+    harness.restore(1, copy);
+    harness.run(10_000);
+    assert_eq!(harness.group(1).participation(), Participation::Waiting);
+}
+
+#[test]
 fn a_second_power_cut_never_makes_a_replica_take_its_own_claim_for_that_of_a_copy() {
     for (millis, is_stalled) in (0..20).flat_map(|millis| [(millis, false), (millis, true)]) {
         let mut harness = Harness::new();
@@ -151,6 +175,86 @@ fn a_second_power_cut_never_makes_a_replica_take_its_own_claim_for_that_of_a_cop
         (0..3).for_each(|node| harness.reboot(node));
         harness.write(1);
     }
+}
+
+#[test]
+fn two_rebooted_replicas_take_part_although_the_link_between_them_is_slow() {
+    for (first, delay_ms) in [(0, 60), (0, 400), (1, 60), (1, 400)] {
+        let mut harness = Harness::new();
+        harness.write(5);
+        // Each hears of the other's claim from node 0, before the claim itself arrives.
+        harness.delays_ms.extend([((1, 2), delay_ms), ((2, 1), delay_ms)]);
+        (first..3).for_each(|node| harness.reboot(node));
+        harness.within(5000, |harness| (0..3).all(|node| harness.report(node).verified));
+        harness.write(1);
+    }
+}
+
+#[test]
+fn a_crash_just_after_a_trust_does_not_make_a_sound_disk_look_old() {
+    let mut harness = Harness::new();
+    harness.write(5);
+    harness.kill(0);
+    harness.tuning.prefer_availability = true;
+    harness.reboot(2);
+    harness.nodes[2].disk.log_stalled = true;
+    harness.within(1000, |harness| !harness.report(2).silent);
+    harness.run(2000);
+    harness.restart(2);
+    harness.run(100);
+    assert_eq!(harness.group(2).doubt(), None);
+    harness.write(1);
+}
+
+/// Node 0 has moved, and has committed with node 1, which is now on an older disk. Node 2 is behind.
+/// Returns the files that node 0 left behind.
+fn old_disk_beside_a_moved_one(harness: &mut Harness) -> (Disk, Evidence) {
+    let left_behind = original(harness, 0);
+    move_node(harness, 0);
+    let (copy, _) = original(harness, 1);
+    harness.kill(2);
+    harness.write(5);
+    harness.lose_messages();
+    harness.restore(1, copy);
+    [0, 2].into_iter().for_each(|node| harness.restart(node));
+    left_behind
+}
+
+#[test]
+fn the_answer_of_a_leftover_does_not_lower_the_log_that_an_old_disk_must_match() {
+    let mut harness = Harness::new();
+    let left_behind = old_disk_beside_a_moved_one(&mut harness);
+    harness.cuts.extend([(0, 2), (2, 0)]);
+    harness.within(1000, |harness| !harness.report(1).silent);
+    harness.lose_messages();
+    start_original(&mut harness, 0, left_behind);
+    harness.run(10_000);
+    assert_eq!(harness.group(1).participation(), Participation::Waiting);
+
+    // The leftover does not stand in the way of an operator.
+    harness.checks_promises = false;
+    harness.group(1).trust_disk();
+    harness.within(5000, |harness| harness.report(1).verified);
+}
+
+#[test]
+fn nor_does_it_if_it_comes_before_the_answer_of_the_current_disk() {
+    let mut harness = Harness::new();
+    let left_behind = old_disk_beside_a_moved_one(&mut harness);
+    harness.cuts.extend([(0, 2), (2, 0)]);
+    harness.within(1000, |harness| {
+        let claims = |it: &Message| matches!(it.body, Body::RecoveryRequest { claim: Some(_), .. });
+        harness.messages_on_the_way().any(claims)
+    });
+    harness.kill(0);
+    let current = (harness.nodes[0].disk.clone(), harness.nodes[0].evidence);
+    start_original(&mut harness, 0, left_behind);
+    harness.run(1000);
+    start_original(&mut harness, 0, current);
+    harness.within(1000, |harness| !harness.report(1).silent);
+    harness.kill(0);
+    harness.run(10_000);
+    assert_eq!(harness.group(1).participation(), Participation::Waiting);
 }
 
 #[test]
@@ -278,6 +382,35 @@ fn a_superseded_replica_waits_though_its_operator_prefers_availability() {
     move_node(&mut harness, 2);
     harness.tuning.prefer_availability = true;
     original_makes_no_majority(harness, left_behind, 1);
+}
+
+#[test]
+fn so_it_does_if_its_machine_has_rebooted() {
+    let mut harness = Harness::new();
+    let (disk, _) = original(&mut harness, 2);
+    move_node(&mut harness, 2);
+    harness.tuning.prefer_availability = true;
+    let rebooted = Evidence { id: 7, is_rolled_back: false };
+    original_makes_no_majority(harness, (disk, rebooted), 1);
+}
+
+#[test]
+fn a_superseded_disk_takes_part_in_a_new_cluster_or_on_a_later_word_of_its_operator() {
+    for is_separating in [false, true] {
+        let mut harness = Harness::new();
+        let (disk, _) = original(&mut harness, 2);
+        move_node(&mut harness, 2);
+        harness.kill(0);
+        harness.lose_messages();
+        harness.tuning.is_separating = is_separating;
+        harness.restore(2, disk);
+        harness.run(100);
+        assert_eq!(harness.group(2).doubt(), Some(DiskDoubt::RolledBack));
+        if !is_separating {
+            harness.group(2).trust_disk();
+        }
+        harness.within(5000, |harness| harness.report(2).verified);
+    }
 }
 
 #[test]
