@@ -31,6 +31,7 @@ These are medians for one client on the leader's node, with real processes on lo
 
 So one client's rate of such writes falls to about a seventh, and the 99th percentile rises from about 5 ms to 12. When the only witness with a right clock dies, all such requests stop for two seconds.
 That is a request's whole deadline, so the first of them can be refused: one got `OVERLOADED` in seven such runs with eight clients.
+The simulator's `so_it_is_when_that_follower_had_the_only_other_right_clock` is the expected failure for that wait.
 Among five or seven nodes, with one clock a year fast or all spread over a second, the medians were at most 5 ms, and no request waited over 0.04 s when other nodes were killed.
 
 An only voter in a larger cluster always waits for a reading, which takes 4 ms in the simulator and sometimes 8. It refuses keys with a lifetime while it can reach no other node.

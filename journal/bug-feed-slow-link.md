@@ -14,3 +14,4 @@ The other cause was older. A link drops a large message while a copy of it is qu
 **Wrong guesses.** Keeping the turn was not enough, since the copies then filled the link.
 
 **The cost.** When a leader dies during a page, the other readers of history on that worker wait for its successor, for up to 1.7 seconds. A record that takes longer than the deadline to cross its link still cannot be read from that node. It can be read from its leader's.
+The simulator's `a_record_of_the_feed_is_read_although_it_takes_longer_than_a_deadline_to_arrive` is the expected failure, with a crossing of four seconds. One of 2.5 seconds still succeeds, in the time that a reply is given after the deadline.

@@ -74,8 +74,9 @@ pub struct LogScan {
     /// The record table's rows, as of the last entry that was read.
     txn_records: BTreeMap<Blob, Blob>,
     /// The marks before the first entry that may not be committed, if there is such an entry,
-    /// and the pages and intents that have been deleted since.
+    /// and the pages and intents that have been written and deleted since.
     committed_marks: Option<Marks>,
+    written_rows: HashSet<Blob>,
     deleted_rows: Vec<(Blob, Blob)>,
     /// The intents that an entry has created and none has yet deleted.
     logged_intents: BTreeMap<Attempt, Intent>,
@@ -113,6 +114,7 @@ impl LogScan {
             shards,
             txn_records: txn_records.into_iter().map(|row| (row.name, row.value)).collect(),
             committed_marks: None,
+            written_rows: HashSet::default(),
             deleted_rows: Vec::new(),
             logged_intents: BTreeMap::new(),
             findings: BTreeMap::new(),
@@ -133,6 +135,7 @@ impl LogScan {
                     if row.starts_with(row_keys::TXN_RECORDS) =>
                 {
                     self.txn_records.insert(row.into(), value.into());
+                    self.written_rows.extend((!is_committed).then(|| row.into()));
                 }
                 Change::Delete { row } => {
                     let removed = self.txn_records.remove_entry(row);
@@ -148,6 +151,7 @@ impl LogScan {
     ///
     /// A deposed leader may have raised the threshold in entries that the group never committed, and
     /// the group may then have gone on to accept older attempts. So only a committed threshold counts.
+    /// Likewise only a committed refusal counts, since the group may have gone on to commit the attempt.
     pub fn summarize(&self) -> Result<TxnSummary, Malformed> {
         let last_commit = self.marks()?.highest_commit;
         let Marks { gc_threshold, highest_commit, .. } =
@@ -165,11 +169,17 @@ impl LogScan {
                 }
                 RecordRow::Page(_) => {
                     for (attempt, record) in decode_page(value)? {
+                        let is_refusal = record.as_ref().is_some_and(|it| it.result.is_err());
+                        if is_refusal && self.written_rows.contains(name) {
+                            continue;
+                        }
                         let state = attempts.entry(attempt).or_insert(AttemptState::Ended);
                         match record.map(|record| record.result) {
                             Some(Ok(_)) => *state = AttemptState::Committed,
                             // A participant has dropped its loose keys, and holds the others.
                             Some(Err(_)) if matches!(state, AttemptState::Prepared { .. }) => {}
+                            // An earlier recovery has overruled this refusal.
+                            Some(Err(_)) if *state == AttemptState::Committed => {}
                             Some(Err(_)) => *state = AttemptState::Refused,
                             None => {}
                         }
@@ -302,10 +312,7 @@ impl LogScan {
         if is_broken {
             let state = if applied { PartState::Applied } else { PartState::Aborted };
             let finding = intent.describe(attempt, vec![intent.anchor], state);
-            // A survivor that was a deposed leader can revive the first attempt, which may fill the gap.
-            let first = Attempt { start_ts: intent.first_start, ..attempt };
-            let is_revived =
-                applied && anchor.attempts.get(&first) == Some(&AttemptState::Committed);
+            let is_revived = applied && may_revive(anchor, intent.first_start, attempt);
             let fate = if is_revived { TxnOutcome::InDoubt } else { TxnOutcome::HalfApplied };
             self.report(Finding { fate: Some(fate), ..finding });
         }
@@ -478,6 +485,15 @@ impl Intent {
             ..bare_finding(attempt, rebuilt, state)
         }
     }
+}
+
+/// A survivor that was a deposed leader can revive an earlier attempt, which may fill the gap that
+/// `retry` leaves. Nothing names the attempts in between, so any of the same coordinator's may be one.
+fn may_revive(survivor: &TxnSummary, first_start: Timestamp, retry: Attempt) -> bool {
+    let first = Attempt { start_ts: first_start, ..retry };
+    survivor.attempts.range(first.min(retry)..retry).any(|(attempt, state)| {
+        attempt.incarnation == retry.incarnation && *state == AttemptState::Committed
+    })
 }
 
 fn bare_finding(attempt: Attempt, rebuilt: Vec<GroupId>, state: PartState) -> Finding {

@@ -73,7 +73,7 @@ pub enum AttemptState {
     },
     /// The shard is the anchor, and has a record of the commit.
     Committed,
-    /// The shard is the anchor, and has a record of an abort.
+    /// The shard is the anchor, and has a record of an abort that its group has committed.
     Refused,
     /// The shard has resolved its intent.
     Ended,

@@ -214,6 +214,9 @@ impl TxnRecords {
         self.pages.insert(number, Page::default());
         while !row.is_empty() {
             let (attempt, record): (_, Option<Record>) = codec::take(&mut row)?;
+            if record.as_ref().is_some_and(|it| it.keeper.is_some()) {
+                self.overrule_refusal(attempt);
+            }
             if record.is_some() && self.records.contains_key(&attempt) {
                 return Err(Malformed::new(format_args!("{attempt:?} has two records")));
             }
@@ -284,6 +287,21 @@ impl TxnRecords {
         record.resolves(attempt, true).for_each(|resolve| outbox.send_after(batch, resolve));
         codec::encode_into(&(attempt, Some(&record)), &mut self.lines);
         self.insert(attempt, Some(record), batch);
+    }
+
+    /// Makes room for a copy of the attempt's commit. That proves that no group ever committed a refusal
+    /// of it, though a rebuild may have revived one. The refusal stays in its row, and is overruled
+    /// again whenever the copy's later page is recovered.
+    pub fn overrule_refusal(&mut self, attempt: Attempt) {
+        if self.record(attempt).is_none_or(|(record, _)| record.result.is_ok()) {
+            return;
+        }
+        let position = self.records.remove(&attempt).expect("it has a record");
+        let page = self.pages.get_mut(&position.page).expect("a record goes with its page");
+        page.decided.swap_remove(position.place);
+        if let Some(moved) = page.decided.get(position.place) {
+            self.records.insert(moved.attempt, position);
+        }
     }
 
     /// Makes sure that the attempt never prepares here again. A record sees to that by itself.

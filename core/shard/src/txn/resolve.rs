@@ -339,6 +339,7 @@ impl Leader {
             && !self.jobs.contains_key(&attempt)
         {
             clock.observe(commit.at);
+            self.txn_records.overrule_refusal(attempt);
             self.keep_copy(attempt, anchor, commit);
         }
     }

@@ -3,7 +3,7 @@
 //! An operator makes again the writes that are listed as not applied, and no others. So an error in
 //! either direction changes somebody's balance.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
     GroupId,
@@ -14,7 +14,7 @@ use tallyport_shard::{Leader, LogScan};
 use crate::{
     harness::{Harness, Kind::*, TRANSFER},
     script::{SHARDS, shard_number},
-    shard::apply,
+    shard::{Shard, apply},
 };
 
 /// A replica's disk. Its log runs from entry `first` to `end`, and its engine has all before that.
@@ -207,4 +207,140 @@ fn a_retry_is_only_in_doubt_if_its_anchors_survivor_has_committed_the_first_atte
     let request = AuditRequest { rebuilt: [(anchor.group(), Some(summary))].into() };
     let audit = Replica::of(&mut harness, 'b').scan(&mut harness, &request).finish(true, &request);
     assert_eq!(fates(&audit.unwrap()), [TxnOutcome::HalfApplied, TxnOutcome::InDoubt].map(Some));
+}
+
+/// Commits a transaction of which no participant hears. Returns its anchor's deposed leader, which
+/// has logged a refusal of it that the group never got.
+fn commit_that_a_deposed_leader_refused(harness: &mut Harness, line: &str) -> Shard {
+    let trade = harness.prepare(line);
+    harness.shard('a').stalls.log = true;
+    harness.delay(Decide);
+    harness.pass(1100);
+    assert!(harness.sent(Push) > 0);
+    let deposed = harness.fail_over('a');
+    [Resolve, Push, Status].into_iter().for_each(|kind| harness.delay(kind));
+    harness.decide(&trade);
+    harness.intercept(Decide);
+    assert_ne!(harness.run("GET a"), "10");
+    deposed
+}
+
+/// Puts the deposed leader back as the survivor of shard `a`, without committing its last entries.
+fn survive(harness: &mut Harness, deposed: Shard) -> Replica {
+    harness.route_to('a', deposed);
+    Replica { committed: harness.shard('a').committed, ..Replica::of(harness, 'a') }
+}
+
+/// Commits the whole log of the survivor of shard `a`, and elects it.
+fn rebuild(harness: &mut Harness) {
+    let survivor = harness.shard('a');
+    survivor.committed = survivor.log.len();
+    harness.fail_over('a');
+}
+
+#[test]
+fn an_intent_is_in_doubt_if_its_anchors_survivor_has_only_an_uncommitted_refusal() {
+    let mut harness = Harness::new();
+    let deposed = commit_that_a_deposed_leader_refused(&mut harness, TRANSFER);
+    let survivor = survive(&mut harness, deposed);
+    // The coordinator knows of the commit, so it must be asked to give the attempt up.
+    let audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]);
+    assert_eq!((fates(&audit), audit.in_doubt.len()), (vec![Some(TxnOutcome::InDoubt)], 1));
+
+    let sure = Replica { committed: survivor.end, ..survivor };
+    assert_eq!(fates(&Replica::of(&mut harness, 'b').audit(&mut harness, &[sure])), []);
+    rebuild(&mut harness);
+}
+
+#[test]
+fn the_copy_of_a_record_overrules_a_refusal_that_a_rebuild_has_revived() {
+    for is_replaced in [false, true] {
+        let mut harness = Harness::new();
+        let line = "ID b7, ADD a 1, ADD b 1, ADD c 1";
+        let deposed = commit_that_a_deposed_leader_refused(&mut harness, line);
+        let mut resolves = harness.intercept(Resolve);
+        resolves.retain(|letter| letter.involves('b'));
+        harness.delay(Resolve);
+        harness.deliver(&resolves);
+        harness.kill_coordinator();
+        let survivor = survive(&mut harness, deposed);
+        let mut audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]);
+        assert_eq!((fates(&audit), audit.commits.len()), (vec![Some(TxnOutcome::HalfApplied)], 1));
+
+        // The rebuilt anchor answers the remaining participant before the ID's shard does.
+        rebuild(&mut harness);
+        harness.shard('b').cut_off();
+        let ((_, attempt, commit), rebuilt) = (audit.commits.remove(0), harness.shard('a'));
+        rebuilt.leader.replay_commit(attempt, commit, &mut rebuilt.clock);
+        harness.pass(1);
+        if is_replaced {
+            harness.fail_over('a');
+        }
+        [Push, Status].into_iter().for_each(|kind| drop(harness.intercept(kind)));
+        harness.pass(3000);
+        assert_eq!(harness.run("GET a, GET c"), "10 11");
+        harness.intercept(Resolve);
+    }
+}
+
+/// Commits a transfer at its third attempt. Returns a deposed leader of shard `a` that has logged a
+/// commit of the second, and where the log of `b` stood when it had aborted that one.
+fn revive_a_middle_attempt(harness: &mut Harness) -> (Shard, usize) {
+    let first = harness.prepare(TRANSFER);
+    harness.delay(Decide);
+    harness.pass(300);
+    harness.intercept(Decide);
+    harness.delay(Decide);
+    harness.decide(&first);
+    harness.pass(50);
+    let second = harness.intercept(Decide);
+    harness.shard('a').stalls.log = true;
+    harness.deliver(&second);
+    let deposed = harness.fail_over('a');
+    harness.delay(Decide);
+    harness.pass(300);
+    let aborted = Replica::of(harness, 'b').end;
+    harness.allow(Decide);
+    assert_eq!(harness.wait(first.ticket), "ok");
+    harness.pass(100);
+    (deposed, aborted)
+}
+
+#[test]
+fn a_retry_is_only_in_doubt_if_its_anchors_survivor_has_committed_a_middle_attempt() {
+    let mut harness =
+        Harness::tuned(|tuning| tuning.shard.coordinator_timeout = Duration::from_millis(150));
+    let (deposed, aborted) = revive_a_middle_attempt(&mut harness);
+    assert_eq!(harness.sent(Prepare), 3);
+    let survivor = survive(&mut harness, deposed);
+    let trimmed = Replica { first: aborted, ..Replica::of(&mut harness, 'b') };
+    let audit = trimmed.audit(&mut harness, &[survivor]);
+    rebuild(&mut harness);
+    assert_eq!(harness.run("GET a, GET b"), "9 11", "the transfer is whole");
+    assert_eq!(fates(&audit), [Some(TxnOutcome::InDoubt)]);
+}
+
+/// An expected failure: journal/bug-recover-revived-attempt.md says why. The first attempt learns that
+/// its keys are hot, so the second has another anchor.
+#[test]
+#[should_panic(expected = "it is called half applied")]
+fn so_is_a_retry_that_another_shard_has_anchored() {
+    let mut harness = Harness::tuned(|tuning| tuning.shard.hot = 1);
+    let trade = harness.prepare("SET a1 1, SET b1 1");
+    harness.shard('a').stalls.log = true;
+    harness.decide(&trade);
+    let deposed = harness.fail_over('a');
+    harness.delay(Decide);
+    harness.pass(1100);
+    let aborted = Replica::of(&mut harness, 'b').end;
+    harness.allow(Decide);
+    assert_eq!(harness.wait(trade.ticket), "ok");
+    harness.pass(100);
+    let survivor = survive(&mut harness, deposed);
+    let trimmed = Replica { first: aborted, ..Replica::of(&mut harness, 'b') };
+    let audit = trimmed.audit(&mut harness, &[survivor]);
+    assert!(audit.findings[0].is_committed, "shard b is the anchor");
+    rebuild(&mut harness);
+    assert_eq!(harness.run("GET a1, GET b1"), "1 1", "the transaction is whole");
+    assert_eq!(fates(&audit), [Some(TxnOutcome::InDoubt)], "it is called half applied");
 }

@@ -2,6 +2,7 @@
 
 use tallyport_model::{
     Blob, GroupId,
+    history::{HistoryAnswer, HistoryRequest, Partition, Start},
     request::{Answer, Outcome, Request},
 };
 
@@ -303,6 +304,41 @@ fn an_entry_that_takes_seconds_to_arrive_is_sent_once_and_delays_no_other_shard(
         commit(run, leader, SHARD, 10);
     });
     assert!((2 * MEGABYTE..3 * MEGABYTE).contains(&bytes), "{bytes} bytes for two followers");
+}
+
+/// Whether a consumer gets past a record in ten tries, if that takes so many seconds to cross a link.
+fn feed_delivers(crossing: u64, is_through_leader: bool) -> bool {
+    let mut run = settled(3);
+    run.configure_history(3600).unwrap();
+    let leader = leader_of(&run, SHARD);
+    let machine = if is_through_leader { leader } else { followers_of(&run, SHARD)[0] };
+    commit(&mut run, leader, SHARD, MEGABYTE);
+    run.pass(seconds(2)).unwrap();
+    let bytes_per_second = MEGABYTE as u64 / crossing;
+    run.cluster.network.capacity = Capacity { bytes_per_second, ..Capacity::FAST };
+    let mut start = Start::Oldest;
+    (0..10).any(|_| {
+        run.pass(seconds(1)).unwrap();
+        let request = HistoryRequest::Changes(start, Partition::WHOLE);
+        let answer = run.call(machine, Request::History(request.into())).unwrap();
+        let Some(Answer::History(answer)) = answer else { return false };
+        let HistoryAnswer::Changes(page) = *answer else { panic!("the feed says {answer:?}") };
+        start = Start::After(page.next);
+        !page.transactions.is_empty()
+    })
+}
+
+#[test]
+fn a_record_of_the_feed_is_read_if_it_crosses_a_slow_link_in_time_or_need_not_cross_it() {
+    assert!(feed_delivers(2, false));
+    assert!(feed_delivers(4, true));
+}
+
+/// An expected failure: journal/bug-feed-slow-link.md says why.
+#[test]
+#[should_panic(expected = "the record never arrives")]
+fn a_record_of_the_feed_is_read_although_it_takes_longer_than_a_deadline_to_arrive() {
+    assert!(feed_delivers(4, false), "the record never arrives");
 }
 
 /// The leader probes the follower's log, and the entry that it lacks is large.

@@ -755,3 +755,33 @@ fn an_answer_that_was_on_its_way_does_not_hide_a_suspension() {
         drill.expect_key_to_stay_unseen(0);
     }
 }
+
+/// How long a read of a key with a lifetime takes just after the third node has died, if the second
+/// node's clock is so fast.
+fn wait_beside_a_dead_witness(fast: Duration) -> Duration {
+    let mut drill = Drill::new();
+    drill.set_until(drill.now() + 600_000);
+    drill.run.cluster.setup.skew = seconds(1);
+    drill.run.cluster.machines[1].process.as_mut().unwrap().wall_error = fast;
+    drill.pass(seconds(5));
+    drill.await_reading();
+    drill.run.cluster.crash(2);
+    drill.pass(millis(100));
+    let began = drill.run.cluster.now;
+    let answer = drill.run.call(0, read(from_ref(&drill.key))).unwrap();
+    assert!(matches!(answer, Some(Answer::Snapshot { .. })), "it is held up, and gets {answer:?}");
+    drill.run.cluster.now - began
+}
+
+#[test]
+fn a_key_with_a_lifetime_is_read_at_once_when_a_follower_dies() {
+    assert!(wait_beside_a_dead_witness(Duration::ZERO) < millis(500));
+}
+
+/// An expected failure: journal/bug-clock-sleep-unseen.md says why.
+#[test]
+#[should_panic(expected = "it is held up")]
+fn so_it_is_when_that_follower_had_the_only_other_right_clock() {
+    let wait = wait_beside_a_dead_witness(millis(300));
+    assert!(wait < millis(500), "it is held up for {wait:?}");
+}
