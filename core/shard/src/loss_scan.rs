@@ -358,7 +358,8 @@ impl LogScan {
             };
             let own_rows = by_version.remove(&Some(done.at)).unwrap_or_default();
             own_rows.iter().for_each(|&place| written[place].is_anchored = true);
-            let (mut fate, mut rebuilt) = (None, Vec::new());
+            let first_start = record.first_start.unwrap_or(attempt.start_ts);
+            let (mut fate, mut rebuilt, mut is_revived) = (None, Vec::new(), false);
             for &participant in &record.unresolved {
                 let shard = participant.shard(self.shards);
                 let Some(summary) = request.rebuilt.get(&shard) else { continue };
@@ -369,6 +370,7 @@ impl LogScan {
                         TxnOutcome::Completed
                     }
                     Some((None, it)) if attempt.start_ts >= it.gc_threshold => {
+                        is_revived |= may_revive(it, first_start, attempt);
                         TxnOutcome::HalfApplied
                     }
                     // The survivor has applied it, or else the whole shard is reported as lost.
@@ -385,7 +387,16 @@ impl LogScan {
                 let id = own(Space::Receipts).next();
                 let writes = abridge(own(Space::Data).map(|key| format!("WRITE {key}")));
                 let finding = bare_finding(attempt, rebuilt, PartState::Applied);
-                self.report(Finding { is_committed: true, fate, id, writes, ..finding });
+                let fate = if is_revived { Some(TxnOutcome::InDoubt) } else { fate };
+                let first_start = Some(first_start);
+                self.report(Finding {
+                    first_start,
+                    is_committed: true,
+                    fate,
+                    id,
+                    writes,
+                    ..finding
+                });
             }
         }
         Ok(())

@@ -29,7 +29,7 @@ use crate::{
     watermarks::Watermarks,
 };
 
-const FORMAT: u32 = 9;
+const FORMAT: u32 = 10;
 const MAGIC: &[u8] = b"tallyport\n";
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]

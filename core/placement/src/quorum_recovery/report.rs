@@ -68,15 +68,8 @@ fn merge_findings(
         }
     }
     let mut transactions: BTreeMap<Attempt, AffectedTxn> = BTreeMap::new();
-    let all = attempts.values().flatten();
-    let aborted: Vec<_> = all.filter(|(_, it)| it.state == PartState::Aborted).copied().collect();
     for (attempt, findings) in attempts {
-        let retried = || {
-            let mut earlier =
-                aborted.iter().filter(|old| findings.iter().any(|it| is_retry(it, old)));
-            earlier.next_back()?.1.first_start
-        };
-        let first_start = findings.iter().find_map(|(_, it)| it.first_start).or_else(retried);
+        let first_start = findings.iter().find_map(|(_, it)| it.first_start);
         let first = Attempt { start_ts: first_start.unwrap_or(attempt.start_ts), ..attempt };
         let is_planned = planned.contains(&attempt);
         let described = describe_attempt(first.start_ts, &findings, is_planned);
@@ -100,22 +93,6 @@ fn merge_findings(
     transactions.into_values().collect()
 }
 
-/// A transaction record does not say which attempt came first. But a retry comes from the same
-/// coordinator, and writes the same keys.
-fn is_retry((shard, new): &(GroupId, &Finding), (old_shard, old): &(GroupId, &Finding)) -> bool {
-    let keys = |finding: &Finding| -> BTreeSet<String> {
-        finding.writes.iter().filter_map(|write| write.split(' ').nth(1)).map(Into::into).collect()
-    };
-    // Unrelated transactions often add to the same counters and do nothing else on a shard.
-    let only_adds = old.writes.iter().all(|it| it.starts_with("ADD ") || it.starts_with("HADD "));
-    let shares_keys = !only_adds && keys(old) == keys(new);
-    let shares_id = new.id.is_some() && new.id == old.id;
-    shard == old_shard
-        && new.attempt.incarnation == old.attempt.incarnation
-        && new.attempt > old.attempt
-        && (shares_keys || shares_id)
-}
-
 /// Missing if no shard has found that the attempt is affected.
 fn describe_attempt(
     started: Timestamp,
@@ -130,8 +107,12 @@ fn describe_attempt(
         let state = if must_be_replaced { PartState::Aborted } else { finding.state };
         TxnPart { shard: shard.0, state, writes: finding.writes.clone() }
     });
+    // An anchor that has the commit is in doubt only of a lost part, which no other shard completes.
+    let may_lack_part =
+        findings().any(|it| it.is_committed && it.fate == Some(TxnOutcome::InDoubt));
+    let fates = findings().filter_map(|finding| finding.fate);
     Some(AffectedTxn {
-        fate: findings().filter_map(|finding| finding.fate).max()?,
+        fate: fates.filter(|&fate| !may_lack_part || fate != TxnOutcome::Completed).max()?,
         id: findings().find_map(|finding| finding.id.clone()),
         started_ms: milliseconds(started),
         rebuilt: findings().flat_map(|finding| &finding.rebuilt).map(|shard| shard.0).collect(),
@@ -168,6 +149,28 @@ mod tests {
         let audits = [(GroupId(1), Audit { findings, ..Audit::default() })].into();
         let listed = merge_findings(&audits, &BTreeSet::new());
         assert_eq!(Vec::from_iter(listed.iter().map(|it| it.fate)), [TxnOutcome::InDoubt]);
+    }
+
+    #[test]
+    fn a_commit_that_may_lack_a_part_is_not_called_completed() {
+        let audit = |fate, state| {
+            let finding = Finding {
+                attempt: Attempt::default(),
+                first_start: None,
+                is_committed: true,
+                fate: Some(fate),
+                rebuilt: vec![GroupId(0)],
+                id: None,
+                writes: vec!["ADD k 1".into()],
+                state,
+            };
+            Audit { findings: vec![finding], ..Audit::default() }
+        };
+        let audits = [
+            (GroupId(0), audit(TxnOutcome::InDoubt, PartState::Applied)),
+            (GroupId(1), audit(TxnOutcome::Completed, PartState::Pending)),
+        ];
+        assert_eq!(merge_findings(&audits.into(), &BTreeSet::new())[0].fate, TxnOutcome::InDoubt);
     }
 
     #[test]

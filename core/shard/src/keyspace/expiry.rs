@@ -336,8 +336,14 @@ impl Leader {
             let outputs = vec![Output::String(plan.steps[0].key.clone())];
             let (result, unresolved) =
                 (Ok(WriteResult { at: stamp.at, outputs }), Default::default());
-            let record =
-                Record { result, anchor: Slot(0), unresolved, receipt: None, keeper: None };
+            let record = Record {
+                result,
+                anchor: Slot(0),
+                unresolved,
+                receipt: None,
+                keeper: None,
+                first_start: None,
+            };
             self.txn_records.decide(attempt, record, &mut self.outbox);
         }
         plan.finish(&mut self.cache);

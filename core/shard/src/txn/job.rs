@@ -602,6 +602,8 @@ impl Leader {
             unresolved,
             receipt,
             keeper: None,
+            first_start: Some(decide.txn_meta.first_start_ts)
+                .filter(|&first| first < decide.txn_meta.attempt.start_ts),
         };
         self.txn_records.decide(decide.txn_meta.attempt, record, &mut self.outbox);
         Ok(done)

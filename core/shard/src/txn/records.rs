@@ -56,6 +56,8 @@ pub struct Record {
     pub receipt: Option<OwedReceipt>,
     /// This shard, if the record is a copy.
     pub keeper: Option<Slot>,
+    /// When the transaction's first attempt started, if this is the commit of a retry.
+    pub first_start: Option<Timestamp>,
 }
 
 /// What the participant that claimed the receipt needs, besides the outputs, to write it.
@@ -77,14 +79,21 @@ impl Record {
             small => small.clone(),
         };
         let unresolved = SmallVec::new();
-        Record { result: Err(refusal), anchor: Slot(0), unresolved, receipt: None, keeper: None }
+        Record {
+            result: Err(refusal),
+            anchor: Slot(0),
+            unresolved,
+            receipt: None,
+            keeper: None,
+            first_start: None,
+        }
     }
 
     /// A copy needs no outputs, since only the receipt does.
     pub fn copy(anchor: Slot, at: Timestamp, relay: Relay) -> Record {
         let result = Ok(WriteResult { at, outputs: Vec::new() });
         let (unresolved, keeper) = (relay.participants.into(), Some(relay.keeper));
-        Record { result, anchor, unresolved, receipt: None, keeper }
+        Record { result, anchor, unresolved, receipt: None, keeper, first_start: None }
     }
 
     fn output_bytes(&self) -> usize {

@@ -320,10 +320,8 @@ fn a_retry_is_only_in_doubt_if_its_anchors_survivor_has_committed_a_middle_attem
     assert_eq!(fates(&audit), [Some(TxnOutcome::InDoubt)]);
 }
 
-/// An expected failure: journal/bug-recover-revived-attempt.md says why. The first attempt learns that
-/// its keys are hot, so the second has another anchor.
+/// The first attempt learns that its keys are hot, so the second has another anchor.
 #[test]
-#[should_panic(expected = "it is called half applied")]
 fn so_is_a_retry_that_another_shard_has_anchored() {
     let mut harness = Harness::tuned(|tuning| tuning.shard.hot = 1);
     let trade = harness.prepare("SET a1 1, SET b1 1");
