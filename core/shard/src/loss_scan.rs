@@ -80,6 +80,8 @@ pub struct LogScan {
     deleted_rows: Vec<(Blob, Blob)>,
     /// The intents that an entry has created and none has yet deleted.
     logged_intents: BTreeMap<Attempt, Intent>,
+    /// The intents that an entry has deleted without a write.
+    unapplied: HashSet<Attempt>,
     findings: BTreeMap<Attempt, Finding>,
     audit: Audit,
     /// The log shows the whole of every transaction that committed after this. It is missing until
@@ -117,6 +119,7 @@ impl LogScan {
             written_rows: HashSet::default(),
             deleted_rows: Vec::new(),
             logged_intents: BTreeMap::new(),
+            unapplied: HashSet::default(),
             findings: BTreeMap::new(),
             audit: Audit::default(),
             covers_from: None,
@@ -147,7 +150,7 @@ impl LogScan {
         Ok(())
     }
 
-    /// What the record table says, once every entry has been applied.
+    /// What the record table says, once every entry has been examined and applied.
     ///
     /// A deposed leader may have raised the threshold in entries that the group never committed, and
     /// the group may then have gone on to accept older attempts. So only a committed threshold counts.
@@ -162,6 +165,9 @@ impl LogScan {
             match RecordRow::parse(name)? {
                 RecordRow::Intent(attempt) if !self.txn_records.contains_key(name) => {
                     attempts.entry(attempt).or_insert(AttemptState::Ended);
+                    if self.unapplied.contains(&attempt) {
+                        attempts.insert(attempt, AttemptState::Dropped);
+                    }
                 }
                 RecordRow::Intent(attempt) => {
                     let anchor = self.decode_intent(value)?.anchor;
@@ -178,6 +184,7 @@ impl LogScan {
                             Some(Ok(_)) => *state = AttemptState::Committed,
                             // A participant has dropped its loose keys, and holds the others.
                             Some(Err(_)) if matches!(state, AttemptState::Prepared { .. }) => {}
+                            Some(Err(_)) if *state == AttemptState::Dropped => {}
                             // An earlier recovery has overruled this refusal.
                             Some(Err(_)) if *state == AttemptState::Committed => {}
                             Some(Err(_)) => *state = AttemptState::Refused,
@@ -215,8 +222,11 @@ impl LogScan {
                 }
                 (RecordRow::Intent(attempt), None) => {
                     if !self.logged_intents.contains_key(&attempt) {
-                        // It was logged before the log now begins, so nothing is known of it.
+                        // It was logged before the log now begins, so only the engine may know of it.
                         self.covers_from = None;
+                        if let Some(row) = self.txn_records.get(row) {
+                            self.logged_intents.insert(attempt, self.decode_intent(row)?);
+                        }
                     }
                     resolved.push((attempt, written.len()));
                 }
@@ -282,7 +292,7 @@ impl LogScan {
             None => return,
             Some(anchor) => match anchor.as_ref().and_then(|it| it.attempts.get(&attempt)) {
                 Some(AttemptState::Committed) => Some(TxnOutcome::Completed),
-                Some(AttemptState::Refused | AttemptState::Ended) => return,
+                Some(AttemptState::Refused | AttemptState::Ended | AttemptState::Dropped) => return,
                 Some(AttemptState::Prepared { .. }) | None => Some(TxnOutcome::InDoubt),
             },
         };
@@ -300,6 +310,7 @@ impl LogScan {
         let rows = || written.iter().filter(|row| intent.writes(row));
         // A commit that this shard anchored may have written a counter or a hash that they shared.
         let applied = rows().any(|row| !row.is_anchored || !intent.shares(row));
+        self.unapplied.extend((!applied).then_some(attempt));
         let Some(Some(anchor)) = request.rebuilt.get(&intent.anchor) else {
             return self.examine_retry(attempt, &intent, applied);
         };
@@ -359,7 +370,8 @@ impl LogScan {
             let own_rows = by_version.remove(&Some(done.at)).unwrap_or_default();
             own_rows.iter().for_each(|&place| written[place].is_anchored = true);
             let first_start = record.first_start.unwrap_or(attempt.start_ts);
-            let (mut fate, mut rebuilt, mut is_revived) = (None, Vec::new(), false);
+            let (mut fate, mut rebuilt) = (None, Vec::new());
+            let (mut is_revived, mut is_dropped) = (false, false);
             for &participant in &record.unresolved {
                 let shard = participant.shard(self.shards);
                 let Some(summary) = request.rebuilt.get(&shard) else { continue };
@@ -368,6 +380,12 @@ impl LogScan {
                         let commit = record.commit_for(participant).expect("it committed");
                         self.audit.commits.push((shard, attempt, commit));
                         TxnOutcome::Completed
+                    }
+                    // A deposed leader aborts an intent that its anchor has forgotten. But one that
+                    // had nothing to write looks the same.
+                    Some((Some(AttemptState::Dropped), _)) => {
+                        is_dropped = true;
+                        TxnOutcome::InDoubt
                     }
                     Some((None, it)) if attempt.start_ts >= it.gc_threshold => {
                         is_revived |= may_revive(it, first_start, attempt);
@@ -387,7 +405,8 @@ impl LogScan {
                 let id = own(Space::Receipts).next();
                 let writes = abridge(own(Space::Data).map(|key| format!("WRITE {key}")));
                 let finding = bare_finding(attempt, rebuilt, PartState::Applied);
-                let fate = if is_revived { Some(TxnOutcome::InDoubt) } else { fate };
+                let is_unsure = is_revived || is_dropped && fate != Some(TxnOutcome::HalfApplied);
+                let fate = if is_unsure { Some(TxnOutcome::InDoubt) } else { fate };
                 let first_start = Some(first_start);
                 self.report(Finding {
                     first_start,

@@ -77,10 +77,12 @@ pub enum AttemptState {
     Refused,
     /// The shard has resolved its intent.
     Ended,
+    /// The shard has ended its intent without a write, in an entry that may never have been committed.
+    Dropped,
 }
 
 /// Asks a shard which of its transactions involve the shards that would be rebuilt.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct AuditRequest {
     /// The shards that would be rebuilt, each with the summary of its survivor if it has one.
     pub rebuilt: BTreeMap<GroupId, Option<TxnSummary>>,

@@ -12,7 +12,7 @@ use tallyport_model::{
     codec::Malformed,
     disk::{DiskCompletion, DiskOp, DiskRequest, Entry, EntryKind, Position},
     placement,
-    quorum_recovery::{Audit, Inspection, InspectionResult, Survivor, TxnSummary},
+    quorum_recovery::{Audit, AuditRequest, Inspection, InspectionResult, Survivor, TxnSummary},
 };
 use tallyport_replication::LogState;
 use tallyport_shard::{Barrier, Leader, LogScan};
@@ -278,8 +278,9 @@ impl Inspector {
             if *kind != EntryKind::Rows {
                 continue;
             }
-            if let Inspection::Audit(request) = &self.inspection {
-                scan.examine(body, request)?;
+            match &self.inspection {
+                Inspection::Audit(request) => scan.examine(body, request)?,
+                Inspection::Summarize => scan.examine(body, &AuditRequest::default())?,
             }
             if Some(position.index) > self.stored {
                 scan.apply(body, position.index <= committed)?;

@@ -231,11 +231,11 @@ fn survive(harness: &mut Harness, deposed: Shard) -> Replica {
     Replica { committed: harness.shard('a').committed, ..Replica::of(harness, 'a') }
 }
 
-/// Commits the whole log of the survivor of shard `a`, and elects it.
-fn rebuild(harness: &mut Harness) {
-    let survivor = harness.shard('a');
+/// Commits the whole log of a shard's survivor, and elects it.
+fn rebuild(harness: &mut Harness, shard: char) {
+    let survivor = harness.shard(shard);
     survivor.committed = survivor.log.len();
-    harness.fail_over('a');
+    harness.fail_over(shard);
 }
 
 #[test]
@@ -249,7 +249,7 @@ fn an_intent_is_in_doubt_if_its_anchors_survivor_has_only_an_uncommitted_refusal
 
     let sure = Replica { committed: survivor.end, ..survivor };
     assert_eq!(fates(&Replica::of(&mut harness, 'b').audit(&mut harness, &[sure])), []);
-    rebuild(&mut harness);
+    rebuild(&mut harness, 'a');
 }
 
 #[test]
@@ -268,7 +268,7 @@ fn the_copy_of_a_record_overrules_a_refusal_that_a_rebuild_has_revived() {
         assert_eq!((fates(&audit), audit.commits.len()), (vec![Some(TxnOutcome::HalfApplied)], 1));
 
         // The rebuilt anchor answers the remaining participant before the ID's shard does.
-        rebuild(&mut harness);
+        rebuild(&mut harness, 'a');
         harness.shard('b').cut_off();
         let ((_, attempt, commit), rebuilt) = (audit.commits.remove(0), harness.shard('a'));
         rebuilt.leader.replay_commit(attempt, commit, &mut rebuilt.clock);
@@ -315,7 +315,7 @@ fn a_retry_is_only_in_doubt_if_its_anchors_survivor_has_committed_a_middle_attem
     let survivor = survive(&mut harness, deposed);
     let trimmed = Replica { first: aborted, ..Replica::of(&mut harness, 'b') };
     let audit = trimmed.audit(&mut harness, &[survivor]);
-    rebuild(&mut harness);
+    rebuild(&mut harness, 'a');
     assert_eq!(harness.run("GET a, GET b"), "9 11", "the transfer is whole");
     assert_eq!(fates(&audit), [Some(TxnOutcome::InDoubt)]);
 }
@@ -338,7 +338,42 @@ fn so_is_a_retry_that_another_shard_has_anchored() {
     let trimmed = Replica { first: aborted, ..Replica::of(&mut harness, 'b') };
     let audit = trimmed.audit(&mut harness, &[survivor]);
     assert!(audit.findings[0].is_committed, "shard b is the anchor");
-    rebuild(&mut harness);
+    rebuild(&mut harness, 'a');
     assert_eq!(harness.run("GET a1, GET b1"), "1 1", "the transaction is whole");
     assert_eq!(fates(&audit), [Some(TxnOutcome::InDoubt)], "it is called half applied");
+}
+
+/// The survivor is a deposed leader, which asked about its intent when the anchor had forgotten it.
+#[test]
+fn a_commit_is_in_doubt_if_a_participants_survivor_has_only_an_uncommitted_abort() {
+    let mut harness = Harness::new();
+    let committed = survivor_with_an_intent(&mut harness).end;
+    let deposed = harness.fail_over('b');
+    harness.allow(Resolve);
+    harness.kill_coordinator();
+    harness.pass(5000);
+    let anchor = Replica::of(&mut harness, 'a');
+    harness.route_to('b', deposed);
+    harness.pass(1000);
+
+    // Its engine may have the intent, or only its log.
+    for first in [0, committed] {
+        let survivor = Replica { first, committed, ..Replica::of(&mut harness, 'b') };
+        assert_eq!(fates(&anchor.audit(&mut harness, &[survivor])), [Some(TxnOutcome::InDoubt)]);
+    }
+    rebuild(&mut harness, 'b');
+    assert_eq!(harness.run("GET a, GET b"), "9 10");
+}
+
+#[test]
+fn a_commit_is_not_listed_if_a_participants_survivor_has_applied_it_in_an_uncommitted_entry() {
+    let mut harness = Harness::new();
+    let committed = survivor_with_an_intent(&mut harness).end;
+    harness.allow(Resolve);
+    harness.pass(100);
+    let anchor = Replica::of(&mut harness, 'a');
+    for first in [0, committed] {
+        let survivor = Replica { first, committed, ..Replica::of(&mut harness, 'b') };
+        assert_eq!(fates(&anchor.audit(&mut harness, &[survivor])), []);
+    }
 }
