@@ -74,11 +74,14 @@ pub struct LogScan {
     /// The record table's rows, as of the last entry that was read.
     txn_records: BTreeMap<Blob, Blob>,
     /// The marks before the first entry that may not be committed, if there is such an entry,
-    /// and the pages and intents that have been deleted since.
+    /// and the pages and intents that have been written and deleted since.
     committed_marks: Option<Marks>,
+    written_rows: HashSet<Blob>,
     deleted_rows: Vec<(Blob, Blob)>,
     /// The intents that an entry has created and none has yet deleted.
     logged_intents: BTreeMap<Attempt, Intent>,
+    /// The intents that an entry has deleted without a write.
+    unapplied: HashSet<Attempt>,
     findings: BTreeMap<Attempt, Finding>,
     audit: Audit,
     /// The log shows the whole of every transaction that committed after this. It is missing until
@@ -113,8 +116,10 @@ impl LogScan {
             shards,
             txn_records: txn_records.into_iter().map(|row| (row.name, row.value)).collect(),
             committed_marks: None,
+            written_rows: HashSet::default(),
             deleted_rows: Vec::new(),
             logged_intents: BTreeMap::new(),
+            unapplied: HashSet::default(),
             findings: BTreeMap::new(),
             audit: Audit::default(),
             covers_from: None,
@@ -133,6 +138,7 @@ impl LogScan {
                     if row.starts_with(row_keys::TXN_RECORDS) =>
                 {
                     self.txn_records.insert(row.into(), value.into());
+                    self.written_rows.extend((!is_committed).then(|| row.into()));
                 }
                 Change::Delete { row } => {
                     let removed = self.txn_records.remove_entry(row);
@@ -144,10 +150,11 @@ impl LogScan {
         Ok(())
     }
 
-    /// What the record table says, once every entry has been applied.
+    /// What the record table says, once every entry has been examined and applied.
     ///
     /// A deposed leader may have raised the threshold in entries that the group never committed, and
     /// the group may then have gone on to accept older attempts. So only a committed threshold counts.
+    /// Likewise only a committed refusal counts, since the group may have gone on to commit the attempt.
     pub fn summarize(&self) -> Result<TxnSummary, Malformed> {
         let last_commit = self.marks()?.highest_commit;
         let Marks { gc_threshold, highest_commit, .. } =
@@ -158,6 +165,9 @@ impl LogScan {
             match RecordRow::parse(name)? {
                 RecordRow::Intent(attempt) if !self.txn_records.contains_key(name) => {
                     attempts.entry(attempt).or_insert(AttemptState::Ended);
+                    if self.unapplied.contains(&attempt) {
+                        attempts.insert(attempt, AttemptState::Dropped);
+                    }
                 }
                 RecordRow::Intent(attempt) => {
                     let anchor = self.decode_intent(value)?.anchor;
@@ -165,11 +175,18 @@ impl LogScan {
                 }
                 RecordRow::Page(_) => {
                     for (attempt, record) in decode_page(value)? {
+                        let is_refusal = record.as_ref().is_some_and(|it| it.result.is_err());
+                        if is_refusal && self.written_rows.contains(name) {
+                            continue;
+                        }
                         let state = attempts.entry(attempt).or_insert(AttemptState::Ended);
                         match record.map(|record| record.result) {
                             Some(Ok(_)) => *state = AttemptState::Committed,
                             // A participant has dropped its loose keys, and holds the others.
                             Some(Err(_)) if matches!(state, AttemptState::Prepared { .. }) => {}
+                            Some(Err(_)) if *state == AttemptState::Dropped => {}
+                            // An earlier recovery has overruled this refusal.
+                            Some(Err(_)) if *state == AttemptState::Committed => {}
                             Some(Err(_)) => *state = AttemptState::Refused,
                             None => {}
                         }
@@ -205,8 +222,11 @@ impl LogScan {
                 }
                 (RecordRow::Intent(attempt), None) => {
                     if !self.logged_intents.contains_key(&attempt) {
-                        // It was logged before the log now begins, so nothing is known of it.
+                        // It was logged before the log now begins, so only the engine may know of it.
                         self.covers_from = None;
+                        if let Some(row) = self.txn_records.get(row) {
+                            self.logged_intents.insert(attempt, self.decode_intent(row)?);
+                        }
                     }
                     resolved.push((attempt, written.len()));
                 }
@@ -272,7 +292,7 @@ impl LogScan {
             None => return,
             Some(anchor) => match anchor.as_ref().and_then(|it| it.attempts.get(&attempt)) {
                 Some(AttemptState::Committed) => Some(TxnOutcome::Completed),
-                Some(AttemptState::Refused | AttemptState::Ended) => return,
+                Some(AttemptState::Refused | AttemptState::Ended | AttemptState::Dropped) => return,
                 Some(AttemptState::Prepared { .. }) | None => Some(TxnOutcome::InDoubt),
             },
         };
@@ -290,6 +310,7 @@ impl LogScan {
         let rows = || written.iter().filter(|row| intent.writes(row));
         // A commit that this shard anchored may have written a counter or a hash that they shared.
         let applied = rows().any(|row| !row.is_anchored || !intent.shares(row));
+        self.unapplied.extend((!applied).then_some(attempt));
         let Some(Some(anchor)) = request.rebuilt.get(&intent.anchor) else {
             return self.examine_retry(attempt, &intent, applied);
         };
@@ -302,10 +323,7 @@ impl LogScan {
         if is_broken {
             let state = if applied { PartState::Applied } else { PartState::Aborted };
             let finding = intent.describe(attempt, vec![intent.anchor], state);
-            // A survivor that was a deposed leader can revive the first attempt, which may fill the gap.
-            let first = Attempt { start_ts: intent.first_start, ..attempt };
-            let is_revived =
-                applied && anchor.attempts.get(&first) == Some(&AttemptState::Committed);
+            let is_revived = applied && may_revive(anchor, intent.first_start, attempt);
             let fate = if is_revived { TxnOutcome::InDoubt } else { TxnOutcome::HalfApplied };
             self.report(Finding { fate: Some(fate), ..finding });
         }
@@ -351,7 +369,9 @@ impl LogScan {
             };
             let own_rows = by_version.remove(&Some(done.at)).unwrap_or_default();
             own_rows.iter().for_each(|&place| written[place].is_anchored = true);
+            let first_start = record.first_start.unwrap_or(attempt.start_ts);
             let (mut fate, mut rebuilt) = (None, Vec::new());
+            let (mut is_revived, mut is_dropped) = (false, false);
             for &participant in &record.unresolved {
                 let shard = participant.shard(self.shards);
                 let Some(summary) = request.rebuilt.get(&shard) else { continue };
@@ -361,7 +381,14 @@ impl LogScan {
                         self.audit.commits.push((shard, attempt, commit));
                         TxnOutcome::Completed
                     }
+                    // A deposed leader aborts an intent that its anchor has forgotten. But one that
+                    // had nothing to write looks the same.
+                    Some((Some(AttemptState::Dropped), _)) => {
+                        is_dropped = true;
+                        TxnOutcome::InDoubt
+                    }
                     Some((None, it)) if attempt.start_ts >= it.gc_threshold => {
+                        is_revived |= may_revive(it, first_start, attempt);
                         TxnOutcome::HalfApplied
                     }
                     // The survivor has applied it, or else the whole shard is reported as lost.
@@ -378,7 +405,17 @@ impl LogScan {
                 let id = own(Space::Receipts).next();
                 let writes = abridge(own(Space::Data).map(|key| format!("WRITE {key}")));
                 let finding = bare_finding(attempt, rebuilt, PartState::Applied);
-                self.report(Finding { is_committed: true, fate, id, writes, ..finding });
+                let is_unsure = is_revived || is_dropped && fate != Some(TxnOutcome::HalfApplied);
+                let fate = if is_unsure { Some(TxnOutcome::InDoubt) } else { fate };
+                let first_start = Some(first_start);
+                self.report(Finding {
+                    first_start,
+                    is_committed: true,
+                    fate,
+                    id,
+                    writes,
+                    ..finding
+                });
             }
         }
         Ok(())
@@ -478,6 +515,15 @@ impl Intent {
             ..bare_finding(attempt, rebuilt, state)
         }
     }
+}
+
+/// A survivor that was a deposed leader can revive an earlier attempt, which may fill the gap that
+/// `retry` leaves. Nothing names the attempts in between, so any of the same coordinator's may be one.
+fn may_revive(survivor: &TxnSummary, first_start: Timestamp, retry: Attempt) -> bool {
+    let first = Attempt { start_ts: first_start, ..retry };
+    survivor.attempts.range(first.min(retry)..retry).any(|(attempt, state)| {
+        attempt.incarnation == retry.incarnation && *state == AttemptState::Committed
+    })
 }
 
 fn bare_finding(attempt: Attempt, rebuilt: Vec<GroupId>, state: PartState) -> Finding {

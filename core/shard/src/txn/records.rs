@@ -56,6 +56,8 @@ pub struct Record {
     pub receipt: Option<OwedReceipt>,
     /// This shard, if the record is a copy.
     pub keeper: Option<Slot>,
+    /// When the transaction's first attempt started, if this is the commit of a retry.
+    pub first_start: Option<Timestamp>,
 }
 
 /// What the participant that claimed the receipt needs, besides the outputs, to write it.
@@ -77,14 +79,21 @@ impl Record {
             small => small.clone(),
         };
         let unresolved = SmallVec::new();
-        Record { result: Err(refusal), anchor: Slot(0), unresolved, receipt: None, keeper: None }
+        Record {
+            result: Err(refusal),
+            anchor: Slot(0),
+            unresolved,
+            receipt: None,
+            keeper: None,
+            first_start: None,
+        }
     }
 
     /// A copy needs no outputs, since only the receipt does.
     pub fn copy(anchor: Slot, at: Timestamp, relay: Relay) -> Record {
         let result = Ok(WriteResult { at, outputs: Vec::new() });
         let (unresolved, keeper) = (relay.participants.into(), Some(relay.keeper));
-        Record { result, anchor, unresolved, receipt: None, keeper }
+        Record { result, anchor, unresolved, receipt: None, keeper, first_start: None }
     }
 
     fn output_bytes(&self) -> usize {
@@ -214,6 +223,9 @@ impl TxnRecords {
         self.pages.insert(number, Page::default());
         while !row.is_empty() {
             let (attempt, record): (_, Option<Record>) = codec::take(&mut row)?;
+            if record.as_ref().is_some_and(|it| it.keeper.is_some()) {
+                self.overrule_refusal(attempt);
+            }
             if record.is_some() && self.records.contains_key(&attempt) {
                 return Err(Malformed::new(format_args!("{attempt:?} has two records")));
             }
@@ -284,6 +296,21 @@ impl TxnRecords {
         record.resolves(attempt, true).for_each(|resolve| outbox.send_after(batch, resolve));
         codec::encode_into(&(attempt, Some(&record)), &mut self.lines);
         self.insert(attempt, Some(record), batch);
+    }
+
+    /// Makes room for a copy of the attempt's commit. That proves that no group ever committed a refusal
+    /// of it, though a rebuild may have revived one. The refusal stays in its row, and is overruled
+    /// again whenever the copy's later page is recovered.
+    pub fn overrule_refusal(&mut self, attempt: Attempt) {
+        if self.record(attempt).is_none_or(|(record, _)| record.result.is_ok()) {
+            return;
+        }
+        let position = self.records.remove(&attempt).expect("it has a record");
+        let page = self.pages.get_mut(&position.page).expect("a record goes with its page");
+        page.decided.swap_remove(position.place);
+        if let Some(moved) = page.decided.get(position.place) {
+            self.records.insert(moved.attempt, position);
+        }
     }
 
     /// Makes sure that the attempt never prepares here again. A record sees to that by itself.
