@@ -65,6 +65,8 @@ pub enum Resource {
     /// Pages of the feed and of a key's history. They go one at a time, so a turn has at
     /// most one to convert, and the longer the workers' turns are, the fewer pages they serve.
     BackgroundReads,
+    /// The memory for pages of backups, in MiB. Each page counts as the largest that it can be.
+    BackupPages,
 }
 
 impl Resource {
@@ -81,7 +83,7 @@ impl Resource {
     fn class(self) -> usize {
         match self {
             Resource::LargeReads | Resource::LargeWrites => 2,
-            Resource::BackgroundReads => 3,
+            Resource::BackgroundReads | Resource::BackupPages => 3,
             _ => usize::from(self.is_hot()),
         }
     }
@@ -158,7 +160,7 @@ pub struct Admission {
 }
 
 impl Admission {
-    const FIRST_SHARD: u32 = 3;
+    const FIRST_SHARD: u32 = 4;
 
     pub fn new(tuning: &Tuning) -> Admission {
         let mut admission = Admission {
@@ -180,6 +182,7 @@ impl Admission {
             admission.insert(resource, Window::fixed(tuning.large_bytes_limit));
         }
         admission.insert(Resource::BackgroundReads, Window::fixed(1));
+        admission.insert(Resource::BackupPages, Window::fixed(tuning.backup_pages_mib));
         admission
     }
 
@@ -226,6 +229,7 @@ impl Admission {
             Resource::LargeReads => Some(LimiterId(0)),
             Resource::LargeWrites => Some(LimiterId(1)),
             Resource::BackgroundReads => Some(LimiterId(2)),
+            Resource::BackupPages => Some(LimiterId(3)),
             Resource::Shard { shard, is_hot } => Some(Admission::shard(shard, is_hot)),
             Resource::Key { is_read, .. } => {
                 self.keys[usize::from(is_read)].get(&resource).copied()
@@ -614,7 +618,8 @@ impl Admission {
         }
         let timeout = if is_lost {
             tuning.ping_timeout()
-        } else if is_stale {
+        } else if is_stale || *resource == Resource::BackupPages {
+            // Otherwise, with enough jobs, every page would start too near its deadline to arrive.
             tuning.queue_timeout
         } else {
             tuning.deadline

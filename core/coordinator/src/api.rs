@@ -96,6 +96,8 @@ pub struct Tuning {
     pub large: usize,
     /// How many bytes of large writes may be under way, and how many of large replies.
     pub large_bytes_limit: usize,
+    /// How many MiB the pages that are being fetched for backups may take.
+    pub backup_pages_mib: usize,
     /// How many requests may be in flight to one shard at first. A hot key starts at half.
     pub initial_window: usize,
     /// The most that may ever be in flight to one shard.
@@ -139,6 +141,7 @@ impl Default for Tuning {
             max_nodes_for_remote_acks: 64,
             large: 128 << 10,
             large_bytes_limit: 2 << 20,
+            backup_pages_mib: 16,
             initial_window: 16,
             max_window: 4096,
             overload_timeout: ms(30),

@@ -164,7 +164,7 @@ impl Coordinator {
         let call = &mut self.calls[index].admission;
         (call.large, call.first_queued, call.queues_passed) = (Some(room), None, 0);
         // A reader waits for each page before it asks for the next, as an ordered pipeline does.
-        call.is_pipelined |= room.0 == Resource::BackgroundReads;
+        call.is_pipelined |= matches!(room.0, Resource::BackgroundReads | Resource::BackupPages);
         self.admit(index, clock)
     }
 
@@ -332,7 +332,7 @@ impl Coordinator {
             }
             Resource::Key { .. } | Resource::LargeWrites => is_stalled,
             // Its replies may still come, and must find room.
-            Resource::LargeReads => false,
+            Resource::LargeReads | Resource::BackupPages => false,
             // It may be waiting for a stalled intent, so it goes to the back of the queue.
             Resource::BackgroundReads => is_overdue && !needs_room,
         });

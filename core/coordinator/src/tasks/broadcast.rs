@@ -113,8 +113,13 @@ impl Broadcast {
         }
     }
 
-    /// Whether this round reads a page of history. A backup's pages do not count, since its number
-    /// of jobs limits them, and one at a time they could not keep up with many shards.
+    /// If this round fetches a page of a backup, how many MiB that can take.
+    fn backup_page_mib(&self) -> Option<usize> {
+        if let Purpose::Relay(control) = &self.purpose { control.backup_page_mib() } else { None }
+    }
+
+    /// Whether this round reads a page of history. A backup's pages have a limit of their own, since
+    /// one at a time they could not keep up with many shards.
     fn is_background_read(&self) -> bool {
         matches!(&self.purpose, Purpose::History(task, _) if task.reads_records())
     }
@@ -174,7 +179,9 @@ impl Broadcast {
             let (silence, tuning) = (context.routes.silence(shard, now), &context.tuning);
             let patience = match self.sent_to(shard) {
                 // Over a slow link, its leader's pongs are behind the records that it is sending.
-                Some(_) if self.is_background_read() => tuning.outage_timeout(),
+                Some(_) if self.is_background_read() || self.backup_page_mib().is_some() => {
+                    tuning.outage_timeout()
+                }
                 _ if self.holds_many_records() => tuning.leader_timeout,
                 _ => Duration::ZERO,
             };
@@ -199,6 +206,10 @@ impl Broadcast {
         if self.is_background_read() && !has_permit {
             return Progress::NeedsPermit(Resource::BackgroundReads, 1);
         }
+        if let Some(mib) = self.backup_page_mib().filter(|_| !has_permit) {
+            let cost = mib.min(context.tuning.backup_pages_mib);
+            return Progress::NeedsPermit(Resource::BackupPages, cost);
+        }
         let request_id = *self.request_id.get_or_insert_with(|| context.new_request_id(clock));
         for (&shard, sent) in &mut self.awaited {
             if context.is_due(shard, *sent, now) {
@@ -221,6 +232,11 @@ impl Broadcast {
         self.responses.insert(shard, *response);
         if !self.has_room && !self.leave_room() {
             return Some(self.give_up(Answer::Overloaded));
+        }
+        // It may be queueing for its permit again, and must not hold its page meanwhile.
+        if self.awaited.is_empty() && self.backup_page_mib().is_some() {
+            let responses = std::mem::take(&mut self.responses).into_values();
+            return Some(Progress::Done(Answer::Control(responses.collect())));
         }
         // With thousands of shards, polling after each report would be quadratic.
         (!self.awaited.is_empty()).then_some(Progress::Waiting)

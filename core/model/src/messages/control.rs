@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Blob, Slot, Timestamp,
     backup::{Export, Lease, LeaseGrant},
-    history::{Epoch, Selection, ShardQuery, ShardReport},
+    history::{Epoch, Position, Selection, ShardQuery, ShardReport},
     key_scan::{MAX_NAME_BYTES, Scope},
+    rows::{MAX_ENTRY_BYTES, Range},
     step::{MAX_VALUE_BYTES, Output, Step, UnixMillis},
     txn::attempt::RequestId,
     txn::receipt::{MAX_RECEIPT_BYTES, Outcome, Receipt},
@@ -87,6 +88,24 @@ impl ControlRequest {
                 ..
             }) => *last,
             _ => Timestamp(0),
+        }
+    }
+
+    /// If it asks for a page of a backup, about how many MiB that can take.
+    ///
+    /// A page of changes exceeds its budget only for a record at the very next position. A shard ends
+    /// the page before such a record within a timestamp, and other pages at the end of one if it can.
+    pub fn backup_page_mib(&self) -> Option<usize> {
+        match self {
+            ControlRequest::Export(_) => Some(Range::MAX_BYTES >> 20),
+            ControlRequest::History(ShardQuery::Scan {
+                after,
+                selection: Selection::Through(..),
+                ..
+            }) => {
+                Some(if *after == Position::end_of(after.at) { 1 } else { MAX_ENTRY_BYTES >> 20 })
+            }
+            _ => None,
         }
     }
 }

@@ -53,6 +53,8 @@ pub const MAX_HOLD_BACK: Duration = Duration::from_millis(700);
 pub struct Pins {
     held: BTreeMap<PinId, PinEntry>,
     views_opened: u64,
+    /// The last batch for which the load of a backup's page waits. No view closes before that load.
+    pub loads_await: BatchId,
     /// The requests that wait for the pins that are being made. Each sweep wakes them.
     pub held_back: Vec<BlockedRequest>,
 }
@@ -268,7 +270,7 @@ impl Pins {
         if let Some(PinState::Freezing { view } | PinState::Ready(PinnedSnapshot { view, .. })) =
             self.held.remove(&id).map(|held| held.state)
         {
-            ctx.outbox.send(Effect::CloseView { view });
+            ctx.outbox.send_eventually(self.loads_await, Effect::CloseView { view });
         }
         self.hold_versions(ctx.cache);
     }

@@ -21,7 +21,7 @@ use crate::{
     backup::pin::{PinnedSnapshot, Pins},
     context::{Caller, Context},
     eval::plan::{Limits, Plan},
-    ids::{BatchId, CacheLoad, LoadFor, LoadId},
+    ids::{CacheLoad, LoadFor, LoadId},
     mvcc::{
         cache::{BlockedRequest, Cache},
         header::{self, Value},
@@ -50,8 +50,8 @@ struct PinnedRead {
 
 enum Task {
     Steps(Box<StepsRead>),
-    /// The next page of a backup comes from these rows. Its seal is in this batch.
-    Export(Range, Epoch, BatchId),
+    /// The next page of a backup comes from these rows, and has this seal.
+    Export(Range, Epoch),
 }
 
 struct StepsRead {
@@ -84,14 +84,15 @@ impl PinnedReads {
         self.advance(caller, pin, Box::new(read), pins, ctx)
     }
 
-    /// Fetches the page of a backup that begins at `bookmark`.
+    /// Fetches the page of a backup that begins at `bookmark`. It is loaded once its seal has been
+    /// committed, so that no page is held for as long as the log takes.
     pub fn export(
         &mut self,
         caller: Caller,
         pin: Pin,
         bookmark: Blob,
         seal: Epoch,
-        pins: &Pins,
+        pins: &mut Pins,
         outbox: &mut Outbox,
     ) {
         let from = bookmark.max(Space::Data.prefix());
@@ -105,10 +106,10 @@ impl PinnedReads {
         if let Some(index) = self.index_for(caller) {
             let range = Range { from, prefix, limit: PAGE_ROWS.get(), heads: false };
             let query = Query::Range(Box::new(range.clone()));
-            outbox.send(Effect::LoadView { view, load: LoadId(LoadFor::Export(index)), query });
-            let task = Task::Export(range, seal, outbox.open_batch());
-            outbox.expedite(outbox.open_batch());
-            self.waiting.insert(PinnedRead { caller, pin, task });
+            let load = Effect::LoadView { view, load: LoadId(LoadFor::Export(index)), query };
+            pins.loads_await = outbox.open_batch();
+            outbox.send_after(pins.loads_await, load);
+            self.waiting.insert(PinnedRead { caller, pin, task: Task::Export(range, seal) });
         }
     }
 
@@ -215,7 +216,7 @@ impl PinnedReads {
         pins: &mut Pins,
         ctx: &mut Context,
     ) -> Result<(), Malformed> {
-        let PinnedRead { caller, pin, task: Task::Export(range, seal, batch) } =
+        let PinnedRead { caller, pin, task: Task::Export(range, seal) } =
             self.waiting.remove(index as usize)
         else {
             unreachable!("only an export asks for a page")
@@ -226,7 +227,7 @@ impl PinnedReads {
             pins.release(pin.id, ctx);
         }
         let response = page.map_or(ControlResponse::Lost, ControlResponse::Page);
-        ctx.outbox.send_after(batch, caller.reply(response));
+        ctx.outbox.send(caller.reply(response));
         Ok(())
     }
 }

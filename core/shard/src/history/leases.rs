@@ -36,7 +36,7 @@ pub struct Leases {
     /// The intents for which a partial backup did not wait. Some may have ended since.
     passed_over: BTreeSet<Attempt>,
     /// See [`LeaseGrant::late_commit`].
-    late_commit: Timestamp,
+    pub(super) late_commit: Timestamp,
 }
 
 #[derive(Serialize, Deserialize)]

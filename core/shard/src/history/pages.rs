@@ -135,13 +135,24 @@ impl Pages {
 
     /// Asks the engine for a range of rows. [`PendingLoad::finish`] takes its answer.
     pub(super) fn load(&mut self, range: Range, load: LoadFor, outbox: &mut Outbox) -> PendingLoad {
+        let (pending, effect) = self.prepare_load(range, load, outbox);
+        outbox.send(effect);
+        pending
+    }
+
+    /// As [`Pages::load`], but the caller chooses when the engine is asked.
+    pub(super) fn prepare_load(
+        &mut self,
+        range: Range,
+        load: LoadFor,
+        outbox: &mut Outbox,
+    ) -> (PendingLoad, Effect) {
         self.close(outbox);
         // They are copied now, since they may be stored just after the engine has been read.
         let is_within = |row: &&Row| row.name >= range.from && row.name.starts_with(&range.prefix);
         let unstored = self.unstored.iter().map(|(_, row)| row).filter(is_within).cloned();
         let pending = PendingLoad { limit: range.limit, unstored: unstored.collect() };
-        outbox.send(Effect::Load { load: LoadId(load), query: Query::Range(Box::new(range)) });
-        pending
+        (pending, Effect::Load { load: LoadId(load), query: Query::Range(Box::new(range)) })
     }
 }
 

@@ -25,7 +25,7 @@ use super::{
     scan::{Gaps, Scan},
     seek::Seek,
 };
-use crate::{Leader, context::Caller, ids::LoadFor};
+use crate::{Effect, Leader, context::Caller, ids::LoadFor};
 
 /// Further queries are dropped, and their coordinators ask again.
 const MAX_QUERIES: usize = 256;
@@ -236,15 +236,32 @@ impl Leader {
     fn load_or_answer(
         &mut self,
         caller: Caller,
-        reader: Reader,
+        mut reader: Reader,
         range: Option<Range>,
         clock: &Clock,
     ) -> Result<(), Malformed> {
         if let Some(range) = range {
-            let entry = self.history.queries.running.vacant_entry();
-            let purpose = LoadFor::HistoryQuery(entry.key() as u32);
-            let load = self.history.pages.load(range, purpose, &mut self.outbox);
-            entry.insert(Running { caller, reader, load });
+            let purpose = LoadFor::HistoryQuery(self.history.queries.running.vacant_key() as u32);
+            let (load, effect) = self.history.pages.prepare_load(range, purpose, &mut self.outbox);
+            match &mut reader {
+                // All that a backup is to copy has been applied by now. So it waits for the log and for
+                // a majority before it loads anything, and holds no records meanwhile.
+                Reader::Scan(scan) if scan.is_for_backup() && scan.seal.is_none() => {
+                    scan.seal = Some(self.seal_epoch(clock));
+                    self.send_once_confirmed(effect, clock);
+                }
+                _ => self.outbox.send(effect),
+            }
+            self.history.queries.running.insert(Running { caller, reader, load });
+            return Ok(());
+        }
+        // Only an intent that a partial backup passed over can have added a record since its seal.
+        if let Reader::Scan(Scan { seal: Some(seal), .. }) = reader
+            && self.history.settings.leases.late_commit <= seal.through
+            && let Reader::Scan(scan) = reader
+        {
+            let report = self.history_report(scan.finish()?, vec![seal], clock);
+            self.outbox.send(caller.reply(report));
             return Ok(());
         }
         let epochs =
@@ -291,10 +308,17 @@ impl Leader {
         epochs: Vec<Epoch>,
         clock: &Clock,
     ) {
-        let head = self.txn_records.marks().highest_commit;
-        let report =
-            Box::new(ShardReport { status: self.history.status(clock), result, head, epochs });
-        self.reply_once_confirmed(caller, ControlResponse::History(report), clock);
+        self.reply_once_confirmed(caller, self.history_report(result, epochs, clock), clock);
+    }
+
+    fn history_report(
+        &self,
+        result: QueryResult,
+        epochs: Vec<Epoch>,
+        clock: &Clock,
+    ) -> ControlResponse {
+        let (status, head) = (self.history.status(clock), self.txn_records.marks().highest_commit);
+        ControlResponse::History(Box::new(ShardReport { status, result, head, epochs }))
     }
 
     /// Answers once the log has committed all that was read, and a majority has confirmed this leader.
@@ -304,9 +328,13 @@ impl Leader {
         response: ControlResponse,
         clock: &Clock,
     ) {
+        self.send_once_confirmed(caller.reply(response), clock);
+    }
+
+    fn send_once_confirmed(&mut self, effect: Effect, clock: &Clock) {
         self.txn_records.cover(clock.reading(), &self.tuning, &mut self.outbox);
         let open = self.outbox.open_batch();
         let batch = if self.unlogged_bytes() > 0 { open } else { open.previous() };
-        self.outbox.send_confirmed(batch, caller.reply(response));
+        self.outbox.send_confirmed(batch, effect);
     }
 }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use tallyport_model::{
     Blob, Threshold,
     codec::{self, Malformed},
-    history::{ChangeRecord, Partition, Position, QueryResult, Selection, TimeBucket},
+    history::{ChangeRecord, Epoch, Partition, Position, QueryResult, Selection, TimeBucket},
     rows::Range,
 };
 
@@ -51,6 +51,8 @@ pub struct Scan {
     /// The last position that is wanted. It is lowered when the records would be too large.
     pub through: Position,
     pub selection: Selection,
+    /// For a backup, the seal that was committed before anything was loaded.
+    pub seal: Option<Epoch>,
     max_bytes: usize,
     /// Encoded records, in no order, each with its [size](Scan::size_of) once that is known.
     found: Vec<(Position, Blob, Option<usize>)>,
@@ -66,11 +68,16 @@ impl Scan {
             after,
             through,
             selection,
+            seal: None,
             max_bytes,
             found: Vec::new(),
             loads: 0,
             has_left_out: false,
         }
+    }
+
+    pub fn is_for_backup(&self) -> bool {
+        matches!(self.selection, Selection::Through(..))
     }
 
     /// The first pages to load, if any are needed.
@@ -113,8 +120,7 @@ impl Scan {
             within.map(|(_, record, _)| codec::decode(record)).collect::<Result<_, _>>()?;
         let through = self.through;
         // Old values are not bounded by the size of a request, and every shard may have megabytes.
-        let is_for_backup = matches!(self.selection, Selection::Through(..));
-        if bytes > self.max_bytes.max(SMALL_BYTES.get()) && !is_for_backup {
+        if bytes > self.max_bytes.max(SMALL_BYTES.get()) && !self.is_for_backup() {
             let text_bytes = records.iter().map(|it| it.part.text_bytes() as u64).sum();
             if records.iter_mut().fold(false, |any, it| it.abridge() | any) {
                 let max_bytes = bytes.try_into().unwrap_or(u32::MAX);
@@ -128,11 +134,15 @@ impl Scan {
     /// for the very next position, so a coordinator never holds a large record from every shard.
     fn keep_within_budget(&mut self) -> Result<(), Malformed> {
         self.found.sort_by_key(|(position, ..)| *position);
-        let mut bytes = 0;
+        let (mut bytes, is_for_backup) = (0, self.is_for_backup());
+        let first = self.found.first().map(|(position, ..)| position.at);
         for (position, record, size) in &mut self.found {
             bytes += *size.insert(size.map_or_else(|| Scan::size_of(record, &self.selection), Ok)?);
             if bytes > self.max_bytes && position.previous() > self.after {
-                let position = *position;
+                // A backup that goes on from within a timestamp needs room for the largest record.
+                let is_ordinary = *size <= Some(self.max_bytes) && first < Some(position.at);
+                let tag = if is_for_backup && is_ordinary { 0 } else { position.tag };
+                let position = Position { tag, ..*position };
                 self.through = self.through.min(position.previous());
                 self.found.retain(|(kept, ..)| *kept < position);
                 self.has_left_out = true;

@@ -102,7 +102,7 @@ impl Leader {
         if self.pins.frozen(pin).is_some() {
             self.pins.renew(id, clock.now());
             let seal = self.seal_epoch(clock);
-            self.pinned_reads.export(caller, pin, bookmark, seal, &self.pins, &mut self.outbox);
+            self.pinned_reads.export(caller, pin, bookmark, seal, &mut self.pins, &mut self.outbox);
         } else if self.pins.open(caller, id, clock, context!(self)) {
             self.pass_over_intents(&excluded, pin.at);
             self.fix_pin(caller, pin, |anchor| !excluded.contains(anchor), clock);

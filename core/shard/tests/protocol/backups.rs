@@ -6,7 +6,7 @@ use tallyport_model::{
     Blob, ClusterId, GroupId, Timestamp,
     backup::{ExcludedShards, Export, Lease, LogGap, RollForward, ShardCopy, changes_request},
     control::{Content, ControlRequest, ControlResponse, Page, Pin, PinId},
-    history::{Epoch, HistoryRequest, Position, Seals, Transaction},
+    history::{Epoch, HistoryRequest, Position, QueryResult, Seals, Transaction},
     request::{Answer, Request},
 };
 
@@ -492,4 +492,120 @@ fn a_leader_that_has_read_no_other_clock_tells_a_backup_of_no_limit_to_the_time(
     assert_eq!(grant.latest_wall, i64::MAX);
     harness.shard('b').clock.set_witnesses(tallyport_model::wall_time::Witnesses::alone());
     harness.pass(7000);
+}
+
+/// Writes values of these sizes to shard `b`. Returns its copy, the position before them and a
+/// timestamp after them.
+fn write_values(harness: &mut Harness, sizes: &[usize]) -> (ShardCopy, Position, Timestamp) {
+    let copy = lease(harness);
+    for (key, &size) in sizes.iter().enumerate() {
+        assert_eq!(harness.run(&format!("SET b{key} {}", "v".repeat(size))), "ok");
+    }
+    let after = Position::end_of(copy.start);
+    (copy, after, harness.last_commit())
+}
+
+#[test]
+fn only_a_request_that_needs_room_for_the_largest_record_gets_a_page_over_the_budget() {
+    let mut harness = Harness::new();
+    let sizes = [100, 100, 100, 100, 1000, 100, 100, 100].map(|kib| kib << 10);
+    let (copy, mut after, last) = write_values(&mut harness, &sizes);
+    let mut pages = Vec::new();
+    while after < Position::end_of(last) {
+        let scan = changes_request(after, last, ExcludedShards::default());
+        let mib = scan.backup_page_mib().unwrap();
+        let ControlResponse::History(report) = ask(&mut harness, scan) else { panic!("no page") };
+        let changes;
+        (changes, after) = copy.changes_in(*report, after).unwrap();
+        pages.push((changes.len(), mib));
+    }
+    assert_eq!(pages, [(2, 1), (2, 1), (1, 56), (2, 1), (1, 1)]);
+}
+
+#[test]
+fn a_coordinator_fetches_only_as_many_pages_of_backups_as_it_has_room_for() {
+    for (is_huge, at_once) in [(false, 3), (true, 1)] {
+        let mut harness = Harness::tuned(|tuning| tuning.coordinator.backup_pages_mib = 3);
+        let (_, start, last) = write_values(&mut harness, &[1 << 20]);
+        let scan = |after| changes_request(after, last, ExcludedShards::default());
+        let ControlResponse::History(report) = ask(&mut harness, scan(start)) else { panic!() };
+        let QueryResult::Records { through, .. } = report.result else { panic!("no records") };
+        harness.shard('b').stalls.loads = true;
+        let after = if is_huge { through } else { start };
+        let tickets = [(); 20].map(|()| harness.submit(request(scan(after))));
+        harness.pass(600);
+        let rows = harness.shard('b').loads.iter().flat_map(|(_, rows)| rows);
+        assert_eq!(rows.filter(|row| row.size() > 1 << 20).count(), at_once);
+        harness.shard('b').stalls.loads = false;
+        for ticket in tickets {
+            assert!(matches!(harness.wait_for_answer(ticket), Answer::Control(_)));
+        }
+    }
+}
+
+#[test]
+fn a_page_of_a_backup_starts_early_enough_to_arrive_however_many_are_wanted() {
+    let mut harness = Harness::tuned(|tuning| tuning.coordinator.backup_pages_mib = 1);
+    let (_, after, last) = write_values(&mut harness, &[1]);
+    let scan = request(changes_request(after, last, ExcludedShards::default()));
+    harness.shard('b').stalls.loads = true;
+    let [first, second] = [(); 2].map(|()| harness.submit(scan.clone()));
+    harness.pass(1000);
+    assert_eq!(harness.answer(first), WAITING);
+    assert_ne!(harness.answer(second), WAITING);
+    assert_eq!(harness.wait_for_answer(second), Answer::Overloaded);
+}
+
+#[test]
+fn a_leader_loads_no_page_of_a_backup_until_it_can_send_it() {
+    for (is_export, is_log_stalled) in [(true, true), (false, true), (false, false)] {
+        let mut harness = Harness::new();
+        let (_, after, last) = write_values(&mut harness, &[200 << 10]);
+        let (bookmark, excluded) = Default::default();
+        let mut control = ControlRequest::Export(Export { backup: 1, bookmark, excluded });
+        if is_export {
+            assert_eq!(ask(&mut harness, control.clone()), ControlResponse::Done);
+        } else {
+            control = changes_request(after, last, ExcludedShards::default());
+        }
+        let shard = harness.shard('b');
+        shard.loaded_bytes = 0;
+        (shard.stalls.log, shard.stalls.rounds) = (is_log_stalled, !is_log_stalled);
+        let ticket = harness.submit(request(control));
+        harness.pass(200);
+        assert_eq!((harness.shard('b').loaded_bytes, &*harness.answer(ticket)), (0, WAITING));
+        harness.shard('b').stalls = Default::default();
+        assert!(matches!(harness.wait_for_answer(ticket), Answer::Control(_)));
+        assert_eq!(harness.shard('b').loaded_bytes >> 10, 200);
+    }
+}
+
+#[test]
+fn a_pin_may_be_released_while_a_page_of_it_awaits_its_seal() {
+    let mut harness = Harness::new();
+    lease(&mut harness);
+    let (bookmark, excluded) = Default::default();
+    let export = ControlRequest::Export(Export { backup: 1, bookmark, excluded });
+    assert_eq!(ask(&mut harness, export.clone()), ControlResponse::Done);
+    harness.shard('b').stalls.log = true;
+    let ticket = harness.submit(request(export));
+    ask(&mut harness, ControlRequest::ReleasePin(PinId::of_backup(1)));
+    harness.shard('b').stalls.log = false;
+    assert_eq!(harness.wait_for_answer(ticket), Answer::Control(vec![ControlResponse::Lost]));
+}
+
+#[test]
+fn a_commit_that_a_partial_backup_meets_after_its_seal_is_not_shown_before_it_is_logged() {
+    let mut harness = Harness::new();
+    let after = Position::end_of(lease(&mut harness).start);
+    harness.delay(Resolve);
+    assert_eq!(harness.run(TRANSFER), "ok");
+    let excluded = ExcludedShards { shards: vec![GroupId(0)], total: SHARDS };
+    harness.shard('b').stalls.loads = true;
+    let ticket = harness.submit(request(changes_request(after, harness.last_commit(), excluded)));
+    harness.shard('b').stalls.log = true;
+    harness.allow(Resolve);
+    harness.shard('b').stalls.loads = false;
+    harness.pass(50);
+    assert_eq!(harness.answer(ticket), WAITING);
 }

@@ -30,6 +30,8 @@ pub struct Cluster {
     hosts: Vec<String>,
     credentials: Credentials,
     idle_clients: Mutex<Vec<Client>>,
+    /// When any job last had an answer.
+    answered_at: Mutex<Instant>,
     /// Whether to wait out an outage of any length.
     pub waits_for_ever: bool,
     /// Once this is set, no request is sent after that time.
@@ -48,6 +50,7 @@ impl Cluster {
             hosts: vec![host.host.clone()],
             credentials: host.credentials.load()?,
             idle_clients: Mutex::default(),
+            answered_at: Mutex::new(Instant::now()),
             waits_for_ever: false,
             stop_at: OnceLock::new(),
         };
@@ -99,11 +102,20 @@ impl Cluster {
             if self.stop_at.get().is_some_and(|at| *at <= Instant::now()) {
                 bail!(Stopped);
             }
+            let answered_at = || self.answered_at.lock().expect("no holder panics");
             let error = match self.with_client(|client| client.insist::<Vec<u8>>(&command)) {
-                Ok(reply) => return decode_responses(&reply),
+                Ok(reply) => {
+                    *answered_at() = Instant::now();
+                    return decode_responses(&reply);
+                }
                 Err(error @ (Error::Unreachable { .. } | Error::Unsettled { .. })) => error,
                 Err(error) => return Err(add_advice(error)),
             };
+            // A node may have room for the pages of only a few jobs, and the others wait for those.
+            if matches!(&error, Error::Unsettled { cause, .. } if cause.code() == Some("OVERLOADED"))
+            {
+                deadline = deadline.max(*answered_at() + TIMEOUT);
+            }
             if deadline <= Instant::now() {
                 if !self.waits_for_ever {
                     return Err(add_advice(error));

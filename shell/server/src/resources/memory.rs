@@ -66,6 +66,11 @@ impl Shares {
         (self.clients / largest).max(1)
     }
 
+    /// The room for pages on their way to backups. The other half is for those that are being sent.
+    pub fn backup_pages(&self) -> usize {
+        self.clients / 2
+    }
+
     /// The most that one request may need in a shard's cache at once.
     pub fn largest_request(&self) -> usize {
         (self.caches / 3 * 2).max(MIN_CLIENT_BYTES)

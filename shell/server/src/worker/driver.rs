@@ -566,9 +566,13 @@ impl Dispatcher {
 
 /// The worker that coordinates a request from a client of this one. A coordinator fetches one page of
 /// history at a time, so only as many of them take such requests as the node has room for pages.
+/// The first worker keeps count of all the pages of backups.
 fn coordinator_of(request: &Request, worker: u16, memory: usize) -> u16 {
     match request {
-        Request::Continuation { request, .. } => coordinator_of(request, worker, memory),
+        Request::Continuation { request, .. } | Request::ForCluster(_, request) => {
+            coordinator_of(request, worker, memory)
+        }
+        Request::Control { control, .. } if control.backup_page_mib().is_some() => 0,
         Request::History(_) => (usize::from(worker) % Shares::of(memory).pages_at_once()) as u16,
         _ => worker,
     }
@@ -587,7 +591,11 @@ impl Mail {
 
 #[cfg(test)]
 mod tests {
-    use tallyport_model::history::{HistoryRequest, Partition, Start};
+    use tallyport_model::{
+        ClusterId,
+        backup::changes_request,
+        history::{HistoryRequest, Partition, Start},
+    };
 
     use super::*;
 
@@ -601,6 +609,14 @@ mod tests {
         assert_eq!(workers(&page, 256), [0, 0, 0, 0]);
         assert_eq!(workers(&page, 2048), [0, 1, 0, 1]);
         assert_eq!(workers(&Request::Pin, 256), [0, 1, 2, 3]);
+    }
+
+    #[test]
+    fn one_worker_fetches_all_the_pages_of_backups() {
+        let control = changes_request(Default::default(), Default::default(), Default::default());
+        let page =
+            Request::ForCluster(ClusterId(1), Request::Control { shard: None, control }.into());
+        assert_eq!([0, 1, 2, 3].map(|it| coordinator_of(&page, it, 2048 << 20)), [0; 4]);
     }
 
     #[test]
