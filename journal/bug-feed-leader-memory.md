@@ -20,3 +20,4 @@ And each link could queue 64 MiB of answers, most of which nobody awaited any mo
 With the gaps, 256 shards give 17 of these lines a second.
 
 **The cost.** A small node reads its change log with one thread, for backups too. What that costs on a slow disk was not measured. While slow links hold the budget, a huge page for any other node waits for a resend, or is refused, [for a few seconds at a time](bug-feed-beside-slow-links.md). No format changed.
+The pages of backups were [bounded later](bug-backup-many-jobs.md).

@@ -1,7 +1,7 @@
 """A node with --memory 256MiB leads 64 shards, and each has a transaction of 7 MiB while a continuous backup with
 --jobs 64 is paused. When the backup goes on, the node must stay within its memory.
 
-Only its number of jobs limits how many pages a backup fetches at once, and the node does not count them
+Only its number of jobs limited how many pages a backup fetched at once, and the node did not count them
 (core/coordinator/src/tasks/broadcast.rs). The control has the default of four jobs."""
 
 import os
