@@ -6,7 +6,8 @@
 //!
 //! A huge page of history is also dropped if the node's links hold too many, since consumers on any
 //! number of nodes may ask for one over and over. So that a slow link cannot keep the others' room,
-//! it gives up a page that has come too late, even if it has sent part of it.
+//! it gives up a page that has come too late, even if it has sent part of it. A page of a backup's
+//! snapshot is treated as a huge one. Other pages of history need no room, but are given up as soon.
 
 use std::{collections::VecDeque, io, time::Duration};
 
@@ -47,7 +48,7 @@ struct LargeMessage {
     is_bulk: bool,
     fingerprint: u64,
     append_stream: Option<GroupId>,
-    /// For a huge page of history, when it was queued and its part of the node's budget.
+    /// For a page of history or of a backup, when it was queued and its part of the node's budget.
     page: Option<(Timestamp, Reservation)>,
     /// When [`SendQueue::abandon_late_pages`] first met that page.
     noticed: Option<Instant>,
@@ -115,7 +116,7 @@ impl SendQueue {
         self.large.shrink_to_fit();
     }
 
-    /// Drops every huge page if one has outlived its request, and leaves their room to other links for
+    /// Drops every page if one has outlived its request, and leaves their room to other links for
     /// as long again. To be called now and then.
     pub fn abandon_late_pages(&mut self, cluster: Option<ClusterId>, now: Instant) {
         self.pages_refused_until.take_if(|until| *until <= now);
@@ -149,12 +150,14 @@ impl SendQueue {
         let fingerprint = envelope.fingerprint(&encoded);
         if self.large.iter().all(|queued| queued.fingerprint != fingerprint) {
             let mut page = None;
-            if encoded.len() > HUGE_PAGE_BYTES && envelope.history_query().is_some() {
-                if self.pages_refused_until.is_some() {
+            if envelope.history_query().is_some() || envelope.is_exported_page() {
+                let needs_room = encoded.len() > HUGE_PAGE_BYTES || envelope.is_exported_page();
+                if needs_room && self.pages_refused_until.is_some() {
                     return;
                 }
                 self.drop_old_pages(envelope.clock);
-                let Some(reservation) = self.page_budget.reserve(encoded.len()) else { return };
+                let room = if needs_room { encoded.len() } else { 0 };
+                let Some(reservation) = self.page_budget.reserve(room) else { return };
                 page = Some((envelope.clock, reservation));
             }
             self.large_backlog += encoded.len();
@@ -210,7 +213,7 @@ impl SendQueue {
 mod tests {
     use tallyport_model::{
         Address, Blob, Endpoint, Message, NodeId,
-        control::ControlResponse,
+        control::{ControlResponse, Page},
         history::{ChangeRecord, KeyChanges, Position, QueryResult, ShardReport, Transaction},
         protocol::{RequestId, ToCoordinator},
     };
@@ -221,7 +224,11 @@ mod tests {
 
     /// A huge page that is sent at this second.
     fn page(second: u64) -> Envelope {
-        let (key, position) = (Blob::new(&vec![0; PAGE_BYTES]), Position::default());
+        page_of(PAGE_BYTES, second)
+    }
+
+    fn page_of(bytes: usize, second: u64) -> Envelope {
+        let (key, position) = (Blob::new(&vec![0; bytes]), Position::default());
         let keys = vec![KeyChanges { key, changes: Vec::new(), expiry: None, previous: 0 }];
         let part = Transaction { position, time: 0, receipt: None, keys };
         let (peers, is_time_in_doubt, emptied, status, head, epochs) = Default::default();
@@ -229,6 +236,10 @@ mod tests {
         let result = QueryResult::Records { records, through: position };
         let response =
             ControlResponse::History(ShardReport { status, result, head, epochs }.into());
+        answer(response, second)
+    }
+
+    fn answer(response: ControlResponse, second: u64) -> Envelope {
         let request_id = RequestId { incarnation: second, ..RequestId::default() };
         let message = ToCoordinator::Control { request_id, response: response.into() };
         let address = Address { node: NodeId(1), endpoint: Endpoint::Coordinator(0) };
@@ -245,6 +256,26 @@ mod tests {
         assert!((PAGE_BYTES..=32 << 20).contains(&queued));
         drop(queues);
         assert_eq!(budget.used(), 0);
+    }
+
+    #[test]
+    fn all_links_together_hold_only_so_many_pages_of_backups() {
+        let (at, entries, retention_cutoff, seal) = Default::default();
+        let next = Some(Blob::new(&vec![0; 1 << 20]));
+        let page = ControlResponse::Page(Page { at, entries, next, retention_cutoff, seal });
+        let budget = ReceiveBudget::for_pages(256 << 20);
+        let mut queues = [(); 50].map(|()| SendQueue::new(Outbound::default(), budget.clone()));
+        queues.iter_mut().for_each(|queue| queue.push(&answer(page.clone(), 0), None));
+        assert_eq!(queues.iter().map(|queue| queue.large_backlog).sum::<usize>() >> 20, 31);
+    }
+
+    #[test]
+    fn a_smaller_page_of_history_needs_no_room_but_is_not_kept_for_nobody() {
+        let budget = ReceiveBudget::for_pages(256 << 20);
+        let _all = budget.reserve(usize::MAX);
+        let mut queue = SendQueue::new(Outbound::default(), budget);
+        (0..9).for_each(|number| queue.push(&page_of(1 << 20, 2 * number), None));
+        assert_eq!(queue.large_backlog >> 20, 2);
     }
 
     #[test]
