@@ -26,6 +26,9 @@ pub struct TaskContext {
     pub check_budget: CheckBudget,
     pub random: fastrand::Rng,
     pub counters: Counters,
+    /// Whether the last page of a backup came late or never. They then go one at a time, or else each
+    /// could time out behind the loads of those that have timed out before.
+    pub are_backup_pages_late: bool,
     /// The pins that clients hold, and when each is next renewed. The shards cap their number.
     pub pins: BTreeMap<PinId, Instant>,
     incarnation: u64,
@@ -42,6 +45,7 @@ impl TaskContext {
             check_budget: CheckBudget::default(),
             random: fastrand::Rng::with_seed(incarnation),
             counters: Counters::default(),
+            are_backup_pages_late: false,
             pins: BTreeMap::new(),
             incarnation,
             effects: Vec::new(),

@@ -118,7 +118,7 @@ impl Task {
             Task::Read(read) => read.receive(shard, reply, context, clock),
             Task::FinalizeOutcome(task) => task.receive(reply, context, clock),
             Task::KeyScan(key_scan) => key_scan.receive(shard, reply, context),
-            Task::Broadcast(broadcast) => broadcast.receive(shard, reply),
+            Task::Broadcast(broadcast) => broadcast.receive(shard, reply, context, clock.now()),
         }
     }
 

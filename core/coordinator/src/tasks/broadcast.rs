@@ -43,6 +43,8 @@ pub struct Broadcast {
     record_bytes: usize,
     /// Whether it had its permit, and kept it, when it was last polled.
     has_room: bool,
+    /// When it first asked a shard.
+    asked_at: Option<Instant>,
 }
 
 enum Purpose {
@@ -100,8 +102,8 @@ impl Broadcast {
 
     fn new(purpose: Purpose, shards: impl Iterator<Item = GroupId>) -> Broadcast {
         let awaited = shards.map(|shard| (shard, None)).collect();
-        let (request_id, responses, record_bytes, has_room) = Default::default();
-        Broadcast { purpose, request_id, awaited, responses, record_bytes, has_room }
+        let (request_id, responses, record_bytes, has_room, asked_at) = Default::default();
+        Broadcast { purpose, request_id, awaited, responses, record_bytes, has_room, asked_at }
     }
 
     /// The steps of a pinned read. Making a pin and an operator's orders have none, and are never
@@ -195,6 +197,7 @@ impl Broadcast {
             };
         }
         if deadline.ends_task(self.request_id.is_some(), now) {
+            self.note_delay(context, now);
             self.release_unfinished_pin(context, now);
             return self.give_up(Answer::Overloaded);
         }
@@ -207,9 +210,11 @@ impl Broadcast {
             return Progress::NeedsPermit(Resource::BackgroundReads, 1);
         }
         if let Some(mib) = self.backup_page_mib().filter(|_| !has_permit) {
-            let cost = mib.min(context.tuning.backup_pages_mib);
+            let all = context.tuning.backup_pages_mib;
+            let cost = if context.are_backup_pages_late { all } else { mib.min(all) };
             return Progress::NeedsPermit(Resource::BackupPages, cost);
         }
+        self.asked_at.get_or_insert(now);
         let request_id = *self.request_id.get_or_insert_with(|| context.new_request_id(clock));
         for (&shard, sent) in &mut self.awaited {
             if context.is_due(shard, *sent, now) {
@@ -220,7 +225,20 @@ impl Broadcast {
         Progress::Waiting
     }
 
-    pub fn receive(&mut self, shard: GroupId, reply: ToCoordinator) -> Option<Progress> {
+    /// Call this when it ends. It notes whether it was a page of a backup that took too long.
+    fn note_delay(&self, context: &mut TaskContext, now: Instant) {
+        if let Some(asked_at) = self.asked_at.filter(|_| self.backup_page_mib().is_some()) {
+            context.are_backup_pages_late = now - asked_at > context.tuning.deadline / 2;
+        }
+    }
+
+    pub fn receive(
+        &mut self,
+        shard: GroupId,
+        reply: ToCoordinator,
+        context: &mut TaskContext,
+        now: Instant,
+    ) -> Option<Progress> {
         let ToCoordinator::Control { response, .. } = reply else { return None };
         self.awaited.remove(&shard)?;
         if matches!((&self.purpose, &*response), (Purpose::Read { .. }, ControlResponse::Lost)) {
@@ -235,6 +253,7 @@ impl Broadcast {
         }
         // It may be queueing for its permit again, and must not hold its page meanwhile.
         if self.awaited.is_empty() && self.backup_page_mib().is_some() {
+            self.note_delay(context, now);
             let responses = std::mem::take(&mut self.responses).into_values();
             return Some(Progress::Done(Answer::Control(responses.collect())));
         }

@@ -51,6 +51,8 @@ pub struct Gc {
     resume: RowName,
     /// The load in flight, and the timestamp up to which it will return every page.
     load: Option<(PendingLoad, Timestamp)>,
+    /// The end of the bucket of the young page at which the last sweep stopped.
+    stopped_at: Option<Timestamp>,
 }
 
 impl Gc {
@@ -90,6 +92,10 @@ impl Settings {
 }
 
 impl History {
+    fn gc_interval(&self) -> Duration {
+        if self.is_on() { self.settings.period() / 8 } else { LEASE_INTERVAL }.min(MAX_INTERVAL)
+    }
+
     fn raise_retention_cutoff(&mut self, clock: &Clock, outbox: &mut Outbox) {
         let (now, is_on, settings) = (clock.now(), self.is_on(), &mut self.settings);
         let elapsed = now - std::mem::replace(&mut self.gc.raised, now);
@@ -109,7 +115,12 @@ impl Leader {
         let is_due = self.history.gc.deadline().is_some_and(|due| due <= clock.now());
         let Some(first) = self.history.settings.first_bucket.filter(|_| is_due) else { return };
         self.history.gc.due = clock.now() + self.tuning.sweep;
-        if self.has_stored_inherited() {
+        let Settings { leases, kept_after, .. } = &self.history.settings;
+        // That page may be huge, and loading it again and again would hold up the backup that needs it.
+        if self.history.gc.stopped_at.is_some_and(|end| end > *kept_after && leases.need(end)) {
+            self.history.raise_retention_cutoff(clock, &mut self.outbox);
+            self.history.gc.due = clock.now() + self.history.gc_interval();
+        } else if self.has_stored_inherited() {
             let complete = match self.history.is_recording() {
                 true => self.resolved_timestamp(clock).max(self.history.settings.kept_after),
                 false => clock.reading(),
@@ -130,7 +141,6 @@ impl Leader {
         let (load, complete) = self.history.gc.load.take().expect("it asked for them");
         let Loaded { rows, rest } = load.finish(rows);
         self.history.raise_retention_cutoff(clock, &mut self.outbox);
-        let period = self.history.settings.period();
         self.history.gc.due = clock.now() + self.tuning.sweep;
         let (mut newest, mut has_young_page) = (None, false);
         for page in &rows {
@@ -143,6 +153,7 @@ impl Leader {
                 !self.history.is_recording() || bucket.end() <= self.history.settings.kept_after;
             let is_needed = !is_old || self.history.settings.leases.need(bucket.end());
             has_young_page = bucket.end() > complete || (is_needed && !is_given_up);
+            self.history.gc.stopped_at = has_young_page.then(|| bucket.end());
             if has_young_page || self.outbox.size() > self.tuning.max_batch_bytes / 2 {
                 break;
             }
@@ -160,8 +171,7 @@ impl Leader {
             self.history.settings.first_bucket = None;
             self.outbox.put(row_keys::HISTORY, &self.history.settings);
         } else if self.history.is_recording() && (has_young_page || rest.is_none()) {
-            let interval = if self.history.is_on() { period / 8 } else { LEASE_INTERVAL };
-            self.history.gc.due = clock.now() + interval.min(MAX_INTERVAL);
+            self.history.gc.due = clock.now() + self.history.gc_interval();
         }
         Ok(())
     }

@@ -557,6 +557,33 @@ fn a_page_of_a_backup_starts_early_enough_to_arrive_however_many_are_wanted() {
 }
 
 #[test]
+fn pages_of_backups_go_one_at_a_time_from_one_that_is_late_until_one_is_prompt() {
+    let mut harness = Harness::new();
+    let (_, after, last) = write_values(&mut harness, &[100 << 10]);
+    let scan = request(changes_request(after, last, ExcludedShards::default()));
+    // The sweep of old pages loads this one once.
+    harness.pass(1100);
+    for (delay, at_once) in [(1200, 3), (10, 1), (10, 3)] {
+        harness.shard('b').stalls.loads = true;
+        let tickets = [(); 3].map(|()| harness.submit(scan.clone()));
+        harness.pass(delay);
+        let rows = harness.shard('b').loads.iter().flat_map(|(_, rows)| rows);
+        assert_eq!(rows.filter(|row| row.size() > 100 << 10).count(), at_once);
+        harness.shard('b').stalls.loads = false;
+        tickets.into_iter().for_each(|ticket| _ = harness.wait(ticket));
+    }
+}
+
+#[test]
+fn a_page_that_a_backup_still_needs_is_not_loaded_for_every_sweep() {
+    let mut harness = Harness::new();
+    write_values(&mut harness, &[1 << 20]);
+    harness.shard('b').loaded_bytes = 0;
+    harness.pass(4000);
+    assert_eq!(harness.shard('b').loaded_bytes >> 20, 1);
+}
+
+#[test]
 fn a_leader_loads_no_page_of_a_backup_until_it_can_send_it() {
     for (is_export, is_log_stalled) in [(true, true), (false, true), (false, false)] {
         let mut harness = Harness::new();
