@@ -107,6 +107,8 @@ struct Backup {
     manifest: Mutex<(Manifest, Instant)>,
     /// The manifest's file. It has its own lock, so that leases are renewed while the storage is slow.
     stored: Mutex<Option<Version>>,
+    /// When any job last got a page.
+    paged_at: Mutex<Instant>,
 }
 
 pub fn backup(args: BackupArgs) -> Result<()> {
@@ -173,6 +175,7 @@ impl Backup {
             },
             manifest: Mutex::new((manifest, Instant::now())),
             stored: Mutex::new(stored),
+            paged_at: Mutex::new(Instant::now()),
         };
         if is_new {
             backup.begin()?
@@ -312,7 +315,10 @@ impl Backup {
 
     fn export(&self, shard: usize, bookmark: Blob) -> Result<Page> {
         let mut deadline = Instant::now() + TIMEOUT;
+        let paged_at = || self.paged_at.lock().expect("no holder panics");
         loop {
+            // A pin may lapse again and again while its job waits behind the pages of the others.
+            deadline = deadline.max(*paged_at() + TIMEOUT);
             if deadline <= Instant::now() {
                 let complaint = format!("shard {shard} could make no snapshot for a minute");
                 ensure!(self.cluster.waits_for_ever, "{complaint}; run the same command to resume");
@@ -320,7 +326,10 @@ impl Backup {
                 deadline = Instant::now() + TIMEOUT;
             }
             match self.cluster.send(shard, self.export_request(bookmark.clone()))? {
-                ControlResponse::Page(page) => return Ok(page),
+                ControlResponse::Page(page) => {
+                    *paged_at() = Instant::now();
+                    return Ok(page);
+                }
                 ControlResponse::Done => {}
                 ControlResponse::Lost | ControlResponse::Full => sleep(POLL_INTERVAL),
                 ControlResponse::Occupied => bail!("the cluster is being restored"),
