@@ -14,7 +14,7 @@ Each job of a backup could fetch a whole transaction at once, so a node now coun
   If an intent that a partial backup passed over commits during the load, the page gets a new seal and waits as before.
 - The pages of a snapshot now draw on [the links' budget for huge pages](../shell/server/src/peers/send_queue.rs), and a link gives up a smaller page of history after three seconds too. Only unit tests show this part. Seven backups over slow links did not fill a leader without it.
 
-**Getting on.** A request waits for room for at most 0.8 s, so that one which starts has time to finish. Then it is refused, and the command asks again. It does not give up over such refusals while its other jobs get answers.
+**Getting on.** A request waits for room for at most 0.8 s, so that one which starts has time to finish. Then it is refused, and the command asks again. It does not give up over such refusals while its other jobs get answers, nor over a pin that lapses meanwhile while they get pages.
 After a page that took over a second, pages go one at a time until one is prompt, so that they do not time out behind the loads of earlier ones.
 
 With 202 such transactions on 256 shards, three backups of 255 jobs each still copied next to nothing. [The sweep of old pages](../core/shard/src/history/gc.rs) loaded each shard's oldest page every second, only to find that a lease still needed it, and that filled the node's one reader.
@@ -22,6 +22,7 @@ The sweep now remembers where it stopped, and loads nothing while a lease needs 
 
 **The tests.** `a_coordinator_fetches_only_as_many_pages_of_backups_as_it_has_room_for`, `a_leader_loads_no_page_of_a_backup_until_it_can_send_it` and `one_worker_fetches_all_the_pages_of_backups`. Six more in `core/shard/tests/protocol/backups.rs` and two in `send_queue.rs` guard the details above.
 The script's node now peaks at about 225 MiB. With three backups of 255 jobs each, through three nodes of 256 MiB, none passed 230.
+With all three through one node that leads 256 shards, it reached 238 MiB in one run, and **286 in another**, at idle priority on a machine with far more work than cores. The cause of that was not found. It may be the uncounted pages below, or free memory that was given back late.
 
 **Wrong guesses.** A shard could have answered that its next record is huge, as it does for a large read. But a request would then queue twice within one deadline, and one that was refused would have its record loaded and measured again.
 The stall with 256 shards was first put down to pages that timed out behind each other, but sending them one at a time did not end it.
@@ -38,4 +39,4 @@ These are single runs on a busy machine, with nodes of 256 MiB:
 | a snapshot of 434 MiB, 4 jobs | 1.6 s | 1.2 s |
 | the same with 64 jobs | 0.7 s | 1.7 s |
 
-**What is not counted.** A leader's node has no count of its own for the pages that other nodes ask for between their load and their link, which is a turn or two of a worker. Pages of changes under 2 MiB on a link are bounded by their age, and not by the budget.
+**What is not counted.** A leader's node has no count of its own for the pages that other nodes ask for between their load and their link, which is a turn or two of a worker. Nor is a page counted between its coordinator and its client's worker, as a consumer's is not. Pages of changes under 2 MiB on a link are bounded by their age, and not by the budget.
