@@ -43,6 +43,8 @@ pub struct Broadcast {
     record_bytes: usize,
     /// Whether it had its permit, and kept it, when it was last polled.
     has_room: bool,
+    /// When it first asked a shard.
+    asked_at: Option<Instant>,
 }
 
 enum Purpose {
@@ -100,8 +102,8 @@ impl Broadcast {
 
     fn new(purpose: Purpose, shards: impl Iterator<Item = GroupId>) -> Broadcast {
         let awaited = shards.map(|shard| (shard, None)).collect();
-        let (request_id, responses, record_bytes, has_room) = Default::default();
-        Broadcast { purpose, request_id, awaited, responses, record_bytes, has_room }
+        let (request_id, responses, record_bytes, has_room, asked_at) = Default::default();
+        Broadcast { purpose, request_id, awaited, responses, record_bytes, has_room, asked_at }
     }
 
     /// The steps of a pinned read. Making a pin and an operator's orders have none, and are never
@@ -113,8 +115,13 @@ impl Broadcast {
         }
     }
 
-    /// Whether this round reads a page of history. A backup's pages do not count, since its number
-    /// of jobs limits them, and one at a time they could not keep up with many shards.
+    /// If this round fetches a page of a backup, how many MiB that can take.
+    fn backup_page_mib(&self) -> Option<usize> {
+        if let Purpose::Relay(control) = &self.purpose { control.backup_page_mib() } else { None }
+    }
+
+    /// Whether this round reads a page of history. A backup's pages have a limit of their own, since
+    /// one at a time they could not keep up with many shards.
     fn is_background_read(&self) -> bool {
         matches!(&self.purpose, Purpose::History(task, _) if task.reads_records())
     }
@@ -174,7 +181,9 @@ impl Broadcast {
             let (silence, tuning) = (context.routes.silence(shard, now), &context.tuning);
             let patience = match self.sent_to(shard) {
                 // Over a slow link, its leader's pongs are behind the records that it is sending.
-                Some(_) if self.is_background_read() => tuning.outage_timeout(),
+                Some(_) if self.is_background_read() || self.backup_page_mib().is_some() => {
+                    tuning.outage_timeout()
+                }
                 _ if self.holds_many_records() => tuning.leader_timeout,
                 _ => Duration::ZERO,
             };
@@ -188,6 +197,7 @@ impl Broadcast {
             };
         }
         if deadline.ends_task(self.request_id.is_some(), now) {
+            self.note_delay(context, now);
             self.release_unfinished_pin(context, now);
             return self.give_up(Answer::Overloaded);
         }
@@ -199,6 +209,12 @@ impl Broadcast {
         if self.is_background_read() && !has_permit {
             return Progress::NeedsPermit(Resource::BackgroundReads, 1);
         }
+        if let Some(mib) = self.backup_page_mib().filter(|_| !has_permit) {
+            let all = context.tuning.backup_pages_mib;
+            let cost = if context.are_backup_pages_late { all } else { mib.min(all) };
+            return Progress::NeedsPermit(Resource::BackupPages, cost);
+        }
+        self.asked_at.get_or_insert(now);
         let request_id = *self.request_id.get_or_insert_with(|| context.new_request_id(clock));
         for (&shard, sent) in &mut self.awaited {
             if context.is_due(shard, *sent, now) {
@@ -209,7 +225,20 @@ impl Broadcast {
         Progress::Waiting
     }
 
-    pub fn receive(&mut self, shard: GroupId, reply: ToCoordinator) -> Option<Progress> {
+    /// Call this when it ends. It notes whether it was a page of a backup that took too long.
+    fn note_delay(&self, context: &mut TaskContext, now: Instant) {
+        if let Some(asked_at) = self.asked_at.filter(|_| self.backup_page_mib().is_some()) {
+            context.are_backup_pages_late = now - asked_at > context.tuning.deadline / 2;
+        }
+    }
+
+    pub fn receive(
+        &mut self,
+        shard: GroupId,
+        reply: ToCoordinator,
+        context: &mut TaskContext,
+        now: Instant,
+    ) -> Option<Progress> {
         let ToCoordinator::Control { response, .. } = reply else { return None };
         self.awaited.remove(&shard)?;
         if matches!((&self.purpose, &*response), (Purpose::Read { .. }, ControlResponse::Lost)) {
@@ -221,6 +250,12 @@ impl Broadcast {
         self.responses.insert(shard, *response);
         if !self.has_room && !self.leave_room() {
             return Some(self.give_up(Answer::Overloaded));
+        }
+        // It may be queueing for its permit again, and must not hold its page meanwhile.
+        if self.awaited.is_empty() && self.backup_page_mib().is_some() {
+            self.note_delay(context, now);
+            let responses = std::mem::take(&mut self.responses).into_values();
+            return Some(Progress::Done(Answer::Control(responses.collect())));
         }
         // With thousands of shards, polling after each report would be quadratic.
         (!self.awaited.is_empty()).then_some(Progress::Waiting)
