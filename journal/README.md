@@ -284,6 +284,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [recover-diverged-successor](bug-recover-diverged-successor.md) | If the shard map had put a new replica on a node that kept a diverged replica of the same shard, `tallyport recover` waited without end for the new one to be read. |
 | [recover-gives-up-early](bug-recover-gives-up-early.md) | `tallyport recover`, run again just after its survivor had restarted, could report a failure although every group had been rebuilt and elected its leader. |
 | [recover-hides-retry](bug-recover-hides-retry.md) | `tallyport recover` could list a write only as aborted although a later attempt of the same transaction had applied it, so an operator would have made it twice. |
+| [recover-open-beside-retry](bug-recover-open-beside-retry.md) | `tallyport recover` could list a write only as not applied although a retry had applied it, if the intent of the first attempt was still open. |
 | [recover-record-copies](bug-recover-record-copies.md) | After `tallyport recover`, the shard of a transaction's ID could commit a write that was listed as not applied, or abort one that had committed. |
 | [recover-revived-abort](bug-recover-revived-abort.md) | A survivor that was a deposed leader could abort its part of a committed transaction, and `tallyport recover` did not list that transaction. |
 | [recover-revived-attempt](bug-recover-revived-attempt.md) | `tallyport recover` could call a transaction half applied although all of it was there, if the survivor of its anchor was a deposed leader. |

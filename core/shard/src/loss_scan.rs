@@ -82,6 +82,8 @@ pub struct LogScan {
     logged_intents: BTreeMap<Attempt, Intent>,
     /// The intents that an entry has deleted without a write.
     unapplied: HashSet<Attempt>,
+    /// The retries that have taken effect here, each under its transaction's first attempt.
+    applied_retries: HashMap<Attempt, Attempt>,
     findings: BTreeMap<Attempt, Finding>,
     audit: Audit,
     /// The log shows the whole of every transaction that committed after this. It is missing until
@@ -120,6 +122,7 @@ impl LogScan {
             deleted_rows: Vec::new(),
             logged_intents: BTreeMap::new(),
             unapplied: HashSet::default(),
+            applied_retries: HashMap::default(),
             findings: BTreeMap::new(),
             audit: Audit::default(),
             covers_from: None,
@@ -264,11 +267,11 @@ impl LogScan {
         if !is_whole_log {
             self.audit.covers_from = self.covers_from.unwrap_or(marks.highest_commit);
         }
+        // The open intents come last, since a page may have the record of a retry.
+        let mut open = Vec::new();
         for (name, value) in std::mem::take(&mut self.txn_records) {
             match RecordRow::parse(&name)? {
-                RecordRow::Intent(attempt) => {
-                    self.examine_open(attempt, &self.decode_intent(&value)?, request);
-                }
+                RecordRow::Intent(attempt) => open.push((attempt, value)),
                 RecordRow::Page(number) => {
                     self.examine_copies(&value, request)?;
                     if !self.examined_pages.contains(&number) {
@@ -277,6 +280,9 @@ impl LogScan {
                 }
                 _ => {}
             }
+        }
+        for (attempt, row) in open {
+            self.examine_open(attempt, &self.decode_intent(&row)?, request);
         }
         self.find_forgotten(marks.gc_threshold, request);
         self.audit.findings = self.findings.into_values().collect();
@@ -301,7 +307,21 @@ impl LogScan {
         if fate == Some(TxnOutcome::InDoubt) && self.findings.len() < MAX_FINDINGS {
             self.audit.in_doubt.push((attempt, intent.coordinator));
         }
+        // A retry need not wait for an intent that it commutes with, and has made the same writes.
+        let first = Attempt { start_ts: intent.first_start, ..attempt };
+        let retry = self.applied_retries.get(&first).filter(|&&it| it > attempt && fate.is_some());
+        let retry =
+            retry.map(|&it| intent.describe(it, finding.rebuilt.clone(), PartState::Applied));
         self.report(Finding { fate, is_committed: fate == Some(TxnOutcome::Completed), ..finding });
+        if let Some(retry) = retry {
+            self.report(Finding { fate: Some(TxnOutcome::InDoubt), ..retry });
+        }
+    }
+
+    fn note_applied(&mut self, attempt: Attempt, first_start: Timestamp) {
+        if first_start < attempt.start_ts {
+            self.applied_retries.insert(Attempt { start_ts: first_start, ..attempt }, attempt);
+        }
     }
 
     /// An intent that this shard has resolved must agree with what its rebuilt anchor will know.
@@ -310,7 +330,10 @@ impl LogScan {
         let rows = || written.iter().filter(|row| intent.writes(row));
         // A commit that this shard anchored may have written a counter or a hash that they shared.
         let applied = rows().any(|row| !row.is_anchored || !intent.shares(row));
-        self.unapplied.extend((!applied).then_some(attempt));
+        match applied {
+            true => self.note_applied(attempt, intent.first_start),
+            false => _ = self.unapplied.insert(attempt),
+        }
         let Some(Some(anchor)) = request.rebuilt.get(&intent.anchor) else {
             return self.examine_retry(attempt, &intent, applied);
         };
@@ -370,6 +393,7 @@ impl LogScan {
             let own_rows = by_version.remove(&Some(done.at)).unwrap_or_default();
             own_rows.iter().for_each(|&place| written[place].is_anchored = true);
             let first_start = record.first_start.unwrap_or(attempt.start_ts);
+            self.note_applied(attempt, first_start);
             let (mut fate, mut rebuilt) = (None, Vec::new());
             let (mut is_revived, mut is_dropped) = (false, false);
             for &participant in &record.unresolved {

@@ -123,7 +123,7 @@ impl Letter {
 /// A transaction that holds its intents, and whose Decide is on its way.
 pub struct Pending {
     pub ticket: Ticket,
-    decide: Vec<Letter>,
+    pub decide: Vec<Letter>,
 }
 
 #[derive(Default)]

@@ -377,3 +377,25 @@ fn a_commit_is_not_listed_if_a_participants_survivor_has_applied_it_in_an_uncomm
         assert_eq!(fates(&anchor.audit(&mut harness, &[survivor])), []);
     }
 }
+
+fn states(audit: &Audit) -> Vec<PartState> {
+    audit.findings.iter().map(|finding| finding.state).collect()
+}
+
+/// Adds commute, so a retry need not wait for an intent whose Release was lost.
+#[test]
+fn an_open_intent_is_not_only_listed_as_aborted_if_its_retry_has_been_applied() {
+    let mut harness = Harness::new();
+    let committed = Replica::of(&mut harness, 'a').end;
+    let trade = harness.prepare(TRANSFER);
+    harness.refuse_as_busy(&trade.decide[0]);
+    harness.delay(Release);
+    assert_eq!(harness.wait(trade.ticket), "ok");
+    harness.pass(100);
+    assert_eq!((harness.sent(Prepare), harness.report('b').open_intents), (2, 1));
+
+    let survivor = Replica { committed, ..Replica::of(&mut harness, 'a') };
+    let audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]);
+    assert_eq!(harness.run("GET a, GET b"), "9 11");
+    assert_eq!(states(&audit), [PartState::Pending, PartState::Applied]);
+}
