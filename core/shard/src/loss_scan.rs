@@ -169,7 +169,8 @@ impl LogScan {
                 RecordRow::Intent(attempt) if !self.txn_records.contains_key(name) => {
                     attempts.entry(attempt).or_insert(AttemptState::Ended);
                     if self.unapplied.contains(&attempt) {
-                        attempts.insert(attempt, AttemptState::Dropped);
+                        let anchor = self.decode_intent(value)?.anchor;
+                        attempts.insert(attempt, AttemptState::Dropped { anchor });
                     }
                 }
                 RecordRow::Intent(attempt) => {
@@ -187,7 +188,7 @@ impl LogScan {
                             Some(Ok(_)) => *state = AttemptState::Committed,
                             // A participant has dropped its loose keys, and holds the others.
                             Some(Err(_)) if matches!(state, AttemptState::Prepared { .. }) => {}
-                            Some(Err(_)) if *state == AttemptState::Dropped => {}
+                            Some(Err(_)) if matches!(state, AttemptState::Dropped { .. }) => {}
                             // An earlier recovery has overruled this refusal.
                             Some(Err(_)) if *state == AttemptState::Committed => {}
                             Some(Err(_)) => *state = AttemptState::Refused,
@@ -298,7 +299,9 @@ impl LogScan {
             None => return,
             Some(anchor) => match anchor.as_ref().and_then(|it| it.attempts.get(&attempt)) {
                 Some(AttemptState::Committed) => Some(TxnOutcome::Completed),
-                Some(AttemptState::Refused | AttemptState::Ended | AttemptState::Dropped) => return,
+                Some(
+                    AttemptState::Refused | AttemptState::Ended | AttemptState::Dropped { .. },
+                ) => return,
                 Some(AttemptState::Prepared { .. }) | None => Some(TxnOutcome::InDoubt),
             },
         };
@@ -407,7 +410,7 @@ impl LogScan {
                     }
                     // A deposed leader aborts an intent that its anchor has forgotten. But one that
                     // had nothing to write looks the same.
-                    Some((Some(AttemptState::Dropped), _)) => {
+                    Some((Some(AttemptState::Dropped { .. }), _)) => {
                         is_dropped = true;
                         TxnOutcome::InDoubt
                     }
@@ -478,13 +481,14 @@ impl LogScan {
     }
 
     /// A survivor's intent that is older than both this anchor's record table and its log has no outcome
-    /// that anyone can tell.
+    /// that anyone can tell. Nor has one that a deposed leader may have aborted for its age.
     fn find_forgotten(&mut self, gc_threshold: Timestamp, request: &AuditRequest) {
         let forgotten_before = gc_threshold.min(self.audit.covers_from);
-        let ours = AttemptState::Prepared { anchor: self.shard };
+        let anchor = self.shard;
+        let ours = [AttemptState::Prepared { anchor }, AttemptState::Dropped { anchor }];
         for (&shard, summary) in &request.rebuilt {
             for (&attempt, state) in summary.iter().flat_map(|summary| &summary.attempts) {
-                if *state == ours && attempt.start_ts < forgotten_before {
+                if ours.contains(state) && attempt.start_ts < forgotten_before {
                     let finding = bare_finding(attempt, vec![shard], PartState::Pending);
                     self.report(Finding { fate: Some(TxnOutcome::InDoubt), ..finding });
                 }

@@ -78,7 +78,10 @@ pub enum AttemptState {
     /// The shard has resolved its intent.
     Ended,
     /// The shard has ended its intent without a write, in an entry that may never have been committed.
-    Dropped,
+    Dropped {
+        /// The shard that decides the attempt.
+        anchor: GroupId,
+    },
 }
 
 /// Asks a shard which of its transactions involve the shards that would be rebuilt.

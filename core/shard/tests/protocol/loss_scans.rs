@@ -399,3 +399,26 @@ fn an_open_intent_is_not_only_listed_as_aborted_if_its_retry_has_been_applied() 
     assert_eq!(harness.run("GET a, GET b"), "9 11");
     assert_eq!(states(&audit), [PartState::Pending, PartState::Applied]);
 }
+
+#[test]
+fn an_uncommitted_abort_is_in_doubt_if_its_anchor_has_trimmed_the_commit() {
+    let mut harness = Harness::new();
+    survivor_with_an_intent(&mut harness);
+    assert_eq!(harness.run("SET b1 1"), "ok");
+    let committed = Replica::of(&mut harness, 'b').end;
+    let deposed = harness.fail_over('b');
+    harness.allow(Resolve);
+    harness.kill_coordinator();
+    harness.pass(5000);
+    let anchor = Replica::of(&mut harness, 'a');
+    harness.route_to('b', deposed);
+    harness.pass(1000);
+
+    let survivor = Replica { committed, ..Replica::of(&mut harness, 'b') };
+    let summary = survivor.scan(&mut harness, &AuditRequest::default()).summarize().unwrap();
+    let audit = Replica { first: anchor.end, ..anchor }.audit(&mut harness, &[survivor]);
+    rebuild(&mut harness, 'b');
+    assert_eq!(harness.run("GET a, GET b"), "9 10");
+    assert!(audit.covers_from <= summary.last_sure_commit, "nobody is told that there may be more");
+    assert_eq!(fates(&audit), [Some(TxnOutcome::InDoubt)]);
+}
