@@ -207,6 +207,8 @@ impl LogScan {
         let mut written = Vec::new();
         // Each resolved intent, and how many rows had been written by then.
         let mut resolved = Vec::new();
+        // How many had been written when each intent was last seen to stand. Those are not its own.
+        let mut stood = HashMap::default();
         for change in Changes::decode(entry) {
             let (row, value) = match change? {
                 Change::Put { row, value } | Change::Create { row, value } => (row, Some(value)),
@@ -223,7 +225,9 @@ impl LogScan {
                 }
                 (RecordRow::Intent(attempt), Some(value)) => {
                     self.logged_intents.insert(attempt, self.decode_intent(value)?);
+                    stood.insert(attempt, written.len());
                 }
+                (RecordRow::Emptied(attempt), Some(_)) => _ = stood.insert(attempt, written.len()),
                 (RecordRow::Intent(attempt), None) => {
                     if !self.logged_intents.contains_key(&attempt) {
                         // It was logged before the log now begins, so only the engine may know of it.
@@ -252,7 +256,8 @@ impl LogScan {
         // An intent's writes are logged just before its deletion, and so after the previous one.
         let mut start = 0;
         for (attempt, end) in resolved {
-            self.examine_resolved(attempt, &written[start..end], request);
+            let own = stood.get(&attempt).map_or(start, |&place| place.clamp(start, end));
+            self.examine_resolved(attempt, &written[own..end], request);
             start = end;
         }
         Ok(())

@@ -422,3 +422,32 @@ fn an_uncommitted_abort_is_in_doubt_if_its_anchor_has_trimmed_the_commit() {
     assert!(audit.covers_from <= summary.last_sure_commit, "nobody is told that there may be more");
     assert_eq!(fates(&audit), [Some(TxnOutcome::InDoubt)]);
 }
+
+#[test]
+fn an_aborted_intent_is_not_credited_with_a_write_that_came_before_it() {
+    let mut harness = Harness::new();
+    let survivor = Replica::of(&mut harness, 'a');
+    harness.shard('b').stalls.proposals = true;
+    harness.send("SET b 1");
+    harness.send("SET a 2, SET b 2, IF c GE 11");
+    harness.shard('b').stalls.proposals = false;
+    harness.pass(100);
+    assert_eq!(harness.run("GET a, GET b"), "10 1");
+    assert_eq!(states(&Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor])), []);
+}
+
+#[test]
+fn nor_with_the_deletion_of_a_hash_that_it_shared() {
+    let mut harness = Harness::new();
+    assert_eq!(harness.run("SET b1.old 1"), "ok");
+    let survivor = Replica::of(&mut harness, 'a');
+    harness.delay(Release);
+    harness.send("SET a 2, SET b1.new 2, IF c GE 11");
+    harness.shard('b').stalls.proposals = true;
+    harness.send("DEL b1.old");
+    harness.allow(Release);
+    harness.shard('b').stalls.proposals = false;
+    harness.pass(100);
+    assert_eq!(harness.run("GET a, ALL b1"), "10 0-fields");
+    assert_eq!(states(&Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor])), []);
+}
