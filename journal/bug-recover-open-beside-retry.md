@@ -10,7 +10,7 @@ That became likelier when the listing stopped believing [a refusal that may not 
 
 **The fix.** A [scan](../core/shard/src/loss_scan.rs) remembers the retries that its shard has applied or anchored, and lists one beside each open intent of the same transaction.
 
-**The test** is `an_open_intent_is_not_only_listed_as_aborted_if_its_retry_has_been_applied`.
+**The tests** are `an_open_intent_is_not_only_listed_as_aborted_if_its_retry_has_been_applied` and `nor_if_its_own_shard_has_anchored_that_retry`.
 
 **Wrong guesses.** None.
 

@@ -861,3 +861,23 @@ fn nor_do_the_tied_keys_that_are_left_hold_the_history_of_a_dropped_one() {
     assert_eq!(listed(wait(&mut harness, tied)), ["a"]);
     end_history(harness);
 }
+
+#[test]
+fn a_deposed_leaders_drop_lets_no_history_go_on() {
+    let mut harness = with_history();
+    assert_eq!(harness.run("SET b 2"), "ok");
+    harness.delay(Kind::Resolve);
+    harness.send("BATCH a b1: SET b 1, SET b1 1, SET a 1");
+    harness.kill_coordinator();
+    harness.delay(Kind::Status);
+    harness.pass(5000);
+    harness.shard('b').stalls.log = true;
+    let dropped = send(&mut harness, key_request("b"));
+    harness.pass(500);
+    assert_eq!(harness.answer(dropped), WAITING);
+    harness.fail_over('b');
+    harness.allow(Kind::Resolve);
+    harness.allow(Kind::Status);
+    assert_eq!(listed(wait(&mut harness, dropped)), ["ab", "b"]);
+    end_history(harness);
+}

@@ -15,6 +15,7 @@ use crate::{
     harness::{Harness, Kind::*, TRANSFER},
     script::{SHARDS, shard_number},
     shard::{Shard, apply},
+    transferee::Transferee,
 };
 
 /// A replica's disk. Its log runs from entry `first` to `end`, and its engine has all before that.
@@ -400,6 +401,29 @@ fn an_open_intent_is_not_only_listed_as_aborted_if_its_retry_has_been_applied() 
     assert_eq!(states(&audit), [PartState::Pending, PartState::Applied]);
 }
 
+/// The first attempt learns that its keys are hot, so the second has another anchor.
+#[test]
+fn nor_if_its_own_shard_has_anchored_that_retry() {
+    let mut harness = Harness::tuned(|tuning| tuning.shard.hot = 1);
+    let committed = Replica::of(&mut harness, 'a').end;
+    assert_eq!(harness.run("SET b1 1"), "ok");
+    harness.kill_coordinator();
+    let trade = harness.prepare("SET a1 1, ADD b 1, IF b1 EQ 1");
+    harness.refuse_as_busy(&trade.decide[0]);
+    harness.delay(Release);
+    assert_eq!(harness.wait(trade.ticket), "ok");
+    harness.pass(100);
+
+    let survivor = Replica { committed, ..Replica::of(&mut harness, 'a') };
+    let recorded = Replica::of(&mut harness, 'b');
+    let summary = recorded.scan(&mut harness, &AuditRequest::default()).summarize().unwrap();
+    assert_eq!(summary.attempts.values().last(), Some(&AttemptState::Committed));
+    for first in [0, recorded.end] {
+        let audit = Replica { first, ..recorded }.audit(&mut harness, &[survivor]);
+        assert_eq!(states(&audit), [PartState::Pending, PartState::Applied]);
+    }
+}
+
 #[test]
 fn an_uncommitted_abort_is_in_doubt_if_its_anchor_has_trimmed_the_commit() {
     let mut harness = Harness::new();
@@ -450,4 +474,38 @@ fn nor_with_the_deletion_of_a_hash_that_it_shared() {
     harness.pass(100);
     assert_eq!(harness.run("GET a, ALL b1"), "10 0-fields");
     assert_eq!(states(&Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor])), []);
+}
+
+/// A rebuilt shard is given its commits at every turn, so it makes a new copy when one is collected.
+#[test]
+fn an_overruled_refusal_outlives_its_copies_under_any_number_of_leaders() {
+    for is_transferred in [false, true] {
+        let mut harness = Harness::new();
+        let line = "ID b7, ADD a 1, ADD b 1, ADD c 1";
+        let deposed = commit_that_a_deposed_leader_refused(&mut harness, line);
+        let mut resolves = harness.intercept(Resolve);
+        resolves.retain(|letter| letter.involves('b'));
+        harness.delay(Resolve);
+        harness.deliver(&resolves);
+        harness.kill_coordinator();
+        let survivor = survive(&mut harness, deposed);
+        let mut audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]);
+        let (_, attempt, commit) = audit.commits.remove(0);
+        rebuild(&mut harness, 'a');
+        [Resolve, Push, Status].into_iter().for_each(|kind| drop(harness.intercept(kind)));
+        for term in [1, 300, 1500, 6000, 1, 6000] {
+            let transferee = Transferee::of(harness.shard('a'));
+            for _ in 0..term {
+                let rebuilt = harness.shard('a');
+                rebuilt.leader.replay_commit(attempt, commit.clone(), &mut rebuilt.clock);
+                harness.pass(1);
+            }
+            match is_transferred {
+                true => harness.hand_over('a', transferee),
+                false => drop(harness.fail_over('a')),
+            }
+            harness.shard('a').stalls.engine = false;
+            assert_eq!(harness.run("GET a, GET b, GET c"), "10 11 11");
+        }
+    }
 }
