@@ -11,7 +11,7 @@
 //! | a participant | the intent | its part is lost, since no other shard has those steps |
 //! | a participant | only the intent's resolution | repaired from the record in the anchor's log |
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tallyport_model::{
     Address, Blob, GroupId, HashMap, HashSet, Timestamp,
@@ -162,7 +162,7 @@ impl LogScan {
         let last_commit = self.marks()?.highest_commit;
         let Marks { gc_threshold, highest_commit, .. } =
             self.committed_marks.unwrap_or(self.marks()?);
-        let mut attempts = BTreeMap::new();
+        let (mut attempts, mut unsure_commits) = (BTreeMap::new(), BTreeSet::new());
         let deleted = self.deleted_rows.iter().map(|(name, value)| (name, value));
         for (name, value) in self.txn_records.iter().chain(deleted) {
             match RecordRow::parse(name)? {
@@ -185,7 +185,11 @@ impl LogScan {
                         }
                         let state = attempts.entry(attempt).or_insert(AttemptState::Ended);
                         match record.map(|record| record.result) {
-                            Some(Ok(_)) => *state = AttemptState::Committed,
+                            Some(Ok(_)) => {
+                                *state = AttemptState::Committed;
+                                unsure_commits
+                                    .extend(self.written_rows.contains(name).then_some(attempt));
+                            }
                             // A participant has dropped its loose keys, and holds the others.
                             Some(Err(_)) if matches!(state, AttemptState::Prepared { .. }) => {}
                             Some(Err(_)) if matches!(state, AttemptState::Dropped { .. }) => {}
@@ -199,7 +203,13 @@ impl LogScan {
                 _ => {}
             }
         }
-        Ok(TxnSummary { gc_threshold, last_commit, last_sure_commit: highest_commit, attempts })
+        Ok(TxnSummary {
+            gc_threshold,
+            last_commit,
+            last_sure_commit: highest_commit,
+            attempts,
+            unsure_commits,
+        })
     }
 
     /// Looks in the next entry of the log for transactions that involve a rebuilt shard.
@@ -357,6 +367,13 @@ impl LogScan {
             let is_revived = applied && may_revive(anchor, intent.first_start, attempt);
             let fate = if is_revived { TxnOutcome::InDoubt } else { TxnOutcome::HalfApplied };
             self.report(Finding { fate: Some(fate), ..finding });
+        } else if !applied && anchor.unsure_commits.contains(&attempt) {
+            // It may have been aborted, or may have committed and found nothing to write.
+            let finding = intent.describe(attempt, vec![intent.anchor], PartState::Aborted);
+            if !finding.writes.is_empty() {
+                let fate = Some(TxnOutcome::InDoubt);
+                self.report(Finding { fate, is_committed: true, ..finding });
+            }
         }
     }
 
@@ -375,7 +392,7 @@ impl LogScan {
             self.findings.range(first..attempt).map(|(_, it)| it).find(is_earlier)
         {
             let finding = intent.describe(attempt, earlier.rebuilt.clone(), PartState::Applied);
-            self.report(Finding { fate: Some(TxnOutcome::HalfApplied), ..finding });
+            self.report(Finding { fate: earlier.fate, ..finding });
         }
     }
 

@@ -6,7 +6,10 @@
 //! entries took part in, so the recovery first *summarises* what each survivor knows, and then has
 //! every shard *audit* its own log against those summaries.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +64,8 @@ pub struct TxnSummary {
     pub last_sure_commit: Timestamp,
     /// The attempts that the shard remembers, and how far each has come there.
     pub attempts: BTreeMap<Attempt, AttemptState>,
+    /// The commits among those that its group may never have committed.
+    pub unsure_commits: BTreeSet<Attempt>,
 }
 
 /// How far an attempt has come on one shard.

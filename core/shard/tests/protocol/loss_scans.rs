@@ -509,3 +509,22 @@ fn an_overruled_refusal_outlives_its_copies_under_any_number_of_leaders() {
         }
     }
 }
+
+/// An aborted deletion leaves no row, and nor does one that commits and finds nothing.
+#[test]
+fn an_unsure_commit_is_in_doubt_if_a_participant_has_ended_its_deletion_without_a_write() {
+    let mut harness = Harness::new();
+    let trade = harness.prepare("DEL a, DEL b");
+    harness.shard('a').stalls.log = true;
+    harness.decide(&trade);
+    harness.kill_coordinator();
+    let deposed = harness.fail_over('a');
+    harness.pass(1100);
+    let survivor = survive(&mut harness, deposed);
+    let audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]);
+    let sure = Replica { committed: survivor.end, ..survivor };
+    assert_eq!(fates(&Replica::of(&mut harness, 'b').audit(&mut harness, &[sure])), []);
+    rebuild(&mut harness, 'a');
+    assert_eq!(harness.run("GET a, GET b"), "nil 10");
+    assert_eq!(fates(&audit), [Some(TxnOutcome::InDoubt)]);
+}
