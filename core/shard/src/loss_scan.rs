@@ -11,7 +11,7 @@
 //! | a participant | the intent | its part is lost, since no other shard has those steps |
 //! | a participant | only the intent's resolution | repaired from the record in the anchor's log |
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tallyport_model::{
     Address, Blob, GroupId, HashMap, HashSet, Timestamp,
@@ -82,6 +82,8 @@ pub struct LogScan {
     logged_intents: BTreeMap<Attempt, Intent>,
     /// The intents that an entry has deleted without a write.
     unapplied: HashSet<Attempt>,
+    /// The retries that have taken effect here, each under its transaction's first attempt.
+    applied_retries: HashMap<Attempt, Attempt>,
     findings: BTreeMap<Attempt, Finding>,
     audit: Audit,
     /// The log shows the whole of every transaction that committed after this. It is missing until
@@ -120,6 +122,7 @@ impl LogScan {
             deleted_rows: Vec::new(),
             logged_intents: BTreeMap::new(),
             unapplied: HashSet::default(),
+            applied_retries: HashMap::default(),
             findings: BTreeMap::new(),
             audit: Audit::default(),
             covers_from: None,
@@ -159,14 +162,15 @@ impl LogScan {
         let last_commit = self.marks()?.highest_commit;
         let Marks { gc_threshold, highest_commit, .. } =
             self.committed_marks.unwrap_or(self.marks()?);
-        let mut attempts = BTreeMap::new();
+        let (mut attempts, mut unsure_commits) = (BTreeMap::new(), BTreeSet::new());
         let deleted = self.deleted_rows.iter().map(|(name, value)| (name, value));
         for (name, value) in self.txn_records.iter().chain(deleted) {
             match RecordRow::parse(name)? {
                 RecordRow::Intent(attempt) if !self.txn_records.contains_key(name) => {
                     attempts.entry(attempt).or_insert(AttemptState::Ended);
                     if self.unapplied.contains(&attempt) {
-                        attempts.insert(attempt, AttemptState::Dropped);
+                        let anchor = self.decode_intent(value)?.anchor;
+                        attempts.insert(attempt, AttemptState::Dropped { anchor });
                     }
                 }
                 RecordRow::Intent(attempt) => {
@@ -181,10 +185,14 @@ impl LogScan {
                         }
                         let state = attempts.entry(attempt).or_insert(AttemptState::Ended);
                         match record.map(|record| record.result) {
-                            Some(Ok(_)) => *state = AttemptState::Committed,
+                            Some(Ok(_)) => {
+                                *state = AttemptState::Committed;
+                                unsure_commits
+                                    .extend(self.written_rows.contains(name).then_some(attempt));
+                            }
                             // A participant has dropped its loose keys, and holds the others.
                             Some(Err(_)) if matches!(state, AttemptState::Prepared { .. }) => {}
-                            Some(Err(_)) if *state == AttemptState::Dropped => {}
+                            Some(Err(_)) if matches!(state, AttemptState::Dropped { .. }) => {}
                             // An earlier recovery has overruled this refusal.
                             Some(Err(_)) if *state == AttemptState::Committed => {}
                             Some(Err(_)) => *state = AttemptState::Refused,
@@ -195,7 +203,13 @@ impl LogScan {
                 _ => {}
             }
         }
-        Ok(TxnSummary { gc_threshold, last_commit, last_sure_commit: highest_commit, attempts })
+        Ok(TxnSummary {
+            gc_threshold,
+            last_commit,
+            last_sure_commit: highest_commit,
+            attempts,
+            unsure_commits,
+        })
     }
 
     /// Looks in the next entry of the log for transactions that involve a rebuilt shard.
@@ -203,6 +217,8 @@ impl LogScan {
         let mut written = Vec::new();
         // Each resolved intent, and how many rows had been written by then.
         let mut resolved = Vec::new();
+        // How many had been written when each intent was last seen to stand. Those are not its own.
+        let mut stood = HashMap::default();
         for change in Changes::decode(entry) {
             let (row, value) = match change? {
                 Change::Put { row, value } | Change::Create { row, value } => (row, Some(value)),
@@ -219,7 +235,9 @@ impl LogScan {
                 }
                 (RecordRow::Intent(attempt), Some(value)) => {
                     self.logged_intents.insert(attempt, self.decode_intent(value)?);
+                    stood.insert(attempt, written.len());
                 }
+                (RecordRow::Emptied(attempt), Some(_)) => _ = stood.insert(attempt, written.len()),
                 (RecordRow::Intent(attempt), None) => {
                     if !self.logged_intents.contains_key(&attempt) {
                         // It was logged before the log now begins, so only the engine may know of it.
@@ -248,7 +266,8 @@ impl LogScan {
         // An intent's writes are logged just before its deletion, and so after the previous one.
         let mut start = 0;
         for (attempt, end) in resolved {
-            self.examine_resolved(attempt, &written[start..end], request);
+            let own = stood.get(&attempt).map_or(start, |&place| place.clamp(start, end));
+            self.examine_resolved(attempt, &written[own..end], request);
             start = end;
         }
         Ok(())
@@ -264,11 +283,11 @@ impl LogScan {
         if !is_whole_log {
             self.audit.covers_from = self.covers_from.unwrap_or(marks.highest_commit);
         }
+        // The open intents come last, since a page may have the record of a retry.
+        let mut open = Vec::new();
         for (name, value) in std::mem::take(&mut self.txn_records) {
             match RecordRow::parse(&name)? {
-                RecordRow::Intent(attempt) => {
-                    self.examine_open(attempt, &self.decode_intent(&value)?, request);
-                }
+                RecordRow::Intent(attempt) => open.push((attempt, value)),
                 RecordRow::Page(number) => {
                     self.examine_copies(&value, request)?;
                     if !self.examined_pages.contains(&number) {
@@ -277,6 +296,9 @@ impl LogScan {
                 }
                 _ => {}
             }
+        }
+        for (attempt, row) in open {
+            self.examine_open(attempt, &self.decode_intent(&row)?, request);
         }
         self.find_forgotten(marks.gc_threshold, request);
         self.audit.findings = self.findings.into_values().collect();
@@ -292,7 +314,9 @@ impl LogScan {
             None => return,
             Some(anchor) => match anchor.as_ref().and_then(|it| it.attempts.get(&attempt)) {
                 Some(AttemptState::Committed) => Some(TxnOutcome::Completed),
-                Some(AttemptState::Refused | AttemptState::Ended | AttemptState::Dropped) => return,
+                Some(
+                    AttemptState::Refused | AttemptState::Ended | AttemptState::Dropped { .. },
+                ) => return,
                 Some(AttemptState::Prepared { .. }) | None => Some(TxnOutcome::InDoubt),
             },
         };
@@ -301,7 +325,21 @@ impl LogScan {
         if fate == Some(TxnOutcome::InDoubt) && self.findings.len() < MAX_FINDINGS {
             self.audit.in_doubt.push((attempt, intent.coordinator));
         }
+        // A retry need not wait for an intent that it commutes with, and has made the same writes.
+        let first = Attempt { start_ts: intent.first_start, ..attempt };
+        let retry = self.applied_retries.get(&first).filter(|&&it| it > attempt && fate.is_some());
+        let retry =
+            retry.map(|&it| intent.describe(it, finding.rebuilt.clone(), PartState::Applied));
         self.report(Finding { fate, is_committed: fate == Some(TxnOutcome::Completed), ..finding });
+        if let Some(retry) = retry {
+            self.report(Finding { fate: Some(TxnOutcome::InDoubt), ..retry });
+        }
+    }
+
+    fn note_applied(&mut self, attempt: Attempt, first_start: Timestamp) {
+        if first_start < attempt.start_ts {
+            self.applied_retries.insert(Attempt { start_ts: first_start, ..attempt }, attempt);
+        }
     }
 
     /// An intent that this shard has resolved must agree with what its rebuilt anchor will know.
@@ -310,7 +348,10 @@ impl LogScan {
         let rows = || written.iter().filter(|row| intent.writes(row));
         // A commit that this shard anchored may have written a counter or a hash that they shared.
         let applied = rows().any(|row| !row.is_anchored || !intent.shares(row));
-        self.unapplied.extend((!applied).then_some(attempt));
+        match applied {
+            true => self.note_applied(attempt, intent.first_start),
+            false => _ = self.unapplied.insert(attempt),
+        }
         let Some(Some(anchor)) = request.rebuilt.get(&intent.anchor) else {
             return self.examine_retry(attempt, &intent, applied);
         };
@@ -326,6 +367,13 @@ impl LogScan {
             let is_revived = applied && may_revive(anchor, intent.first_start, attempt);
             let fate = if is_revived { TxnOutcome::InDoubt } else { TxnOutcome::HalfApplied };
             self.report(Finding { fate: Some(fate), ..finding });
+        } else if !applied && anchor.unsure_commits.contains(&attempt) {
+            // It may have been aborted, or may have committed and found nothing to write.
+            let finding = intent.describe(attempt, vec![intent.anchor], PartState::Aborted);
+            if !finding.writes.is_empty() {
+                let fate = Some(TxnOutcome::InDoubt);
+                self.report(Finding { fate, is_committed: true, ..finding });
+            }
         }
     }
 
@@ -344,7 +392,7 @@ impl LogScan {
             self.findings.range(first..attempt).map(|(_, it)| it).find(is_earlier)
         {
             let finding = intent.describe(attempt, earlier.rebuilt.clone(), PartState::Applied);
-            self.report(Finding { fate: Some(TxnOutcome::HalfApplied), ..finding });
+            self.report(Finding { fate: earlier.fate, ..finding });
         }
     }
 
@@ -370,6 +418,7 @@ impl LogScan {
             let own_rows = by_version.remove(&Some(done.at)).unwrap_or_default();
             own_rows.iter().for_each(|&place| written[place].is_anchored = true);
             let first_start = record.first_start.unwrap_or(attempt.start_ts);
+            self.note_applied(attempt, first_start);
             let (mut fate, mut rebuilt) = (None, Vec::new());
             let (mut is_revived, mut is_dropped) = (false, false);
             for &participant in &record.unresolved {
@@ -383,7 +432,7 @@ impl LogScan {
                     }
                     // A deposed leader aborts an intent that its anchor has forgotten. But one that
                     // had nothing to write looks the same.
-                    Some((Some(AttemptState::Dropped), _)) => {
+                    Some((Some(AttemptState::Dropped { .. }), _)) => {
                         is_dropped = true;
                         TxnOutcome::InDoubt
                     }
@@ -454,13 +503,14 @@ impl LogScan {
     }
 
     /// A survivor's intent that is older than both this anchor's record table and its log has no outcome
-    /// that anyone can tell.
+    /// that anyone can tell. Nor has one that a deposed leader may have aborted for its age.
     fn find_forgotten(&mut self, gc_threshold: Timestamp, request: &AuditRequest) {
         let forgotten_before = gc_threshold.min(self.audit.covers_from);
-        let ours = AttemptState::Prepared { anchor: self.shard };
+        let anchor = self.shard;
+        let ours = [AttemptState::Prepared { anchor }, AttemptState::Dropped { anchor }];
         for (&shard, summary) in &request.rebuilt {
             for (&attempt, state) in summary.iter().flat_map(|summary| &summary.attempts) {
-                if *state == ours && attempt.start_ts < forgotten_before {
+                if ours.contains(state) && attempt.start_ts < forgotten_before {
                     let finding = bare_finding(attempt, vec![shard], PartState::Pending);
                     self.report(Finding { fate: Some(TxnOutcome::InDoubt), ..finding });
                 }

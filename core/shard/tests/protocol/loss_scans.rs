@@ -15,6 +15,7 @@ use crate::{
     harness::{Harness, Kind::*, TRANSFER},
     script::{SHARDS, shard_number},
     shard::{Shard, apply},
+    transferee::Transferee,
 };
 
 /// A replica's disk. Its log runs from entry `first` to `end`, and its engine has all before that.
@@ -376,4 +377,154 @@ fn a_commit_is_not_listed_if_a_participants_survivor_has_applied_it_in_an_uncomm
         let survivor = Replica { first, committed, ..Replica::of(&mut harness, 'b') };
         assert_eq!(fates(&anchor.audit(&mut harness, &[survivor])), []);
     }
+}
+
+fn states(audit: &Audit) -> Vec<PartState> {
+    audit.findings.iter().map(|finding| finding.state).collect()
+}
+
+/// Adds commute, so a retry need not wait for an intent whose Release was lost.
+#[test]
+fn an_open_intent_is_not_only_listed_as_aborted_if_its_retry_has_been_applied() {
+    let mut harness = Harness::new();
+    let committed = Replica::of(&mut harness, 'a').end;
+    let trade = harness.prepare(TRANSFER);
+    harness.refuse_as_busy(&trade.decide[0]);
+    harness.delay(Release);
+    assert_eq!(harness.wait(trade.ticket), "ok");
+    harness.pass(100);
+    assert_eq!((harness.sent(Prepare), harness.report('b').open_intents), (2, 1));
+
+    let survivor = Replica { committed, ..Replica::of(&mut harness, 'a') };
+    let audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]);
+    assert_eq!(harness.run("GET a, GET b"), "9 11");
+    assert_eq!(states(&audit), [PartState::Pending, PartState::Applied]);
+}
+
+/// The first attempt learns that its keys are hot, so the second has another anchor.
+#[test]
+fn nor_if_its_own_shard_has_anchored_that_retry() {
+    let mut harness = Harness::tuned(|tuning| tuning.shard.hot = 1);
+    let committed = Replica::of(&mut harness, 'a').end;
+    assert_eq!(harness.run("SET b1 1"), "ok");
+    harness.kill_coordinator();
+    let trade = harness.prepare("SET a1 1, ADD b 1, IF b1 EQ 1");
+    harness.refuse_as_busy(&trade.decide[0]);
+    harness.delay(Release);
+    assert_eq!(harness.wait(trade.ticket), "ok");
+    harness.pass(100);
+
+    let survivor = Replica { committed, ..Replica::of(&mut harness, 'a') };
+    let recorded = Replica::of(&mut harness, 'b');
+    let summary = recorded.scan(&mut harness, &AuditRequest::default()).summarize().unwrap();
+    assert_eq!(summary.attempts.values().last(), Some(&AttemptState::Committed));
+    for first in [0, recorded.end] {
+        let audit = Replica { first, ..recorded }.audit(&mut harness, &[survivor]);
+        assert_eq!(states(&audit), [PartState::Pending, PartState::Applied]);
+    }
+}
+
+#[test]
+fn an_uncommitted_abort_is_in_doubt_if_its_anchor_has_trimmed_the_commit() {
+    let mut harness = Harness::new();
+    survivor_with_an_intent(&mut harness);
+    assert_eq!(harness.run("SET b1 1"), "ok");
+    let committed = Replica::of(&mut harness, 'b').end;
+    let deposed = harness.fail_over('b');
+    harness.allow(Resolve);
+    harness.kill_coordinator();
+    harness.pass(5000);
+    let anchor = Replica::of(&mut harness, 'a');
+    harness.route_to('b', deposed);
+    harness.pass(1000);
+
+    let survivor = Replica { committed, ..Replica::of(&mut harness, 'b') };
+    let summary = survivor.scan(&mut harness, &AuditRequest::default()).summarize().unwrap();
+    let audit = Replica { first: anchor.end, ..anchor }.audit(&mut harness, &[survivor]);
+    rebuild(&mut harness, 'b');
+    assert_eq!(harness.run("GET a, GET b"), "9 10");
+    assert!(audit.covers_from <= summary.last_sure_commit, "nobody is told that there may be more");
+    assert_eq!(fates(&audit), [Some(TxnOutcome::InDoubt)]);
+}
+
+#[test]
+fn an_aborted_intent_is_not_credited_with_a_write_that_came_before_it() {
+    let mut harness = Harness::new();
+    let survivor = Replica::of(&mut harness, 'a');
+    harness.shard('b').stalls.proposals = true;
+    harness.send("SET b 1");
+    harness.send("SET a 2, SET b 2, IF c GE 11");
+    harness.shard('b').stalls.proposals = false;
+    harness.pass(100);
+    assert_eq!(harness.run("GET a, GET b"), "10 1");
+    assert_eq!(states(&Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor])), []);
+}
+
+#[test]
+fn nor_with_the_deletion_of_a_hash_that_it_shared() {
+    let mut harness = Harness::new();
+    assert_eq!(harness.run("SET b1.old 1"), "ok");
+    let survivor = Replica::of(&mut harness, 'a');
+    harness.delay(Release);
+    harness.send("SET a 2, SET b1.new 2, IF c GE 11");
+    harness.shard('b').stalls.proposals = true;
+    harness.send("DEL b1.old");
+    harness.allow(Release);
+    harness.shard('b').stalls.proposals = false;
+    harness.pass(100);
+    assert_eq!(harness.run("GET a, ALL b1"), "10 0-fields");
+    assert_eq!(states(&Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor])), []);
+}
+
+/// A rebuilt shard is given its commits at every turn, so it makes a new copy when one is collected.
+#[test]
+fn an_overruled_refusal_outlives_its_copies_under_any_number_of_leaders() {
+    for is_transferred in [false, true] {
+        let mut harness = Harness::new();
+        let line = "ID b7, ADD a 1, ADD b 1, ADD c 1";
+        let deposed = commit_that_a_deposed_leader_refused(&mut harness, line);
+        let mut resolves = harness.intercept(Resolve);
+        resolves.retain(|letter| letter.involves('b'));
+        harness.delay(Resolve);
+        harness.deliver(&resolves);
+        harness.kill_coordinator();
+        let survivor = survive(&mut harness, deposed);
+        let mut audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]);
+        let (_, attempt, commit) = audit.commits.remove(0);
+        rebuild(&mut harness, 'a');
+        [Resolve, Push, Status].into_iter().for_each(|kind| drop(harness.intercept(kind)));
+        for term in [1, 300, 1500, 6000, 1, 6000] {
+            let transferee = Transferee::of(harness.shard('a'));
+            for _ in 0..term {
+                let rebuilt = harness.shard('a');
+                rebuilt.leader.replay_commit(attempt, commit.clone(), &mut rebuilt.clock);
+                harness.pass(1);
+            }
+            match is_transferred {
+                true => harness.hand_over('a', transferee),
+                false => drop(harness.fail_over('a')),
+            }
+            harness.shard('a').stalls.engine = false;
+            assert_eq!(harness.run("GET a, GET b, GET c"), "10 11 11");
+        }
+    }
+}
+
+/// An aborted deletion leaves no row, and nor does one that commits and finds nothing.
+#[test]
+fn an_unsure_commit_is_in_doubt_if_a_participant_has_ended_its_deletion_without_a_write() {
+    let mut harness = Harness::new();
+    let trade = harness.prepare("DEL a, DEL b");
+    harness.shard('a').stalls.log = true;
+    harness.decide(&trade);
+    harness.kill_coordinator();
+    let deposed = harness.fail_over('a');
+    harness.pass(1100);
+    let survivor = survive(&mut harness, deposed);
+    let audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]);
+    let sure = Replica { committed: survivor.end, ..survivor };
+    assert_eq!(fates(&Replica::of(&mut harness, 'b').audit(&mut harness, &[sure])), []);
+    rebuild(&mut harness, 'a');
+    assert_eq!(harness.run("GET a, GET b"), "nil 10");
+    assert_eq!(fates(&audit), [Some(TxnOutcome::InDoubt)]);
 }
