@@ -154,6 +154,7 @@ pub enum ControlResponse {
     /// It is also the answer to an order that names a timestamp which no shard has reached.
     Lost,
     /// It holds as many pins as it may, or has no room for writes.
+    /// It is also the answer to an `Export` whose pin waits for an intent that has stalled.
     Full,
     /// It has keys or outcomes of its own, or is not claimed for this backup.
     Occupied,

@@ -119,6 +119,14 @@ impl Pins {
         self.held.get(&id)?.fixed.map(|(at, _)| Pin { id, at })
     }
 
+    /// The intents for which this pin still waits.
+    pub fn awaited(&self, id: PinId) -> &[Attempt] {
+        match self.held.get(&id).map(|held| &held.state) {
+            Some(PinState::Draining(intents)) => intents,
+            _ => &[],
+        }
+    }
+
     /// Begins to keep versions for a pin, and returns whether there was room for it. If so,
     /// [`Pins::report_clock`] answers the caller, unless the pin is a backup's.
     pub fn open(&mut self, caller: Caller, id: PinId, clock: &Clock, ctx: &mut Context) -> bool {

@@ -1,5 +1,7 @@
 //! Hands control requests, scans and loaded rows to the parts of the leader that own them.
 
+use std::time::Duration;
+
 use tallyport_model::{
     Clock, Instant, Slot,
     backup::Export,
@@ -17,6 +19,10 @@ use crate::{
     mvcc::cache::BlockedRequest,
     txn::{job::Job, resolve::Intent},
 };
+
+/// A request for a backup's pin does not wait for an intent that has been open for this long. It is
+/// less than the time after which a coordinator sends that request again.
+const STALLED_AFTER: Duration = Duration::from_millis(400);
 
 /// Borrows only these fields of a leader, so that one of its parts can be borrowed beside them.
 macro_rules! context {
@@ -106,6 +112,11 @@ impl Leader {
         } else if self.pins.open(caller, id, clock, context!(self)) {
             self.pass_over_intents(&excluded, pin.at);
             self.fix_pin(caller, pin, |anchor| !excluded.contains(anchor), clock);
+            // The request holds room that other backups need. The pin goes on waiting without it.
+            let mut awaited = self.pins.awaited(id).iter().filter_map(|it| self.intents.get(it));
+            if awaited.any(|intent| intent.arrived + STALLED_AFTER <= clock.now()) {
+                self.outbox.send(caller.reply(ControlResponse::Full));
+            }
         }
     }
 

@@ -636,3 +636,44 @@ fn a_commit_that_a_partial_backup_meets_after_its_seal_is_not_shown_before_it_is
     harness.pass(50);
     assert_eq!(harness.answer(ticket), WAITING);
 }
+
+/// Asks for something that must wait for an intent whose anchor is down. A partial backup must still be
+/// served at once, by a coordinator that has room for only one page.
+fn assert_holds_up_no_partial_backup(stuck: impl Fn(Position, Timestamp) -> ControlRequest) {
+    let mut harness = Harness::tuned(|tuning| tuning.coordinator.backup_pages_mib = 1);
+    let after = Position::end_of(lease(&mut harness).start);
+    harness.prepare(TRANSFER);
+    harness.kill_coordinator();
+    harness.shard('a').stalls.log = true;
+    harness.pass(1200);
+    let last = lease(&mut harness).start;
+    let stuck = harness.submit(request(stuck(after, last)));
+    let excluded = ExcludedShards { shards: vec![GroupId(0)], total: SHARDS };
+    let partial = harness.submit(request(changes_request(after, last, excluded)));
+    harness.pass(100);
+    assert!(harness.answer(partial).contains("Records"), "the partial backup is held up");
+    assert!(!harness.answer(stuck).contains("Page"));
+
+    harness.shard('a').stalls.log = false;
+    harness.pass(1500);
+    let (bookmark, excluded) = Default::default();
+    let export = ControlRequest::Export(Export { backup: 1, bookmark, excluded });
+    assert!(matches!(ask(&mut harness, export), ControlResponse::Page(_)));
+}
+
+#[test]
+fn a_snapshot_that_waits_for_a_lost_shard_holds_up_no_other_backup() {
+    assert_holds_up_no_partial_backup(|_, _| {
+        let (bookmark, excluded) = Default::default();
+        ControlRequest::Export(Export { backup: 1, bookmark, excluded })
+    });
+}
+
+/// An expected failure: journal/bug-backup-beside-stuck-one.md says why.
+#[test]
+#[should_panic(expected = "the partial backup is held up")]
+fn a_checkpoint_that_waits_for_a_lost_shard_holds_up_no_other_backup() {
+    assert_holds_up_no_partial_backup(|after, last| {
+        changes_request(after, last, ExcludedShards::default())
+    });
+}
