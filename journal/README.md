@@ -117,6 +117,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [archive-memory](bug-archive-memory.md) | `ARCHIVE` now checks rights first, and stops decoding an order that has too many parts. |
 | [backup-among-expiries](bug-backup-among-expiries.md) | The sweep of expired keys deleted large hashes while pins were being made, and now waits a moment for them. |
 | [backup-among-readers](bug-backup-among-readers.md) | A request that met an overdue large hash deleted it while pins were being made, and now waits a moment for them. |
+| [backup-beside-stuck-one](bug-backup-beside-stuck-one.md) | The jobs of a backup that waited for a lost shard held all of a node's room for pages, so a shard now turns such a request for a pin away at once. |
 | [backup-directory](bug-backup-directory.md) | The name of a backup's directory was never synced, and the draft of a failed first manifest made it count as not empty. |
 | [backup-large-record](bug-backup-large-record.md) | The buffer for a record of 17 MiB doubled past a small node's budget for clients, and is now made at the right size. |
 | [backup-many-jobs](bug-backup-many-jobs.md) | Each job of a backup could fetch a whole transaction at once, so a node now counts the pages that it fetches, and a leader loads none until it can send it. |
@@ -196,6 +197,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [forged-restore](bug-forged-restore.md) | An admin could fill an empty cluster with a hash whose counts were false, and a shard now checks all that it was given before it serves. |
 | [forgotten-commit](bug-forgotten-commit.md) | An acknowledged trade blocked its keys on a healthy anchor, if that shard changed leaders just as a participant lost its majority. |
 | [fork-from-older-copy](bug-fork-from-older-copy.md) | Forks were ordered by their places in the log, so a lost map that knew of an earlier `trust-disk` could still delete writes that were acknowledged after a later one, and they are now ordered by term. |
+| [free-memory-kept](bug-free-memory-kept.md) | Both allocators keep large blocks that are freed until another thread gives them back, so a small node can pass its bound while that thread does not run. |
 | [full-follower-wiped](bug-full-follower-wiped.md) | A follower on a full disk gave up its rows for a smaller snapshot and then had no room to fetch it, so its shard stopped when one more node failed. |
 | [guard-crowd](bug-guard-crowd.md) | In a long queue for memory, the newest request now gets every other turn. |
 | [guard-memory](bug-guard-memory.md) | A cache now lets go of a long string although requests pin its key, and the threads that read such strings share their free memory. |
