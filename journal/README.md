@@ -289,6 +289,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [recover-hides-retry](bug-recover-hides-retry.md) | `tallyport recover` could list a write only as aborted although a later attempt of the same transaction had applied it, so an operator would have made it twice. |
 | [recover-open-beside-retry](bug-recover-open-beside-retry.md) | `tallyport recover` could list a write only as not applied although a retry had applied it, if the intent of the first attempt was still open. |
 | [recover-record-copies](bug-recover-record-copies.md) | After `tallyport recover`, the shard of a transaction's ID could commit a write that was listed as not applied, or abort one that had committed. |
+| [recover-remembered-commit](bug-recover-remembered-commit.md) | `tallyport recover` could list a write as not applied, which a coordinator then had the rebuilt shard apply, so an operator would have made it twice. |
 | [recover-revived-abort](bug-recover-revived-abort.md) | A survivor that was a deposed leader could abort its part of a committed transaction, and `tallyport recover` did not list that transaction. |
 | [recover-revived-attempt](bug-recover-revived-attempt.md) | `tallyport recover` could call a transaction half applied although all of it was there, if the survivor of its anchor was a deposed leader. |
 | [recover-revived-deletion](bug-recover-revived-deletion.md) | If a survivor was a deposed leader that had logged a commit which its group refused, `tallyport recover` left it half applied and unlisted, unless a participant's part had a `SET`, an `ADD` or the ID. |

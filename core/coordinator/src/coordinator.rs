@@ -20,8 +20,8 @@ use tallyport_model::{
     control::{ControlRequest, ControlResponse, RestorePhase},
     coverage,
     cpu_cost::CpuCost,
-    protocol::{RequestId, ToCoordinator, ToShard},
-    quorum_recovery::Doubt,
+    protocol::{Commit, RequestId, Status, ToCoordinator, ToShard},
+    quorum_recovery::{Doubt, RevivedIntent},
     request::{Answer, Outages, Outcome, Request, Ticket},
     request_stage::{RequestStage, StageTimer},
     step::weigh,
@@ -236,6 +236,19 @@ impl Coordinator {
     pub fn give_up(&mut self, Doubt { attempt, will_be_asked }: Doubt) -> bool {
         !self.current.contains_key(&attempt.into())
             && self.context.recent_attempts.give_up(attempt, will_be_asked)
+    }
+
+    /// The commit of which this coordinator would tell a survivor's intent, if it ever would.
+    /// There is no answer while the attempt is running.
+    pub fn known_commit(&mut self, intent: RevivedIntent) -> Option<Option<Commit>> {
+        let RevivedIntent { attempt, participant } = intent;
+        if self.give_up(Doubt { attempt, will_be_asked: true }) {
+            return Some(None);
+        }
+        match self.context.recent_attempts.status(attempt, participant)? {
+            Status::Committed(commit) => Some(Some(commit)),
+            _ => None,
+        }
     }
 
     /// The process on `node` seems to have ended, so its shards' next leaders are sought at once.

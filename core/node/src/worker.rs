@@ -531,12 +531,24 @@ impl Worker {
                 let answer = Box::new(placement::Message::GivenUp { run, attempts });
                 ctx.router.send(to.endpoint, from, Message::Placement(answer));
             }
+            (Endpoint::Agent, Endpoint::Coordinator(_), Message::Placement(ref message))
+                if let placement::Message::CommitsQuery { run, ref intents } = **message =>
+            {
+                let coordinator = &mut ctx.coordinator_host.coordinator;
+                let ended = intents.iter().filter_map(|&(shard, intent)| {
+                    Some((shard, intent.attempt, coordinator.known_commit(intent)?))
+                });
+                let answer = placement::Message::KnownCommits { run, intents: ended.collect() };
+                ctx.router.send(to.endpoint, from, Message::Placement(Box::new(answer)));
+            }
             // For the supervisor's parts.
             (sender, Endpoint::Agent, Message::Placement(message))
                 if sender == Endpoint::Agent
                     || matches!(
                         *message,
-                        placement::Message::Inspected { .. } | placement::Message::GivenUp { .. }
+                        placement::Message::Inspected { .. }
+                            | placement::Message::GivenUp { .. }
+                            | placement::Message::KnownCommits { .. }
                     ) =>
             {
                 let now = ctx.router.now();

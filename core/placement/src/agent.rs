@@ -584,6 +584,7 @@ impl Agent {
                 self.recoveries.inspected(run, group, result);
             }
             Message::GivenUp { run, attempts } => self.recoveries.given_up(run, &attempts),
+            Message::KnownCommits { run, intents } => self.recoveries.known_commits(run, intents),
             Message::Recover(plan) => self.apply_recovery_plan(plan, now),
             Message::DeclaredLost { cluster, node } => {
                 let held = self.local_map_store.record().map.as_ref();
@@ -591,7 +592,10 @@ impl Agent {
                     self.accept_declared_lost(now);
                 }
             }
-            Message::Started | Message::Inspect { .. } | Message::GiveUp { .. } => {}
+            Message::Started
+            | Message::Inspect { .. }
+            | Message::GiveUp { .. }
+            | Message::CommitsQuery { .. } => {}
 
             // Requests for the planner, which are dropped unless it runs here.
             Message::NodeReport(_)

@@ -8,7 +8,7 @@
 //! 2. **Summarise** the surviving replicas of each group that has no leader, and choose a source.
 //! 3. **Audit** every shard's log against those summaries, for the transactions that are affected.
 //!    A shard with intents in doubt is audited again after all the others, and until their coordinators
-//!    have given them up.
+//!    have given them up. The coordinators of a survivor's other intents are asked for their commits.
 //! 4. Report. Without `--accept-data-loss` the run ends here.
 //! 5. **Apply** the plan, and wait until every node has it and every rebuilt group has a leader.
 
@@ -27,10 +27,10 @@ use std::{
 use tallyport_model::{
     Address, GroupId, Instant, NodeId, ReplicaId,
     placement::{AdminAnswer, Message, NodeReport, RecoverRequest, Role, ShardMap},
-    protocol::Attempt,
+    protocol::{Attempt, Commit},
     quorum_recovery::{
         Audit, AuditRequest, Doubt, Inspection, InspectionResult, Rebuild, RecoveryPlan,
-        RecoveryReport, Survivor,
+        RecoveryReport, RevivedIntent, Survivor,
     },
 };
 
@@ -71,6 +71,8 @@ struct Run {
     audits: BTreeMap<GroupId, Audit>,
     /// The attempts in doubt that their coordinators will never make take effect.
     given_up: BTreeSet<Attempt>,
+    /// The survivors' intents of which the coordinators have said all that they know.
+    answered: BTreeSet<(GroupId, Attempt)>,
     /// Whether every shard has been audited once.
     has_audited_all: bool,
     /// The round in which each replica was last sent the present phase's inspection.
@@ -141,7 +143,7 @@ impl Recoveries {
                 run.survivors.insert((group, survivor.replica), survivor);
             }
             (InspectionResult::Audit(audit), Phase::Auditing(plan, _)) => {
-                plan::add_commits(plan, &audit);
+                plan::add_commits(plan, &audit.commits);
                 run.audits.insert(group, audit);
             }
             _ => {}
@@ -167,6 +169,17 @@ impl Recoveries {
         });
     }
 
+    /// Takes a coordinator's answer about survivors' intents. The plan applies the commits among them.
+    pub fn known_commits(&mut self, run: u64, intents: Vec<(GroupId, Attempt, Option<Commit>)>) {
+        let Some(Run { phase: Phase::Auditing(plan, _), answered, .. }) = self.run(run) else {
+            return;
+        };
+        answered.extend(intents.iter().map(|&(shard, attempt, _)| (shard, attempt)));
+        let commits =
+            intents.into_iter().filter_map(|(shard, attempt, it)| Some((shard, attempt, it?)));
+        plan::add_commits(plan, &commits.collect::<Vec<_>>());
+    }
+
     fn run(&mut self, id: u64) -> Option<&mut Run> {
         self.runs.iter_mut().find(|run| run.id == id)
     }
@@ -182,6 +195,7 @@ impl Run {
             survivors: BTreeMap::new(),
             audits: BTreeMap::new(),
             given_up: BTreeSet::new(),
+            answered: BTreeSet::new(),
             has_audited_all: false,
             inspected: BTreeMap::new(),
             phase: Phase::Summarizing,
@@ -280,6 +294,17 @@ impl Run {
                 let answer = waiting(&format!("for {name} to end its transactions in doubt"));
                 for (to, doubts) in doubts {
                     let message = Message::GiveUp { run: self.id, doubts };
+                    out.effects.push(Effect::SendToCoordinator { to, message });
+                }
+                return answer;
+            }
+            let unanswered = unanswered(&self.audits, &self.answered, &self.poll);
+            if let Some((coordinator, _)) = unanswered.first() {
+                let name = &map.members[&coordinator.node].profile.client;
+                let answer =
+                    waiting(&format!("for {name} to say which transactions have committed"));
+                for (to, intents) in unanswered {
+                    let message = Message::CommitsQuery { run: self.id, intents };
                     out.effects.push(Effect::SendToCoordinator { to, message });
                 }
                 return answer;
@@ -405,6 +430,27 @@ fn doubts(
         }
     }
     doubts
+}
+
+/// The survivors' intents of which a surviving coordinator has yet to say what it knows, by coordinator.
+fn unanswered(
+    audits: &BTreeMap<GroupId, Audit>,
+    answered: &BTreeSet<(GroupId, Attempt)>,
+    poll: &Poll,
+) -> Vec<(Address, Vec<(GroupId, RevivedIntent)>)> {
+    let mut unanswered: Vec<(Address, Vec<_>)> = Vec::new();
+    for (&shard, audit) in audits {
+        for &(intent, coordinator) in &audit.revived {
+            if !poll.has_answered(coordinator.node) || answered.contains(&(shard, intent.attempt)) {
+                continue;
+            }
+            match unanswered.iter_mut().find(|(known, _)| *known == coordinator) {
+                Some((_, listed)) => listed.push((shard, intent)),
+                None => unanswered.push((coordinator, vec![(shard, intent)])),
+            }
+        }
+    }
+    unanswered
 }
 
 fn waiting(what: &str) -> AdminAnswer {

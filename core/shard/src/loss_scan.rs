@@ -14,11 +14,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyport_model::{
-    Address, Blob, GroupId, HashMap, HashSet, Timestamp,
+    Address, Blob, GroupId, HashMap, HashSet, Slot, Timestamp,
     codec::{self, Malformed},
     protocol::{Attempt, Commit, Relay},
     quorum_recovery::{
-        AttemptState, Audit, AuditRequest, Finding, PartState, TxnOutcome, TxnSummary,
+        AttemptState, Audit, AuditRequest, Finding, PartState, RevivedIntent, TxnOutcome,
+        TxnSummary,
     },
     rows::{Change, Changes, Row},
     step::{Op, Step},
@@ -96,6 +97,7 @@ pub struct LogScan {
 struct Intent {
     first_start: Timestamp,
     anchor: GroupId,
+    participant: Slot,
     steps: Vec<Step>,
     id: Option<Blob>,
     coordinator: Address,
@@ -310,7 +312,13 @@ impl LogScan {
         let is_rebuilt = |shard: &GroupId| request.rebuilt.contains_key(shard);
         let fate = match request.rebuilt.get(&intent.anchor) {
             // The anchor's own audit says what becomes of an intent on a rebuilt shard.
-            None if request.rebuilt.contains_key(&self.shard) => None,
+            None if request.rebuilt.contains_key(&self.shard) => {
+                if self.findings.len() < MAX_FINDINGS {
+                    let revived = RevivedIntent { attempt, participant: intent.participant };
+                    self.audit.revived.push((revived, intent.coordinator));
+                }
+                None
+            }
             None => return,
             Some(anchor) => match anchor.as_ref().and_then(|it| it.attempts.get(&attempt)) {
                 Some(AttemptState::Committed) => Some(TxnOutcome::Completed),
@@ -532,8 +540,16 @@ impl LogScan {
     }
 
     fn decode_intent(&self, row: &[u8]) -> Result<Intent, Malformed> {
-        let (first_start, anchor, _, steps, id, coordinator, _, _): IntentRow = codec::decode(row)?;
-        Ok(Intent { first_start, anchor: anchor.shard(self.shards), steps, id, coordinator })
+        let (first_start, anchor, participant, steps, id, coordinator, _, _): IntentRow =
+            codec::decode(row)?;
+        Ok(Intent {
+            first_start,
+            anchor: anchor.shard(self.shards),
+            participant,
+            steps,
+            id,
+            coordinator,
+        })
     }
 }
 

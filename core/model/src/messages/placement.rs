@@ -20,8 +20,8 @@ use crate::{
     ClusterId, GroupId, NodeId, ReplicaId,
     disk::{DiskUsage, Fork, Membership},
     health::Slowness,
-    protocol::Attempt,
-    quorum_recovery::{Doubt, Inspection, InspectionResult, RecoveryPlan},
+    protocol::{Attempt, Commit},
+    quorum_recovery::{Doubt, Inspection, InspectionResult, RecoveryPlan, RevivedIntent},
     users::Users,
 };
 
@@ -239,6 +239,20 @@ pub enum Message {
         run: u64,
         /// Each attempt, and whether the coordinator will now never make it take effect.
         attempts: Vec<(Attempt, bool)>,
+    },
+    /// From a recovery to a coordinator: would it ever tell these intents that they have committed?
+    CommitsQuery {
+        /// The run of the recovery.
+        run: u64,
+        /// The intents, each with its shard.
+        intents: Vec<(GroupId, RevivedIntent)>,
+    },
+    /// The answer to [`Message::CommitsQuery`].
+    KnownCommits {
+        /// The run of the recovery.
+        run: u64,
+        /// The intents whose attempts have ended, each with its commit if the coordinator knows of one.
+        intents: Vec<(GroupId, Attempt, Option<Commit>)>,
     },
     /// From the planner, to a node whose map the planner's group has never committed.
     MapQuery,

@@ -14,7 +14,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, ClusterId, GroupId, NodeId, ReplicaId, Timestamp,
+    Address, ClusterId, GroupId, NodeId, ReplicaId, Slot, Timestamp,
     disk::{Membership, Position},
     protocol::{Attempt, Commit},
 };
@@ -111,6 +111,18 @@ pub struct Audit {
     pub is_cut_short: bool,
     /// The findings that are open intents with no surviving record, each with its coordinator.
     pub in_doubt: Vec<(Attempt, Address)>,
+    /// A rebuilt shard's open intents whose anchors are not rebuilt, each with its coordinator.
+    pub revived: Vec<(RevivedIntent, Address)>,
+}
+
+/// An intent that is open on a survivor, and that the lost replicas may have resolved. Its anchor may
+/// then have forgotten a commit that its coordinator remembers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RevivedIntent {
+    /// Its attempt.
+    pub attempt: Attempt,
+    /// The slot by which the attempt knows the survivor's shard.
+    pub participant: Slot,
 }
 
 /// An attempt that a recovery is about to list as not applied, as it is put to its coordinator.

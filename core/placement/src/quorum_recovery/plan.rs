@@ -9,7 +9,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use tallyport_model::{
     GroupId, NodeId, ReplicaId,
     placement::{Assignment, Delta, Member, Role, ShardMap},
-    quorum_recovery::{Audit, GroupPlan, Rebuild, RecoveryPlan, Survivor},
+    protocol::{Attempt, Commit},
+    quorum_recovery::{GroupPlan, Rebuild, RecoveryPlan, Survivor},
     replication::TERMS_PER_GENERATION,
 };
 
@@ -102,10 +103,10 @@ fn most_up_to_date(survivors: &[&Survivor]) -> Option<ReplicaId> {
     usable.max_by_key(|survivor| (survivor.last, survivor.can_vote)).map(|best| best.replica)
 }
 
-/// Gives each rebuilt shard the commits that an audit found for it. They stand even if a later audit
+/// Gives each rebuilt shard the commits that have been found for it. They stand even if a later audit
 /// no longer finds their records.
-pub(super) fn add_commits(plan: &mut RecoveryPlan, audit: &Audit) {
-    for (shard, attempt, commit) in &audit.commits {
+pub(super) fn add_commits(plan: &mut RecoveryPlan, commits: &[(GroupId, Attempt, Commit)]) {
+    for (shard, attempt, commit) in commits {
         if let Some(rebuild) = plan.groups.get_mut(shard).and_then(|it| it.rebuild.as_mut()) {
             rebuild.commits.push((*attempt, commit.clone()));
         }

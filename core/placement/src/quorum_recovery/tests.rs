@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tallyport_model::{
-    ClusterId, Endpoint, Timestamp,
+    ClusterId, Endpoint, Slot, Timestamp,
     disk::{Membership, Position},
     placement::{LeaderStatus, Participation, Profile, ReplicaReport},
     protocol::Commit,
@@ -31,6 +31,10 @@ struct Script {
     evidence: u64,
     /// Shards that node 1 leads alone, each with what its next audits will say.
     healthy: BTreeMap<GroupId, Vec<Audit>>,
+    /// What a survivor's audit says.
+    survivors_audit: Audit,
+    /// The commit that every coordinator remembers, of any attempt.
+    remembered: Option<Commit>,
     proposed: Option<Arc<RecoveryPlan>>,
 }
 
@@ -77,6 +81,8 @@ impl Script {
             logs: BTreeMap::new(),
             evidence: 0,
             healthy: BTreeMap::new(),
+            survivors_audit: Audit::default(),
+            remembered: None,
             proposed: None,
         }
     }
@@ -102,6 +108,7 @@ impl Script {
         let others = self.out.effects.drain(..).filter_map(|effect| match effect {
             Effect::Send { to, message } => Some((to, None, message)),
             Effect::SendToReplica { node, group, message } => Some((node, Some(group), message)),
+            Effect::SendToCoordinator { to, message } => Some((to.node, None, message)),
             _ => None,
         });
         for (NodeId(node), group, message) in own.chain(others).collect::<Vec<_>>() {
@@ -119,6 +126,12 @@ impl Script {
                 }
                 (Message::Inspect { run, inspection }, Some(group)) => {
                     self.recoveries.inspected(run, group, self.inspect(node, &inspection));
+                }
+                (Message::CommitsQuery { run, intents }, _) => {
+                    let known = intents
+                        .iter()
+                        .map(|&(shard, it)| (shard, it.attempt, self.remembered.clone()));
+                    self.recoveries.known_commits(run, known.collect());
                 }
                 (Message::Recover(plan), _) => self.proposed = Some(plan),
                 _ => {}
@@ -154,7 +167,7 @@ impl Script {
 
     fn inspect(&self, node: u64, inspection: &Inspection) -> InspectionResult {
         match inspection {
-            Inspection::Audit(_) => InspectionResult::Audit(Audit::default()),
+            Inspection::Audit(_) => InspectionResult::Audit(self.survivors_audit.clone()),
             Inspection::Summarize => InspectionResult::Survivor(Survivor {
                 replica: replica(node),
                 last: self.logs.get(&node).copied().unwrap_or_default(),
@@ -329,5 +342,44 @@ fn an_intent_that_a_copy_of_its_record_commits_between_two_audits_is_not_listed_
             Vec::from_iter(parts.iter().map(|it| it.state)),
             [PartState::Applied, second.findings[0].state]
         );
+    }
+}
+
+/// Shard 0's survivor holds an intent that the lost replicas had resolved, so shard 1 has forgotten it.
+#[test]
+fn a_survivors_intent_is_applied_and_listed_so_if_only_its_coordinator_remembers_the_commit() {
+    let attempt = Attempt::default();
+    let commit = Commit { at: Timestamp(1), receipt: None, relay: None };
+    let forgotten = Finding {
+        attempt,
+        first_start: None,
+        is_committed: false,
+        fate: Some(TxnOutcome::InDoubt),
+        rebuilt: vec![GroupId(0)],
+        id: None,
+        writes: Vec::new(),
+        state: PartState::Pending,
+    };
+    let open = Finding { fate: None, writes: vec!["ADD k 1".into()], ..forgotten.clone() };
+    // Node 5 is lost, so it is not waited for.
+    for (node, remembered, state) in [
+        (2, Some(commit.clone()), PartState::Pending),
+        (2, None, PartState::Aborted),
+        (5, Some(commit), PartState::Aborted),
+    ] {
+        let coordinator = Address { node: NodeId(node), endpoint: Endpoint::Coordinator(0) };
+        let revived = vec![(RevivedIntent { attempt, participant: Slot(0) }, coordinator)];
+        let anchors_audit = Audit { findings: vec![forgotten.clone()], ..Audit::default() };
+        let mut script = Script::with_shards(2, &[3, 4, 5]);
+        script.healthy = [(GroupId(1), vec![anchors_audit])].into();
+        script.survivors_audit =
+            Audit { findings: vec![open.clone()], revived, ..Audit::default() };
+        script.remembered = remembered;
+        assert_eq!(script.listing(&[3, 4, 5]).transactions[0].parts[0].state, state);
+
+        script.ask(&[3, 4, 5], true);
+        let plan = script.proposed.expect("it was accepted");
+        let rebuild = plan.groups[&GroupId(0)].rebuild.as_ref().expect("it has lost its majority");
+        assert_eq!(rebuild.commits.len(), usize::from(state == PartState::Pending));
     }
 }

@@ -85,7 +85,8 @@ impl RelayTable {
 /// for it, so replies start no timer, and a node that only answers never pings.
 fn expects_reply(message: &Message) -> bool {
     use placement::Message::{
-        Changes, DeclaredLost, GivenUp, Inspected, Invite, Map, RoomNeeded, Started, StatusResponse,
+        Changes, DeclaredLost, GivenUp, Inspected, Invite, KnownCommits, Map, RoomNeeded, Started,
+        StatusResponse,
     };
     match message {
         Message::Coordinator(_) => false,
@@ -110,6 +111,7 @@ fn expects_reply(message: &Message) -> bool {
                 | Started
                 | Inspected { .. }
                 | GivenUp { .. }
+                | KnownCommits { .. }
                 | DeclaredLost { .. }
         ),
         // The slow-node detector's traffic alone is not worth a relay.
