@@ -57,7 +57,7 @@ A blank replica asks too, since a disk may be from before the replica ran. `stat
 
 Evidence alone does not stop the files that a move leaves behind, for they really are as their machine left them. So a replica without evidence claims a higher number.
 Its witnesses record the number before they answer, and refuse messages and leader acks with a lower one. The claim is a second round, so a clone that reaches too few
-replicas cannot shut out its original. A replica that is refused loses its evidence and asks again, and so is found old only by the usual proof.
+replicas cannot shut out its original. It then [claims once more](bug-commit-between-grants.md), to learn what the original did meanwhile. A replica that is refused loses its evidence and asks again, and so is found old only by the usual proof.
 
 The plan was to keep one number for each node's *moves* in the shard map. It was argued and dropped. Two of three nodes that return at new addresses would wait for a map
 that cannot commit without them. A clone with its original's address makes no move at all. And a peer would have to hold the new map durably before it answered, which is

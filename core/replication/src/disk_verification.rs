@@ -71,6 +71,8 @@ pub(crate) struct Recovery {
     /// The incarnation that we ask for, once a first round has shown that enough replicas answer.
     /// So a copy that cannot reach them never shuts out its original.
     claim: Option<u64>,
+    /// Enough witnesses had granted the claim before this one, so no earlier incarnation is at work.
+    is_fenced: bool,
     /// Afterwards the questions go on, until our log is as good as every witness's.
     silent: bool,
     has_reported_wait: bool,
@@ -97,7 +99,10 @@ pub(crate) enum NextStep {
     FinishOnEvidence,
     /// Enough witnesses respond, so the replica may ask them for a new incarnation.
     Claim,
-    /// Enough witnesses have granted this incarnation.
+    /// Enough witnesses have granted a first claim. But an original may have helped to commit an entry
+    /// after one of them answered, which a leader that answered later has lost in a crash.
+    ClaimAgain,
+    /// Enough witnesses have granted this incarnation, and the one before it.
     ResumeAs(u64),
     /// Too few witnesses respond, but an operator has said to trust the disk.
     ResumeOnTrust,
@@ -186,6 +191,7 @@ impl Recovery {
             is_trusted,
             required: if is_in_doubt { Credibility::Current } else { Credibility::Unverified },
             claim: None,
+            is_fenced: false,
             silent: true,
             has_reported_wait: false,
             witnesses: BTreeMap::new(),
@@ -251,8 +257,9 @@ impl Recovery {
 
     /// Starts to ask for `incarnation`. Every response is discarded, since an earlier incarnation
     /// may be at work until the claim is granted.
-    pub fn claim(&mut self, ctx: &mut Context, incarnation: u64) {
+    pub fn claim(&mut self, ctx: &mut Context, incarnation: u64, is_fenced: bool) {
         self.claim = Some(incarnation);
+        self.is_fenced = is_fenced;
         self.nonce = ctx.rng.u64(..);
         self.witnesses.values_mut().for_each(|response| *response = None);
     }
@@ -309,8 +316,11 @@ impl Recovery {
                 false => NextStep::Wait,
             }
         } else if all_answered || leader_answered {
-            let claim = self.claim.filter(|&claim| claim >= incarnations.known(ctx.replica));
-            claim.map_or(NextStep::Claim, NextStep::ResumeAs)
+            match self.claim.filter(|&claim| claim >= incarnations.known(ctx.replica)) {
+                None => NextStep::Claim,
+                Some(claim) if self.is_fenced => NextStep::ResumeAs(claim),
+                Some(_) => NextStep::ClaimAgain,
+            }
         } else if self.is_trusted && has_timed_out {
             NextStep::ResumeOnTrust
         } else {

@@ -134,7 +134,7 @@ impl Group {
         }
         if recovery.is_claiming() && !state.granted {
             coverage::reached("replication: an incarnation was taken already");
-            return self.claim_incarnation();
+            return self.claim_incarnation(false);
         }
 
         let voters = recovery.record_response(&self.ctx, witness, term, health, state);
@@ -154,7 +154,8 @@ impl Group {
                 self.end_silence(self.incarnations.own());
                 self.disk_status = DiskStatus::Verified;
             }
-            NextStep::Claim => self.claim_incarnation(),
+            NextStep::Claim => self.claim_incarnation(false),
+            NextStep::ClaimAgain => self.claim_incarnation(true),
             NextStep::ResumeAs(incarnation) => self.end_silence(incarnation),
             NextStep::ResumeOnTrust => {
                 coverage::reached("replication: took part on an operator's word");
@@ -171,10 +172,10 @@ impl Group {
         }
     }
 
-    fn claim_incarnation(&mut self) {
+    fn claim_incarnation(&mut self, is_fenced: bool) {
         let Some(recovery) = self.disk_status.recovery_mut() else { return };
         let incarnation = self.incarnations.next(self.ctx.replica);
-        recovery.claim(&mut self.ctx, incarnation);
+        recovery.claim(&mut self.ctx, incarnation, is_fenced);
         self.raise_incarnation(self.ctx.replica, incarnation);
         self.ask_witnesses();
     }

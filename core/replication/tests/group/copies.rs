@@ -243,7 +243,7 @@ fn nor_does_it_if_it_comes_before_the_answer_of_the_current_disk() {
     let left_behind = old_disk_beside_a_moved_one(&mut harness);
     harness.cuts.extend([(0, 2), (2, 0)]);
     harness.within(1000, |harness| {
-        let claims = |it: &Message| matches!(it.body, Body::RecoveryRequest { claim: Some(_), .. });
+        let claims = |it: &Message| matches!(it.body, Body::RecoveryRequest { claim: Some(2), .. });
         harness.messages_on_the_way().any(claims)
     });
     harness.kill(0);
@@ -993,4 +993,38 @@ fn so_it_is_if_the_trusted_files_were_a_copy_but_not_if_they_had_only_moved() {
         assert_eq!(has_diverged(&mut harness, 0), files != 0);
         assert_eq!(harness.report(0).last_index == before.last_index, files != 0);
     }
+}
+
+#[test]
+fn a_clone_loses_no_commit_that_its_original_makes_between_the_grants_of_its_claim() {
+    let mut harness = Harness::new();
+    harness.write(5);
+    harness.run(200);
+    (0..3).for_each(|node| harness.trim(node));
+    harness.run(200);
+
+    // The follower grants the clone's claim, which does not reach the leader.
+    let original = std::mem::take(&mut harness.nodes[1]);
+    harness.nodes[1].disk = original.disk.clone();
+    start_elsewhere(&mut harness, 1);
+    harness.nodes[1].disk.log_stalled = true;
+    harness.run(20);
+    harness.cuts.insert((1, 0));
+    harness.nodes[1].disk.log_stalled = false;
+    harness.run(20);
+
+    // The original and the follower commit a row, and the leader is killed before it has written it.
+    let clone = std::mem::replace(&mut harness.nodes[1], original);
+    harness.cuts.clear();
+    harness.nodes[0].disk.log_stalled = true;
+    harness.write(1);
+    harness.kill(0);
+    harness.lose_messages();
+
+    harness.nodes[1] = clone;
+    harness.isolate(2);
+    harness.restart(0);
+    harness.run(5000);
+    harness.cuts.clear();
+    harness.within(5000, |harness| harness.is_settled());
 }

@@ -661,7 +661,7 @@ fn a_restarted_replica_votes_in_no_term_that_has_begun() {
         harness.group(2).receive(replica(from).node(), message);
     };
     send(&mut harness, 0, 9, request_vote.clone());
-    for granted in [false, true] {
+    for granted in [false, true, true] {
         let nonce = harness.sent_once_written(2).into_iter().map(|message| match message.body {
             Body::RecoveryRequest { nonce, .. } => nonce,
             _ => panic!("it is silent"),
