@@ -13,4 +13,4 @@ Before it has caught up, A stops, and files that A had left behind are started. 
 
 **The wrong guesses.** None.
 
-**The cost.** In that story B now waits for A's current disk, or for `trust-disk`. A replica that has just moved counts only witnesses that are known to be current, so it no longer lowers its demand for one that loses power before it has caught up either.
+**The cost.** In that story B now waits for A's current disk, or for `trust-disk`. A replica that has just moved counts only witnesses that are known to be current, so it no longer lowers its demand for one that loses power before it has caught up either. That [stopped a sound group](bug-moved-demands-unwritten.md), until a witness reported only what it had written.

@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 
 use tallyport_model::{
     ReplicaId,
-    disk::EntryKind,
+    disk::{EntryKind, Position},
     replication::{Body, KnownIncarnations},
 };
 
@@ -36,8 +36,9 @@ pub(crate) struct Incarnations {
     /// The highest number heard of for each replica, with this one's own claims. Zero is left out.
     highest: KnownIncarnations,
     /// The request to which each replica's highest number was granted. A restart forgets these, and
-    /// a request that is repeated is then refused, and replaced by a higher one.
-    granted_to: BTreeMap<ReplicaId, u64>,
+    /// a request that is repeated is then refused, and replaced by a higher one. Each comes with where
+    /// our log ended when it was granted.
+    granted_to: BTreeMap<ReplicaId, (u64, Position)>,
     /// The nonce of the latest announcement, and the members that have yet to confirm it.
     announcement: u64,
     uninformed: Vec<ReplicaId>,
@@ -122,16 +123,17 @@ impl Incarnations {
 
     /// Grants the number that has just been raised to the request with this nonce. Each number is
     /// granted to one request only, so two copies cannot both have it.
-    pub fn grant(&mut self, asker: ReplicaId, nonce: u64) {
-        self.granted_to.insert(asker, nonce);
+    pub fn grant(&mut self, ctx: &Context, asker: ReplicaId, nonce: u64) {
+        self.granted_to.insert(asker, (nonce, ctx.last()));
     }
 
     pub fn grants(&self) -> Box<[(ReplicaId, u64)]> {
-        self.granted_to.iter().map(|(&asker, &nonce)| (asker, nonce)).collect()
+        self.granted_to.iter().map(|(&asker, &(nonce, _))| (asker, nonce)).collect()
     }
 
-    pub fn is_granted(&self, asker: ReplicaId, nonce: u64) -> bool {
-        self.granted_to.get(&asker) == Some(&nonce)
+    /// Where our log ended when this request was granted, if it was.
+    pub fn granted_at(&self, asker: ReplicaId, nonce: u64) -> Option<Position> {
+        self.granted_to.get(&asker).filter(|grant| grant.0 == nonce).map(|grant| grant.1)
     }
 
     pub fn begin_announcing(&mut self, ctx: &mut Context) {

@@ -250,9 +250,10 @@ impl Group {
 impl Group {
     pub(super) fn on_recovery_request(&mut self, asker: ReplicaId, nonce: u64, claim: Option<u64>) {
         if claim.is_some_and(|claim| self.raise_incarnation(asker, claim)) {
-            self.incarnations.grant(asker, nonce);
+            self.incarnations.grant(&self.ctx, asker, nonce);
         }
-        let granted = claim.is_some() && self.incarnations.is_granted(asker, nonce);
+        let granted_at = claim.and(self.incarnations.granted_at(asker, nonce));
+        let granted = granted_at.is_some();
         let progress = self.followers().find(|(peer, _)| peer.id == asker);
         let accepted = progress.map(|(_, progress)| self.ctx.position(progress.matched));
         let knows_voters = self.knows_voters();
@@ -263,7 +264,8 @@ impl Group {
             Credibility::Unverified if self.doubt().is_some() => Credibility::InDoubt,
             credibility => credibility,
         };
-        let last = self.ctx.last();
+        // The log was written with the grant. What has come since, a crash could still take back.
+        let last = granted_at.map_or(self.ctx.last(), |at| at.min(self.ctx.last()));
         let grants = self.incarnations.grants();
         let state =
             RecoveryState { last, electable, granted, grants, accepted, membership, credibility };
@@ -340,7 +342,7 @@ impl Group {
         if let Body::RecoveryResponse { state, .. } = body
             && let Some(&(_, nonce)) = state.grants.iter().find(|(asker, _)| *asker == replica)
         {
-            self.incarnations.grant(replica, nonce);
+            self.incarnations.grant(&self.ctx, replica, nonce);
         }
     }
 

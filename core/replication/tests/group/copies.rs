@@ -1028,3 +1028,38 @@ fn a_clone_loses_no_commit_that_its_original_makes_between_the_grants_of_its_cla
     harness.cuts.clear();
     harness.within(5000, |harness| harness.is_settled());
 }
+
+#[test]
+fn a_replica_that_has_just_moved_demands_no_entries_that_its_leader_loses_in_a_power_cut() {
+    let mut harness = Harness::new();
+    harness.write(5);
+    harness.run(200);
+    start_elsewhere(&mut harness, 1);
+    // The leader's first answer to the last claim is lost.
+    harness.within(1000, |harness| {
+        let grants = |it: &Message| {
+            it.from == replica(0)
+                && it.known.as_ref().is_some_and(|known| known.0.get(&replica(1)) == Some(&2))
+        };
+        harness.messages_on_the_way().any(grants)
+    });
+    harness.lose_messages();
+
+    // It answers again with two entries that are not on its disk, and only one of them reaches node 1.
+    harness.cuts.insert((0, 2));
+    harness.nodes[0].disk.log_stalled = true;
+    harness.append_delay_ms = 200;
+    let durable = harness.report(0).last_index;
+    for _ in 0..2 {
+        harness.propose(0).unwrap();
+        harness.run(10);
+    }
+    harness.run(184);
+    harness.lose_messages();
+    harness.run(10);
+    harness.append_delay_ms = 0;
+    assert_eq!([0, 1].map(|node| harness.report(node).last_index), [durable + 2, durable + 1]);
+    harness.reboot(0);
+    harness.cuts.clear();
+    harness.within(10_000, |harness| (0..3).all(|node| harness.report(node).verified));
+}
