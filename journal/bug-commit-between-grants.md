@@ -14,5 +14,3 @@ The clone had the answers of all the voters, and neither had the entry. With C c
 **The wrong guesses** were argued, and not built. One claim is not enough even if a leader answers, since C may be elected after its first answer, and [its shortest report counts](old-disks.md#what-went-wrong). A leader that committed only what it had written itself would be safe, but every commit would wait for its disk.
 
 **The cost.** A start without evidence takes one more round trip, and one more synced write on each replica. A move is open to [a reboot of another node](bug-power-cut-new-address.md) for that much longer. No format has changed.
-
-**What is left.** A group has three voters, so a claim is granted by every voter that could lead. With five, a leader that had not been asked could go on counting the original.

@@ -6,7 +6,7 @@ This lead is ruled out: storage does take such damage for a tear after a power c
 The fear was that the node would then elect a leader without it, while the commit's other holder was away.
 
 **Why it does not.** A power cut also erases the machine's [evidence](old-disks.md#evidence). The node is then treated as if its disk might be any old copy, and a disk that lacks one write is only such a copy.
-It stays silent until every other voter has answered, or a leader and a majority without it, and then supports no log that is worse than theirs.
+It stays silent until every other voter has answered, or a leader and the voters that it names, and then supports no log that is worse than theirs.
 Without a power cut, `WITNESS` is still in the page cache and the loss is reported as damage. In the moment before `WITNESS` is written, the evidence has the write's number already, and shows a [rollback](bug-known-rollbacks.md).
 
 **The tests.** `a_torn_last_write_is_dropped` shows the first half, and `a_last_write_that_is_lost_in_a_power_cut_loses_no_commit_while_its_other_holder_is_away` the second. Nothing was changed, so there is no cost.

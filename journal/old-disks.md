@@ -48,7 +48,7 @@ would cost all the others their evidence at the next restart.
 |---|---|
 | Its record names the file's ID. | It takes part as soon as a majority is there. |
 | A leader of its term or a later one saw it accept an entry that it lacks. | The disk is old. The node rejoins as a new one. Every heartbeat is checked in the same way, and the planner compares marks too. |
-| Every other voter has answered, or a leader and a majority without it have. | It claims a new incarnation from them, and takes part. |
+| Every other voter has answered, or a leader and a majority without it have, and [every voter that the leader names beside it](bug-clone-among-five.md). | It claims a new incarnation from them, and takes part. |
 | Someone is missing. | It waits, and `status` names `tallyport trust-disk` and its risk. |
 
 A blank replica asks too, since a disk may be from before the replica ran. `status` is not `HEALTHY` until every voter has evidence again.

@@ -5,7 +5,7 @@
 //!
 //! - The machine's [`Evidence`](tallyport_model::disk::Evidence) covers the replica: it was verified
 //!   here, and the disk is still as it was left.
-//! - The other voters have answered: all of them, or a leader and a majority without us. A leader
+//! - The other voters have answered: all that we know of, or those that a leader names. A leader
 //!   may prove that we have forgotten entries, and then we never take part again. Otherwise we
 //!   claim a new incarnation from them (see [`incarnation`](crate::incarnation)), and make up for whatever we may
 //!   have forgotten: we vote in no term that has begun, nor for a log worse than the best of theirs.
@@ -423,11 +423,21 @@ impl Recovery {
     }
 
     /// A leader is known to be current only if a majority without us knows of no later term.
+    ///
+    /// Where we vote, every other voter must answer too. Among five, one that had not could lead with our
+    /// original and a witness, since followers do not hear of each other's votes.
     fn has_leader_answered(&self, ctx: &Context) -> bool {
         let term = self.highest_term(ctx);
         let leaders = self.responses().filter(|witness| witness.term == term && witness.leads);
         let mut memberships = leaders.flat_map(|witness| &witness.membership);
-        memberships.any(|membership| quorum::is_quorum(membership, |id| self.has_answered(id)))
+        let shut_out_original = |voters: &Vec<ReplicaId>| {
+            !voters.contains(&ctx.replica)
+                || voters.iter().all(|&id| id == ctx.replica || self.has_answered(id))
+        };
+        memberships.any(|membership| {
+            quorum::is_quorum(membership, |id| self.has_answered(id))
+                && [&membership.voters, &membership.outgoing].into_iter().all(shut_out_original)
+        })
     }
 
     fn highest_term(&self, ctx: &Context) -> u64 {

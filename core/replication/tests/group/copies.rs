@@ -1063,3 +1063,58 @@ fn a_replica_that_has_just_moved_demands_no_entries_that_its_leader_loses_in_a_p
     harness.cuts.clear();
     harness.within(10_000, |harness| (0..3).all(|node| harness.report(node).verified));
 }
+
+/// Of five voters, node 1 is cloned while node 4 is away. Its original then commits with 3 and 4, and
+/// never hears from 3. At last the clone meets only the two that lack those rows.
+fn clone_among_five_voters(start_clone: fn(&mut Harness, usize)) {
+    let mut harness = Harness::new();
+    harness.set_target(&[0, 1, 2, 3, 4], None);
+    harness.within(10_000, |harness| harness.is_settled());
+    harness.write(5);
+    harness.run(500);
+    assert_eq!(harness.leader(), Some(0));
+
+    harness.isolate(4);
+    let original = std::mem::take(&mut harness.nodes[1]);
+    harness.nodes[1].disk = original.disk.clone();
+    start_clone(&mut harness, 1);
+    harness.run(1000);
+
+    let clone = std::mem::replace(&mut harness.nodes[1], original);
+    harness.lose_messages();
+    harness.cuts.clear();
+    [0, 2].into_iter().for_each(|node| harness.isolate(node));
+    harness.cuts.extend([(1, 3), (3, 1)]);
+    harness.within(10_000, |harness| harness.leader() == Some(4));
+    harness.write(5);
+
+    harness.nodes[1] = clone;
+    harness.lose_messages();
+    harness.cuts.clear();
+    [3, 4].into_iter().for_each(|node| harness.isolate(node));
+    harness.run(5000);
+    let has_elected = [0, 1, 2].into_iter().any(|node| harness.report(node).elected);
+    assert!(!has_elected, "the clone made a second majority");
+
+    harness.cuts.clear();
+    harness.within(10_000, |harness| harness.report(1).verified || harness.nodes[1].found_old);
+    harness.write(1);
+}
+
+#[test]
+fn a_clone_among_five_voters_makes_no_second_majority() {
+    clone_among_five_voters(start_elsewhere);
+    clone_among_five_voters(Harness::reboot);
+}
+
+#[test]
+fn one_of_five_voters_that_reboots_beside_a_dead_one_takes_part_once_that_is_removed() {
+    let mut harness = Harness::new();
+    harness.set_target(&[0, 1, 2, 3, 4], None);
+    harness.within(10_000, |harness| harness.is_settled());
+    harness.kill(4);
+    harness.reboot(1);
+    harness.write(5);
+    harness.set_target(&[0, 1, 2, 3], None);
+    harness.within(5000, |harness| harness.is_settled() && harness.report(1).verified);
+}
