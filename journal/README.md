@@ -113,6 +113,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [acked-far-anchor](bug-acked-far-anchor.md) | An acknowledged trade blocked its keys on healthy shards, even on its ID's, if its coordinator died together with the majority of an anchor that was another shard. |
 | [acked-hostage](bug-acked-hostage.md) | An acknowledged trade blocked its keys on a healthy shard, if its anchor lost its majority just after the reply. |
 | [advice-after-restart](bug-advice-after-restart.md) | After a restart, `status` could name a disk that was proved old as the one to trust, so each replica now reports that it was rolled back, and such a disk is named last and is called old. |
+| [announced-claim](bug-announced-claim.md) | A third replica announced the claims of two rebooted ones faster than their slow link carried them, so each refused the other's for ever, and a claim is now announced only once its number is in use. |
 | [archive-clock](bug-archive-clock.md) | An order may now name only a timestamp that some shard has reached, and a node drops any message whose timestamps are absurd. |
 | [archive-memory](bug-archive-memory.md) | `ARCHIVE` now checks rights first, and stops decoding an order that has too many parts. |
 | [backup-among-expiries](bug-backup-among-expiries.md) | The sweep of expired keys deleted large hashes while pins were being made, and now waits a moment for them. |

@@ -13,4 +13,4 @@ B claims the next number, and the same happens again. Meanwhile C's own claims m
 
 **The wrong guesses** were argued, and not built. An answer cannot leave out the claims that are not yet in use, since the asker may have granted one and forgotten it. Nor can a number that was only heard of go to the first who asks, since two copies could then both have it once the witnesses had been replaced.
 
-**The cost.** Up to about 20 bytes for each member in an answer. The format between nodes is 14. An announcement or a snapshot can still outrun a claim, but those end, so that costs only another round.
+**The cost.** Up to about 20 bytes for each member in an answer. The format between nodes is 14. A snapshot can still outrun a claim, but it ends, so that costs only another round. [An announcement did not end](bug-announced-claim.md).

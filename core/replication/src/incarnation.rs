@@ -103,6 +103,13 @@ impl Incarnations {
         let mut known = is_needed.then(|| Box::new(self.highest.clone()))?;
         // A witness that heard of our claim in this way would take it for another's, and refuse it.
         known.0.retain(|&replica, &mut number| replica != sender || number <= self.own);
+        // So it would another's, and these two messages name no grants and are repeated for as long as
+        // their receiver claims. The number below a claim still shuts out all that were shut out before.
+        if matches!(body, Body::Announce { .. } | Body::Superseded) {
+            for claimant in self.granted_to.keys().filter(|&&claimant| claimant != receiver) {
+                known.0.entry(*claimant).and_modify(|number| *number -= 1);
+            }
+        }
         Some(known)
     }
 
@@ -125,6 +132,13 @@ impl Incarnations {
     /// granted to one request only, so two copies cannot both have it.
     pub fn grant(&mut self, ctx: &Context, asker: ReplicaId, nonce: u64) {
         self.granted_to.insert(asker, (nonce, ctx.last()));
+    }
+
+    /// Forgets a grant once its number is in use, since the claim is then over.
+    pub fn note_in_use(&mut self, replica: ReplicaId, number: u64) {
+        if !self.granted_to.is_empty() && number == self.known(replica) {
+            self.granted_to.remove(&replica);
+        }
     }
 
     pub fn grants(&self) -> Box<[(ReplicaId, u64)]> {

@@ -320,6 +320,7 @@ impl Group {
         if self.raise_incarnation(message.from, message.incarnation) {
             self.incarnations.begin_announcing(&mut self.ctx);
         }
+        self.incarnations.note_in_use(message.from, message.incarnation);
         true
     }
 

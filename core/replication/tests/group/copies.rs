@@ -1118,3 +1118,24 @@ fn one_of_five_voters_that_reboots_beside_a_dead_one_takes_part_once_that_is_rem
     harness.set_target(&[0, 1, 2, 3], None);
     harness.within(5000, |harness| harness.is_settled() && harness.report(1).verified);
 }
+
+#[test]
+fn two_rebooted_replicas_on_a_slow_link_take_part_although_the_third_restarts_meanwhile() {
+    for (millis, reboots) in (0..900).step_by(30).flat_map(|it| [(it, false), (it, true)]) {
+        let mut harness = Harness::new();
+        harness.write(5);
+        harness.delays_ms.extend([((1, 2), 200), ((2, 1), 270)]);
+        harness.reboot(1);
+        harness.run(60);
+        harness.reboot(2);
+        harness.run(millis);
+        // It announces their claims on every tick, since neither can confirm that while it claims.
+        if reboots {
+            harness.reboot(0)
+        } else {
+            harness.restart(0)
+        }
+        harness.within(10_000, |harness| (0..3).all(|node| harness.report(node).verified));
+        harness.write(1);
+    }
+}
