@@ -113,6 +113,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [acked-far-anchor](bug-acked-far-anchor.md) | An acknowledged trade blocked its keys on healthy shards, even on its ID's, if its coordinator died together with the majority of an anchor that was another shard. |
 | [acked-hostage](bug-acked-hostage.md) | An acknowledged trade blocked its keys on a healthy shard, if its anchor lost its majority just after the reply. |
 | [advice-after-restart](bug-advice-after-restart.md) | After a restart, `status` could name a disk that was proved old as the one to trust, so each replica now reports that it was rolled back, and such a disk is named last and is called old. |
+| [announced-claim](bug-announced-claim.md) | A third replica announced the claims of two rebooted ones faster than their slow link carried them, so each refused the other's for ever, and a claim is now announced only once its number is in use. |
 | [archive-clock](bug-archive-clock.md) | An order may now name only a timestamp that some shard has reached, and a node drops any message whose timestamps are absurd. |
 | [archive-memory](bug-archive-memory.md) | `ARCHIVE` now checks rights first, and stops decoding an order that has too many parts. |
 | [backup-among-expiries](bug-backup-among-expiries.md) | The sweep of expired keys deleted large hashes while pins were being made, and now waits a moment for them. |
@@ -159,9 +160,11 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [clock-stopped-read](bug-clock-stopped-read.md) | A leader whose clocks had all been stopped went by the old time, and it now hears from another node before it judges a lifetime or dates a commit. |
 | [clock-stopped-write](bug-clock-stopped-write.md) | A leader whose clocks had all been stopped wrote to a key whose time had passed, and then deleted the write with it. |
 | [clock-votes-twice](bug-clock-votes-twice.md) | A machine with a wrong clock that came back with an empty disk within two seconds could outvote another node's clock, which then took a time a year ahead to have come. |
+| [clone-among-five](bug-clone-among-five.md) | Among five voters, a clone took part on the word of three, and the fourth could still lead with the original and one of those three, so now every other voter must grant a claim. |
 | [colliding-fields](bug-colliding-fields.md) | A scan could not end among fields that share a place, so one `HSCAN` of colliding names loaded a whole hash of 300 MiB. |
 | [colliding-keys](bug-colliding-keys.md) | One `MGET` of 200,000 colliding keys ended the shard's leader, and then its successor. |
 | [colliding-names](bug-colliding-names.md) | Every hash table had the same public seed, so one command with 200,000 colliding names kept a worker busy until the watchdog ended the node. |
+| [commit-between-grants](bug-commit-between-grants.md) | An original could help to commit an entry between the two grants of its clone's claim, and neither answer named that entry if the leader then crashed, so a replica now claims twice and goes by the second answers. |
 | [console-without-cert](bug-console-without-cert.md) | With `--require-client-certs`, a password alone still read stored values through the HTTP port. |
 | [counting-block](bug-counting-block.md) | `DBSIZE` and `RANDOMKEY` added steps to a block that no limit counted, and they are now held to the same limits as `KEYS`. |
 | [crash-after-recover](bug-crash-after-recover.md) | One crash after `tallyport recover` could leave the shard map's new group with no members, so that no node could join and every shard stayed at one copy. |
@@ -244,6 +247,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [lost-users-return](bug-lost-users-return.md) | After `trust-disk`, a returning node's table of users could pass for the later one, so the edition now leaps whenever the map's group goes on from a trusted disk. |
 | [many-broken-links](bug-many-broken-links.md) | A node that lost more than about 80 links at once left some shards unserved for far longer than 5 seconds, because its bounded pings ran out. |
 | [merge-drops-voters](bug-merge-drops-voters.md) | A lost map's later placement prevailed even for a shard that had gone on from its earlier replicas, which deleted writes that were acknowledged after `trust-disk`, so such a shard now keeps its replicas. |
+| [moved-demands-unwritten](bug-moved-demands-unwritten.md) | A replica that had just moved supported no log shorter than one that its leader had reported from memory and then lost in a power cut, so three sound replicas elected nobody, and a grant now names only what was written with it. |
 | [moved-pipeline](bug-moved-pipeline.md) | A read in a pipeline that TCP had cut was answered `MOVED` although a write beside it ran, so a client that resends whole pipelines made that write twice. |
 | [newer-map-returns](bug-newer-map-returns.md) | After `trust-disk`, a map that the map's own group had lost made the planner take itself for superseded for ever, so the planner now merges such a map and commits the result under a higher version. |
 | [no-descriptors](bug-no-descriptors.md) | Clients got three quarters of the limit on open files, whatever the rest of the node held, so the log could fail to open its next file. |

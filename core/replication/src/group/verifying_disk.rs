@@ -134,7 +134,7 @@ impl Group {
         }
         if recovery.is_claiming() && !state.granted {
             coverage::reached("replication: an incarnation was taken already");
-            return self.claim_incarnation();
+            return self.claim_incarnation(false);
         }
 
         let voters = recovery.record_response(&self.ctx, witness, term, health, state);
@@ -154,7 +154,8 @@ impl Group {
                 self.end_silence(self.incarnations.own());
                 self.disk_status = DiskStatus::Verified;
             }
-            NextStep::Claim => self.claim_incarnation(),
+            NextStep::Claim => self.claim_incarnation(false),
+            NextStep::ClaimAgain => self.claim_incarnation(true),
             NextStep::ResumeAs(incarnation) => self.end_silence(incarnation),
             NextStep::ResumeOnTrust => {
                 coverage::reached("replication: took part on an operator's word");
@@ -171,10 +172,10 @@ impl Group {
         }
     }
 
-    fn claim_incarnation(&mut self) {
+    fn claim_incarnation(&mut self, is_fenced: bool) {
         let Some(recovery) = self.disk_status.recovery_mut() else { return };
         let incarnation = self.incarnations.next(self.ctx.replica);
-        recovery.claim(&mut self.ctx, incarnation);
+        recovery.claim(&mut self.ctx, incarnation, is_fenced);
         self.raise_incarnation(self.ctx.replica, incarnation);
         self.ask_witnesses();
     }
@@ -249,9 +250,10 @@ impl Group {
 impl Group {
     pub(super) fn on_recovery_request(&mut self, asker: ReplicaId, nonce: u64, claim: Option<u64>) {
         if claim.is_some_and(|claim| self.raise_incarnation(asker, claim)) {
-            self.incarnations.grant(asker, nonce);
+            self.incarnations.grant(&self.ctx, asker, nonce);
         }
-        let granted = claim.is_some() && self.incarnations.is_granted(asker, nonce);
+        let granted_at = claim.and(self.incarnations.granted_at(asker, nonce));
+        let granted = granted_at.is_some();
         let progress = self.followers().find(|(peer, _)| peer.id == asker);
         let accepted = progress.map(|(_, progress)| self.ctx.position(progress.matched));
         let knows_voters = self.knows_voters();
@@ -262,7 +264,8 @@ impl Group {
             Credibility::Unverified if self.doubt().is_some() => Credibility::InDoubt,
             credibility => credibility,
         };
-        let last = self.ctx.last();
+        // The log was written with the grant. What has come since, a crash could still take back.
+        let last = granted_at.map_or(self.ctx.last(), |at| at.min(self.ctx.last()));
         let grants = self.incarnations.grants();
         let state =
             RecoveryState { last, electable, granted, grants, accepted, membership, credibility };
@@ -317,6 +320,7 @@ impl Group {
         if self.raise_incarnation(message.from, message.incarnation) {
             self.incarnations.begin_announcing(&mut self.ctx);
         }
+        self.incarnations.note_in_use(message.from, message.incarnation);
         true
     }
 
@@ -339,7 +343,7 @@ impl Group {
         if let Body::RecoveryResponse { state, .. } = body
             && let Some(&(_, nonce)) = state.grants.iter().find(|(asker, _)| *asker == replica)
         {
-            self.incarnations.grant(replica, nonce);
+            self.incarnations.grant(&self.ctx, replica, nonce);
         }
     }
 

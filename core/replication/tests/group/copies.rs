@@ -243,7 +243,7 @@ fn nor_does_it_if_it_comes_before_the_answer_of_the_current_disk() {
     let left_behind = old_disk_beside_a_moved_one(&mut harness);
     harness.cuts.extend([(0, 2), (2, 0)]);
     harness.within(1000, |harness| {
-        let claims = |it: &Message| matches!(it.body, Body::RecoveryRequest { claim: Some(_), .. });
+        let claims = |it: &Message| matches!(it.body, Body::RecoveryRequest { claim: Some(2), .. });
         harness.messages_on_the_way().any(claims)
     });
     harness.kill(0);
@@ -992,5 +992,150 @@ fn so_it_is_if_the_trusted_files_were_a_copy_but_not_if_they_had_only_moved() {
         harness.run(5000);
         assert_eq!(has_diverged(&mut harness, 0), files != 0);
         assert_eq!(harness.report(0).last_index == before.last_index, files != 0);
+    }
+}
+
+#[test]
+fn a_clone_loses_no_commit_that_its_original_makes_between_the_grants_of_its_claim() {
+    let mut harness = Harness::new();
+    harness.write(5);
+    harness.run(200);
+    (0..3).for_each(|node| harness.trim(node));
+    harness.run(200);
+
+    // The follower grants the clone's claim, which does not reach the leader.
+    let original = std::mem::take(&mut harness.nodes[1]);
+    harness.nodes[1].disk = original.disk.clone();
+    start_elsewhere(&mut harness, 1);
+    harness.nodes[1].disk.log_stalled = true;
+    harness.run(20);
+    harness.cuts.insert((1, 0));
+    harness.nodes[1].disk.log_stalled = false;
+    harness.run(20);
+
+    // The original and the follower commit a row, and the leader is killed before it has written it.
+    let clone = std::mem::replace(&mut harness.nodes[1], original);
+    harness.cuts.clear();
+    harness.nodes[0].disk.log_stalled = true;
+    harness.write(1);
+    harness.kill(0);
+    harness.lose_messages();
+
+    harness.nodes[1] = clone;
+    harness.isolate(2);
+    harness.restart(0);
+    harness.run(5000);
+    harness.cuts.clear();
+    harness.within(5000, |harness| harness.is_settled());
+}
+
+#[test]
+fn a_replica_that_has_just_moved_demands_no_entries_that_its_leader_loses_in_a_power_cut() {
+    let mut harness = Harness::new();
+    harness.write(5);
+    harness.run(200);
+    start_elsewhere(&mut harness, 1);
+    // The leader's first answer to the last claim is lost.
+    harness.within(1000, |harness| {
+        let grants = |it: &Message| {
+            it.from == replica(0)
+                && it.known.as_ref().is_some_and(|known| known.0.get(&replica(1)) == Some(&2))
+        };
+        harness.messages_on_the_way().any(grants)
+    });
+    harness.lose_messages();
+
+    // It answers again with two entries that are not on its disk, and only one of them reaches node 1.
+    harness.cuts.insert((0, 2));
+    harness.nodes[0].disk.log_stalled = true;
+    harness.append_delay_ms = 200;
+    let durable = harness.report(0).last_index;
+    for _ in 0..2 {
+        harness.propose(0).unwrap();
+        harness.run(10);
+    }
+    harness.run(184);
+    harness.lose_messages();
+    harness.run(10);
+    harness.append_delay_ms = 0;
+    assert_eq!([0, 1].map(|node| harness.report(node).last_index), [durable + 2, durable + 1]);
+    harness.reboot(0);
+    harness.cuts.clear();
+    harness.within(10_000, |harness| (0..3).all(|node| harness.report(node).verified));
+}
+
+/// Of five voters, node 1 is cloned while node 4 is away. Its original then commits with 3 and 4, and
+/// never hears from 3. At last the clone meets only the two that lack those rows.
+fn clone_among_five_voters(start_clone: fn(&mut Harness, usize)) {
+    let mut harness = Harness::new();
+    harness.set_target(&[0, 1, 2, 3, 4], None);
+    harness.within(10_000, |harness| harness.is_settled());
+    harness.write(5);
+    harness.run(500);
+    assert_eq!(harness.leader(), Some(0));
+
+    harness.isolate(4);
+    let original = std::mem::take(&mut harness.nodes[1]);
+    harness.nodes[1].disk = original.disk.clone();
+    start_clone(&mut harness, 1);
+    harness.run(1000);
+
+    let clone = std::mem::replace(&mut harness.nodes[1], original);
+    harness.lose_messages();
+    harness.cuts.clear();
+    [0, 2].into_iter().for_each(|node| harness.isolate(node));
+    harness.cuts.extend([(1, 3), (3, 1)]);
+    harness.within(10_000, |harness| harness.leader() == Some(4));
+    harness.write(5);
+
+    harness.nodes[1] = clone;
+    harness.lose_messages();
+    harness.cuts.clear();
+    [3, 4].into_iter().for_each(|node| harness.isolate(node));
+    harness.run(5000);
+    let has_elected = [0, 1, 2].into_iter().any(|node| harness.report(node).elected);
+    assert!(!has_elected, "the clone made a second majority");
+
+    harness.cuts.clear();
+    harness.within(10_000, |harness| harness.report(1).verified || harness.nodes[1].found_old);
+    harness.write(1);
+}
+
+#[test]
+fn a_clone_among_five_voters_makes_no_second_majority() {
+    clone_among_five_voters(start_elsewhere);
+    clone_among_five_voters(Harness::reboot);
+}
+
+#[test]
+fn one_of_five_voters_that_reboots_beside_a_dead_one_takes_part_once_that_is_removed() {
+    let mut harness = Harness::new();
+    harness.set_target(&[0, 1, 2, 3, 4], None);
+    harness.within(10_000, |harness| harness.is_settled());
+    harness.kill(4);
+    harness.reboot(1);
+    harness.write(5);
+    harness.set_target(&[0, 1, 2, 3], None);
+    harness.within(5000, |harness| harness.is_settled() && harness.report(1).verified);
+}
+
+#[test]
+fn two_rebooted_replicas_on_a_slow_link_take_part_although_the_third_restarts_meanwhile() {
+    for (millis, reboots) in (0..900).step_by(30).flat_map(|it| [(it, false), (it, true)]) {
+        let mut harness = Harness::new();
+        harness.write(5);
+        harness.delays_ms.extend([((1, 2), 200), ((2, 1), 270)]);
+        harness.reboot(1);
+        harness.run(60);
+        harness.reboot(2);
+        harness.run(millis);
+        // It announces their claims on every tick, since neither can confirm that while it claims.
+        if reboots {
+            harness.reboot(0)
+        } else {
+            harness.restart(0)
+        }
+        harness.within(10_000, |harness| (0..3).all(|node| harness.report(node).verified));
+        harness.write(1);
     }
 }
