@@ -585,11 +585,14 @@ impl Intent {
 
 /// A survivor that was a deposed leader can revive an earlier attempt, which may fill the gap that
 /// `retry` leaves. Nothing names the attempts in between, so any of the same coordinator's may be one.
+/// An earlier recovery may also have revived one that the survivor has since forgotten.
 fn may_revive(survivor: &TxnSummary, first_start: Timestamp, retry: Attempt) -> bool {
     let first = Attempt { start_ts: first_start, ..retry };
-    survivor.attempts.range(first.min(retry)..retry).any(|(attempt, state)| {
-        attempt.incarnation == retry.incarnation && *state == AttemptState::Committed
-    })
+    let may_be_forgotten = first < retry && first_start < survivor.gc_threshold;
+    may_be_forgotten
+        || survivor.attempts.range(first.min(retry)..retry).any(|(attempt, state)| {
+            attempt.incarnation == retry.incarnation && *state == AttemptState::Committed
+        })
 }
 
 fn bare_finding(attempt: Attempt, rebuilt: Vec<GroupId>, state: PartState) -> Finding {

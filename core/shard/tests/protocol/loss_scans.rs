@@ -321,6 +321,22 @@ fn a_retry_is_only_in_doubt_if_its_anchors_survivor_has_committed_a_middle_attem
     assert_eq!(fates(&audit), [Some(TxnOutcome::InDoubt)]);
 }
 
+/// By a second recovery, the survivor's threshold may have passed the revived attempt and not its retry.
+#[test]
+fn so_it_is_if_that_survivor_may_have_forgotten_such_a_commit() {
+    let mut harness =
+        Harness::tuned(|tuning| tuning.shard.coordinator_timeout = Duration::from_millis(150));
+    let (deposed, aborted) = revive_a_middle_attempt(&mut harness);
+    let survivor = survive(&mut harness, deposed);
+    let mut summary = survivor.scan(&mut harness, &AuditRequest::default()).summarize().unwrap();
+    let (revived, _) = std::mem::take(&mut summary.attempts).pop_last().expect("it has the commit");
+    summary.gc_threshold.0 = revived.start_ts.0 + 1;
+    let request = AuditRequest { rebuilt: [(survivor.group(), Some(summary))].into() };
+    let trimmed = Replica { first: aborted, ..Replica::of(&mut harness, 'b') };
+    let audit = trimmed.scan(&mut harness, &request).finish(false, &request).unwrap();
+    assert_eq!(fates(&audit), [Some(TxnOutcome::InDoubt)]);
+}
+
 /// The first attempt learns that its keys are hot, so the second has another anchor.
 #[test]
 fn so_is_a_retry_that_another_shard_has_anchored() {
