@@ -335,12 +335,12 @@ impl LogScan {
         }
         // A retry need not wait for an intent that it commutes with, and has made the same writes.
         let first = Attempt { start_ts: intent.first_start, ..attempt };
-        let retry = self.applied_retries.get(&first).filter(|&&it| it > attempt && fate.is_some());
+        let retry = self.applied_retries.get(&first).filter(|&&it| it > attempt);
         let retry =
             retry.map(|&it| intent.describe(it, finding.rebuilt.clone(), PartState::Applied));
         self.report(Finding { fate, is_committed: fate == Some(TxnOutcome::Completed), ..finding });
         if let Some(retry) = retry {
-            self.report(Finding { fate: Some(TxnOutcome::InDoubt), ..retry });
+            self.report(Finding { fate: fate.and(Some(TxnOutcome::InDoubt)), ..retry });
         }
     }
 

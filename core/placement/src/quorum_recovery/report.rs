@@ -72,7 +72,8 @@ fn merge_findings(
         let first_start = findings.iter().find_map(|(_, it)| it.first_start);
         let first = Attempt { start_ts: first_start.unwrap_or(attempt.start_ts), ..attempt };
         let is_planned = planned.contains(&attempt);
-        let described = describe_attempt(first.start_ts, &findings, is_planned);
+        let follows_listed = transactions.contains_key(&first);
+        let described = describe_attempt(first.start_ts, &findings, is_planned, follows_listed);
         let Some(mut later) = described else { continue };
         if let Some(earlier) = transactions.remove(&first) {
             // A survivor that was a deposed leader can revive an attempt that was retried. The two
@@ -93,11 +94,13 @@ fn merge_findings(
     transactions.into_values().collect()
 }
 
-/// Missing if no shard has found that the attempt is affected.
+/// Missing if no shard has found that the attempt is affected, unless it has made the writes for
+/// which an earlier attempt is listed.
 fn describe_attempt(
     started: Timestamp,
     found: &[(GroupId, &Finding)],
     is_planned: bool,
+    follows_listed: bool,
 ) -> Option<AffectedTxn> {
     let findings = || found.iter().map(|(_, finding)| finding);
     let is_committed = is_planned || findings().any(|finding| finding.is_committed);
@@ -110,7 +113,9 @@ fn describe_attempt(
     // An anchor that has the commit is in doubt only of a lost part, which no other shard completes.
     let may_lack_part =
         findings().any(|it| it.is_committed && it.fate == Some(TxnOutcome::InDoubt));
+    let is_applied_retry = follows_listed && findings().any(|it| it.state == PartState::Applied);
     let fates = findings().filter_map(|finding| finding.fate);
+    let fates = fates.chain(is_applied_retry.then_some(TxnOutcome::InDoubt));
     Some(AffectedTxn {
         fate: fates.filter(|&fate| !may_lack_part || fate != TxnOutcome::Completed).max()?,
         id: findings().find_map(|finding| finding.id.clone()),
@@ -149,6 +154,31 @@ mod tests {
         let audits = [(GroupId(1), Audit { findings, ..Audit::default() })].into();
         let listed = merge_findings(&audits, &BTreeSet::new());
         assert_eq!(Vec::from_iter(listed.iter().map(|it| it.fate)), [TxnOutcome::InDoubt]);
+    }
+
+    #[test]
+    fn a_survivors_applied_retry_is_listed_if_and_only_if_its_open_intent_is() {
+        let finding = |start, state| Finding {
+            attempt: Attempt { start_ts: Timestamp(start), incarnation: 1 },
+            first_start: Some(Timestamp(1)),
+            is_committed: false,
+            fate: None,
+            rebuilt: vec![GroupId(0)],
+            id: None,
+            writes: vec!["ADD k 1".into()],
+            state,
+        };
+        let (open, retry) = (finding(1, PartState::Pending), finding(2, PartState::Applied));
+        let fate = Some(TxnOutcome::InDoubt);
+        let forgotten = Finding { fate, first_start: None, writes: Vec::new(), ..open.clone() };
+        let audit = |findings| Audit { findings, ..Audit::default() };
+        let mut audits = BTreeMap::from([(GroupId(0), audit(vec![open, retry]))]);
+        assert_eq!(merge_findings(&audits, &BTreeSet::new()), []);
+
+        audits.insert(GroupId(1), audit(vec![forgotten]));
+        let parts = &merge_findings(&audits, &BTreeSet::new())[0].parts;
+        let states = Vec::from_iter(parts.iter().map(|part| part.state));
+        assert_eq!(states, [PartState::Aborted, PartState::Applied]);
     }
 
     #[test]

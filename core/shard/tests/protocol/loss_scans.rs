@@ -424,6 +424,28 @@ fn nor_if_its_own_shard_has_anchored_that_retry() {
     }
 }
 
+/// The anchor is healthy, but has forgotten the first attempt, which is therefore listed.
+#[test]
+fn nor_if_it_is_a_survivor_that_has_applied_that_retry() {
+    let mut harness = Harness::new();
+    let trade = harness.prepare(TRANSFER);
+    harness.refuse_as_busy(&trade.decide[0]);
+    harness.delay(Release);
+    assert_eq!(harness.wait(trade.ticket), "ok");
+    harness.pass(100);
+    let survivor = Replica::of(&mut harness, 'b');
+    harness.allow(Release);
+    harness.pass(5000);
+    assert_eq!(harness.run("GET a, GET b"), "9 11");
+
+    let anchor = Replica::of(&mut harness, 'a');
+    let of_anchor = Replica { first: anchor.end, ..anchor }.audit(&mut harness, &[survivor]);
+    assert_eq!(fates(&of_anchor), [Some(TxnOutcome::InDoubt)]);
+    let audit = survivor.audit(&mut harness, &[survivor]);
+    assert_eq!(states(&audit), [PartState::Pending, PartState::Applied]);
+    assert_eq!(fates(&audit), [None, None], "it is for the anchor to say whether they are listed");
+}
+
 #[test]
 fn an_uncommitted_abort_is_in_doubt_if_its_anchor_has_trimmed_the_commit() {
     let mut harness = Harness::new();
