@@ -253,7 +253,10 @@ impl Broadcast {
         }
         // It may be queueing for its permit again, and must not hold its page meanwhile.
         if self.awaited.is_empty() && self.backup_page_mib().is_some() {
-            self.note_delay(context, now);
+            // A shard turns a request away at once, however slowly pages are coming.
+            if !self.responses.values().any(|it| matches!(it, ControlResponse::Full)) {
+                self.note_delay(context, now);
+            }
             let responses = std::mem::take(&mut self.responses).into_values();
             return Some(Progress::Done(Answer::Control(responses.collect())));
         }

@@ -677,3 +677,28 @@ fn a_checkpoint_that_waits_for_a_lost_shard_holds_up_no_other_backup() {
         changes_request(after, last, ExcludedShards::default())
     });
 }
+
+#[test]
+fn a_snapshot_that_is_turned_away_does_not_pass_for_a_prompt_page() {
+    let mut harness = Harness::new();
+    let (_, after, last) = write_values(&mut harness, &[100 << 10]);
+    harness.prepare(TRANSFER);
+    harness.kill_coordinator();
+    harness.shard('a').stalls.log = true;
+    harness.pass(1200);
+    let excluded = ExcludedShards { shards: vec![GroupId(0)], total: SHARDS };
+    let scan = request(changes_request(after, last, excluded));
+    for (delay, at_once) in [(1200, 3), (10, 1)] {
+        let (bookmark, excluded) = Default::default();
+        let stuck = ControlRequest::Export(Export { backup: 2, bookmark, excluded });
+        assert_eq!(ask(&mut harness, stuck), ControlResponse::Full);
+        harness.shard('b').stalls.loads = true;
+        let tickets = [(); 3].map(|()| harness.submit(scan.clone()));
+        harness.pass(delay);
+        let rows = harness.shard('b').loads.iter().flat_map(|(_, rows)| rows);
+        assert_eq!(rows.filter(|row| row.size() > 100 << 10).count(), at_once);
+        harness.shard('b').stalls.loads = false;
+        tickets.into_iter().for_each(|ticket| _ = harness.wait(ticket));
+    }
+    harness.shard('a').stalls.log = false;
+}
