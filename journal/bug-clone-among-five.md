@@ -11,6 +11,6 @@ E was elected by D and the original, and committed with them. A, C and the clone
 
 **The tests.** `a_clone_among_five_voters_makes_no_second_majority` and `one_of_five_voters_that_reboots_beside_a_dead_one_takes_part_once_that_is_removed` in [`copies.rs`](../core/replication/tests/group/copies.rs). The mutant is `unasked_voter`.
 
-**The wrong guesses** were argued, and not built. Asking more only of a replica that has moved would miss [a cloned machine](bug-old-machines-same-address.md). A witness could pass the number on with its votes, but the leader may have counted the original by then, and such news would [outrun claims](bug-outrun-claim.md).
+**The wrong guesses** were argued, and not built. Asking more only of a replica that has moved would miss [a cloned machine](bug-old-machines-same-address.md). A witness could pass the number on with its votes, but the leader may have counted the original by then, and such news would [outrun claims](bug-outrun-claim.md). That was [needed later all the same](bug-clone-beside-promotion.md).
 
 **The cost.** While one of the map's five voters is dead, another that reboots stays silent until the dead one returns or is replaced, or until `trust-disk`. The other three go on. If a third fails or reboots in that time, the map waits, as a shard does [after one such reboot](bug-planned-reboot.md).

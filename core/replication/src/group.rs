@@ -323,7 +323,7 @@ impl Group {
             health => health,
         };
         let incarnation = self.incarnations.own();
-        let known = self.incarnations.to_send_with(self.ctx.replica, to, &body);
+        let known = self.incarnations.to_send_with(&self.ctx, to, &body);
         Message { from: self.ctx.replica, to, term, health, incarnation, known, body }
     }
 }

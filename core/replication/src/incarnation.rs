@@ -4,7 +4,7 @@
 //! evidence that it is untouched. So a replica that starts without evidence claims a higher
 //! incarnation number from its witnesses, and they record it before they answer. Every message
 //! carries its sender's number, and one with an older number is refused. Any majority that counts
-//! the original includes one of those witnesses.
+//! the original includes one of those witnesses, whose vote passes the number on.
 //!
 //! A replica records its claim before it makes it. So one that hears of a higher number for itself knows
 //! that its disk has been superseded or rolled back, and is treated as old. Whoever asks it to be a
@@ -80,7 +80,7 @@ impl Incarnations {
     /// The numbers that go with a message. Ordinary traffic carries none.
     pub fn to_send_with(
         &self,
-        sender: ReplicaId,
+        ctx: &Context,
         receiver: ReplicaId,
         body: &Body,
     ) -> Option<Box<KnownIncarnations>> {
@@ -94,6 +94,12 @@ impl Incarnations {
                 let number = *self.highest.0.get(&receiver)?;
                 return Some(Box::new(KnownIncarnations([(receiver, number)].into())));
             }
+            // A voter that was no witness must learn of a claim before it leads.
+            Body::VoteResponse { pre_vote: false, granted: true, .. } => true,
+            // One that has just been promoted may lead already, unknown to the claimant.
+            Body::AppendAccepted { .. } => {
+                !ctx.membership.outgoing.is_empty() || !ctx.membership.voters.contains(&receiver)
+            }
             Body::SnapshotOffer { .. }
             | Body::RecoveryResponse { .. }
             | Body::Superseded
@@ -102,7 +108,7 @@ impl Incarnations {
         };
         let mut known = is_needed.then(|| Box::new(self.highest.clone()))?;
         // A witness that heard of our claim in this way would take it for another's, and refuse it.
-        known.0.retain(|&replica, &mut number| replica != sender || number <= self.own);
+        known.0.retain(|&replica, &mut number| replica != ctx.replica || number <= self.own);
         // So it would another's, and these two messages name no grants and are repeated for as long as
         // their receiver claims. The number below a claim still shuts out all that were shut out before.
         if matches!(body, Body::Announce { .. } | Body::Superseded) {

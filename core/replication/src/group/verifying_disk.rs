@@ -331,10 +331,20 @@ impl Group {
         }
         self.writer.mark_record_stale();
         // Our word for a leader confirms its reads, and must not go to one that has been superseded.
-        if replica != self.ctx.replica && self.leader() == Some(replica) {
+        if replica != self.ctx.replica
+            && (self.leader() == Some(replica) || self.is_counting_on(replica))
+        {
             self.step_down();
         }
         true
+    }
+
+    /// Whether a vote or an acceptance that `replica` has given could still complete a majority here.
+    fn is_counting_on(&self, replica: ReplicaId) -> bool {
+        let mut accepted = self.followers().filter(|(peer, _)| peer.id == replica);
+        let is_ahead = accepted.any(|(_, progress)| progress.matched > self.committed());
+        let has_voted = self.ctx.raft.prs().votes().get(&replica.0) == Some(&true);
+        (is_ahead || has_voted) && quorum::voters(&self.ctx.membership).any(|id| id == replica)
     }
 
     /// News of a claim may outrun the claim, which would then find its number taken. So a number that we

@@ -10,7 +10,7 @@ use tallyport_model::{
 
 use crate::{
     disk::Disk,
-    harness::{Harness, replica},
+    harness::{Harness, NODES, Node, replica},
 };
 
 /// A node's disk with its machine's evidence, as a move leaves them behind.
@@ -1138,4 +1138,140 @@ fn two_rebooted_replicas_on_a_slow_link_take_part_although_the_third_restarts_me
         harness.within(10_000, |harness| (0..3).all(|node| harness.report(node).verified));
         harness.write(1);
     }
+}
+
+/// Puts a clone of `node` in its place, and returns the original, which runs on when it is put back.
+fn clone_elsewhere(harness: &mut Harness, node: usize) -> Node {
+    let original = std::mem::take(&mut harness.nodes[node]);
+    harness.nodes[node].disk = original.disk.clone();
+    start_elsewhere(harness, node);
+    original
+}
+
+/// Leaves only these links, each in both directions.
+fn link_only(harness: &mut Harness, links: &[(usize, usize)]) {
+    harness.lose_messages();
+    (0..NODES).for_each(|node| harness.isolate(node));
+    harness.cuts.retain(|&(from, to)| !links.contains(&(from, to)) && !links.contains(&(to, from)));
+}
+
+/// Node 3 has caught up as a learner, and is to take the place of `leaver`.
+fn with_learner_for(leaver: usize) -> Harness {
+    let mut harness = Harness::new();
+    (0..NODES).for_each(|node| harness.group(node).defer_promotion(true));
+    harness.set_target(&(0..4).filter(|&node| node != leaver).collect::<Vec<_>>(), None);
+    harness.write(5);
+    harness.run(2000);
+    assert!(harness.has_everything(3) && harness.leader() == Some(0));
+    harness
+}
+
+/// Runs for a while, in which whoever leads tries to commit rows.
+fn try_to_write(harness: &mut Harness) {
+    for _ in 0..50 {
+        harness.leader().and_then(|leader| harness.propose(leader));
+        harness.run(100);
+    }
+}
+
+#[test]
+fn a_voter_that_was_never_asked_does_not_promote_the_original_of_a_cloned_learner() {
+    let mut harness = with_learner_for(1);
+    harness.isolate(2);
+    let original = clone_elsewhere(&mut harness, 3);
+    harness.within(1000, |harness| harness.report(3).verified);
+    let clone = std::mem::replace(&mut harness.nodes[3], original);
+
+    // Node 2 is elected by a witness, and is the only one that the original hears.
+    link_only(&mut harness, &[(2, 1), (2, 3)]);
+    harness.group(1).resign();
+    harness.within(10_000, |harness| harness.leader() == Some(2));
+    link_only(&mut harness, &[(2, 0), (2, 1), (2, 3)]);
+    harness.group(2).defer_promotion(false);
+    harness.run(3000);
+    link_only(&mut harness, &[(2, 3)]);
+    try_to_write(&mut harness);
+
+    harness.nodes[3] = clone;
+    link_only(&mut harness, &[(0, 3)]);
+    harness.run(5000);
+    harness.cuts.clear();
+    (0..NODES).for_each(|node| harness.group(node).defer_promotion(false));
+    harness.within(10_000, |harness| harness.is_settled());
+}
+
+/// Node 1 is cloned while the promotion of node 3 is logged, and not yet known to be committed. Node 3
+/// is not asked, and then hears of the commit. Returns the clone, with the original back in its place.
+fn clone_beside_a_promotion() -> (Harness, Node) {
+    let mut harness = with_learner_for(2);
+    let before = harness.report(0).last_index;
+    harness.group(0).defer_promotion(false);
+    harness.within(1000, |harness| harness.report(3).last_index > before);
+    link_only(&mut harness, &[(0, 1), (1, 2)]);
+    let original = clone_elsewhere(&mut harness, 1);
+    harness.within(1000, |harness| !harness.report(1).silent);
+    let clone = std::mem::replace(&mut harness.nodes[1], original);
+
+    link_only(&mut harness, &[(0, 2), (0, 3)]);
+    harness.within(1000, |harness| !harness.report(3).membership.outgoing.is_empty());
+    (harness, clone)
+}
+
+/// Node 0 and the clone of node 1 go on alone, and then all meet again.
+fn clone_loses_nothing_beside_node_0(mut harness: Harness, clone: Node) {
+    harness.nodes[1] = clone;
+    harness.restart(0);
+    link_only(&mut harness, &[(0, 1)]);
+    harness.run(5000);
+    harness.cuts.clear();
+    (0..NODES).for_each(|node| harness.group(node).defer_promotion(false));
+    harness.within(10_000, |harness| harness.is_settled());
+}
+
+#[test]
+fn a_newly_promoted_voter_that_was_never_asked_is_not_elected_by_an_original() {
+    let (mut harness, clone) = clone_beside_a_promotion();
+    link_only(&mut harness, &[(3, 1), (3, 2)]);
+    harness.kill(0);
+    harness.delays_ms.insert((2, 3), 10);
+    let logged = harness.report(3).last_index;
+    try_to_write(&mut harness);
+    let has_led = harness.report(3).last_index > logged;
+    clone_loses_nothing_beside_node_0(harness, clone);
+    assert!(!has_led, "the original's vote was counted");
+}
+
+#[test]
+fn nor_does_it_commit_with_the_original_if_it_was_elected_before_the_claim() {
+    let mut harness = with_learner_for(2);
+    let before = harness.report(0).last_index;
+    harness.group(0).defer_promotion(false);
+    harness.within(1000, |harness| harness.report(3).last_index > before);
+
+    // Only node 3 hears that its promotion is committed, and node 0 forgets that in a crash.
+    harness.cuts.extend([(0, 1), (0, 2)]);
+    harness.run(2);
+    harness.nodes[0].disk.log_stalled = true;
+    harness.nodes[0].disk.engine_stalled = true;
+    harness.within(1000, |harness| !harness.report(3).membership.outgoing.is_empty());
+    harness.kill(0);
+    link_only(&mut harness, &[(3, 1), (3, 2)]);
+    let copy = harness.nodes[1].disk.clone();
+    harness.within(5000, |harness| harness.report(3).leader == Some(replica(3)));
+
+    let leader = std::mem::take(&mut harness.nodes[3]);
+    let original = std::mem::take(&mut harness.nodes[1]);
+    link_only(&mut harness, &[(0, 1), (1, 2)]);
+    harness.restart(0);
+    harness.restore(1, copy);
+    harness.within(1000, |harness| !harness.report(1).silent);
+    let clone = std::mem::replace(&mut harness.nodes[1], original);
+    harness.nodes[3] = leader;
+
+    link_only(&mut harness, &[(3, 1), (3, 2)]);
+    harness.delays_ms.insert((2, 3), 10);
+    try_to_write(&mut harness);
+    let committed = harness.report(3).committed;
+    clone_loses_nothing_beside_node_0(harness, clone);
+    assert_eq!(committed, before + 1, "it committed with the original");
 }
