@@ -425,14 +425,15 @@ impl Recovery {
     /// A leader is known to be current only if a majority without us knows of no later term.
     ///
     /// Where we vote, every other voter must answer too. Among five, one that had not could lead with our
-    /// original and a witness, since followers do not hear of each other's votes.
+    /// original and a witness. Only its grant is needed, so its own disk may be in doubt.
     fn has_leader_answered(&self, ctx: &Context) -> bool {
         let term = self.highest_term(ctx);
         let leaders = self.responses().filter(|witness| witness.term == term && witness.leads);
         let mut memberships = leaders.flat_map(|witness| &witness.membership);
+        let has_granted = |id| self.witnesses.get(&id).is_some_and(Option::is_some);
         let shut_out_original = |voters: &Vec<ReplicaId>| {
             !voters.contains(&ctx.replica)
-                || voters.iter().all(|&id| id == ctx.replica || self.has_answered(id))
+                || voters.iter().all(|&id| id == ctx.replica || has_granted(id))
         };
         memberships.any(|membership| {
             quorum::is_quorum(membership, |id| self.has_answered(id))

@@ -1275,3 +1275,17 @@ fn nor_does_it_commit_with_the_original_if_it_was_elected_before_the_claim() {
     clone_loses_nothing_beside_node_0(harness, clone);
     assert_eq!(committed, before + 1, "it committed with the original");
 }
+
+#[test]
+fn two_of_five_voters_take_part_again_after_one_moves_as_the_other_reboots_or_moves() {
+    for start_other in [Harness::reboot, start_elsewhere] {
+        let mut harness = Harness::new();
+        harness.set_target(&[0, 1, 2, 3, 4], None);
+        harness.within(10_000, |harness| harness.is_settled());
+        harness.run(500);
+        start_elsewhere(&mut harness, 1);
+        start_other(&mut harness, 2);
+        harness.write(5);
+        harness.within(5000, |harness| (0..5).all(|node| harness.report(node).verified));
+    }
+}
