@@ -294,6 +294,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [recover-forgotten-revival](bug-recover-forgotten-revival.md) | A second `tallyport recover` could call a whole transaction half applied, if the first had revived one of its attempts. |
 | [recover-gives-up-early](bug-recover-gives-up-early.md) | `tallyport recover`, run again just after its survivor had restarted, could report a failure although every group had been rebuilt and elected its leader. |
 | [recover-hides-retry](bug-recover-hides-retry.md) | `tallyport recover` could list a write only as aborted although a later attempt of the same transaction had applied it, so an operator would have made it twice. |
+| [recover-known-retry](bug-recover-known-retry.md) | A second `tallyport recover` could list a write only as not applied, although a retry had made it, so an operator would have made it twice. |
 | [recover-open-beside-retry](bug-recover-open-beside-retry.md) | `tallyport recover` could list a write only as not applied although a retry had applied it, if the intent of the first attempt was still open. |
 | [recover-record-copies](bug-recover-record-copies.md) | After `tallyport recover`, the shard of a transaction's ID could commit a write that was listed as not applied, or abort one that had committed. |
 | [recover-remembered-commit](bug-recover-remembered-commit.md) | `tallyport recover` could list a write as not applied, which a coordinator then had the rebuilt shard apply, so an operator would have made it twice. |

@@ -382,10 +382,17 @@ impl LogScan {
                 let fate = Some(TxnOutcome::InDoubt);
                 self.report(Finding { fate, is_committed: true, ..finding });
             }
+        } else {
+            self.examine_retry(attempt, &intent, applied);
+        }
+        // A retry that commutes with it may have been applied first.
+        let first = Attempt { start_ts: intent.first_start, ..attempt };
+        if let Some(&retry) = self.applied_retries.get(&first).filter(|&&it| it > attempt) {
+            self.examine_retry(retry, &intent, true);
         }
     }
 
-    /// An attempt whose anchor is not rebuilt may have made the writes for which an earlier attempt is
+    /// An attempt that is not itself affected may have made the writes for which an earlier attempt is
     /// listed. An operator who was not told would make them again.
     fn examine_retry(&mut self, attempt: Attempt, intent: &Intent, applied: bool) {
         if !applied || attempt.start_ts <= intent.first_start {

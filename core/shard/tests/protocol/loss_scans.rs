@@ -566,3 +566,32 @@ fn an_unsure_commit_is_in_doubt_if_a_participant_has_ended_its_deletion_without_
     assert_eq!(harness.run("GET a, GET b"), "nil 10");
     assert_eq!(fates(&audit), [Some(TxnOutcome::InDoubt)]);
 }
+
+/// By a second recovery, the anchor may have both a revived first attempt and a copy of the retry.
+#[test]
+fn a_retry_that_its_rebuilt_anchor_knows_is_listed_beside_the_aborted_attempt() {
+    for is_release_late in [false, true] {
+        let mut harness = Harness::new();
+        let nothing = AuditRequest::default();
+        let trade = harness.prepare(TRANSFER);
+        let prepared = Replica::of(&mut harness, 'b').scan(&mut harness, &nothing).summarize();
+        let (first, _) = prepared.unwrap().attempts.pop_last().expect("it has the intent");
+        harness.refuse_as_busy(&trade.decide[0]);
+        if is_release_late {
+            harness.delay(Release);
+        }
+        assert_eq!(harness.wait(trade.ticket), "ok");
+        harness.pass(100);
+        harness.allow(Release);
+        // This write takes the abort into the log with it.
+        assert_eq!(harness.run("SET b1 1"), "ok");
+
+        let anchor = Replica::of(&mut harness, 'a');
+        let mut summary = anchor.scan(&mut harness, &nothing).summarize().unwrap();
+        summary.attempts.insert(first, AttemptState::Committed);
+        let request = AuditRequest { rebuilt: [(anchor.group(), Some(summary))].into() };
+        let scan = Replica::of(&mut harness, 'b').scan(&mut harness, &request);
+        let listed = states(&scan.finish(true, &request).unwrap());
+        assert_eq!(listed, [PartState::Aborted, PartState::Applied], "{is_release_late}");
+    }
+}
