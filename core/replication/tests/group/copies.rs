@@ -1289,3 +1289,21 @@ fn two_of_five_voters_take_part_again_after_one_moves_as_the_other_reboots_or_mo
         harness.within(5000, |harness| (0..5).all(|node| harness.report(node).verified));
     }
 }
+
+#[test]
+fn a_replica_far_from_a_leader_that_cannot_leave_takes_part_again_after_a_reboot() {
+    let mut harness = with_learner_for(0);
+    harness.group(0).defer_promotion(false);
+    harness.within(1000, |harness| !harness.report(0).membership.outgoing.is_empty());
+    harness.reboot(2);
+    harness.delays_ms.extend([((2, 0), 100), ((0, 2), 100)]);
+    // Only the rebooted replica could take over and end the joint change.
+    let slow = [1, 3].map(|node| replica(node).node());
+    (0..NODES).for_each(|node| harness.group(node).set_slow_nodes(&slow));
+    harness.within(5000, |harness| {
+        harness.propose(0);
+        harness.run(8);
+        !harness.report(2).silent
+    });
+    harness.within(5000, |harness| harness.is_settled());
+}
