@@ -220,3 +220,36 @@ fn only_small_reads_are_merged_widely() {
     assert_eq!(widths(10), [1, PIPELINE_WIDTH.get()]);
     assert_eq!(widths(1 << 20), [1, 1]);
 }
+
+/// A request that queues for a lost shard's window is answered `OVERLOADED`, and not `UNAVAILABLE`.
+#[test]
+fn reads_for_healthy_shards_do_not_share_the_overload_of_a_lost_one() {
+    use tallyport_model::{Slot, request::Outages, step::Output};
+    let outages = Outages { shards: 16, lost: vec![Slot::of(b"lost").shard(16)] };
+    let mut session = Session::new(1);
+    session.set_shards(16);
+    session.receive(b"GET k\r\n", NOW);
+    let mut refusals = [Answer::Unavailable].into_iter();
+    for reads in ["GET lost\r\n", "GET k\r\nGET lost\r\nGET k\r\n", ""] {
+        while let Some((id, Call::Request(mut request))) = session.poll(NOW) {
+            if let Request::Continuation { request: inner, .. } = request {
+                request = *inner;
+            }
+            let answer = match request {
+                Request::Read(steps) | Request::MergedRead(steps) => {
+                    let outputs = vec![Output::Nil; steps.len()];
+                    match steps.iter().any(|step| outages.include(&step.key)) {
+                        true => refusals.next().unwrap_or(Answer::Overloaded),
+                        false => Answer::Snapshot { at: Default::default(), outputs },
+                    }
+                }
+                _ => Answer::Outages(outages.clone()),
+            };
+            session.respond(id, Response::Answer(answer));
+        }
+        session.receive(reads.as_bytes(), NOW);
+    }
+    let replies = String::from_utf8_lossy(session.output());
+    let codes = Vec::from_iter(replies.lines().filter_map(|line| line.split(' ').next()));
+    assert_eq!(codes, ["$-1", "-UNAVAILABLE", "$-1", "-UNAVAILABLE", "$-1"]);
+}

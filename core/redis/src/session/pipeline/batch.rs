@@ -25,7 +25,7 @@ use std::{
 };
 
 use tallyport_model::{
-    Blob, HashMap, Instant, Slot, Threshold, coverage,
+    Blob, GroupId, HashMap, Instant, Slot, Threshold, coverage,
     request::{Answer, Outcome, Request},
     step::{Op, Output, Reason, Step},
 };
@@ -40,6 +40,8 @@ use crate::{
 
 /// How many failing keys a connection remembers. The one that failed longest ago is forgotten first.
 const MAX_FAILING_KEYS: usize = 16;
+/// How many unavailable shards it remembers.
+const MAX_SUSPECTS: usize = 64;
 /// A long pipeline goes shard by shard until one of its commands has waited this long, or until this
 /// long after it first filled the queue.
 const MAX_WAIT_APART: Duration = Duration::from_millis(500);
@@ -70,6 +72,8 @@ pub struct Batching {
     /// it back to one. So commands that often fail are not often tried twice.
     write_width: usize,
     retry: Option<Retry>,
+    /// The shards that have been unavailable, and have not served since.
+    suspects: BTreeSet<GroupId>,
     /// The first key of the command that is in flight alone.
     lone_key: Option<Blob>,
     /// The first keys of the commands that have lately failed for reasons of their own.
@@ -100,6 +104,7 @@ impl Default for Batching {
             read_width: 1,
             write_width: 1,
             retry: None,
+            suspects: BTreeSet::new(),
             lone_key: None,
             failing_keys: VecDeque::new(),
             refused: BinaryHeap::new(),
@@ -229,11 +234,22 @@ impl Pipeline {
         if let Some(Retry::FindOutages { .. }) = self.batching.retry.take() {
             return self.refuse_for_lost_shards(client, count, &response);
         }
-        if count > 1 && response == Response::Answer(Answer::Unavailable) {
+        let is_unavailable = response == Response::Answer(Answer::Unavailable);
+        // Reads may have been turned away only because one of them queued for a lost shard.
+        let may_be_lost = !is_write
+            && response == Response::Answer(Answer::Overloaded)
+            && self.shards_of_batch(count).any(|it| self.batching.suspects.contains(&it));
+        if count > 1 && (is_unavailable || may_be_lost) {
             self.batching.retry = Some(Retry::FindOutages { count });
             return;
         }
         let has_succeeded = has_succeeded(&response);
+        if is_unavailable {
+            self.suspect(self.shards_of_batch(count).collect());
+        } else if has_succeeded && !self.batching.suspects.is_empty() {
+            let served: BTreeSet<_> = self.shards_of_batch(count).collect();
+            self.batching.suspects.retain(|shard| !served.contains(shard));
+        }
         let must_retry = count > 1 && !has_succeeded && may_succeed_apart(&response, is_write);
         let was_expected_to_fail = count == 1 && self.update_failing_keys(&response);
         if is_write && !has_succeeded && !was_expected_to_fail {
@@ -256,6 +272,19 @@ impl Pipeline {
         if has_succeeded {
             self.adjust_width(is_write, count, reply_bytes);
         }
+    }
+
+    fn shards_of_batch(&self, count: usize) -> impl Iterator<Item = GroupId> {
+        // A command that goes alone gives up its steps.
+        let (lone, merged) =
+            if count == 1 { (self.batching.lone_key.as_ref(), 0) } else { (None, count) };
+        let keys = self.plain_entries().take(merged).flat_map(Entry::steps).map(|step| &step.key);
+        keys.chain(lone).map(|key| Slot::of(key).shard(self.batching.shards))
+    }
+
+    fn suspect(&mut self, shards: BTreeSet<GroupId>) {
+        let room = MAX_SUSPECTS - self.batching.suspects.len();
+        self.batching.suspects.extend(shards.into_iter().take(room));
     }
 
     /// Learns from the answer to a command that went alone. Returns whether its key was failing before.
@@ -346,9 +375,15 @@ impl Pipeline {
             self.plain.push_front(sequence);
         }
         if refused.is_empty() {
+            self.batching.suspects.clear();
             return self.split_batch(count, self.batching.is_write);
         }
         coverage::reached("a batch leaves out the commands for a lost shard");
+        let lost = refused
+            .iter()
+            .flat_map(|&it| self.entries[(it - self.first) as usize].steps())
+            .filter(|it| is_lost(it));
+        self.suspect(lost.map(|step| Slot::of(&step.key).shard(self.batching.shards)).collect());
         self.batching.retry =
             (!survivors.is_empty()).then_some(Retry::Survivors { count: survivors.len() });
         self.batching.refused.extend(refused.into_iter().map(Reverse));
