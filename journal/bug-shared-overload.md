@@ -13,5 +13,6 @@ While a shard was lost, reads for healthy shards could get `OVERLOADED` because 
 **What is left.** A batch that is overloaded before its connection's first `UNAVAILABLE` for that shard still shares that answer. Trying every such batch again would add requests to a real overload.
 
 **Wrong guesses.** The first fix kept one flag for the connection. It outlived the outage, and the transcript `pipelines.txt` showed a real overload being answered with more requests.
+The second sent every read of a late batch singly, since its question about lost shards was refused as late too. `a_late_batch_is_not_split_for_want_of_time_to_ask_about_outages` shows that.
 
 **The cost.** In a real overload, each `UNAVAILABLE` can cause one batch of reads to be tried again singly. No format changed.

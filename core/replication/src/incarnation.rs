@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 
 use tallyport_model::{
     ReplicaId,
-    disk::{EntryKind, Membership, Position},
+    disk::{EntryKind, Position},
     replication::{Body, KnownIncarnations},
 };
 
@@ -96,12 +96,9 @@ impl Incarnations {
             }
             // A voter that was no witness must learn of a claim before it leads.
             Body::VoteResponse { pre_vote: false, granted: true, .. } => true,
-            // One that has just been promoted may lead already, unknown to the claimant. Any other
-            // leader is asked itself, and must not hear of each claim before it arrives.
+            // One that has just been promoted may lead already, unknown to the claimant.
             Body::AppendAccepted { .. } => {
-                let Membership { voters, outgoing, .. } = &ctx.membership;
-                let earlier_voters = if outgoing.is_empty() { voters } else { outgoing };
-                !earlier_voters.contains(&receiver)
+                !ctx.membership.outgoing.is_empty() || !ctx.membership.voters.contains(&receiver)
             }
             Body::SnapshotOffer { .. }
             | Body::RecoveryResponse { .. }

@@ -253,3 +253,46 @@ fn reads_for_healthy_shards_do_not_share_the_overload_of_a_lost_one() {
     let codes = Vec::from_iter(replies.lines().filter_map(|line| line.split(' ').next()));
     assert_eq!(codes, ["$-1", "-UNAVAILABLE", "$-1", "-UNAVAILABLE", "$-1"]);
 }
+
+#[test]
+fn a_late_batch_is_not_split_for_want_of_time_to_ask_about_outages() {
+    use tallyport_model::{Slot, request::Outages, step::Output};
+    let outages = Outages { shards: 16, lost: vec![Slot::of(b"lost").shard(16)] };
+    // Answers every request, and returns how many there were.
+    let serve = |session: &mut Session, now| {
+        let mut requests = 0;
+        while let Some((id, Call::Request(mut request))) = session.poll(now) {
+            if let Request::Continuation { request: inner, .. } = request {
+                request = *inner;
+            }
+            let answer = match request {
+                Request::Read(steps) | Request::MergedRead(steps) => {
+                    let outputs = vec![Output::Nil; steps.len()];
+                    match steps.iter().any(|step| outages.include(&step.key)) {
+                        true => Answer::Unavailable,
+                        false => Answer::Snapshot { at: Default::default(), outputs },
+                    }
+                }
+                _ => Answer::Outages(outages.clone()),
+            };
+            session.respond(id, Response::Answer(answer));
+            requests += 1;
+        }
+        requests
+    };
+    let mut session = Session::new(1);
+    session.set_shards(16);
+    for read in ["GET k\r\n", "GET lost\r\n"] {
+        session.receive(read.as_bytes(), NOW);
+        serve(&mut session, NOW);
+    }
+    session.receive(b"GET k\r\n", NOW);
+    let (slow, _) = session.poll(NOW).expect("the read starts");
+    session.receive(b"GET k\r\n", NOW);
+    session.poll(NOW);
+    let after = |ms| NOW + std::time::Duration::from_millis(ms);
+    session.receive("GET k\r\nGET lost\r\n".repeat(50).as_bytes(), after(2990));
+    session.poll(after(2990));
+    session.respond(slow, Response::Answer(Answer::Overloaded));
+    assert_eq!(serve(&mut session, after(3000)), 3);
+}

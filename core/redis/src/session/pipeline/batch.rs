@@ -231,12 +231,15 @@ impl Pipeline {
     pub fn finish_batch(&mut self, client: &mut Client, response: Response) {
         let (count, is_write) =
             (std::mem::take(&mut self.batching.in_flight), self.batching.is_write);
-        if let Some(Retry::FindOutages { .. }) = self.batching.retry.take() {
+        let has_asked = matches!(self.batching.retry.take(), Some(Retry::FindOutages { .. }));
+        // A batch that has waited too long to ask is overloaded like any other.
+        if has_asked && response != Response::Answer(Answer::Overloaded) {
             return self.refuse_for_lost_shards(client, count, &response);
         }
         let is_unavailable = response == Response::Answer(Answer::Unavailable);
         // Reads may have been turned away only because one of them queued for a lost shard.
         let may_be_lost = !is_write
+            && !has_asked
             && response == Response::Answer(Answer::Overloaded)
             && self.shards_of_batch(count).any(|it| self.batching.suspects.contains(&it));
         if count > 1 && (is_unavailable || may_be_lost) {
