@@ -1,6 +1,6 @@
 # The leftovers of two nodes that kept their addresses served an old state
 
-Only a new address counted as a move, so a copy of the files or another machine ID now does too, and the bug stays open only for clones, which differ in neither.
+Only a new address counted as a move, so a copy of the files or another machine ID now does too, and the bug stays open only for clones that differ in nothing which a node can see.
 
 **How it showed.** As in [a move to new addresses](bug-old-machines-return.md), but the addresses move too, as floating ones do. In `tools/defects/old_machines_same_address.py` a read missed 200 of 200 acknowledged keys.
 
@@ -21,7 +21,7 @@ So can a whole cluster that is copied and keeps its addresses. Each record has a
 
 ## What is left
 
-Two nodes that move on snapshots of their volumes, keep their addresses, and find the same machine ID or none. `tools/defects/old_machines_cloned.py` is the test, and is expected to fail.
+Two nodes that move on snapshots of their volumes, keep their addresses, and find the same machine ID and [the same hardware](bug-cloned-machine-id.md), or none. `tools/defects/old_machines_cloned.py` is the test, and is expected to fail.
 Move one node at a time, which is safe at any address, or erase the old directories before the new ones start.
 
 **Why no design keeps every promise.** Call the nodes A, B and C, and take three runs.

@@ -1,5 +1,6 @@
-"""As in old_machines_same_address, but the new machines are clones: they have snapshots of the volumes, and the same
-/etc/machine-id. Reads may be refused, but none may miss the acknowledged keys. The clones see just what they would after
+"""As in old_machines_same_address, but the new machines are clones: they have snapshots of the volumes, the same
+/etc/machine-id, and the same hardware.
+Reads may be refused, but none may miss the acknowledged keys. The clones see just what they would after
 a reboot, and the old machines just what they would after a restart, and both are promised to serve
 (journal/bug-old-machines-same-address.md). The control starts the new directories."""
 

@@ -127,7 +127,7 @@ pub struct DiskVerification {
 /// What a node can find out about where its files are. A reboot should change neither number.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Fingerprint {
-    /// A hash of the machine's ID. Machines that have none, or are clones, have the same.
+    /// A hash of the machine's ID and hardware. Clones that show no hardware have the same.
     pub machine: u32,
     /// A hash of what a copy of the files does not keep. A snapshot of their volume has the same.
     pub files: u32,
