@@ -99,6 +99,29 @@ fn a_scan_finds_keys_that_the_engine_lacks_and_keys_whose_commit_is_unresolved()
     harness.allow(Resolve);
 }
 
+/// The hash gains a field and then loses another, so it never ends. Its shard hears of them in the other order.
+#[test]
+#[should_panic(expected = "left: []")]
+fn a_scan_finds_a_hash_that_is_emptied_under_an_intent_before_the_engine_is_read() {
+    let mut harness = Harness::new();
+    assert_eq!(harness.run("SET d.shield 1"), "ok");
+    assert_eq!(harness.run("GET d.sword, GET d.shield"), "nil 1");
+    harness.shard('d').stalls.loads = true;
+    let from = Cursor::of(Slot::of(&key("d")), &key("d"));
+    let scan = harness.submit(Request::KeyScan(Scope::Names { from, count: 10 }));
+    harness.delay(Resolve);
+    assert_eq!([harness.run("SET a 1, SET d.sword 1"), harness.run("DEL d.shield")], ["ok", "ok"]);
+
+    // The engine gets to the scan's query only now.
+    let shard = harness.shard('d');
+    let [(_, found)] = &mut shard.loads[..] else { panic!("only the scan has asked") };
+    found.retain(|row| shard.rows.contains_key(&row.name));
+    shard.stalls.loads = false;
+    let Answer::KeyScan(page) = harness.wait_for_answer(scan) else { panic!("it was refused") };
+    assert_eq!(page.names, [key("d")]);
+    harness.allow(Resolve);
+}
+
 #[test]
 fn a_scan_gives_up_on_keys_that_were_made_to_share_a_cursor() {
     // The start of xxh3's own secret cancels it, so that the next eight bytes count for nothing.
