@@ -58,7 +58,7 @@ pub struct Leader {
     pub(crate) jobs: HashMap<Attempt, Job>,
     /// Reads that wait for a load or for news of an intent.
     pub(crate) readers: HashMap<RequestId, Reader>,
-    scans: Scans,
+    pub(crate) scans: Scans,
     pub(crate) pins: Pins,
     pinned_reads: PinnedReads,
     pub(crate) restoration: Restoration,

@@ -2,7 +2,9 @@
 //!
 //! A key that exists is in the engine, or was created in a batch that the engine lacks, or is being
 //! created by an intent. A scan notes the last two kinds first and then reads the engine, so a
-//! key that moves from one kind to the next meanwhile is not missed.
+//! key that moves from one kind to the next meanwhile is not missed. Only a hash can move the other
+//! way, when it loses its last field before the commit that gave it another is resolved. The scans
+//! that are waiting for the engine are told of those.
 
 use slab::Slab;
 use tallyport_model::{
@@ -20,7 +22,10 @@ use crate::{
     backup::pin::Pins,
     context::{Caller, Context},
     ids::{BatchId, KeyId, LoadFor, LoadId},
-    mvcc::{header::Value, key::Part},
+    mvcc::{
+        header::Value,
+        key::{Key, Part},
+    },
     outbox::Outbox,
     row_keys::{self, Space},
 };
@@ -75,6 +80,16 @@ impl Scans {
         });
         let found = unstored.filter(|(cursor, _)| *cursor >= from).collect();
         self.start(Scan::new(caller, None, from, count, found), None, ctx.outbox);
+    }
+
+    /// Takes a hash that has vanished under an intent, and so may leave the engine without having ended.
+    pub fn note_emptied(&mut self, key: &Key) {
+        for (_, scan) in self.waiting.iter_mut().filter(|(_, scan)| scan.pin.is_none()) {
+            let entry = (Cursor::of(key.slot, &key.name), key.name.clone());
+            if entry.0 >= scan.start && !scan.found.contains(&entry) {
+                scan.found.push(entry);
+            }
+        }
     }
 
     /// Lists or counts the keys of a pinned snapshot.

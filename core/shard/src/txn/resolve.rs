@@ -27,7 +27,7 @@ use crate::{
     eval::plan::{Limits, Plan},
     history::Origin,
     ids::BatchId,
-    locks::{HolderStatus, LockHolder, LockId, LockRequest, LockTable, Owner},
+    locks::{HolderStatus, LockHolder, LockId, LockRequest, LockTable, Mode, Owner},
     mvcc::{
         cache::{BlockedRequest, Stamp},
         header::Value,
@@ -364,7 +364,11 @@ impl Leader {
         for (id, key) in
             keys.filter(|(_, key)| key.value == Value::Missing && key.written_in == batch)
         {
-            for attempt in self.locks.get(&LockId::whole(id)).iter().flat_map(|it| it.holders()) {
+            let lock = self.locks.get(&LockId::whole(id));
+            if lock.is_some_and(|lock| lock.is_held_in(Mode::WriteField)) {
+                self.scans.note_emptied(key);
+            }
+            for attempt in lock.iter().flat_map(|it| it.holders()) {
                 if let Some(intent) = self.intents.get_mut(&attempt)
                     && intent.emptied < Some(key.version)
                 {

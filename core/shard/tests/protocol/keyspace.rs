@@ -101,7 +101,6 @@ fn a_scan_finds_keys_that_the_engine_lacks_and_keys_whose_commit_is_unresolved()
 
 /// The hash gains a field and then loses another, so it never ends. Its shard hears of them in the other order.
 #[test]
-#[should_panic(expected = "left: []")]
 fn a_scan_finds_a_hash_that_is_emptied_under_an_intent_before_the_engine_is_read() {
     let mut harness = Harness::new();
     assert_eq!(harness.run("SET d.shield 1"), "ok");
