@@ -14,6 +14,24 @@ from rig import CONTROL, eventually, failed, judge, require
 A, B, C = 0, 1, 2
 
 
+def check_set_aside(cluster, verdict):
+    """A's files give the key and its value, status names A, and both outlast a restart of A."""
+
+    def problem():
+        status = cluster.status(B)
+        files = list(cluster.dir(A).glob("set-aside/*.txt"))
+        if not any('SET "last" "1"' in file.read_text().splitlines() for file in files):
+            return f"the last acknowledged key is gone, and status says {verdict!r}"
+        named = status.get("verdict", "").partition("SET ASIDE")[2]
+        if cluster.address(A) not in named or not status.get("healthy"):
+            return f"status says {status.get('verdict')!r}"
+
+    require(not (seen := problem()), seen)
+    cluster.stop(A)
+    cluster.start(A)
+    eventually(20, problem, "after a restart")
+
+
 def check(reboots=False, is_snapshot=False):
     with Machines() as cluster:
         cluster.write_sample()
@@ -44,6 +62,8 @@ def check(reboots=False, is_snapshot=False):
         time.sleep(8)
         reply, verdict = cluster.client(B)("GET", "last"), cluster.status(B).get("verdict", "")
         is_kept = failed(reply) or reply is not None or "DIVERGED" in verdict
+        if is_snapshot and not is_kept:
+            return check_set_aside(cluster, verdict)
         require(is_kept, f"the last acknowledged key is gone, and status says {verdict!r}")
 
 

@@ -192,6 +192,13 @@ impl Fork {
         is_fork.then_some(Fork { last, term: next.term })
     }
 
+    /// Whether a disk has been trusted between these terms. It leapt from the last term that it remembered,
+    /// which may be some way before `earlier`, and no run of elections comes near half a leap.
+    pub fn is_within(earlier: u64, later: u64) -> bool {
+        later.saturating_sub(earlier) >= Self::SKIPPED_TERMS / 2
+            && later / TERMS_PER_GENERATION == earlier / TERMS_PER_GENERATION
+    }
+
     /// Whether a disk that was known to be old or a copy leapt to this term, or to one just before.
     pub fn is_old_disks_term(term: u64) -> bool {
         term % Self::TERMS_PER_BLOCK >= Self::TERMS_PER_BLOCK / 2
@@ -247,6 +254,10 @@ pub enum DiskRequest {
 pub enum DiskOp {
     /// Log. Answered by [`DiskCompletion::Appended`].
     Append(Append),
+    /// Log, in order with its writes: copies each durable entry that follows the record's commit index, and
+    /// that one of these forks [leaves out](Fork::leaves_out), to where only an operator deletes it. Not
+    /// answered. The copy is durable before any later write is, and a node that stops finishes it first.
+    SetAside(Vec<Fork>),
     /// Reads entries `first..=last`, all of which were reported as appended. It may stop once it
     /// has `max_bytes` of bodies. Answered by [`DiskCompletion::Fetched`].
     Fetch {
@@ -337,6 +348,14 @@ pub enum DiskOp {
     /// Both halves, each in its own order: forgets the group's entries, record, rows, `Applied`
     /// and snapshots. Not answered. A crash may undo either half.
     Drop,
+}
+
+impl DiskOp {
+    /// What must precede the loss of any of a replica's entries, if its group has these forks. The shard
+    /// map needs nothing, since a node's own copy of a lost map is merged into the cluster's.
+    pub fn set_aside(group: GroupId, forks: &[Fork]) -> Option<DiskOp> {
+        (group != GroupId::MAP && !forks.is_empty()).then(|| DiskOp::SetAside(forks.to_vec()))
+    }
 }
 
 /// One atomic, synced write to a replica's log. Its parts apply in the order of the fields.
@@ -506,6 +525,8 @@ pub struct DiskUsage {
     pub shortfall: u64,
     /// The bytes that each shard's rows take.
     pub sizes: BTreeMap<GroupId, u64>,
+    /// How many files of writes that were [set aside](DiskOp::SetAside) wait for an operator.
+    pub set_aside_files: usize,
 }
 
 impl DiskUsage {

@@ -51,6 +51,6 @@ pub use api::{Config, Counters, Effect, Input, Location, QuickLoad, ReplicaState
 pub use health::links::LinkTuning;
 pub use tallyport_coordinator::Latency;
 pub use tallyport_model::disk::Stop;
-pub use tallyport_shard::Counters as ShardCounters;
+pub use tallyport_shard::{Counters as ShardCounters, describe as describe_entry};
 pub use worker::Worker;
 pub use worker_message::WorkerMessage;

@@ -200,8 +200,10 @@ impl ReplicaSet {
                 self.stop(group, ctx);
                 self.recovered.remove(&group);
                 self.damaged.remove(&group);
-                let drop = DiskRequest::Replica { group, replica, work: DiskOp::Drop };
-                ctx.router.emit(Effect::Disk(drop));
+                let forks = view.map.groups.get(&group).map_or(&[][..], |it| &it.forks);
+                for work in DiskOp::set_aside(group, forks).into_iter().chain([DiskOp::Drop]) {
+                    ctx.router.emit(Effect::Disk(DiskRequest::Replica { group, replica, work }));
+                }
             }
         }
 

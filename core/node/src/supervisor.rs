@@ -247,6 +247,7 @@ impl Supervisor {
                     }
                     router.emit(Effect::Admin(ticket, answer));
                 }
+                placement::Effect::SetAside(request) => router.emit(Effect::Disk(request)),
                 placement::Effect::DeleteQuarantined(cluster) => {
                     router.emit(Effect::DeleteQuarantined(cluster));
                 }

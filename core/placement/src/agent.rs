@@ -14,7 +14,7 @@ use tallyport_model::{
     codec::Malformed,
     consistency::Consistency,
     coverage,
-    disk::{DiskCondition, DiskUsage, Recovered, RecoveredReplica},
+    disk::{DiskCondition, DiskOp, DiskRequest, DiskUsage, Recovered, RecoveredReplica},
     health::Slowness,
     placement::{AdminAnswer, AdminRequest, Delta, Message, Profile, ReplicaReport, ShardMap},
     quorum_recovery::RecoveryPlan,
@@ -464,7 +464,12 @@ impl Agent {
             {
                 let is_full = self.heartbeater.disk_full;
                 let stop = self.redundancy.answered(cluster, redundancy, is_full, &mut self.out);
-                stop.into_iter().for_each(|why| self.stop(why));
+                if let Some(why) = stop {
+                    if let Some(map) = self.local_map_store.published().cloned() {
+                        self.set_aside(&map);
+                    }
+                    self.stop(why);
+                }
             }
             Message::DeclaredLost { node, .. } if self.redundancy.asks_about(node) => {
                 self.stop(Stop::DeclaredLost);
@@ -705,7 +710,21 @@ impl Agent {
             self.local_map_store.adopt(map, now, &mut self.out);
         } else {
             coverage::reached("placement: a forgotten node returns");
+            self.set_aside(&map);
             self.stop(self.diverged_group(&map).map_or(Stop::OldDisk(None), Stop::Diverged));
+        }
+    }
+
+    /// Keeps whatever the groups have left out at their forks, out of files that will be deleted.
+    fn set_aside(&mut self, map: &ShardMap) {
+        for found in &self.replicas_at_start {
+            let (group, replica) = (found.group, found.record.replica);
+            if let Some(work) =
+                map.groups.get(&group).and_then(|it| DiskOp::set_aside(group, &it.forks))
+            {
+                let request = DiskRequest::Replica { group, replica, work };
+                self.out.effects.push(Effect::SetAside(request));
+            }
         }
     }
 

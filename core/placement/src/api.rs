@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use tallyport_model::{
     Address, ClusterId, GroupId, NodeId, ReplicaId,
-    disk::Stop,
+    disk::{DiskRequest, Stop},
     event::Event,
     placement::{AdminAnswer, Message, Profile, ShardMap},
     request::Ticket,
@@ -89,6 +89,8 @@ pub enum Effect {
     },
     /// Records an event in the node's log.
     Event(Event),
+    /// Has the disk set aside some of a replica's entries, since the node is about to give up its files.
+    SetAside(DiskRequest),
     /// The files from this cluster that are in quarantine are no longer needed.
     DeleteQuarantined(ClusterId),
     /// An operator says that the disk is current, so its replicas need wait no longer.

@@ -112,6 +112,10 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
             damaged_replicas: response.as_ref().map_or(0, |(report, _)| report.lost.len()),
             waiting_replicas: count_replicas(response, Participation::Waiting),
             diverged_replicas: count_replicas(response, Participation::Diverged),
+            set_aside_files: response
+                .as_ref()
+                .and_then(|(report, _)| report.disk_usage.as_ref())
+                .map_or(0, |usage| usage.set_aside_files),
             slow: slow.contains_key(&member.profile.id),
             slow_reason: slow.get(&member.profile.id).map(Slowness::to_string),
         });
@@ -254,6 +258,15 @@ fn note_disks(responses: &Responses, status: &mut Status) {
                  done, {command}, which loses the acknowledged writes that no running node has"
             ),
         };
+    }
+    let keepers = status.nodes.iter().filter(|node| node.set_aside_files > 0);
+    let keepers: Vec<_> = keepers.map(|node| node.addr.as_str()).collect();
+    if !keepers.is_empty() {
+        status.verdict += &format!(
+            "; writes that the cluster has lost, and that may have been acknowledged, are SET ASIDE \
+             in the folder set-aside of {}; see the runbook",
+            keepers.join(", ")
+        );
     }
     let diverged = nodes_with(Participation::Diverged);
     let diverged: Vec<_> = diverged.map(|(report, _)| report.profile.client.as_str()).collect();

@@ -9,13 +9,15 @@
 //! of a snapshot, and into the shard map with every replacement.
 //!
 //! A replica may not have heard that its last entries committed. If the disk that was trusted was known
-//! to be old, or to be a copy, it therefore stops for those too.
+//! to be old, or to be a copy, it therefore stops for those too. Otherwise it goes on, since a leader that is
+//! killed under load always has such entries, but its disk first [sets them aside](DiskOp::SetAside).
 //!
 //! The history that was lost may still have a majority, because the group had moved. Then it is the
 //! trusted replica that stops, since that majority never heard of its fork.
 
 use tallyport_model::{
-    disk::{Fork, Position},
+    coverage,
+    disk::{DiskOp, Fork, Position},
     replication::Body,
 };
 
@@ -40,6 +42,25 @@ pub(crate) fn forks<'a>(ctx: &Context, known: impl IntoIterator<Item = &'a Fork>
 /// Whether the group has gone on, at one of these forks, without commits that we hold.
 pub(crate) fn is_left_out(ctx: &Context, forks: &[Fork]) -> bool {
     forks.iter().any(|fork| fork.loses_commits_of(ctx.position(ctx.committed()), ctx.last()))
+}
+
+/// Has the disk keep the entries that these forks leave out, and returns whether there may be any.
+pub(crate) fn set_aside(ctx: &mut Context, forks: &[Fork]) -> bool {
+    let work = DiskOp::set_aside(ctx.group, forks);
+    work.map(|work| ctx.ask_disk(work)).is_some()
+}
+
+/// Does so for the entries from `index` on, which are about to be overwritten, if a disk has been trusted
+/// since. The append need not show the fork, since it may end among that disk's own uncommitted entries.
+pub(crate) fn set_aside_from(ctx: &mut Context, index: u64) {
+    let (log, term) = (ctx.log(), ctx.raft.term);
+    if let Some(first) = log.position(index)
+        && Fork::is_within(first.term, term)
+        && let Some(last) = log.position(index - 1)
+    {
+        coverage::reached("replication: entries beyond a fork are overwritten");
+        set_aside(ctx, &[Fork { term, last }]);
+    }
 }
 
 /// Tells a real contradiction from a late message. A pre-vote can tell us of a commit without

@@ -14,7 +14,7 @@ use tallyport_model::{
     verify,
 };
 
-use crate::{context::Context, log};
+use crate::{context::Context, divergence, log};
 
 /// Messages that may wait for the disk. Beyond this new ones are lost, as a network might lose them.
 const MAX_HELD: usize = 256;
@@ -81,7 +81,7 @@ impl LogWriter {
     }
 
     /// Makes sure of a write if the commit index has risen since the last. A replica that is killed
-    /// must still know what was committed, or it could not notice [`divergence`](crate::divergence).
+    /// must still know what was committed, or it could not notice [`divergence`].
     pub fn save_commit(&mut self, ctx: &Context) {
         self.is_record_stale |= ctx.committed() > self.commit;
     }
@@ -126,16 +126,20 @@ impl LogWriter {
     ) -> usize {
         let ballot = (ctx.raft.term, ctx.raft.vote);
         let is_new_ballot = ballot != self.ballot;
-        let raft_log = &mut ctx.raft.raft_log;
         let entries: Vec<_> =
-            raft_log.unstable_entries().iter().cloned().map(log::from_raft).collect();
+            ctx.raft.raft_log.unstable_entries().iter().cloned().map(log::from_raft).collect();
         let mut needs_record =
             mem::take(&mut self.is_record_stale) || is_new_ballot || discard != Discard::Nothing;
         if entries.is_empty() && !needs_record {
             return 0;
         }
 
+        if let Some(first) = entries.first() {
+            divergence::set_aside_from(ctx, first.position.index);
+        }
+
         // Move the new entries from raft-rs's unstable buffer into the log's tail.
+        let raft_log = &mut ctx.raft.raft_log;
         let mut body_bytes = 0;
         for entry in &entries {
             body_bytes += entry.body.len();

@@ -18,6 +18,7 @@
 //! | `cost`, `limits` | why no log entry is too large, and no turn too long |
 //! | `transferee_warm_up` | the target of a leader transfer, which follows the log |
 //! | `loss_scan` | finding the transactions that a loss-of-quorum recovery affects |
+//! | `describe` | a log entry's writes as text, for an operator |
 //! | `context`, `ids` | what the leader lends to its parts, and the numbers that they share |
 //! | `outbox`, `row_keys` | the open log entry, held messages, and the names of rows |
 
@@ -27,6 +28,7 @@ mod api;
 mod backup;
 mod context;
 mod cost;
+mod describe;
 mod eval;
 mod history;
 mod ids;
@@ -42,6 +44,7 @@ mod transferee_warm_up;
 mod txn;
 
 pub use api::{Counters, Effect, Report, Tuning};
+pub use describe::describe;
 pub use ids::LoadId;
 pub use keyspace::expiry::{expiries_in, expiry_of};
 pub use leader::Leader;

@@ -28,6 +28,8 @@ const MAX_REPLACEMENTS: usize = 3;
 const REPLACEMENT_TTL: Duration = Duration::from_secs(600);
 /// For the engine's cache, which a salvage hardly uses.
 const SALVAGE_MEMORY: usize = 64 << 20;
+const HOLDS_LOST_WRITES: &str = "holds writes that were SET ASIDE, and may have been acknowledged; \
+    see \"Set aside\" in the runbook";
 const KNOWN_TO_BE_OLD: &str = "the cluster has seen a later state of this disk, or replaced it";
 
 /// What this process has found out about the data directory, across restarts of the node.
@@ -70,6 +72,7 @@ impl DataFiles {
         let mut config = storage::Config::new(dir, memory, self.workers);
         config.run_dir = (!is_unusable).then(|| self.run_dir.clone());
         config.is_damaged = self.condition == DiskCondition::Damaged;
+        config.describe = tallyport_node::describe_entry;
         // If this fails, so does the opening that needs it.
         _ = fs::remove_dir_all(&temporary);
         let open = || Disk::open(&config, deliver());
@@ -96,6 +99,9 @@ impl DataFiles {
                         set.display()
                     );
                 }
+                for file in storage::set_aside::list(&self.dir).with_context(context)? {
+                    tracing::warn!("{} {HOLDS_LOST_WRITES}", file.display());
+                }
                 Ok((disk, Recovered { condition: self.condition, ..recovered }))
             }
         }
@@ -119,6 +125,10 @@ impl DataFiles {
         match stop {
             Stop::Drained => return Ok(false),
             Stop::Removed => {
+                if let Some(file) = storage::set_aside::list(&self.dir)?.first() {
+                    tracing::warn!("decommissioned, but {} {HOLDS_LOST_WRITES}", file.display());
+                    return Ok(false);
+                }
                 tracing::info!("decommissioned; {dir} may be deleted");
                 return Ok(false);
             }

@@ -1,6 +1,6 @@
 //! How much memory and space a disk may use.
 
-use std::path::PathBuf;
+use std::{fmt::Arguments, path::PathBuf};
 
 pub(crate) const MIB: u64 = 1 << 20;
 
@@ -9,6 +9,9 @@ const MEMORY_PER_HISTORY_READER: usize = 96 << 20;
 const DEFAULT_RESERVE: u64 = 1024 * MIB;
 /// The reserve holds this many write buffers: what has yet to be flushed, and one compaction.
 const BUFFERS_IN_RESERVE: u64 = 8;
+
+/// Takes text, a line at a time.
+type Lines<'a> = &'a mut dyn FnMut(Arguments);
 
 /// Whether the files may be changed. Recovery checks them read-only first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -42,6 +45,8 @@ pub struct Config {
     /// Whether the engine is known to have damaged tables. It then opens in spite of them, and merges
     /// no tables, since a merge that met the damage would stop all writes. Reads still check theirs.
     pub is_damaged: bool,
+    /// Gives the lines of text that stand for an entry's body when it is [set aside](crate::set_aside).
+    pub describe: fn(&[u8], Lines),
 }
 
 impl Config {
@@ -57,6 +62,7 @@ impl Config {
             write_buffer: (memory / 6).clamp(1 << 20, 256 << 20),
             reserve: None,
             is_damaged: false,
+            describe: |body, line| line(format_args!("{}", body.escape_ascii())),
         }
     }
 

@@ -39,12 +39,16 @@ pub mod quarantine;
 mod queue;
 mod reader;
 mod salvage;
+pub mod set_aside;
 mod space;
 mod watermarks;
 
 use std::{
     iter::repeat_n,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     thread::{self, JoinHandle},
 };
 
@@ -123,6 +127,8 @@ struct Shared {
     space: Arc<Space>,
     notifier: Arc<Notifier>,
     untaken_history: history_reader::Untaken,
+    /// How many files of entries were set aside, when the maintenance thread last looked.
+    set_aside_files: AtomicUsize,
     /// An error says why there is none.
     evidence: std::io::Result<EvidenceFile>,
     /// This field is last, so that the lock is held until all else is closed.
@@ -262,6 +268,9 @@ impl Disk {
         use engine::Job;
         let job = match work {
             DiskOp::Append(append) => return writes.push(log::Job::Append(requester, append)),
+            DiskOp::SetAside(forks) => {
+                return writes.push(log::Job::SetAside(requester.group, forks));
+            }
             DiskOp::Load { load, query } if history_reader::serves(&query) => {
                 return self.history_reads.push((requester, reader::Job::Load { load, query }));
             }
@@ -334,7 +343,8 @@ impl Disk {
         let room = space.room().saturating_sub(config.log_budget.saturating_sub(log.size()));
         let sizes = engine.shard_sizes().into_iter().map(|(shard, size)| (shard, rounded(size)));
         let shortfall = space.shortfall().next_multiple_of(1 << 16);
-        DiskUsage { room: rounded(room), shortfall, sizes: sizes.collect() }
+        let set_aside_files = self.shared.set_aside_files.load(Relaxed);
+        DiskUsage { room: rounded(room), shortfall, sizes: sizes.collect(), set_aside_files }
     }
 
     /// Measures the disk for the metrics.

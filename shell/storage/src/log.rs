@@ -105,6 +105,13 @@ impl Log {
         Ok(stored.into_iter().map(Stored::into_entry).collect())
     }
 
+    /// The indexes of the group's durable entries that follow `index`.
+    pub fn indexes_after(&self, group: GroupId, index: u64) -> RangeInclusive<u64> {
+        let owner = group.0.into();
+        let first = self.store.first_index(owner).unwrap_or(0).max(index + 1);
+        first..=self.store.last_index(owner).unwrap_or(0)
+    }
+
     /// Recycles the oldest files. The few entries that quiet groups have there are copied aside.
     pub fn purge(&self) -> Result<(), DiskError> {
         let _no_fetch = self.purging.write().expect("not poisoned");

@@ -6,6 +6,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
 };
 
@@ -15,7 +16,7 @@ use tallyport_model::{
     disk::{Applied, DiskCompletion, DiskEvent, LogPressure},
 };
 
-use crate::{Requester, Shared, error::DiskError, watermarks::Watermarks};
+use crate::{Requester, Shared, error::DiskError, set_aside, watermarks::Watermarks};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A discard makes the log's thread copy that group's whole index of entries. For all groups at once
@@ -93,6 +94,9 @@ impl Maintenance<'_> {
         space.check();
         if log.size() > MIN_LOG_BYTES_FOR_BALLAST {
             space.grow_ballast(log.size());
+        }
+        if let Ok(files) = set_aside::list(&self.shared.config.dir) {
+            self.shared.set_aside_files.store(files.len(), Relaxed);
         }
         // A burst may end with the log over its budget, and no next trim period to purge it.
         if self.last_trim.elapsed() > MAX_TRIM_SPREAD + CHECK_INTERVAL

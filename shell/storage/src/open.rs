@@ -22,7 +22,7 @@ use crate::{
     fs_util::random,
     log::{self, Files},
     notifier::Notifier,
-    quarantine,
+    quarantine, set_aside,
     space::{self, Space},
 };
 
@@ -85,6 +85,7 @@ pub(crate) fn recover(
     Ok((
         Shared {
             untaken_history: Default::default(),
+            set_aside_files: set_aside::list(&config.dir)?.len().into(),
             config: config.clone(),
             log,
             engine,

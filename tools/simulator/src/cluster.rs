@@ -710,6 +710,9 @@ impl Cluster {
         let is_impossible = matches!(stop, Stop::Foreign(_) | Stop::Separated | Stop::Diverged(_))
             || matches!(stop, Stop::Relocated | Stop::Duplicate) && !is_spoiled;
         ensure!(!is_impossible, Recovers, "m{index} exits: {stop:?}");
+        if matches!(stop, Stop::OldDisk(_) | Stop::Replaceable(_)) {
+            machine.disk.finish_setting_aside();
+        }
         self.crash(index);
         let machine = &mut self.machines[index];
         match stop {
@@ -720,7 +723,9 @@ impl Cluster {
             Stop::Damaged(_) => (machine.condition, machine.is_proved_old) = (worse, false),
             // Nothing is ever taken out of quarantine here, so a node that goes too soon loses data.
             Stop::Replaceable(cluster) => {
+                let kept = machine.disk.contents.outlasting_quarantine();
                 self.erase(index);
+                self.machines[index].disk.contents = kept;
                 self.machines[index].disk.contents.quarantined.push(cluster);
             }
             _ => {}

@@ -92,6 +92,22 @@ impl Contents {
         self.log.replicas.get(&group).is_some_and(|it| it.record.verification.is_diverged)
     }
 
+    /// The files that stay in the directory when the others move to the quarantine.
+    pub fn outlasting_quarantine(&self) -> Contents {
+        let log = Log { set_aside: self.log.set_aside.clone(), ..Log::default() };
+        Contents { log, ..Contents::default() }
+    }
+
+    /// The writes that have been set aside, as an operator reads them.
+    #[cfg(test)]
+    pub fn set_aside(&self) -> Vec<String> {
+        let mut lines = Vec::new();
+        for body in self.log.set_aside.values() {
+            tallyport_node::describe_entry(body, &mut |line| lines.push(line.to_string()));
+        }
+        lines
+    }
+
     pub fn sync_seq(&self) -> u64 {
         self.log.sync_seq
     }
@@ -164,7 +180,7 @@ impl Disk {
             return self.queue_for_log(request, now);
         };
         match work {
-            DiskOp::Append(_) => {
+            DiskOp::Append(_) | DiskOp::SetAside(_) => {
                 self.queue_for_log(DiskRequest::Replica { group, replica, work }, now)
             }
             DiskOp::Fetch { .. }
@@ -189,6 +205,12 @@ impl Disk {
     /// From now on, the disk never asks for the log to be trimmed.
     pub fn keep_whole_log(&mut self) {
         self.profile.log_budget = usize::MAX;
+    }
+
+    /// From now on, the disk asks for all the log to be trimmed.
+    #[cfg(test)]
+    pub fn keep_no_log(&mut self) {
+        self.profile.log_budget = 0;
     }
 
     /// The load that a server tries first, without I/O.
@@ -282,6 +304,18 @@ impl Disk {
         events
     }
 
+    /// Finishes the log's work as far as the last entries that are to be set aside, as a node that stops does.
+    pub fn finish_setting_aside(&mut self) {
+        let sets_aside = |(_, it): &(Time, DiskRequest)| {
+            matches!(it, DiskRequest::Replica { work: DiskOp::SetAside(_), .. })
+        };
+        while self.log_queue.iter().any(sets_aside)
+            && let Some((_, request)) = self.log_queue.pop_front()
+        {
+            self.write_log(request);
+        }
+    }
+
     /// Keeps some prefix of the unreported log writes and of each group's unflushed ones.
     pub fn crash(&mut self) {
         let some = self.rng.below(self.log_queue.len() + 1);
@@ -347,6 +381,10 @@ impl Disk {
                 let done = DiskCompletion::Appended { write: append.write, sync_seq };
                 log.append(group, append);
                 Some(DiskEvent::Replica { group, replica, done })
+            }
+            DiskRequest::Replica { group, work: DiskOp::SetAside(forks), .. } => {
+                log.set_aside(group, &forks);
+                None
             }
             DiskRequest::Replica { group, .. } => {
                 log.replicas.remove(&group);

@@ -4,6 +4,7 @@ mod bad_disks;
 mod client_routes;
 mod clocks;
 mod expiries;
+mod forks;
 mod full_disks;
 mod links;
 mod memory;

@@ -37,6 +37,7 @@ impl Disks {
                         room: room.unwrap_or(0),
                         shortfall: 0,
                         sizes,
+                        set_aside_files: 0,
                     }));
                 });
             }

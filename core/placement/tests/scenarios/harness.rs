@@ -255,6 +255,7 @@ impl Harness {
                 Effect::Answer { ticket, answer } => {
                     assert!(self.answers.insert(ticket, answer).is_none())
                 }
+                Effect::SetAside(_) => {}
                 Effect::DeleteQuarantined(cluster) => {
                     self.nodes[index].disk.quarantined.retain(|&other| other != cluster);
                 }

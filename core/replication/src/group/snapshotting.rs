@@ -168,6 +168,11 @@ impl Group {
                 divergence::forks(&self.ctx, self.earlier_forks.iter().chain(forks));
             self.writer.mark_record_stale();
         }
+        // Once the rows are installed even a restart discards the log, so none is fetched before this is durable.
+        if self.ctx.last_index() > self.committed() && divergence::set_aside(&mut self.ctx, forks) {
+            self.write(Discard::Nothing);
+            self.writer.hold_messages();
+        }
         self.applier = Applier::new(None);
         self.snapshot_receiver.begin(&mut self.ctx, leader, term, applied);
         self.fetch_chunk_if_due();

@@ -996,6 +996,46 @@ fn so_it_is_if_the_trusted_files_were_a_copy_but_not_if_they_had_only_moved() {
 }
 
 #[test]
+fn a_last_entry_that_may_have_committed_is_set_aside_if_nothing_knew_the_disk_to_be_old() {
+    for (is_trimmed, is_stalled) in [(false, false), (true, false), (true, true)] {
+        let mut harness = Harness::new();
+        harness.write(5);
+        harness.run(300);
+        let copy = harness.nodes[2].disk.clone();
+        harness.isolate(1);
+        harness.write(1);
+        harness.kill(0);
+        harness.lose_messages();
+        harness.cuts.clear();
+        harness.committed.clear();
+        harness.restore(2, copy);
+        harness.group(2).trust_disk();
+        harness.write(50);
+        harness.run(500);
+        if is_trimmed {
+            (1..3).for_each(|node| harness.trim(node));
+            harness.run(500);
+        }
+        harness.restart(0);
+        let last = harness.report(0).last_index;
+        if is_stalled {
+            // The log stalls just as the snapshot is offered, and the node is killed later.
+            for _ in 0..1000 {
+                harness.step();
+                let disk = &mut harness.nodes[0].disk;
+                disk.log_stalled |= disk.is_about_to_set_aside();
+            }
+            assert!(harness.nodes[0].disk.log_stalled);
+            harness.kill(0);
+            harness.restart(0);
+        }
+        harness.run(5000);
+        assert!(!has_diverged(&mut harness, 0) && harness.report(0).last_index > last);
+        assert!(harness.nodes[0].disk.set_aside.keys().eq([&last]));
+    }
+}
+
+#[test]
 fn a_clone_loses_no_commit_that_its_original_makes_between_the_grants_of_its_claim() {
     let mut harness = Harness::new();
     harness.write(5);

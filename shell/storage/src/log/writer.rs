@@ -9,13 +9,13 @@ use crossbeam_channel::Sender;
 use raft_engine::{Command, LogBatch};
 use tallyport_model::{
     GroupId, HashMap, codec,
-    disk::{Append, Discard, DiskCompletion, DiskEvent},
+    disk::{Append, Discard, DiskCompletion, DiskEvent, Fork},
 };
 
 use super::{Header, Log, NODE, RECORD, SPARE_RECORD, Stored, Trailer, digest};
 use crate::{
     Requester, Shared, error::DiskError, fresh_marker, maintenance::MaintenanceTask,
-    notifier::Notifier, quarantine, queue::Queue, send,
+    notifier::Notifier, quarantine, queue::Queue, send, set_aside,
 };
 
 /// A write takes no more turns once it is this fraction of the log's budget, and the rest wait for
@@ -29,6 +29,7 @@ const TRIM_PERIODS_KEPT: usize = 4;
 pub(crate) enum Job {
     Append(Requester, Append),
     SaveNode { save: u64, record: Bytes },
+    SetAside(GroupId, Vec<Fork>),
     Drop(GroupId),
 }
 
@@ -151,6 +152,12 @@ impl Writer {
         }
         for turn in std::iter::once(first).chain(std::iter::from_fn(|| more.try_pop())) {
             for job in turn {
+                // What is staged has yet to change the log, and has been acknowledged to nobody.
+                if let Job::SetAside(group, forks) = &job
+                    && let Some(header) = self.headers.get(group)
+                {
+                    set_aside::copy(shared, *group, header.record.commit, forks)?;
+                }
                 events.extend(self.stage(job)?);
             }
             if self.batch.approximate_size() as u64 >= self.budget / WRITE_DIVISOR {
@@ -189,6 +196,7 @@ impl Writer {
                 self.keep_spare(Some(record));
                 Some(DiskEvent::NodeSaved { save, sync_seq })
             }
+            Job::SetAside(..) => None,
             Job::Drop(group) => {
                 self.batch.add_command(group.0.into(), Command::Clean);
                 self.account(group.0.into(), None);

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use tallyport_model::{GroupId, disk::*};
-use tallyport_storage::Config;
+use tallyport_model::{ClusterId, GroupId, disk::*};
+use tallyport_storage::{Config, quarantine, set_aside};
 
 use crate::harness::*;
 
@@ -30,6 +30,34 @@ fn entries_and_records_survive_a_crash() {
     assert_eq!(after.recovered.replicas[0].record, record(1));
     assert_eq!(after.fetch(1, 3, 4), [entry(1, 3, 50), replacement]);
     assert_eq!(after.fetch(2, 1, 1), []);
+}
+
+#[test]
+fn entries_that_a_fork_leaves_out_are_set_aside_before_the_same_write_destroys_them() {
+    let dir = scratch();
+    let mut harness = Harness::open(dir.path());
+    let forks = vec![Fork { term: 1 << 20, last: Position { term: 1, index: 3 } }];
+    let request = |work| DiskRequest::Replica { group: GroupId(1), replica: replica(), work };
+    harness.append(1, Discard::Nothing, (1..=5).map(|index| entry(1, index, 5)).collect());
+    let set_aside = || DiskOp::SetAside(forks.clone());
+    harness.disk.submit([set_aside(), set_aside(), DiskOp::Drop].map(request));
+    harness.append(2, Discard::Nothing, vec![entry(1, 1, 5)]);
+    harness.tell(2, set_aside());
+    harness.append(2, Discard::Nothing, vec![]);
+
+    // A repeated copy makes no second file, and neither does a copy of nothing.
+    let image = harness.crash_image();
+    let [file] = &set_aside::list(image.path()).unwrap()[..] else { panic!() };
+    let text = "# entry 4 of term 1\n<1.4>\n# entry 5 of term 1\n<1.5>\n";
+    assert_eq!(std::fs::read_to_string(file).unwrap(), text);
+
+    // The file outlasts the node's other files, and is reported until an operator takes it.
+    let cluster = ClusterId(7);
+    quarantine::set_aside(image.path(), cluster).unwrap();
+    quarantine::delete(image.path(), cluster).unwrap();
+    assert_eq!(Harness::open(image.path()).disk.space_usage().set_aside_files, 1);
+    std::fs::remove_file(file).unwrap();
+    assert_eq!(Harness::open(image.path()).disk.space_usage().set_aside_files, 0);
 }
 
 #[test]

@@ -166,6 +166,8 @@ pub struct NodeStatus {
     pub waiting_replicas: usize,
     /// How many are stopped because they hold committed writes that their group has lost.
     pub diverged_replicas: usize,
+    /// How many files it keeps of writes that their shards have lost, and that may have been acknowledged.
+    pub set_aside_files: usize,
     /// It is much slower than its neighbours, so it is kept from leading.
     pub slow: bool,
     /// Why it is `slow`, for a person.

@@ -1,0 +1,133 @@
+//! Keeps the writes that a shard left out when it went on from a trusted disk.
+//!
+//! A replica may not have heard that its last entries committed, so these may be the only copy of
+//! acknowledged writes. They are written as text, which needs no program to read. Only an operator deletes
+//! the files, and they stay in the directory when the node's other files move to the quarantine.
+
+use std::{
+    fs::{self, File},
+    io::{self, BufWriter, Write},
+    path::{Path, PathBuf},
+};
+
+use tallyport_model::{
+    GroupId,
+    disk::{Entry, EntryKind, Fork, Position},
+};
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::{
+    Shared,
+    error::DiskError,
+    fs_util::{self, create_durably, sync_directory},
+    space::Space,
+};
+
+const FOLDER: &str = "set-aside";
+/// The file that is being written. It is outside the folder, where all is complete.
+const DRAFT: &str = "set-aside.draft";
+
+/// Lists the files that wait for an operator.
+pub fn list(dir: &Path) -> io::Result<Vec<PathBuf>> {
+    fs_util::list(&dir.join(FOLDER), |name| name.ends_with(".txt"))
+}
+
+/// Copies the entries after `commit` that one of the forks leaves out. They make no file if they hold no writes.
+pub(crate) fn copy(
+    shared: &Shared,
+    group: GroupId,
+    commit: u64,
+    forks: &[Fork],
+) -> Result<(), DiskError> {
+    let failed = |error| DiskError::Failed(format!("cannot set writes aside: {error}"));
+    let mut draft = Draft { shared, file: None };
+    for index in shared.log.indexes_after(group, commit) {
+        let entry = match shared.log.fetch(group, index..=index, 0) {
+            Ok(mut entries) => entries.pop(),
+            Err(DiskError::Damaged(detail)) => {
+                let line = format_args!("# entry {index} is damaged: {detail}");
+                draft.add(line).map_err(failed)?;
+                continue;
+            }
+            Err(error) => return Err(error),
+        };
+        if let Some(Entry { position, kind: EntryKind::Rows, body }) = entry
+            && forks.iter().any(|fork| fork.leaves_out(position))
+        {
+            draft.add_entry(position, &body).map_err(failed)?;
+        }
+    }
+    draft.finish(group).map_err(failed)
+}
+
+struct Draft<'a> {
+    shared: &'a Shared,
+    file: Option<BufWriter<Sink<'a>>>,
+}
+
+/// A file that waits for room, and hashes what it is given.
+struct Sink<'a> {
+    file: File,
+    space: &'a Space,
+    hash: Xxh3,
+}
+
+impl Write for Sink<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let written = self.space.with_retries(|| self.file.write(bytes))?;
+        self.hash.update(&bytes[..written]);
+        Ok(written)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Draft<'_> {
+    fn add_entry(&mut self, Position { term, index }: Position, body: &[u8]) -> io::Result<()> {
+        let (mut result, mut is_first) = (Ok(()), true);
+        (self.shared.config.describe)(body, &mut |line| {
+            if std::mem::take(&mut is_first) {
+                result = self.add(format_args!("# entry {index} of term {term}"));
+            }
+            if result.is_ok() {
+                result = self.add(line);
+            }
+        });
+        result
+    }
+
+    fn add(&mut self, line: std::fmt::Arguments) -> io::Result<()> {
+        let Shared { config, space, .. } = self.shared;
+        let file = match &mut self.file {
+            Some(file) => file,
+            none => {
+                let file = space.with_retries(|| File::create(config.dir.join(DRAFT)))?;
+                none.insert(BufWriter::new(Sink { file, space, hash: Xxh3::new() }))
+            }
+        };
+        writeln!(file, "{line}")
+    }
+
+    /// The name comes from the contents, so that a copy which is repeated after a crash makes no second file.
+    fn finish(self, group: GroupId) -> io::Result<()> {
+        let Some(file) = self.file else { return Ok(()) };
+        let Sink { file, hash, .. } = file.into_inner().map_err(|error| error.into_error())?;
+        file.sync_all()?;
+        let dir = &self.shared.config.dir;
+        let folder = dir.join(FOLDER);
+        let path = folder.join(format!("shard-{}-{:016x}.txt", group.0, hash.digest()));
+        create_durably(&folder)?;
+        fs::rename(dir.join(DRAFT), &path)?;
+        sync_directory(&folder)?;
+        sync_directory(dir)?;
+        tracing::error!(
+            "shard {} went on from a trusted disk without this node's last writes, which may have \
+             been acknowledged; they are SET ASIDE in {}; see \"Set aside\" in the runbook",
+            group.0,
+            path.display()
+        );
+        Ok(())
+    }
+}
