@@ -8,4 +8,5 @@ This bug is open: the two sound nodes wait for `trust-disk`, because they cannot
 
 **Why no design ends the wait safely.** Counting an empty disk as an answer would make the script pass. But take another history. B's disk is copied, A is cut off, and B and C commit a trade. Then the power fails, C loses its disk, and B is restored from the copy.
 A's disk, B's disk and C's empty one are now just what they would be if the power had failed at the moment of the copy. Whatever serves in one history serves in the other, and there it answers without the trade.
-That is refused today, and the operator, who knows whether a disk was restored, is the only one who can tell. See also [the planned reboot](bug-planned-reboot.md).
+A damaged disk is no better a witness than an empty one. The trade may have been in nothing but the part of C's log that is lost, since the engine flushes late and `WITNESS` trails the log. So it does not help that all three nodes are up.
+The second history is refused today, and the operator, who knows whether a disk was restored, is the only one who can tell. See also [the planned reboot](bug-planned-reboot.md).

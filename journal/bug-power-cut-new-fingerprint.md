@@ -9,6 +9,7 @@ A reboot of one node at a time still needs no operator.
 It also did after `mv`, `chown -R`, `touch` and a change of `--threads`, after exact copies that had started, and after a node had replaced its damaged files. Only unionfs-fuse failed. NFS has not been tried.
 
 **Why it stays.** A machine with a new ID looks just like another machine with a snapshot of the volume, and a folder with a new inode looks like a copy. To ignore either would let the leftovers of two such nodes serve an old state.
+Hearing all three voters does not help. Take a second run, in which all three nodes move to new machines on snapshots of their volumes, with their addresses. Every disk and message is the same. If they commit, any two of the old machines, which have not rebooted, [must serve](bug-old-machines-same-address.md) without those commits when they are started.
 On some file systems a file's time of change could stand in for its inode. That has not been built: `chown` alters it, and others report the time of modification in its place, which a copy keeps.
 
 **What to do.** Give each machine an `/etc/machine-id` that lasts, and use a local file system. Otherwise run the command that `status` names, which loses nothing if no disk was copied.
