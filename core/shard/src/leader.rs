@@ -221,7 +221,9 @@ impl Leader {
             ToShard::Push { attempt, asker } => self.answer_push(attempt, asker, clock),
             ToShard::CheckStatus(lookup) => self.answer_lookup(lookup, clock),
             ToShard::Status { attempt, status } => self.apply_status(attempt, status, clock),
-            ToShard::KeyScan { request_id, scope } => self.scan(Caller { from, request_id }, scope),
+            ToShard::KeyScan { request_id, scope } => {
+                self.scan(Caller { from, request_id }, scope, now)
+            }
             ToShard::Control { request_id, control } => {
                 self.handle_control(Caller { from, request_id }, *control, clock)
             }

@@ -283,6 +283,12 @@ impl Pins {
         self.hold_versions(ctx.cache);
     }
 
+    pub fn release_all(&mut self, ctx: &mut Context) {
+        while let Some(&id) = self.held.keys().next() {
+            self.release(id, ctx);
+        }
+    }
+
     /// Keeps the cache from forgetting any version that an unfinished pin may need.
     fn hold_versions(&self, cache: &mut Cache) {
         let unfinished = self.held.values().filter(|it| !matches!(it.state, PinState::Ready(_)));

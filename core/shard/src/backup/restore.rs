@@ -6,16 +6,18 @@
 //! interruption is to run the same restore once more. A shard [checks](super::check) what it was
 //! given before it serves.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
-    Blob, Clock, Timestamp,
+    Blob, Clock, Instant, Timestamp,
     codec::{self, Malformed},
     control::{Content, ControlRequest, ControlResponse, Entry, RestorePhase},
     rows::{Change, Query, Range, Row},
     step::UnixMillis,
 };
 
-use super::check::Check;
+use super::{check::Check, pin::Pins};
 use crate::{
     Effect,
     context::{Caller, Context},
@@ -29,6 +31,9 @@ use crate::{
     row_keys::{self, FieldKey, Space},
     txn::{receipt_gc::ReceiptGc, records::TxnRecords},
 };
+
+/// A claim that finds an empty shard busy shuts it for this long, in which time it is sent again.
+const DRAIN_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 enum State {
@@ -47,6 +52,8 @@ pub struct Restoration {
     /// The last batch that holds entries or the claim. No key is written in a later one.
     filled_in: BatchId,
     inspection: Option<Inspection>,
+    /// Until when new requests are refused, so that a claim can find the shard idle.
+    drains_until: Instant,
     /// Whether the check has a load in flight.
     is_loading: bool,
     /// Whether it has got on since a caller was last told so.
@@ -82,6 +89,12 @@ impl Restoration {
     #[inline]
     pub fn is_under_way(&self) -> bool {
         matches!(self.mark, Some((_, State::Claimed | State::Filling | State::Checking(_))))
+    }
+
+    /// Whether clients' requests are to be refused.
+    #[inline]
+    pub fn shuts_shard(&self, now: Instant) -> bool {
+        self.is_under_way() || now < self.drains_until
     }
 
     /// Carries out one stage of a restore. A stage that cannot run yet gets no answer, and is sent again.
@@ -201,20 +214,31 @@ impl Restoration {
 
     /// Takes the rows for a [`LoadFor::RestoreInspection`]. `is_idle` says whether the shard has no
     /// other request under way.
-    pub fn inspected(&mut self, receipts: &[Row], is_idle: bool, ctx: &mut Context) {
+    pub fn inspected(
+        &mut self,
+        receipts: &[Row],
+        is_idle: bool,
+        pins: &mut Pins,
+        now: Instant,
+        ctx: &mut Context,
+    ) {
         let Inspection { caller, claim, batch } =
             self.inspection.take().expect("an inspection asked for them");
         if !receipts.is_empty() || self.is_plainly_occupied(ctx.cache) {
             return ctx.outbox.send(caller.reply(ControlResponse::Occupied));
         }
-        // A later batch may hold a receipt that the engine's answer missed.
-        if is_idle && batch == ctx.outbox.open_batch() {
-            if let Some(backup) = claim {
-                self.filled_in = batch;
-                self.log_mark(Some((backup, State::Claimed)), ctx.outbox);
+        // Only a claim has to be sure that the shard stays empty.
+        if let Some(backup) = claim {
+            pins.release_all(ctx);
+            // A later batch may hold a receipt that the engine's answer missed.
+            if !is_idle || batch != ctx.outbox.open_batch() {
+                self.drains_until = now + DRAIN_TIME;
+                return;
             }
-            ctx.outbox.send_after(batch, caller.reply(ControlResponse::Done));
+            (self.filled_in, self.drains_until) = (batch, now);
+            self.log_mark(Some((backup, State::Claimed)), ctx.outbox);
         }
+        ctx.outbox.send_after(batch, caller.reply(ControlResponse::Done));
     }
 
     fn is_plainly_occupied(&self, cache: &Cache) -> bool {

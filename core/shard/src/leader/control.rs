@@ -48,7 +48,7 @@ impl Leader {
         let ctx = context!(self);
         match control {
             ControlRequest::OpenPin(_) | ControlRequest::Export(_)
-                if self.restoration.is_under_way() =>
+                if self.restoration.shuts_shard(clock.now()) =>
             {
                 ctx.outbox.send(caller.reply(ControlResponse::Occupied));
             }
@@ -166,8 +166,8 @@ impl Leader {
     }
 
     /// Lists or counts keys. During a restore there is no answer.
-    pub(super) fn scan(&mut self, caller: Caller, scope: Scope) {
-        if !self.restoration.is_under_way() {
+    pub(super) fn scan(&mut self, caller: Caller, scope: Scope, now: Instant) {
+        if !self.restoration.shuts_shard(now) {
             let requests = self.intents.values().flat_map(|intent| &intent.requests);
             let locked = requests.filter(|it| it.mode.writes()).map(|it| it.lock.key);
             self.scans.scan(caller, scope, locked, context!(self));
@@ -220,9 +220,9 @@ impl Leader {
                 let is_idle = self.intents.is_empty()
                     && self.jobs.is_empty()
                     && self.readers.is_empty()
-                    && self.scans.is_empty()
-                    && self.pins.is_empty();
-                self.restoration.inspected(&rows, is_idle, context!(self));
+                    && self.scans.is_empty();
+                let (pins, now) = (&mut self.pins, clock.now());
+                self.restoration.inspected(&rows, is_idle, pins, now, context!(self));
                 Ok(())
             }
         }

@@ -360,7 +360,7 @@ impl Leader {
             coverage::reached("a Decide is too late to commit");
             return self.refuse(job, Refusal::Wounded, clock);
         }
-        if self.restoration.is_under_way() {
+        if self.restoration.shuts_shard(clock.now()) {
             return self.refuse(job, Refusal::Blocked, clock);
         }
         if self.receipt_gc.has_expired(&job.plan, &mut self.cache, &self.locks) {

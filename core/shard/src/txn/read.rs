@@ -87,7 +87,7 @@ impl Leader {
             coverage::reached("a shard is too busy to read");
             return self.refuse_read(reader, Refusal::Busy);
         }
-        if self.restoration.is_under_way() {
+        if self.restoration.shuts_shard(clock.now()) {
             return self.refuse_read(reader, Refusal::Blocked);
         }
         self.counters.reads += 1;

@@ -7,7 +7,10 @@ use tallyport_model::{
     step::Output,
 };
 
-use crate::{harness::Harness, script};
+use crate::{
+    harness::{Harness, Kind},
+    script,
+};
 
 #[test]
 fn keys_or_receipts_prevent_a_claim() {
@@ -68,6 +71,50 @@ fn a_shard_is_not_claimed_while_an_intent_may_yet_write_to_it() {
 fn order(harness: &mut Harness, phase: RestorePhase) -> Ticket {
     let shard = Some(GroupId(script::shard_number('d') as u16));
     harness.submit(Request::Control { shard, control: ControlRequest::Restore(1, phase) })
+}
+
+#[test]
+fn a_claim_ends_a_snapshot_and_an_inspection_does_not() {
+    let mut harness = Harness::new();
+    harness.run("PIN");
+    let inspection = order(&mut harness, RestorePhase::Inspect);
+    assert_eq!(harness.wait(inspection), "[Done]");
+    assert_eq!(harness.run("PINNED GET d"), "nil");
+    for stage in ["CLAIM", "FILL", "FINISH"] {
+        assert_eq!(harness.run(&format!("RESTORE d 1 {stage}")), "[Done]");
+        assert_eq!(harness.run("PINNED GET d"), "SnapshotLost");
+    }
+    assert_eq!(harness.run("GET d"), "7");
+    harness.run("UNPIN");
+}
+
+#[test]
+fn a_shard_that_always_has_a_write_that_changes_nothing_is_claimed() {
+    let mut harness = Harness::new();
+    harness.delay(Kind::Resolve);
+    harness.send("DEL d1, ADD a 1");
+    let claim = harness.send("RESTORE d 1 CLAIM");
+    for number in 2..30 {
+        let earlier = harness.intercept(Kind::Resolve);
+        harness.delay(Kind::Resolve);
+        harness.send(&format!("DEL d{number}, ADD a 1"));
+        harness.deliver(&earlier);
+        harness.pass(100);
+    }
+    assert_eq!(harness.answer(claim), "[Done]");
+    harness.allow(Kind::Resolve);
+}
+
+#[test]
+fn a_busy_shard_serves_again_if_its_claim_is_not_repeated() {
+    let mut harness = Harness::new();
+    let pending = harness.prepare("DEL d1, ADD a 1");
+    harness.use_coordinator_ahead_by(0);
+    harness.send("RESTORE d 1 CLAIM");
+    harness.kill_coordinator();
+    assert_eq!(harness.decide(&pending), "ok");
+    harness.pass(2000);
+    assert_eq!(harness.run("SET d 1"), "ok");
 }
 
 fn fill(harness: &mut Harness, name: Blob, contents: Vec<Content>) -> String {
