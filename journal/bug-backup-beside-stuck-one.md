@@ -1,6 +1,6 @@
 # A backup that waited for a lost shard starved every other
 
-The jobs of a backup that waited for a lost shard held all of a node's room for pages, so a shard now turns such a request for a pin away at once.
+The jobs of a backup that waited for a lost shard held all of a node's room for pages, so a shard now turns such a request away at once.
 
 **How it showed.** Five nodes of 256 MiB had 96 shards. A continuous backup with `--jobs 96` had taken its leases when two nodes died under load, which left 18 shards without a majority, and intents that they anchor on most of the others.
 A partial backup of 75 MiB then took under 10 s alone, of which 5 went on finding the lost shards. Beside the continuous one it had copied 22 MiB after 100 s. With 24 jobs on 30 shards it lost only two seconds.
@@ -17,5 +17,6 @@ A request that met only younger intents gets that answer when its coordinator se
 
 **The cost.** A job that waits for such an intent asks ten times a second, and may learn of its pin a tenth of a second late.
 
-**Still open.** A request for a page of changes waits for intents in the same way. Every shard has just granted a lease by then, so that needs a shard to be lost between the choice of a checkpoint and its copy, with intents from before the choice.
-The command takes any answer to that request but a page for an error, so the same fix would end a running backup of the previous release during an upgrade. `a_checkpoint_that_waits_for_a_lost_shard_holds_up_no_other_backup` is its expected failure.
+**A checkpoint did the same.** A request for a page of changes waits for intents too, if a shard is lost between the choice of a checkpoint and its copy. The leader now [turns that away](../core/shard/src/history/queries.rs) by the same rule.
+The command takes any response to that request for a page, so the coordinator answers `OVERLOADED`, which the command already sends again. Such a checkpoint may end one pause between tries later than it did.
+The tests are `a_checkpoint_that_waits_for_a_lost_shard_holds_up_no_other_backup` and `a_request_for_changes_is_refused_while_an_intent_is_stalled_and_later_has_its_commit`.

@@ -27,7 +27,7 @@ With all three through one node that leads 256 shards, it reached 238 MiB in one
 **Wrong guesses.** A shard could have answered that its next record is huge, as it does for a large read. But a request would then queue twice within one deadline, and one that was refused would have its record loaded and measured again.
 The stall with 256 shards was first put down to pages that timed out behind each other, but sending them one at a time did not end it.
 
-**The cost.** A node of 256 MiB fetches 16 pages at once, however many jobs ask. One of less than 1.75 GiB fetches records of over 256 KiB one at a time, and a page that waits for an intent holds such a record up for as long as 2.6 s. It also counts as late, so a checkpoint that waits for a lost shard [slows any other backup](bug-backup-beside-stuck-one.md) through the same node.
+**The cost.** A node of 256 MiB fetches 16 pages at once, however many jobs ask. One of less than 1.75 GiB fetches records of over 256 KiB one at a time, and a page that waits for an intent holds such a record up for as long as 0.5 s, after which [it is turned away](bug-backup-beside-stuck-one.md).
 Slow links that hold snapshots' pages can keep huge pages from fast ones, for a few seconds at a time.
 A page's load no longer overlaps its seal. The refusals of jobs that wait are counted and logged as `OVERLOADED`. No format changed.
 These are single runs on a busy machine, with nodes of 256 MiB:

@@ -256,6 +256,9 @@ impl Broadcast {
             // A shard turns a request away at once, however slowly pages are coming.
             if !self.responses.values().any(|it| matches!(it, ControlResponse::Full)) {
                 self.note_delay(context, now);
+            } else if matches!(self.purpose, Purpose::Relay(ControlRequest::History(_))) {
+                // A backup takes any response to a request for changes for a page.
+                return Some(Progress::Done(Answer::Overloaded));
             }
             let responses = std::mem::take(&mut self.responses).into_values();
             return Some(Progress::Done(Answer::Control(responses.collect())));

@@ -154,6 +154,12 @@ impl Leader {
 
     fn start_query(&mut self, mut waiting: Waiting, clock: &Clock) {
         waiting.intents.retain(|attempt| self.intents.contains_key(attempt));
+        // A backup's request holds room on its node that other backups need.
+        if matches!(waiting.query, ShardQuery::Scan { selection: Selection::Through(..), .. })
+            && self.is_any_stalled(&waiting.intents, clock.now())
+        {
+            return self.outbox.send(waiting.caller.reply(ControlResponse::Full));
+        }
         self.bound_first_page(&mut waiting, clock);
         let is_busy = self.history.queries.running.len() >= MAX_RUNNING.get();
         if is_busy || !waiting.intents.is_empty() || !self.has_stored_inherited() {

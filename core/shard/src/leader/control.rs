@@ -8,6 +8,7 @@ use tallyport_model::{
     codec::Malformed,
     control::{ControlRequest, ControlResponse, Pin, PinId},
     key_scan::Scope,
+    protocol::Attempt,
     rows::Row,
 };
 
@@ -20,7 +21,7 @@ use crate::{
     txn::{job::Job, resolve::Intent},
 };
 
-/// A request for a backup's pin does not wait for an intent that has been open for this long. It is
+/// A request for a backup's page does not wait for an intent that has been open for this long. It is
 /// less than the time after which a coordinator sends that request again.
 const STALLED_AFTER: Duration = Duration::from_millis(400);
 
@@ -113,11 +114,16 @@ impl Leader {
             self.pass_over_intents(&excluded, pin.at);
             self.fix_pin(caller, pin, |anchor| !excluded.contains(anchor), clock);
             // The request holds room that other backups need. The pin goes on waiting without it.
-            let mut awaited = self.pins.awaited(id).iter().filter_map(|it| self.intents.get(it));
-            if awaited.any(|intent| intent.arrived + STALLED_AFTER <= clock.now()) {
+            if self.is_any_stalled(self.pins.awaited(id), clock.now()) {
                 self.outbox.send(caller.reply(ControlResponse::Full));
             }
         }
+    }
+
+    /// Whether any of these intents has been open for too long for a backup's request to await it.
+    pub(crate) fn is_any_stalled(&self, attempts: &[Attempt], now: Instant) -> bool {
+        let mut intents = attempts.iter().filter_map(|it| self.intents.get(it));
+        intents.any(|intent| intent.arrived + STALLED_AFTER <= now)
     }
 
     /// `is_included` says whether the snapshot has the shard that owns a slot.

@@ -647,7 +647,8 @@ fn assert_holds_up_no_partial_backup(stuck: impl Fn(Position, Timestamp) -> Cont
     harness.shard('a').stalls.log = true;
     harness.pass(1200);
     let last = lease(&mut harness).start;
-    let stuck = harness.submit(request(stuck(after, last)));
+    let control = stuck(after, last);
+    let stuck = harness.submit(request(control.clone()));
     let excluded = ExcludedShards { shards: vec![GroupId(0)], total: SHARDS };
     let partial = harness.submit(request(changes_request(after, last, excluded)));
     harness.pass(100);
@@ -656,9 +657,11 @@ fn assert_holds_up_no_partial_backup(stuck: impl Fn(Position, Timestamp) -> Cont
 
     harness.shard('a').stalls.log = false;
     harness.pass(1500);
-    let (bookmark, excluded) = Default::default();
-    let export = ControlRequest::Export(Export { backup: 1, bookmark, excluded });
-    assert!(matches!(ask(&mut harness, export), ControlResponse::Page(_)));
+    match ask(&mut harness, control) {
+        ControlResponse::Page(_) => {}
+        ControlResponse::History(it) => assert!(matches!(it.result, QueryResult::Records { .. })),
+        other => panic!("the request that waited gets {other:?}"),
+    }
 }
 
 #[test]
@@ -669,9 +672,26 @@ fn a_snapshot_that_waits_for_a_lost_shard_holds_up_no_other_backup() {
     });
 }
 
-/// An expected failure: journal/bug-backup-beside-stuck-one.md says why.
 #[test]
-#[should_panic(expected = "the partial backup is held up")]
+fn a_request_for_changes_is_refused_while_an_intent_is_stalled_and_later_has_its_commit() {
+    let mut harness = Harness::new();
+    let after = Position::end_of(lease(&mut harness).start);
+    harness.delay(Resolve);
+    harness.delay(Status);
+    assert_eq!(harness.run(TRANSFER), "ok");
+    let scan = changes_request(after, harness.last_commit(), ExcludedShards::default());
+    let ticket = harness.submit(request(scan.clone()));
+    harness.pass(300);
+    assert_eq!(harness.answer(ticket), WAITING);
+    harness.pass(150);
+    assert!(harness.has_answer(ticket, &Answer::Overloaded));
+    harness.allow(Resolve);
+    harness.allow(Status);
+    let ControlResponse::History(report) = ask(&mut harness, scan) else { panic!("no page") };
+    assert!(matches!(report.result, QueryResult::Records { records, .. } if records.len() == 1));
+}
+
+#[test]
 fn a_checkpoint_that_waits_for_a_lost_shard_holds_up_no_other_backup() {
     assert_holds_up_no_partial_backup(|after, last| {
         changes_request(after, last, ExcludedShards::default())
