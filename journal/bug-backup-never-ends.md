@@ -8,7 +8,7 @@ Deleting a large hash lost every pin that was being made on its shard, so such a
 
 **The fix.** A new write of either kind [waits](../core/shard/src/txn/job.rs) until the pins are made, for at most 0.7 s. A backup that gets no pin for a minute says so, and without `--follow` gives up.
 
-**The test.** `a_deletion_that_cannot_be_undone_waits_for_a_pin_but_not_for_long`.
+**The tests** are `a_deletion_that_cannot_be_undone_waits_for_a_pin_but_not_for_long` and `a_backup_that_gets_no_snapshot_for_a_minute_fails_and_says_so`.
 
 **Wrong guesses.** A backup could ignore such a key, since its changes replace it anyway. That does nothing for a client's snapshot.
 

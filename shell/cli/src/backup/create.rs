@@ -314,28 +314,8 @@ impl Backup {
     }
 
     fn export(&self, shard: usize, bookmark: Blob) -> Result<Page> {
-        let mut deadline = Instant::now() + TIMEOUT;
-        let paged_at = || self.paged_at.lock().expect("no holder panics");
-        loop {
-            // A pin may lapse again and again while its job waits behind the pages of the others.
-            deadline = deadline.max(*paged_at() + TIMEOUT);
-            if deadline <= Instant::now() {
-                let complaint = format!("shard {shard} could make no snapshot for a minute");
-                ensure!(self.cluster.waits_for_ever, "{complaint}; run the same command to resume");
-                eprintln!("... {complaint}; still trying");
-                deadline = Instant::now() + TIMEOUT;
-            }
-            match self.cluster.send(shard, self.export_request(bookmark.clone()))? {
-                ControlResponse::Page(page) => {
-                    *paged_at() = Instant::now();
-                    return Ok(page);
-                }
-                ControlResponse::Done => {}
-                ControlResponse::Lost | ControlResponse::Full => sleep(POLL_INTERVAL),
-                ControlResponse::Occupied => bail!("the cluster is being restored"),
-                other => return Err(unexpected(shard, other)),
-            }
-        }
+        let ask = || self.cluster.send(shard, self.export_request(bookmark.clone()));
+        await_page(shard, ask, &self.paged_at, self.cluster.waits_for_ever, Instant::now)
     }
 
     fn record_pages(&self, shard: usize, files: ShardFiles) -> Result<()> {
@@ -548,6 +528,38 @@ struct OpenSegment {
     series: Series,
 }
 
+/// Asks until a shard gives a page. `paged_at` is when any job last got one.
+fn await_page(
+    shard: usize,
+    ask: impl Fn() -> Result<ControlResponse>,
+    paged_at: &Mutex<Instant>,
+    waits_for_ever: bool,
+    now: impl Fn() -> Instant,
+) -> Result<Page> {
+    let mut deadline = now() + TIMEOUT;
+    let paged_at = || paged_at.lock().expect("no holder panics");
+    loop {
+        // A pin may lapse again and again while its job waits behind the pages of the others.
+        deadline = deadline.max(*paged_at() + TIMEOUT);
+        if deadline <= now() {
+            let complaint = format!("shard {shard} could make no snapshot for a minute");
+            ensure!(waits_for_ever, "{complaint}; run the same command to resume");
+            eprintln!("... {complaint}; still trying");
+            deadline = now() + TIMEOUT;
+        }
+        match ask()? {
+            ControlResponse::Page(page) => {
+                *paged_at() = now();
+                return Ok(page);
+            }
+            ControlResponse::Done => {}
+            ControlResponse::Lost | ControlResponse::Full => sleep(POLL_INTERVAL),
+            ControlResponse::Occupied => bail!("the cluster is being restored"),
+            other => return Err(unexpected(shard, other)),
+        }
+    }
+}
+
 /// A second signal ends the process at once, as it must if the storage does not answer.
 fn catch_first_signal() -> Result<Signals> {
     let was_signalled = Arc::new(AtomicBool::new(false));
@@ -600,4 +612,45 @@ fn unexpected(shard: usize, response: ControlResponse) -> anyhow::Error {
 
 fn random() -> u64 {
     RandomState::new().hash_one(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    /// A shard gives this response every 25 seconds, and a page only after five minutes. Returns how
+    /// the wait for that page ended, and after how many seconds.
+    fn wait(response: ControlResponse, follows: bool, others_get_pages: bool) -> (Result<()>, u64) {
+        let (began, seconds) = (Instant::now(), Cell::new(0));
+        let now = || began + Duration::from_secs(seconds.get());
+        let paged_at = Mutex::new(began);
+        let ask = || {
+            seconds.set(seconds.get() + 25);
+            if others_get_pages {
+                *paged_at.lock().unwrap() = now();
+            }
+            let (at, entries, next, seal, retention_cutoff) = Default::default();
+            let page = ControlResponse::Page(Page { at, entries, next, seal, retention_cutoff });
+            Ok(if seconds.get() < 300 { response.clone() } else { page })
+        };
+        (await_page(7, ask, &paged_at, follows, now).map(drop), seconds.get())
+    }
+
+    #[test]
+    fn a_backup_that_gets_no_snapshot_for_a_minute_fails_and_says_so() {
+        for response in [ControlResponse::Done, ControlResponse::Lost, ControlResponse::Full] {
+            let (result, seconds) = wait(response, false, false);
+            let error = result.unwrap_err().to_string();
+            assert!(error.starts_with("shard 7 could make no snapshot for a minute"), "{error}");
+            assert_eq!(seconds, 75);
+        }
+    }
+
+    #[test]
+    fn it_goes_on_if_it_is_continuous_or_its_other_jobs_get_pages() {
+        assert!(matches!(wait(ControlResponse::Done, true, false), (Ok(()), 300)));
+        assert!(matches!(wait(ControlResponse::Done, false, true), (Ok(()), 300)));
+    }
 }
