@@ -22,7 +22,7 @@ The sweep now remembers where it stopped, and loads nothing while a lease needs 
 
 **The tests.** `a_coordinator_fetches_only_as_many_pages_of_backups_as_it_has_room_for`, `a_leader_loads_no_page_of_a_backup_until_it_can_send_it` and `one_worker_fetches_all_the_pages_of_backups`. Six more in `core/shard/tests/protocol/backups.rs` and two in `send_queue.rs` guard the details above.
 The script's node now peaks at about 225 MiB. With three backups of 255 jobs each, through three nodes of 256 MiB, none passed 230.
-With all three through one node that leads 256 shards, it reached 238 MiB in one run, and **286 in another**, at idle priority on a machine with far more work than cores. That was probably [free memory that was given back late](bug-free-memory-kept.md), which is still open.
+With all three through one node that leads 256 shards, it reached 238 MiB in one run, and **286 in another**, at idle priority on a machine with far more work than cores. That was probably [free memory that was given back late](bug-free-memory-kept.md), which has since been fixed.
 
 **Wrong guesses.** A shard could have answered that its next record is huge, as it does for a large read. But a request would then queue twice within one deadline, and one that was refused would have its record loaded and measured again.
 The stall with 256 shards was first put down to pages that timed out behind each other, but sending them one at a time did not end it.

@@ -30,7 +30,7 @@ use crate::{
     resources::{
         activity::WorkerActivity,
         disposer::Disposer,
-        memory::{self, MemoryMonitor, Shares},
+        memory::{self, LoadMonitor, MemoryMonitor, Shares},
         meter::{self, Readings},
     },
     shared::Shared,
@@ -61,7 +61,8 @@ pub fn run_once(
     let mailboxes: Vec<_> = receivers.iter().map(MailboxReceiver::mailbox).collect();
 
     // Open the disk, and build what the threads will share.
-    let (disk, recovered) = files.open(shares.storage, || deliver_to(mailboxes.clone()))?;
+    let deliver = || deliver_to(mailboxes.clone(), shares.high_watermark, config.release_memory);
+    let (disk, recovered) = files.open(shares.storage, deliver)?;
     let has_moved =
         tallyport_placement::has_moved(recovered.node.as_deref(), &config.peer_advertise);
     let name = if has_moved { NodeId::from_random(random()) } else { disk.node() };
@@ -253,9 +254,17 @@ fn shut_down_gracefully(shared: &Arc<Shared>, acceptor: &mut Acceptor) -> bool {
 }
 
 /// Makes the callback through which the disk's threads send their results to the workers.
-fn deliver_to(mailboxes: Vec<Arc<Mailbox<Mail>>>) -> impl Fn(usize, Vec<DiskEvent>) + Send + Sync {
+fn deliver_to(
+    mailboxes: Vec<Arc<Mailbox<Mail>>>,
+    high_watermark: usize,
+    release_memory: impl Fn() + Send + Sync,
+) -> impl Fn(usize, Vec<DiskEvent>) + Send + Sync {
+    let load_monitor = LoadMonitor::new(high_watermark);
     move |worker, events| {
         events.iter().for_each(warn_of_damage);
+        if events.iter().any(|event| load_monitor.must_release(event)) {
+            release_memory();
+        }
         let mail = events.into_iter().map(|event| Mail::Input(Input::Disk(event)));
         mailboxes[worker].send_with(|waiting| waiting.extend(mail));
     }
@@ -302,5 +311,35 @@ fn worker_config(shared: &Shared, index: u16, memory: usize, is_separating: bool
         memory,
         echo_local: false,
         tuning,
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use tallyport_model::{Blob, GroupId, ReplicaId, disk::DiskCompletion, rows::Row};
+
+    use super::*;
+
+    #[test]
+    fn a_thread_that_loads_large_rows_gives_free_memory_back_above_the_watermark() {
+        let releases = |high_watermark, row_bytes| {
+            let (receiver, count) = (MailboxReceiver::new().unwrap(), AtomicUsize::new(0));
+            let release = || _ = count.fetch_add(1, Relaxed);
+            let deliver = deliver_to(vec![receiver.mailbox()], high_watermark, release);
+            for _ in 0..(8 << 20) / row_bytes {
+                let rows = vec![Row { name: "a".into(), value: Blob::new(&vec![0; row_bytes]) }];
+                let done = DiskCompletion::Loaded { load: 0, rows };
+                deliver(
+                    0,
+                    vec![DiskEvent::Replica { group: GroupId(0), replica: ReplicaId(1), done }],
+                );
+            }
+            count.load(Relaxed)
+        };
+        assert_eq!(releases(0, 1 << 20), 2);
+        assert_eq!(releases(usize::MAX, 1 << 20), 0);
+        assert_eq!(releases(0, 64 << 10), 0);
     }
 }

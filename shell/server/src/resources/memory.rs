@@ -4,9 +4,17 @@
 //! all the allocator's half-empty pages, shows only in the resident size. So that is watched too,
 //! and the leaders' caches, which can always let go, give up whatever it takes. A [`MemoryMonitor`]
 //! meets a burst: first with the pages that the allocator has spare, and then with the caches.
+//! Its thread may get no turn, so the threads that load large rows [check too](LoadMonitor).
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
 
+use tallyport_model::{
+    disk::{DiskCompletion, DiskEvent},
+    rows::Row,
+};
 use tallyport_redis::limits::MAX_REQUEST_BYTES;
 
 /// Room for the largest request, however little memory there is.
@@ -22,6 +30,9 @@ const MIN_CACHE_DIVISOR: usize = 8;
 const MAX_GROWTH_RATE: f64 = 1e9;
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// Smaller loads reuse the blocks that others have freed.
+const LARGE_LOAD_BYTES: usize = 128 << 10;
+const LOADED_BYTES_PER_CHECK: usize = 4 << 20;
 
 /// The bytes that each user of memory may hold.
 #[derive(Clone, Copy)]
@@ -109,6 +120,34 @@ impl MemoryMonitor {
         let room = self.high_watermark.saturating_sub(resident) as f64;
         Duration::from_secs_f64(room / MAX_GROWTH_RATE)
             .clamp(MIN_CHECK_INTERVAL, MAX_CHECK_INTERVAL)
+    }
+}
+
+/// Checks the resident size as large rows are loaded. Each is copied several times, and the pages of
+/// the copies stay with the process until some thread gives them back.
+pub struct LoadMonitor {
+    high_watermark: usize,
+    unchecked: AtomicUsize,
+}
+
+impl LoadMonitor {
+    pub fn new(high_watermark: usize) -> LoadMonitor {
+        LoadMonitor { high_watermark, unchecked: AtomicUsize::new(0) }
+    }
+
+    /// Whether the thread that brings this event must give free pages back before it goes on.
+    pub fn must_release(&self, event: &DiskEvent) -> bool {
+        let DiskEvent::Replica { done: DiskCompletion::Loaded { rows, .. }, .. } = event else {
+            return false;
+        };
+        let bytes = rows.iter().map(Row::size).sum();
+        if bytes < LARGE_LOAD_BYTES
+            || self.unchecked.fetch_add(bytes, Relaxed) + bytes < LOADED_BYTES_PER_CHECK
+        {
+            return false;
+        }
+        self.unchecked.store(0, Relaxed);
+        resident() > Some(self.high_watermark)
     }
 }
 
