@@ -1,6 +1,6 @@
 # No reader of history got past a large transaction over a slow link
 
-A large record was dropped when it arrived, or was sent several times, and it is now sent once and kept.
+A large record was dropped when it arrived, or was sent several times, and it is now sent once and kept, in pieces if it cannot come within a deadline.
 
 **How it showed.** In `tools/defects/feed_slow_link.py`, a record of 7 MiB takes 1.3 seconds to cross a link of 45 Mbit/s. `CHANGES` and `HISTORY KEY` got `OVERLOADED` every time.
 
@@ -13,5 +13,7 @@ The other cause was older. A link drops a large message while a copy of it is qu
 
 **Wrong guesses.** Keeping the turn was not enough, since the copies then filled the link.
 
-**The cost.** When a leader dies during a page, the other readers of history on that worker wait for its successor, for up to 1.7 seconds. A record that takes longer than the deadline to cross its link still cannot be read from that node. It can be read from its leader's.
-The simulator's `a_record_of_the_feed_is_read_although_it_takes_longer_than_a_deadline_to_arrive` is the expected failure, with a crossing of four seconds. One of 2.5 seconds still succeeds, in the time that a reply is given after the deadline.
+**The cost.** When a leader dies during a page, the other readers of history on that worker wait for its successor, for up to 1.7 seconds.
+
+**A slower link.** A record that took longer than the deadline to cross still could not be read, except through its leader's node. It is now [fetched in pieces](bug-feed-slow-queue.md), which outlast their request.
+The tests are the simulator's `a_record_of_the_feed_is_read_although_it_takes_longer_than_a_deadline_to_arrive`, and `tools/defects/feed_slower_link.py`.

@@ -16,6 +16,7 @@ use crate::{
     recent_attempts::RecentAttempts,
     routes::{Routes, Sent},
     shard_batches::ShardBatch,
+    tasks::download::Download,
 };
 
 pub struct TaskContext {
@@ -29,6 +30,7 @@ pub struct TaskContext {
     /// Whether the last page of a backup came late or never. They then go one at a time, or else each
     /// could time out behind the loads of those that have timed out before.
     pub are_backup_pages_late: bool,
+    pub download: Download,
     /// The pins that clients hold, and when each is next renewed. The shards cap their number.
     pub pins: BTreeMap<PinId, Instant>,
     incarnation: u64,
@@ -46,6 +48,7 @@ impl TaskContext {
             random: fastrand::Rng::with_seed(incarnation),
             counters: Counters::default(),
             are_backup_pages_late: false,
+            download: Download::default(),
             pins: BTreeMap::new(),
             incarnation,
             effects: Vec::new(),

@@ -391,6 +391,7 @@ impl Coordinator {
             return;
         }
         self.context.renew_pins(now);
+        self.context.download.expire(now);
         let TaskContext { routes, recent_attempts, tuning, effects, .. } = &mut self.context;
         self.next_sweep = now + tuning.sweep_interval;
         routes.sweep(now, tuning, effects);
@@ -414,8 +415,8 @@ impl Coordinator {
     pub fn deadline(&self) -> Option<Instant> {
         let busy =
             self.in_flight() > 0 || !self.context.routes.is_idle() || !self.is_admission_idle();
-        let renewal = || self.context.pins.values().min().map(|&due| due.max(self.next_sweep));
-        busy.then_some(self.next_sweep).or_else(renewal)
+        let dues = self.context.pins.values().copied().chain(self.context.download.deadline());
+        busy.then_some(self.next_sweep).or_else(|| Some(dues.min()?.max(self.next_sweep)))
     }
 
     /// Where to send one shard's message to another. Nowhere, while that one is sought in vain.
@@ -660,7 +661,7 @@ impl Coordinator {
         match call.task {
             Task::Read(_) | Task::KeyScan(_) => counters.read_latency.record(age),
             Task::Write(_) | Task::FinalizeOutcome(_) => counters.write_latency.record(age),
-            Task::Broadcast(_) => {}
+            Task::Broadcast(task) => task.note_missed(&mut self.context.download, now),
         }
         self.bulk -= call.bulk;
         self.joined -= call.copies.len();

@@ -7,6 +7,7 @@
 mod cursor;
 mod epochs;
 mod messages;
+mod pieces;
 
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +15,7 @@ pub use self::{
     cursor::{Cursor, KeyCursor, Partition, Position, TimeBucket},
     epochs::{Epoch, Fingerprints, Seals},
     messages::*,
+    pieces::{Piece, PieceRequest},
 };
 use crate::{
     Blob, Slot,

@@ -17,13 +17,16 @@ use tallyport_model::{
     Clock, GroupId, Instant,
     control::{ControlRequest, ControlResponse, Pin, PinId},
     coverage,
-    history::{HistoryRequest, Selection, ShardQuery},
+    history::{HistoryRequest, QueryResult, Selection, ShardQuery},
     protocol::{RequestId, ToCoordinator, ToShard},
     request::Answer,
     step::{Output, Reason, Step},
 };
 
-use super::history::{self, HistoryTask, Next, Queries};
+use super::{
+    download::{Arrival, Download, Fetch},
+    history::{self, HistoryTask, Next, Queries},
+};
 use crate::{
     admission::Resource, context::TaskContext, deadline::Deadline, progress::Progress,
     routes::Sent, shard_batches::ShardBatches,
@@ -62,7 +65,7 @@ enum Purpose {
     /// coordinator's clock is relayed to these shards.
     Vouch(ControlRequest, Vec<GroupId>),
     /// A request about history, and what this round asks each shard.
-    History(HistoryTask, Queries),
+    History(HistoryTask, Queries, Box<Fetch>),
 }
 
 impl Broadcast {
@@ -82,9 +85,10 @@ impl Broadcast {
     }
 
     pub fn history(request: HistoryRequest, shards: u16) -> Broadcast {
+        let fetch = Box::new(Fetch::new(request.clone()));
         let (task, queries) = HistoryTask::start(request, shards);
         let asked: Vec<_> = queries.keys().copied().collect();
-        Broadcast::new(Purpose::History(task, queries), asked.into_iter())
+        Broadcast::new(Purpose::History(task, queries, fetch), asked.into_iter())
     }
 
     /// A partial backup took its timestamp from the shards that it includes, and the others are down.
@@ -123,7 +127,7 @@ impl Broadcast {
     /// Whether this round reads a page of history. A backup's pages have a limit of their own, since
     /// one at a time they could not keep up with many shards.
     fn is_background_read(&self) -> bool {
-        matches!(&self.purpose, Purpose::History(task, _) if task.reads_records())
+        matches!(&self.purpose, Purpose::History(task, ..) if task.reads_records())
     }
 
     /// Whether it must keep its permit however late its replies are, since they must find room.
@@ -131,7 +135,7 @@ impl Broadcast {
     pub fn needs_room(&self, is_silent: impl Fn(GroupId) -> bool) -> bool {
         self.holds_many_records()
             || self.is_background_read() && self.awaited.keys().copied().any(is_silent)
-            || matches!(&self.purpose, Purpose::History(task, _) if task.scans_feed())
+            || matches!(&self.purpose, Purpose::History(task, _, fetch) if task.scans_feed() || fetch.is_under_way())
     }
 
     fn holds_many_records(&self) -> bool {
@@ -143,8 +147,9 @@ impl Broadcast {
     fn leave_room(&mut self) -> bool {
         self.has_room = false;
         if self.holds_many_records()
-            && let Purpose::History(task, queries) = &self.purpose
+            && let Purpose::History(task, queries, fetch) = &mut self.purpose
         {
+            fetch.unfinished.clear();
             coverage::reached("history: a request drops records for which it has no room");
             self.awaited = queries.keys().map(|&shard| (shard, None)).collect();
             (self.request_id, self.responses) = Default::default();
@@ -166,6 +171,15 @@ impl Broadcast {
         clock: &mut Clock,
     ) -> Progress {
         let now = clock.now();
+        if self.awaited.is_empty()
+            && let Purpose::History(_, _, fetch) = &mut self.purpose
+        {
+            context.download.end_round(fetch, now);
+            if fetch.is_under_way() {
+                self.awaited = fetch.unfinished.keys().map(|&shard| (shard, None)).collect();
+                self.request_id = None;
+            }
+        }
         if self.awaited.is_empty() {
             return self.finish_round(deadline, has_permit, context, clock);
         }
@@ -189,6 +203,9 @@ impl Broadcast {
             };
             if has_permit && silence < patience && !deadline.has_passed(now) {
                 return Progress::AwaitingMajority(shard);
+            }
+            if has_permit {
+                self.note_missed(&mut context.download, now);
             }
             return match self.leave_room() {
                 true => Progress::AwaitingLeader(shard),
@@ -215,10 +232,13 @@ impl Broadcast {
             return Progress::NeedsPermit(Resource::BackupPages, cost);
         }
         self.asked_at.get_or_insert(now);
+        if let (None, Purpose::History(_, _, fetch)) = (self.request_id, &mut self.purpose) {
+            fetch.begin_round(now);
+        }
         let request_id = *self.request_id.get_or_insert_with(|| context.new_request_id(clock));
         for (&shard, sent) in &mut self.awaited {
             if context.is_due(shard, *sent, now) {
-                let control = Box::new(self.purpose.control(request_id, shard));
+                let control = Box::new(self.purpose.control(request_id, shard, &context.download));
                 *sent = context.send(shard, ToShard::Control { request_id, control }, now);
             }
         }
@@ -232,6 +252,18 @@ impl Broadcast {
         }
     }
 
+    /// Call this when it ends, or stops waiting for a silent shard. It notes whether a large page of
+    /// history has failed to come.
+    pub fn note_missed(&self, download: &mut Download, now: Instant) {
+        let awaits_reply = self.awaited.values().any(Option::is_some);
+        if let Purpose::History(task, _, fetch) = &self.purpose
+            && task.may_be_large()
+            && (awaits_reply || fetch.is_under_way())
+        {
+            download.note_missed(fetch, awaits_reply, now);
+        }
+    }
+
     pub fn receive(
         &mut self,
         shard: GroupId,
@@ -239,12 +271,25 @@ impl Broadcast {
         context: &mut TaskContext,
         now: Instant,
     ) -> Option<Progress> {
-        let ToCoordinator::Control { response, .. } = reply else { return None };
+        let ToCoordinator::Control { mut response, .. } = reply else { return None };
         self.awaited.remove(&shard)?;
         if matches!((&self.purpose, &*response), (Purpose::Read { .. }, ControlResponse::Lost)) {
             return Some(Progress::Done(Answer::SnapshotLost));
         }
-        if let Purpose::History(..) = self.purpose {
+        if let Purpose::History(_, queries, fetch) = &mut self.purpose {
+            fetch.unfinished.remove(&shard);
+            if let ControlResponse::History(report) = &mut *response
+                && let QueryResult::Piece(piece) = &report.result
+                && let ShardQuery::Scan { after, .. } = queries[&shard]
+            {
+                match context.download.add(fetch, (shard, after), piece, now) {
+                    Arrival::Whole(result) => report.result = result,
+                    Arrival::Unfinished => {
+                        return (!self.awaited.is_empty()).then_some(Progress::Waiting);
+                    }
+                    Arrival::Refused => return Some(self.give_up(Answer::Overloaded)),
+                }
+            }
             self.record_bytes += history::memory_of(&response);
         }
         self.responses.insert(shard, *response);
@@ -269,7 +314,7 @@ impl Broadcast {
 
     /// `error` says "no effect", which is not known of an order that has been sent.
     pub fn give_up(&self, error: Answer) -> Progress {
-        if let Purpose::History(task, _) = &self.purpose
+        if let Purpose::History(task, ..) = &self.purpose
             && let Some(answer) = task.fallback()
         {
             return Progress::Done(Answer::History(answer.into()));
@@ -282,7 +327,7 @@ impl Broadcast {
                 | ControlRequest::History(ShardQuery::Scan { .. }),
             ) => false,
             Purpose::Relay(_) => self.request_id.is_some(),
-            Purpose::History(task, _) => task.may_have_effect,
+            Purpose::History(task, ..) => task.may_have_effect,
             _ => false,
         };
         Progress::Done(if in_doubt { Answer::Unknown } else { error })
@@ -314,11 +359,14 @@ impl Broadcast {
                 *self = Broadcast::new(Purpose::Relay(control.clone()), shards.iter().copied());
                 return self.poll(deadline, has_permit, context, clock);
             }
-            Purpose::History(task, queries) => {
+            Purpose::History(task, queries, fetch) => {
                 let responses = responses.map(|(_, response)| response);
                 let (cluster, room) = (context.routes.cluster(), context.tuning.max_reply_bytes);
                 match task.advance(queries, responses, cluster, room, clock) {
-                    Next::Answer(answer) => return Progress::Done(Answer::History(answer.into())),
+                    Next::Answer(answer) => {
+                        context.download.note_served(fetch, clock.now());
+                        return Progress::Done(Answer::History(answer.into()));
+                    }
                     Next::Ask(next) => *queries = next,
                 }
                 self.awaited = queries.keys().map(|&shard| (shard, None)).collect();
@@ -395,7 +443,12 @@ impl Broadcast {
 }
 
 impl Purpose {
-    fn control(&self, request_id: RequestId, shard: GroupId) -> ControlRequest {
+    fn control(
+        &self,
+        request_id: RequestId,
+        shard: GroupId,
+        download: &Download,
+    ) -> ControlRequest {
         match self {
             Purpose::Open => ControlRequest::OpenPin(PinId(request_id)),
             Purpose::Fix(pin) => ControlRequest::FixPin(*pin),
@@ -410,7 +463,14 @@ impl Purpose {
             }
             Purpose::Relay(control) => control.clone(),
             Purpose::Vouch(..) => ControlRequest::History(ShardQuery::Status),
-            Purpose::History(_, queries) => ControlRequest::History(queries[&shard].clone()),
+            Purpose::History(task, queries, fetch) => {
+                let query = queries[&shard].clone();
+                match download.request(fetch, shard, queries.len()).filter(|_| task.may_be_large())
+                {
+                    Some(piece) => ControlRequest::HistoryPiece(query, piece),
+                    None => ControlRequest::History(query),
+                }
+            }
         }
     }
 }

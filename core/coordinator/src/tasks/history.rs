@@ -95,6 +95,16 @@ impl HistoryTask {
         matches!(self.round, Round::Scan(..))
     }
 
+    /// Whether this round may bring a large record. The feed has one only at the very next position,
+    /// and the page before it ends within a timestamp.
+    pub fn may_be_large(&self) -> bool {
+        match self.round {
+            Round::Scan(Cursor { after, .. }, ..) => after != Position::end_of(after.at),
+            Round::Gather(_) => true,
+            _ => false,
+        }
+    }
+
     /// The memory of the records that it has kept from earlier rounds.
     pub fn memory(&self) -> usize {
         match &self.round {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ChangeRecord, Cursor, Epoch, Fingerprints, KeyCursor, Partition, Position, Transaction,
+    ChangeRecord, Cursor, Epoch, Fingerprints, KeyCursor, Partition, Piece, Position, Transaction,
 };
 use crate::{Blob, ClusterId, Slot, Timestamp, backup::ExcludedShards, step::UnixMillis};
 
@@ -196,4 +196,6 @@ pub enum QueryResult {
         /// Their [length as text](Transaction::text_bytes) then.
         text_bytes: u64,
     },
+    /// A part of `Records` or `Abridged`, for a coordinator that asked for one.
+    Piece(Box<Piece>),
 }

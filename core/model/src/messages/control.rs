@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Blob, Slot, Timestamp,
     backup::{Export, Lease, LeaseGrant},
-    history::{Epoch, Position, Selection, ShardQuery, ShardReport},
+    history::{Epoch, PieceRequest, Position, Selection, ShardQuery, ShardReport},
     key_scan::{MAX_NAME_BYTES, Scope},
     rows::{MAX_ENTRY_BYTES, Range},
     step::{MAX_VALUE_BYTES, Output, Step, UnixMillis},
@@ -75,6 +75,8 @@ pub enum ControlRequest {
     Lease(Lease),
     /// A question about the shard's change log.
     History(ShardQuery),
+    /// A scan for a reader of history, whose result is wanted in pieces if it is large.
+    HistoryPiece(ShardQuery, PieceRequest),
 }
 
 impl ControlRequest {
@@ -154,7 +156,7 @@ pub enum ControlResponse {
     /// It is also the answer to an order that names a timestamp which no shard has reached.
     Lost,
     /// It holds as many pins as it may, or has no room for writes.
-    /// It is also the answer to an `Export` whose pin waits for an intent that has stalled.
+    /// It is also the answer to a request for a backup's page that waits for an intent that has stalled.
     Full,
     /// It has keys or outcomes of its own, or is not claimed for this backup.
     Occupied,

@@ -14,7 +14,7 @@ use tallyport_model::{
     codec::Malformed,
     control::ControlResponse,
     coverage,
-    history::{Epoch, Position, QueryResult, Selection, ShardQuery, ShardReport},
+    history::{Epoch, PieceRequest, Position, QueryResult, Selection, ShardQuery, ShardReport},
     protocol::Attempt,
     rows::{Range, Row},
 };
@@ -47,6 +47,7 @@ pub struct Queries {
 struct Waiting {
     caller: Caller,
     query: ShardQuery,
+    piece: Option<PieceRequest>,
     intents: Vec<Attempt>,
     /// For the first page of a key's history, the timestamp above which it lists nothing.
     newest: Option<Timestamp>,
@@ -81,7 +82,13 @@ impl Queries {
 }
 
 impl Leader {
-    pub(crate) fn query_history(&mut self, caller: Caller, query: ShardQuery, clock: &mut Clock) {
+    pub(crate) fn query_history(
+        &mut self,
+        caller: Caller,
+        query: ShardQuery,
+        piece: Option<PieceRequest>,
+        clock: &mut Clock,
+    ) {
         // An idle shard would otherwise hold the feed back for as long as its clock was behind.
         clock.observe(caller.request_id.issued_at);
         if let ShardQuery::Scan { selection: Selection::Through(last, excluded), .. } = &query {
@@ -105,7 +112,8 @@ impl Leader {
         }
         if self.history.queries.has_room_for(caller) {
             let intents = self.intents_awaited_by(&query);
-            let waiting = Waiting { caller, query, intents, newest: None, arrived: clock.now() };
+            let waiting =
+                Waiting { caller, query, piece, intents, newest: None, arrived: clock.now() };
             self.start_query(waiting, clock);
         }
     }
@@ -182,6 +190,7 @@ impl Leader {
                     Selection::Through(last, _) => Position::end_of(*last),
                 };
                 let mut scan = Scan::new(after, through, selection, max_bytes);
+                scan.piece = waiting.piece;
                 let gap_end = self.history.queries.gaps.end_for(&scan);
                 if let Some(end) = gap_end {
                     coverage::reached("history: a scan is answered from a known gap");
@@ -284,7 +293,10 @@ impl Leader {
         let result = match reader {
             Reader::Scan(scan) => {
                 self.history.queries.gaps.note(&scan);
-                scan.finish()?
+                match scan.piece {
+                    Some(piece) => piece.cut(scan.finish()?),
+                    None => scan.finish()?,
+                }
             }
             Reader::Seek(seek) => seek.finish(),
             Reader::Key(walk) => walk.finish(),

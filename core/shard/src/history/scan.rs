@@ -5,7 +5,9 @@ use std::collections::VecDeque;
 use tallyport_model::{
     Blob, Threshold,
     codec::{self, Malformed},
-    history::{ChangeRecord, Epoch, Partition, Position, QueryResult, Selection, TimeBucket},
+    history::{
+        ChangeRecord, Epoch, Partition, PieceRequest, Position, QueryResult, Selection, TimeBucket,
+    },
     rows::Range,
 };
 
@@ -53,6 +55,8 @@ pub struct Scan {
     pub selection: Selection,
     /// For a backup, the seal that was committed before anything was loaded.
     pub seal: Option<Epoch>,
+    /// The part of a large result that is wanted, unless all of it is.
+    pub piece: Option<PieceRequest>,
     max_bytes: usize,
     /// Encoded records, in no order, each with its [size](Scan::size_of) once that is known.
     found: Vec<(Position, Blob, Option<usize>)>,
@@ -69,6 +73,7 @@ impl Scan {
             through,
             selection,
             seal: None,
+            piece: None,
             max_bytes,
             found: Vec::new(),
             loads: 0,

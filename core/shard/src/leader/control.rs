@@ -7,6 +7,7 @@ use tallyport_model::{
     backup::Export,
     codec::Malformed,
     control::{ControlRequest, ControlResponse, Pin, PinId},
+    history::{Selection, ShardQuery},
     key_scan::Scope,
     protocol::Attempt,
     rows::Row,
@@ -94,7 +95,17 @@ impl Leader {
                     self.history.restart(clock, &mut self.outbox);
                 }
             }
-            ControlRequest::History(query) => self.query_history(caller, query, clock),
+            ControlRequest::History(query) => self.query_history(caller, query, None, clock),
+            ControlRequest::HistoryPiece(
+                query @ ShardQuery::Scan {
+                    selection: Selection::Partition(_) | Selection::Only(_),
+                    ..
+                },
+                piece,
+            ) => self.query_history(caller, query, Some(piece), clock),
+            ControlRequest::HistoryPiece(..) => {
+                ctx.outbox.send(caller.reply(ControlResponse::Invalid))
+            }
             ControlRequest::Retain(retention) => {
                 self.receipt_gc.configure(caller, retention, clock, ctx.outbox)
             }

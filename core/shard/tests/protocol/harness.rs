@@ -55,7 +55,7 @@ pub enum Kind {
     ReadPinned,
     StoreOutcome,
     ReceiptLogged,
-    /// An answer about history that has records.
+    /// An answer about history that has records, or a piece of them.
     Page,
     Other,
 }
@@ -79,6 +79,15 @@ impl Letter {
             Message::Coordinator(ToCoordinator::Control { request_id, .. }) => Some(request_id),
             _ => None,
         }
+    }
+
+    /// Whether both are one shard's answers to one request.
+    pub fn is_copy_of(&self, other: &Letter) -> bool {
+        self.from == other.from && self.answers() == other.answers()
+    }
+
+    pub fn size(&self) -> usize {
+        tallyport_model::codec::encoded_size(&self.message)
     }
 
     fn kind(&self) -> Kind {
@@ -110,8 +119,10 @@ impl Letter {
             Message::Coordinator(ToCoordinator::LeaderPong) => Kind::Leading,
             Message::Coordinator(ToCoordinator::Control { response, .. })
                 if let ControlResponse::History(report) = &**response
-                    && let QueryResult::Records { records, .. } = &report.result
-                    && !records.is_empty() =>
+                    && match &report.result {
+                        QueryResult::Records { records, .. } => !records.is_empty(),
+                        result => matches!(result, QueryResult::Piece(_)),
+                    } =>
             {
                 Kind::Page
             }
@@ -322,6 +333,10 @@ impl Harness {
 
     pub fn answer(&self, ticket: Ticket) -> String {
         self.answers[ticket.0 as usize].as_ref().map_or(WAITING.into(), script::describe)
+    }
+
+    pub fn is_answered(&self, ticket: Ticket) -> bool {
+        self.answers[ticket.0 as usize].is_some()
     }
 
     pub fn has_answer(&self, ticket: Ticket, answer: &Answer) -> bool {

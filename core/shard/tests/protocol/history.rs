@@ -770,26 +770,35 @@ fn so_is_a_large_page_of_a_keys_history() {
     end_history(harness);
 }
 
-/// How many of twelve consumers get one page within a minute, if their node's link takes so long for
-/// each. They begin at different times, and each asks again until it has the page.
-fn served_of_twelve(page_millis: u64) -> usize {
-    let mut harness = with_history();
-    let request = large_page(&mut harness);
+/// Each consumer's answer after a minute, if their node's link takes so long for 900,000 bytes. They
+/// begin at different times, and each asks again until it is no longer refused. `meanwhile` is given the time.
+fn answers_over_link(
+    harness: &mut Harness,
+    requests: &[HistoryRequest],
+    page_millis: u64,
+    mut meanwhile: impl FnMut(&mut Harness, u64),
+) -> Vec<Answer> {
     let (mut consumers, mut link) = (Vec::new(), VecDeque::<(u64, Letter)>::new());
     harness.delay(Kind::Page);
     for now in (0..60_000).step_by(10) {
-        if now % 170 == 0 && consumers.len() < 12 {
-            consumers.push(send(&mut harness, request.clone()));
+        if now % 170 == 0 && consumers.len() < requests.len() {
+            consumers.push(send(harness, requests[consumers.len()].clone()));
         }
-        for consumer in &mut consumers {
+        for (consumer, request) in consumers.iter_mut().zip(requests) {
             if harness.has_answer(*consumer, &Answer::Overloaded) {
-                *consumer = send(&mut harness, request.clone());
+                *consumer = send(harness, request.clone());
             }
         }
+        if consumers.len() == requests.len() && consumers.iter().all(|it| harness.is_answered(*it))
+        {
+            break;
+        }
+        meanwhile(harness, now);
         harness.pass(10);
         for page in harness.intercept(Kind::Page) {
-            if link.iter().all(|(_, queued)| queued.answers() != page.answers()) {
-                link.push_back((link.back().map_or(now, |(due, _)| *due) + page_millis, page));
+            if link.iter().all(|(_, queued)| !queued.is_copy_of(&page)) {
+                let millis = page_millis * page.size() as u64 / 900_000;
+                link.push_back((link.back().map_or(now, |(due, _)| *due) + millis, page));
             }
         }
         harness.delay(Kind::Page);
@@ -797,10 +806,38 @@ fn served_of_twelve(page_millis: u64) -> usize {
             harness.deliver(&[page]);
         }
     }
-    let is_served = |it: &&Ticket| matches!(harness.wait_for_answer(**it), Answer::History(_));
-    let served = consumers.iter().filter(is_served).count();
+    let answers = consumers.iter().map(|it| harness.wait_for_answer(*it)).collect();
+    harness.intercept(Kind::Page);
+    answers
+}
+
+fn transactions_in(answer: Answer) -> Option<Vec<Transaction>> {
+    let Answer::History(answer) = answer else { return None };
+    match *answer {
+        HistoryAnswer::Changes(page) => Some(page.transactions),
+        HistoryAnswer::Key(transactions, ..) => Some(transactions),
+        _ => None,
+    }
+}
+
+fn read_at_once(harness: &mut Harness, request: &HistoryRequest) -> Option<Vec<Transaction>> {
+    let ticket = send(harness, request.clone());
+    transactions_in(harness.wait_for_answer(ticket))
+}
+
+/// How many of these consumers get within a minute what they would get at once over a fast link.
+fn served(mut harness: Harness, requests: &[HistoryRequest], page_millis: u64) -> usize {
+    let expected: Vec<_> = requests.iter().map(|it| read_at_once(&mut harness, it)).collect();
+    assert!(expected.iter().all(|it| it.as_ref().is_some_and(|it| !it.is_empty())));
+    let answers = answers_over_link(&mut harness, requests, page_millis, |_, _| ());
     end_history(harness);
-    served
+    answers.into_iter().map(transactions_in).zip(expected).filter(|(a, b)| a == b).count()
+}
+
+fn served_of_twelve(page_millis: u64) -> usize {
+    let mut harness = with_history();
+    let request = large_page(&mut harness);
+    served(harness, &vec![request; 12], page_millis)
 }
 
 #[test]
@@ -808,11 +845,89 @@ fn a_queue_of_consumers_gets_past_a_page_that_takes_half_a_second() {
     assert_eq!(served_of_twelve(500), 12);
 }
 
-/// An expected failure: journal/bug-feed-slow-queue.md says why.
 #[test]
-#[should_panic(expected = "their turns came too late")]
 fn a_queue_of_consumers_gets_past_any_page_that_one_alone_would() {
     assert_eq!(served_of_twelve(1300), 12, "their turns came too late");
+}
+
+#[test]
+fn a_queue_of_consumers_gets_past_a_page_that_takes_several_deadlines() {
+    assert_eq!([2300, 4000, 10_000].map(served_of_twelve), [12; 3]);
+}
+
+#[test]
+fn readers_of_different_slow_pages_all_get_theirs() {
+    let mut harness = with_history();
+    let keys = ["b1", "b2", "c1", "c2", "d1", "d2"];
+    for key in keys {
+        assert_eq!(harness.run(&format!("SET {key} {}", key.repeat(450_000))), "ok");
+        harness.pass(2000);
+    }
+    assert_eq!(served(harness, &keys.map(key_request), 3000), keys.len());
+}
+
+#[test]
+fn a_slow_page_has_its_parts_and_old_values_from_every_shard() {
+    let mut harness = with_history();
+    let write =
+        |text: &str| ["b1", "c1", "d1"].map(|key| format!("SET {key} {}", text.repeat(400_000)));
+    for text in ["u", "v"] {
+        assert_eq!(harness.run(&write(text).join(", ")), "ok");
+        harness.pass(2000);
+    }
+    let mut start = Start::Oldest;
+    let mut requests = vec![key_request("c1")];
+    while requests.len() < 3 {
+        let request = HistoryRequest::Changes(start, Partition::WHOLE);
+        let HistoryAnswer::Changes(page) = ask(&mut harness, request.clone()) else { panic!() };
+        requests.extend((!page.transactions.is_empty()).then_some(request));
+        start = Start::After(page.next);
+    }
+    assert_eq!(served(harness, &requests, 2000), 3);
+}
+
+#[test]
+fn a_page_in_pieces_outlasts_its_leader_and_knows_of_what_was_acknowledged_before_its_request() {
+    let mut harness = with_history();
+    let request = large_page(&mut harness);
+    let expected = read_at_once(&mut harness, &request);
+    let meanwhile = |harness: &mut Harness, now| match now {
+        9000 => drop(harness.fail_over('b')),
+        10_000 => assert_eq!(harness.run("SET b 1"), "ok"),
+        _ => {}
+    };
+    let answers = answers_over_link(&mut harness, std::slice::from_ref(&request), 6000, meanwhile);
+    let [Answer::History(answer)] = &answers[..] else { panic!("it was not served") };
+    let HistoryAnswer::Changes(page) = &**answer else { panic!("no page") };
+    assert!(Some(&page.transactions) == expected.as_ref());
+    assert!(page.head.at >= harness.last_commit());
+
+    // All of the pieces are here now, and they do not hide that history has been turned off.
+    assert_eq!(harness.run("SET b 2"), "ok");
+    let HistoryAnswer::Changes(page) = ask(&mut harness, request.clone()) else { panic!() };
+    assert!(page.head.at >= harness.last_commit());
+    ask(&mut harness, HistoryRequest::Configure(0));
+    assert_eq!(ask(&mut harness, request), HistoryAnswer::Off);
+    end_history(harness);
+}
+
+#[test]
+fn small_pages_are_served_beside_one_that_comes_in_pieces() {
+    let mut harness = with_history();
+    let large = large_page(&mut harness);
+    assert_eq!(harness.run("SET c 1"), "ok");
+    let requests: Vec<_> = [large].into_iter().chain(vec![key_request("c"); 3]).collect();
+    let mut small = None;
+    let meanwhile = |harness: &mut Harness, now| match now {
+        13_000 => small = Some(send(harness, key_request("c"))),
+        16_000 => {
+            assert!(transactions_in(harness.wait_for_answer(small.take().unwrap())).is_some())
+        }
+        _ => {}
+    };
+    let answers = answers_over_link(&mut harness, &requests, 10_000, meanwhile);
+    assert!(small.is_none() && answers.into_iter().all(|it| transactions_in(it).is_some()));
+    end_history(harness);
 }
 
 #[test]

@@ -334,9 +334,7 @@ fn a_record_of_the_feed_is_read_if_it_crosses_a_slow_link_in_time_or_need_not_cr
     assert!(feed_delivers(4, true));
 }
 
-/// An expected failure: journal/bug-feed-slow-link.md says why.
 #[test]
-#[should_panic(expected = "the record never arrives")]
 fn a_record_of_the_feed_is_read_although_it_takes_longer_than_a_deadline_to_arrive() {
     assert!(feed_delivers(4, false), "the record never arrives");
 }

@@ -1,0 +1,192 @@
+//! Fetching a large page of history in pieces, over as many requests as it takes.
+//!
+//! A page can miss its request's deadline because its link is slow, or because its turn came late.
+//! It would then do so every time, and cross the link in vain. So for a while after one has, large
+//! pages are asked for in pieces, which are kept for the next request. They are of one page at a
+//! time, since a coordinator has memory for only one.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tallyport_model::{
+    GroupId, Instant, Threshold, coverage,
+    history::{HistoryRequest, Piece, PieceRequest, Position, QueryResult},
+};
+
+/// Pages go in pieces for this long after one has missed its deadline.
+const SLOW_TTL: Duration = Duration::from_secs(30);
+/// A page that has got no further for this long gives way to another.
+const CLAIM_TTL: Duration = Duration::from_secs(5);
+/// A result that no request has met for this long gives way to others of its own page.
+const RESULT_TTL: Duration = Duration::from_secs(10);
+/// All the shards together may send this much whole, which is twice an ordinary page of the feed.
+const WHOLE_BYTES: Threshold = Threshold::new(512 << 10, 1200);
+/// However many shards there are, each may send this much, whole or as a piece.
+const LEAST_BYTES: Threshold = Threshold::new(4 << 10, 300);
+/// How much one round of pieces asks for at first, and at most.
+const FIRST_ROUND_BYTES: Threshold = Threshold::new(64 << 10, 600);
+const MAX_ROUND_BYTES: usize = 64 << 20;
+/// A round is to spend about this long on its link. Its reply is awaited for twice as long, at least.
+const ROUND_TIME: Duration = Duration::from_millis(300);
+
+/// What a coordinator has of the page that it is fetching in pieces.
+#[derive(Default)]
+pub struct Download(Option<Slow>);
+
+struct Slow {
+    until: Instant,
+    round_bytes: usize,
+    /// The request whose page it is.
+    owner: Option<HistoryRequest>,
+    /// Until when no other page may take its place.
+    claimed_until: Instant,
+    /// By shard, by where the scan began, and by length and digest.
+    results: BTreeMap<(GroupId, Position, (u32, u128)), Partial>,
+}
+
+struct Partial {
+    bytes: Vec<u8>,
+    begun: Instant,
+    met: Instant,
+}
+
+/// One request's part in a download.
+pub struct Fetch {
+    request: HistoryRequest,
+    began: Instant,
+    /// Where the next piece begins, for each shard whose result is not yet whole.
+    pub unfinished: BTreeMap<GroupId, u32>,
+    /// When the round in flight began, and how many shards it asks for further pieces.
+    round: (Instant, usize),
+    /// How many bytes it has brought.
+    round_bytes: usize,
+    /// How long a round takes that brings next to nothing. Every round repeats the shards' scans.
+    scan_time: Duration,
+    has_progressed: bool,
+}
+
+/// What became of a piece.
+pub enum Arrival {
+    Whole(QueryResult),
+    Unfinished,
+    /// Another page has the room.
+    Refused,
+}
+
+impl Fetch {
+    pub fn new(request: HistoryRequest) -> Fetch {
+        let (began, unfinished, round, round_bytes, scan_time, has_progressed) = Default::default();
+        Fetch { request, began, unfinished, round, round_bytes, scan_time, has_progressed }
+    }
+
+    pub fn begin_round(&mut self, now: Instant) {
+        if self.began == Instant::default() {
+            self.began = now;
+        }
+        (self.round, self.round_bytes) = ((now, self.unfinished.len()), 0);
+    }
+
+    /// Whether it is asking for further pieces.
+    pub fn is_under_way(&self) -> bool {
+        !self.unfinished.is_empty()
+    }
+}
+
+impl Download {
+    pub fn deadline(&self) -> Option<Instant> {
+        self.0.as_ref().map(|slow| slow.until)
+    }
+
+    pub fn expire(&mut self, now: Instant) {
+        self.0.take_if(|slow| slow.until <= now);
+    }
+
+    /// A request that had asked for a large page ends without it. If pieces get nowhere either, they
+    /// are given up in time, since each costs its shard a scan.
+    pub fn note_missed(&mut self, fetch: &Fetch, awaits_reply: bool, now: Instant) {
+        let Some(slow) = &mut self.0 else {
+            coverage::reached("history: large pages begin to go in pieces");
+            let (until, round_bytes) = (now + SLOW_TTL, FIRST_ROUND_BYTES.get());
+            let (owner, claimed_until, results) = Default::default();
+            return self.0 = Some(Slow { until, round_bytes, owner, claimed_until, results });
+        };
+        if fetch.has_progressed {
+            slow.until = now + SLOW_TTL;
+        }
+        if awaits_reply && fetch.is_under_way() {
+            slow.round_bytes = (slow.round_bytes / 4).max(LEAST_BYTES.get());
+        }
+    }
+
+    /// A request has been answered, so its page need not be kept if another wants the room.
+    pub fn note_served(&mut self, fetch: &Fetch, now: Instant) {
+        if let Some(slow) = self.0.as_mut().filter(|it| it.owner.as_ref() == Some(&fetch.request)) {
+            (slow.owner, slow.claimed_until) = (None, now);
+        }
+    }
+
+    /// What to ask one of so many shards for, unless pages go whole. Its first piece is small, since
+    /// it may only show that the rest is here already.
+    pub fn request(&self, fetch: &Fetch, shard: GroupId, shards: usize) -> Option<PieceRequest> {
+        let share =
+            |bytes: usize, among: usize| (bytes / among.max(1)).max(LEAST_BYTES.get()) as u32;
+        let round_bytes = self.0.as_ref()?.round_bytes;
+        let (from, length) = match fetch.unfinished.get(&shard) {
+            Some(&from) => (from, share(round_bytes, fetch.round.1)),
+            None => (0, LEAST_BYTES.get() as u32),
+        };
+        Some(PieceRequest { whole_up_to: share(WHOLE_BYTES.get(), shards), from, length })
+    }
+
+    /// Takes a piece of the result of this shard's scan from `after`.
+    pub fn add(
+        &mut self,
+        fetch: &mut Fetch,
+        (shard, after): (GroupId, Position),
+        piece: &Piece,
+        now: Instant,
+    ) -> Arrival {
+        let (key, total) = ((shard, after, piece.whole), piece.whole.0 as usize);
+        let Some(slow) = &mut self.0 else { return Arrival::Refused };
+        if !slow.results.contains_key(&key) {
+            if slow.owner.as_ref() != Some(&fetch.request) {
+                if now < slow.claimed_until {
+                    return Arrival::Refused;
+                }
+                slow.results.clear();
+                (slow.owner, slow.claimed_until) = (Some(fetch.request.clone()), now + CLAIM_TTL);
+            }
+            slow.results.retain(|_, it| now < it.met + RESULT_TTL);
+        }
+        let new = || Partial { bytes: Vec::with_capacity(total), begun: now, met: now };
+        let partial = slow.results.entry(key).or_insert_with(new);
+        partial.met = now;
+        if piece.from as usize == partial.bytes.len() {
+            partial.bytes.extend_from_slice(&piece.bytes);
+            fetch.round_bytes += piece.bytes.len();
+            fetch.has_progressed |= piece.from > 0;
+            // A page whose records differ for every request would never end, and never give way.
+            if partial.begun < fetch.began {
+                slow.claimed_until = now + CLAIM_TTL;
+            }
+        }
+        if partial.bytes.len() < total {
+            fetch.unfinished.insert(shard, partial.bytes.len() as u32);
+            return Arrival::Unfinished;
+        }
+        coverage::reached("history: a result is joined from its pieces");
+        piece.join(&partial.bytes).map_or(Arrival::Refused, Arrival::Whole)
+    }
+
+    /// Every shard has answered a round. The next is sized by how long this one took.
+    pub fn end_round(&mut self, fetch: &mut Fetch, now: Instant) {
+        let (Some(slow), (began, shards)) = (&mut self.0, fetch.round) else { return };
+        if shards == 0 {
+            return fetch.scan_time = now - began;
+        }
+        let on_link = (now - began).saturating_sub(fetch.scan_time).max(ROUND_TIME / 4);
+        let fitting = fetch.round_bytes as f64 * ROUND_TIME.div_duration_f64(on_link);
+        // The last piece of a result may be short, and then shows only that the link is no slower.
+        let least = if on_link < ROUND_TIME { slow.round_bytes } else { slow.round_bytes / 4 };
+        slow.round_bytes = (fitting as usize).max(least).clamp(LEAST_BYTES.get(), MAX_ROUND_BYTES);
+    }
+}
