@@ -19,3 +19,4 @@ The error is never silent. `SCAN` says how to go on, but that skips every key at
   so a stale number would now and then name another's bookmark, and skip keys. `HSCAN` and `SSCAN` are steps of transactions, and cannot depend on a leader's memory.
 
 A cursor that holds the name at which its page ended would be sound. It would no longer be a number, which stock clients require, so it needs a new form of the commands.
+Written as a long decimal number, it would serve only the clients that keep a cursor as text or as an integer of any size. Those that keep 64 bits, or a floating-point number, would stop with a worse error than today's.
