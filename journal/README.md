@@ -119,7 +119,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [archive-memory](bug-archive-memory.md) | `ARCHIVE` now checks rights first, and stops decoding an order that has too many parts. |
 | [backup-among-expiries](bug-backup-among-expiries.md) | The sweep of expired keys deleted large hashes while pins were being made, and now waits a moment for them. |
 | [backup-among-readers](bug-backup-among-readers.md) | A request that met an overdue large hash deleted it while pins were being made, and now waits a moment for them. |
-| [backup-beside-stuck-one](bug-backup-beside-stuck-one.md) | The jobs of a backup that waited for a lost shard held all of a node's room for pages, so a shard now turns such a request for a pin away at once. |
+| [backup-beside-stuck-one](bug-backup-beside-stuck-one.md) | The jobs of a backup that waited for a lost shard held all of a node's room for pages, so a shard now turns such a request away at once. |
 | [backup-directory](bug-backup-directory.md) | The name of a backup's directory was never synced, and the draft of a failed first manifest made it count as not empty. |
 | [backup-large-record](bug-backup-large-record.md) | The buffer for a record of 17 MiB doubled past a small node's budget for clients, and is now made at the right size. |
 | [backup-many-jobs](bug-backup-many-jobs.md) | Each job of a backup could fetch a whole transaction at once, so a node now counts the pages that it fetches, and a leader loads none until it can send it. |
@@ -197,14 +197,14 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [feed-long-line](bug-feed-long-line.md) | A line that no reply could hold now shows each deleted hash as one change, as it always did a large one. |
 | [feed-long-values](bug-feed-long-values.md) | A long line is now written only as fast as its client reads it, and each node makes room for one such line at a time. |
 | [feed-older-disks](bug-feed-older-disks.md) | After every node went back to older disks, a consumer's cursor was still accepted, so cursors now carry a fingerprint of the leaders that sealed what they have seen. |
-| [feed-slow-link](bug-feed-slow-link.md) | A large record was dropped when it arrived, or was sent several times, and it is now sent once and kept. |
-| [feed-slow-queue](bug-feed-slow-queue.md) | This bug is open: if a page takes over 0.6 seconds to fetch and several consumers wait for it on one worker, each can get its turn too late, and all are then refused over and over. |
+| [feed-slow-link](bug-feed-slow-link.md) | A large record was dropped when it arrived, or was sent several times, and it is now sent once and kept, in pieces if it cannot come within a deadline. |
+| [feed-slow-queue](bug-feed-slow-queue.md) | If a page took over 0.6 seconds to fetch, each of several consumers got its turn too late, so a large page that has missed a deadline is now fetched in pieces that are kept for the next request. |
 | [fenced-auction](bug-fenced-auction.md) | Recipes that named their ID after the event could never be tried again once `OUTCOME` had fenced it. |
 | [first-password-returns](bug-first-password-returns.md) | A node with an empty disk let the first admin password queue edits of the users, and committed those that were still queued when it joined. |
 | [forged-restore](bug-forged-restore.md) | An admin could fill an empty cluster with a hash whose counts were false, and a shard now checks all that it was given before it serves. |
 | [forgotten-commit](bug-forgotten-commit.md) | An acknowledged trade blocked its keys on a healthy anchor, if that shard changed leaders just as a participant lost its majority. |
 | [fork-from-older-copy](bug-fork-from-older-copy.md) | Forks were ordered by their places in the log, so a lost map that knew of an earlier `trust-disk` could still delete writes that were acknowledged after a later one, and they are now ordered by term. |
-| [free-memory-kept](bug-free-memory-kept.md) | Both allocators keep large blocks that are freed until another thread gives them back, so a small node can pass its bound while that thread does not run. |
+| [free-memory-kept](bug-free-memory-kept.md) | Both allocators keep large blocks that are freed until another thread gives them back, so a small node passed its bound while that thread did not run, and the threads that load large rows now do it too. |
 | [full-follower-wiped](bug-full-follower-wiped.md) | A follower on a full disk gave up its rows for a smaller snapshot and then had no room to fetch it, so its shard stopped when one more node failed. |
 | [guard-crowd](bug-guard-crowd.md) | In a long queue for memory, the newest request now gets every other turn. |
 | [guard-memory](bug-guard-memory.md) | A cache now lets go of a long string although requests pin its key, and the threads that read such strings share their free memory. |
@@ -317,7 +317,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [resent-large-pipeline](bug-resent-large-pipeline.md) | A pipeline that filled its queue with fewer than 1,024 commands went shard by shard to its end, so its client timed out and its writes were repeated. |
 | [resent-pipeline](bug-resent-pipeline.md) | Once batches were kept within a shard, a long pipeline of plain writes outlasted its client's timeout, so with no fault go-redis made each write up to four times. |
 | [resent-whole-lines](bug-resent-whole-lines.md) | A client that wrote its pipeline fifty commands at a time passed for a shared connection, was hung up on, and repeated its writes. |
-| [restore-beside-snapshot](bug-restore-beside-snapshot.md) | A restore waits until each empty shard is idle, so a client that holds a snapshot makes it fail after a minute with an error that names no cause; this is open. |
+| [restore-beside-snapshot](bug-restore-beside-snapshot.md) | A restore waited until each empty shard was idle, which a client could prevent for ever, so a claim now ends the shard's snapshots and turns new requests away. |
 | [restore-large-outcomes](bug-restore-large-outcomes.md) | A restore could put two large outcomes in one order, which the node refused, and it now sends such an outcome alone. |
 | [restore-until-again](bug-restore-until-again.md) | A restore was named by a position that moved with every checkpoint, and is now named by its last transaction. |
 | [restored-beside](bug-restored-beside.md) | Two nodes that were started on old copies in other directories vouched for each other although neither machine had rebooted, so a machine now compares a disk with every mark that it has for that node. |

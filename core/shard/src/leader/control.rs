@@ -7,7 +7,9 @@ use tallyport_model::{
     backup::Export,
     codec::Malformed,
     control::{ControlRequest, ControlResponse, Pin, PinId},
+    history::{Selection, ShardQuery},
     key_scan::Scope,
+    protocol::Attempt,
     rows::Row,
 };
 
@@ -20,7 +22,7 @@ use crate::{
     txn::{job::Job, resolve::Intent},
 };
 
-/// A request for a backup's pin does not wait for an intent that has been open for this long. It is
+/// A request for a backup's page does not wait for an intent that has been open for this long. It is
 /// less than the time after which a coordinator sends that request again.
 const STALLED_AFTER: Duration = Duration::from_millis(400);
 
@@ -48,7 +50,7 @@ impl Leader {
         let ctx = context!(self);
         match control {
             ControlRequest::OpenPin(_) | ControlRequest::Export(_)
-                if self.restoration.is_under_way() =>
+                if self.restoration.shuts_shard(clock.now()) =>
             {
                 ctx.outbox.send(caller.reply(ControlResponse::Occupied));
             }
@@ -93,7 +95,17 @@ impl Leader {
                     self.history.restart(clock, &mut self.outbox);
                 }
             }
-            ControlRequest::History(query) => self.query_history(caller, query, clock),
+            ControlRequest::History(query) => self.query_history(caller, query, None, clock),
+            ControlRequest::HistoryPiece(
+                query @ ShardQuery::Scan {
+                    selection: Selection::Partition(_) | Selection::Only(_),
+                    ..
+                },
+                piece,
+            ) => self.query_history(caller, query, Some(piece), clock),
+            ControlRequest::HistoryPiece(..) => {
+                ctx.outbox.send(caller.reply(ControlResponse::Invalid))
+            }
             ControlRequest::Retain(retention) => {
                 self.receipt_gc.configure(caller, retention, clock, ctx.outbox)
             }
@@ -113,11 +125,16 @@ impl Leader {
             self.pass_over_intents(&excluded, pin.at);
             self.fix_pin(caller, pin, |anchor| !excluded.contains(anchor), clock);
             // The request holds room that other backups need. The pin goes on waiting without it.
-            let mut awaited = self.pins.awaited(id).iter().filter_map(|it| self.intents.get(it));
-            if awaited.any(|intent| intent.arrived + STALLED_AFTER <= clock.now()) {
+            if self.is_any_stalled(self.pins.awaited(id), clock.now()) {
                 self.outbox.send(caller.reply(ControlResponse::Full));
             }
         }
+    }
+
+    /// Whether any of these intents has been open for too long for a backup's request to await it.
+    pub(crate) fn is_any_stalled(&self, attempts: &[Attempt], now: Instant) -> bool {
+        let mut intents = attempts.iter().filter_map(|it| self.intents.get(it));
+        intents.any(|intent| intent.arrived + STALLED_AFTER <= now)
     }
 
     /// `is_included` says whether the snapshot has the shard that owns a slot.
@@ -166,8 +183,8 @@ impl Leader {
     }
 
     /// Lists or counts keys. During a restore there is no answer.
-    pub(super) fn scan(&mut self, caller: Caller, scope: Scope) {
-        if !self.restoration.is_under_way() {
+    pub(super) fn scan(&mut self, caller: Caller, scope: Scope, now: Instant) {
+        if !self.restoration.shuts_shard(now) {
             let requests = self.intents.values().flat_map(|intent| &intent.requests);
             let locked = requests.filter(|it| it.mode.writes()).map(|it| it.lock.key);
             self.scans.scan(caller, scope, locked, context!(self));
@@ -220,9 +237,9 @@ impl Leader {
                 let is_idle = self.intents.is_empty()
                     && self.jobs.is_empty()
                     && self.readers.is_empty()
-                    && self.scans.is_empty()
-                    && self.pins.is_empty();
-                self.restoration.inspected(&rows, is_idle, context!(self));
+                    && self.scans.is_empty();
+                let (pins, now) = (&mut self.pins, clock.now());
+                self.restoration.inspected(&rows, is_idle, pins, now, context!(self));
                 Ok(())
             }
         }
