@@ -31,7 +31,7 @@ pub trait Source: Send {
 }
 
 struct Stream {
-    /// It always fills the output, so no further command runs.
+    /// What has been written and may be sent. No further command runs until the source has ended.
     ready: Vec<u8>,
     source: Box<dyn Source>,
     source_bytes: usize,

@@ -62,7 +62,8 @@ impl Session {
 
     pub(super) fn is_output_full(&self) -> bool {
         let limit = if self.is_logged_in() { self.output_limit } else { MAX_UNAUTHENTICATED_BYTES };
-        self.output().len() >= limit
+        // Only a part of a stream is in the output, and no reply can be put behind the rest.
+        self.output().len() >= limit || self.stream_bytes() > 0
     }
 
     pub(super) fn limit_unauthenticated_input(&mut self) {

@@ -27,6 +27,22 @@ fn widths(value_bytes: usize) -> [usize; 2] {
 }
 
 #[test]
+fn no_command_runs_beside_a_stream_however_much_output_may_gather() {
+    struct Endless;
+    impl crate::resp::Source for Endless {
+        fn write_next(&mut self, output: &mut Vec<u8>) -> bool {
+            output.extend([b'x'; 1000]);
+            true
+        }
+    }
+    let mut session = Session::new(1);
+    session.limit_output(crate::limits::MAX_IN_FLIGHT_BYTES);
+    session.client.replies.stream(Box::new(Endless), 0);
+    session.receive(b"CHANGES\r\n", NOW);
+    assert_eq!(session.poll(NOW), None);
+}
+
+#[test]
 fn a_refusal_is_not_taken_for_a_small_reply() {
     let mut session = Session::new(1);
     session.receive("GET k\r\n".repeat(100).as_bytes(), NOW);
