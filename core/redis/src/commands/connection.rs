@@ -121,7 +121,9 @@ fn auth(client: &mut Client, arguments: Arguments) -> Result {
 fn log_in(client: &mut Client, user: &[u8], password: &[u8], greeting: Option<Greeting>) -> Result {
     let login = Login { user: String::from_utf8_lossy(user).into_owned(), greeting };
     let known = client.access.policy().enabled(&login.user);
-    if known.is_some_and(|user| user.needs_no_password) || password.len() > MAX_CREDENTIAL_BYTES {
+    // No user has so long a name or password, and neither may wait in memory to be checked.
+    let is_too_long = user.len().max(password.len()) > MAX_CREDENTIAL_BYTES;
+    if is_too_long || known.is_some_and(|user| user.needs_no_password) {
         return conclude(client, login, Ok(None));
     }
     // The node is asked even about an unknown user, so that the time taken does not give it away.

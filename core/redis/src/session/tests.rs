@@ -43,6 +43,15 @@ fn no_command_runs_beside_a_stream_however_much_output_may_gather() {
 }
 
 #[test]
+fn a_name_that_no_user_can_have_is_not_kept_for_its_password_to_be_hashed() {
+    let mut session = Session::new(1);
+    let name = "n".repeat(crate::limits::MAX_CREDENTIAL_BYTES + 1);
+    session.receive(format!("AUTH {name} password\r\n").as_bytes(), NOW);
+    assert_eq!(session.poll(NOW), None);
+    assert!(session.output().starts_with(b"-WRONGPASS"));
+}
+
+#[test]
 fn a_refusal_is_not_taken_for_a_small_reply() {
     let mut session = Session::new(1);
     session.receive("GET k\r\n".repeat(100).as_bytes(), NOW);
