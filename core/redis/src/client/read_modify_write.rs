@@ -98,7 +98,9 @@ impl ReadModifyWrite {
     }
 
     pub fn memory(&self) -> usize {
-        self.block.memory() + self.plan.memory()
+        // The last request has taken what was read with it.
+        let read_phase = self.plan.read_phase.as_ref().filter(|_| self.ending.is_none());
+        self.block.memory() + self.plan.memory() + read_phase.map_or(0, |it| it.memory())
     }
 
     /// Whether it would hold more than this while it waits to be told what it has asked. Its last

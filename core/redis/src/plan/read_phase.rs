@@ -22,6 +22,8 @@ pub struct ReadPhase {
     /// What the current command has been told, and how much of that it has asked for on this run.
     answers: Vec<Answer>,
     asked: usize,
+    /// About the memory of those answers.
+    answer_bytes: usize,
     question: Option<Request>,
     /// The bytes of the steps that were worked out, by earlier commands and by this one.
     spent: (usize, usize),
@@ -35,6 +37,7 @@ impl ReadPhase {
             draws_first,
             answers: Vec::new(),
             asked: 0,
+            answer_bytes: 0,
             question: None,
             spent: (0, 0),
         }
@@ -59,6 +62,11 @@ impl ReadPhase {
         self.spent.0 + self.spent.1
     }
 
+    /// About the memory of what has been read: the answers, and the steps' names and values.
+    pub fn memory(&self) -> usize {
+        self.answer_bytes + self.spent.0 + self.spent.1
+    }
+
     /// The answer to the command's next question. If there is none yet, the question is kept.
     pub fn ask(&mut self, question: impl FnOnce() -> Request) -> Result<Answer> {
         self.asked += 1;
@@ -70,12 +78,22 @@ impl ReadPhase {
     }
 
     pub fn tell(&mut self, answer: Answer) {
+        self.answer_bytes += match &answer {
+            Answer::Snapshot { outputs, .. } => {
+                outputs.iter().map(|output| size_of_val(output) + output.size()).sum()
+            }
+            Answer::KeyScan(scan) => {
+                scan.names.iter().map(|name| size_of_val(name) + name.heap_bytes()).sum()
+            }
+            _ => 0,
+        };
         self.answers.push(answer);
         (self.asked, self.spent.1) = (0, 0);
     }
 
     pub fn next_command(&mut self) {
         self.answers.clear();
+        self.answer_bytes = 0;
         (self.asked, self.spent) = (0, (self.spent.0 + self.spent.1, 0));
     }
 }

@@ -51,6 +51,29 @@ fn a_name_that_no_user_can_have_is_not_kept_for_its_password_to_be_hashed() {
     assert!(session.output().starts_with(b"-WRONGPASS"));
 }
 
+/// Answers a block of two `COPY`s up to the first one's read, which finds a string of 1 MiB.
+fn session_that_has_read_to_copy(room: usize) -> Session {
+    use tallyport_model::step::{Kind, Output};
+    let mut session = Session::new(1);
+    session.receive(b"MULTI\r\nCOPY a b REPLACE\r\nCOPY c d REPLACE\r\nEXEC\r\n", NOW);
+    let Some((id, Call::Moment)) = session.poll(NOW) else { panic!() };
+    let (now, wall, agreed, serial) = Default::default();
+    session.respond(id, Response::Moment(crate::Moment { now, wall, agreed, serial }));
+    let (id, _) = session.poll(NOW).unwrap();
+    session.written(session.output().len());
+    let value = Output::String("v".repeat(1 << 20)[..].into());
+    let outputs = vec![Output::Integer(Kind::String as i64), Output::Integer(-1), value];
+    session.limit_block_growth(room);
+    session.respond(id, Response::Answer(Answer::Snapshot { at: Default::default(), outputs }));
+    session
+}
+
+#[test]
+fn a_block_is_charged_for_the_values_that_it_has_read() {
+    assert!(session_that_has_read_to_copy(2 << 20).buffered_bytes() > 1 << 20);
+    assert!(session_that_has_read_to_copy(1 << 19).output().starts_with(b"-OVERLOADED"));
+}
+
 #[test]
 fn a_refusal_is_not_taken_for_a_small_reply() {
     let mut session = Session::new(1);
