@@ -118,6 +118,14 @@ impl ReplyFormat {
         )
     }
 
+    /// How many bytes of its command's arguments it keeps.
+    pub fn argument_bytes(&self) -> usize {
+        match self {
+            ReplyFormat::Echo(kept) | ReplyFormat::Page { pattern: kept, .. } => kept.len(),
+            _ => 0,
+        }
+    }
+
     /// How many outputs it takes.
     pub fn width(&self) -> usize {
         match self {

@@ -8,6 +8,7 @@ use crate::{
     commands::{async_requests, table::TABLE},
     error::Limit,
     limits::{BUFFER_BYTES, MAX_STALLED_INPUT_BYTES, MAX_UNAUTHENTICATED_BYTES},
+    reply::ReplyFormat,
     resp::{Frame, is},
 };
 
@@ -80,7 +81,10 @@ impl Session {
     /// The memory held for input, output and the next `EXEC`.
     pub fn buffered_bytes(&self) -> usize {
         let Client { replies, async_requests, .. } = &self.client;
-        let commands = self.pipeline.memory() + self.block_bytes() + async_requests.memory();
+        let commands = self.pipeline.memory()
+            + self.block_bytes()
+            + self.exec_bytes()
+            + async_requests.memory();
         self.parser.memory() + self.arrivals.memory() + replies.memory() + commands
     }
 
@@ -90,6 +94,18 @@ impl Session {
             _ => 0,
         };
         self.client.block.memory() + read_modify_write
+    }
+
+    /// What a block still holds after its `EXEC`, if it is too large for the pipeline: all of itself
+    /// while earlier commands are unanswered, and then what it needs for its reply.
+    fn exec_bytes(&self) -> usize {
+        match &self.client.awaited {
+            Some(Awaited::Exec(_)) if self.client.call.is_some() => self.current.bytes,
+            Some(Awaited::Exec(reply_formats)) => {
+                reply_formats.iter().map(ReplyFormat::argument_bytes).sum()
+            }
+            _ => 0,
+        }
     }
 
     /// The part of that which is held for a page of history, until the client has taken its lines.

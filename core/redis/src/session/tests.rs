@@ -75,6 +75,21 @@ fn a_block_is_charged_for_the_values_that_it_has_read() {
 }
 
 #[test]
+fn a_block_is_charged_for_what_it_holds_after_its_exec() {
+    let text = "x".repeat(10_000);
+    for (before, command) in [("MULTI\r\nGET k", "ECHO"), ("GET k\r\nMULTI", "SET k")] {
+        let mut session = Session::new(1);
+        let commands = std::iter::repeat_n(format!("{command} {text}"), 100);
+        for line in [before.into()].into_iter().chain(commands).chain(["EXEC".into()]) {
+            session.receive(format!("{line}\r\n").as_bytes(), NOW);
+            while session.poll(NOW).is_some() {}
+            session.written(session.output().len());
+        }
+        assert!(!session.has_open_block() && session.buffered_bytes() > 1_000_000, "{command}");
+    }
+}
+
+#[test]
 fn a_refusal_is_not_taken_for_a_small_reply() {
     let mut session = Session::new(1);
     session.receive("GET k\r\n".repeat(100).as_bytes(), NOW);
