@@ -417,6 +417,8 @@ impl Clients {
         connection.calls.insert(ticket, id);
         if let Call::Request(request) = &call {
             self.times.start((ticket, request), (&connection.session, connection.address), now);
+        }
+        if matches!(call, Call::Request(_) | Call::EditUsers(..) | Call::Admin { .. }) {
             self.charge_if_large(key, ticket);
         }
         if self.connections[key].session.needs_poll() {

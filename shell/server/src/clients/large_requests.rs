@@ -58,6 +58,11 @@ impl LargeRequests {
         self.unanswered_bytes += bytes;
     }
 
+    #[cfg(test)]
+    pub fn unanswered_bytes(&self) -> usize {
+        self.unanswered_bytes
+    }
+
     pub fn release(&mut self, ticket: Ticket) {
         if self.unanswered_bytes > 0 {
             self.unanswered_bytes -= self.unanswered.remove(&ticket).unwrap_or(0);

@@ -270,6 +270,23 @@ fn large_requests_wait_in_their_sockets_and_nobody_is_closed() {
 }
 
 #[test]
+fn an_admins_large_commands_wait_in_their_sockets_too() {
+    let name = format!("${LARGE_VALUE}\r\n{}\r\n", "n".repeat(LARGE_VALUE));
+    for words in ["$3\r\nACL\r\n$7\r\nDELUSER", "$9\r\nTALLYPORT\r\n$12\r\ndecommission"] {
+        let mut node = Node::new(CLIENT_MEMORY);
+        let command = format!("*3\r\n{words}\r\n{name}");
+        let clients = [(); 2].map(|()| converse(node.connect(), command.clone()));
+        let first = node.await_call(Instant(0));
+        assert_eq!(node.clients.large_requests.unanswered_bytes(), command.len());
+        node.clients.respond(first, Response::Refused("ERR no".into()));
+        let second = node.await_call(Instant(0));
+        node.clients.respond(second, Response::Refused("ERR no".into()));
+        node.serve_until_only(0);
+        assert_eq!(clients.map(|client| client.join().unwrap()), ["-ERR no\r\n"; 2]);
+    }
+}
+
+#[test]
 fn a_large_request_that_waits_too_long_is_refused_and_its_connection_goes_on() {
     let mut node = Node::new(CLIENT_MEMORY);
     let _first = converse(node.connect(), large_set());
