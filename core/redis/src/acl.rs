@@ -8,7 +8,8 @@ pub mod rules;
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, LazyLock},
+    fmt,
+    sync::{Arc, LazyLock, Mutex},
 };
 
 use tallyport_model::{
@@ -39,6 +40,48 @@ pub struct Policy {
     pub provisional: bool,
     /// Whether to refuse writes that a resend would repeat.
     pub require_ids: bool,
+    /// The key patterns of the users that have logged in. Begin with none.
+    pub compiled: CompiledPatterns,
+}
+
+/// Each user's key patterns, compiled once for all of its connections. It is only a cache, so a
+/// copy is empty and all are equal.
+#[derive(Default)]
+pub struct CompiledPatterns(Mutex<BTreeMap<String, Patterns>>);
+
+/// One user's key patterns for each [`Right`].
+type Patterns = Arc<[Vec<Pattern>; 2]>;
+
+impl CompiledPatterns {
+    fn of(&self, name: &str, user: &User) -> Patterns {
+        // `ACL SETUSER` refuses a pattern that does not compile. Any other grants nothing.
+        let compile = |right| {
+            patterns(user, right).filter_map(|pattern| Pattern::new(&pattern.glob).ok()).collect()
+        };
+        let mut compiled = self.0.lock().expect("a panic stops the node");
+        let entry = compiled.entry(name.to_owned());
+        entry.or_insert_with(|| Arc::new([Right::Read, Right::Write].map(compile))).clone()
+    }
+}
+
+impl Clone for CompiledPatterns {
+    fn clone(&self) -> CompiledPatterns {
+        CompiledPatterns::default()
+    }
+}
+
+impl PartialEq for CompiledPatterns {
+    fn eq(&self, _: &CompiledPatterns) -> bool {
+        true
+    }
+}
+
+impl Eq for CompiledPatterns {}
+
+impl fmt::Debug for CompiledPatterns {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("CompiledPatterns")
+    }
 }
 
 impl Default for Policy {
@@ -46,7 +89,12 @@ impl Default for Policy {
     fn default() -> Policy {
         let anyone = Arc::new(User { needs_no_password: true, ..User::superuser() });
         let by_name = BTreeMap::from([(DEFAULT_USER.to_owned(), anyone)]);
-        Policy { users: Users { edition: 0, by_name }, provisional: false, require_ids: false }
+        Policy {
+            users: Users { edition: 0, by_name },
+            provisional: false,
+            require_ids: false,
+            compiled: CompiledPatterns::default(),
+        }
     }
 }
 
@@ -90,8 +138,7 @@ struct Login {
     /// The hash of the password that was given, if one was needed.
     proven: Option<String>,
     user: Arc<User>,
-    /// The user's key patterns for each [`Right`], compiled.
-    patterns: [Vec<Pattern>; 2],
+    patterns: Patterns,
 }
 
 #[derive(Clone, Copy)]
@@ -130,10 +177,7 @@ impl Access {
             && reaches_all(&user, Right::Read)
             && reaches_all(&user, Right::Write)
             && !(self.policy.provisional || self.policy.require_ids);
-        // `ACL SETUSER` refuses a pattern that does not compile. Any other grants nothing.
-        let patterns = [Right::Read, Right::Write].map(|right| {
-            patterns(&user, right).filter_map(|pattern| Pattern::new(&pattern.glob).ok()).collect()
-        });
+        let patterns = self.policy.compiled.of(&name, &user);
         self.login = Some(Login { name, proven, user, patterns });
         Ok(())
     }
@@ -301,4 +345,20 @@ fn patterns(user: &User, right: Right) -> impl Iterator<Item = &KeyPattern> {
 
 fn reaches_all(user: &User, right: Right) -> bool {
     patterns(user, right).any(|pattern| *pattern.glob == *b"*")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_connections_of_a_user_share_its_patterns_until_the_policy_changes() {
+        let patterns = |policy: &Arc<Policy>| Access::new(policy.clone()).login.unwrap().patterns;
+        let policy = Arc::<Policy>::default();
+        assert!(Arc::ptr_eq(&patterns(&policy), &patterns(&policy)));
+
+        let mut next = Policy::clone(&policy);
+        Arc::make_mut(next.users.by_name.get_mut(DEFAULT_USER).unwrap()).keys.clear();
+        assert!(patterns(&Arc::new(next)).iter().all(Vec::is_empty));
+    }
 }

@@ -36,7 +36,7 @@ mod resp;
 mod session;
 
 pub use acl::{
-    Policy, Sender,
+    CompiledPatterns, Policy, Sender,
     rules::{Hasher, Password, Rule, UserEdit},
 };
 pub use api::{

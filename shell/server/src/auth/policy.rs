@@ -99,6 +99,11 @@ impl PolicyStore {
             });
         }
         let provisional = self.is_secure() && stored.is_none();
-        Arc::new(Policy { users, provisional, require_ids: self.require_ids })
+        Arc::new(Policy {
+            users,
+            provisional,
+            require_ids: self.require_ids,
+            compiled: Default::default(),
+        })
     }
 }
