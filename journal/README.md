@@ -168,6 +168,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [colliding-keys](bug-colliding-keys.md) | One `MGET` of 200,000 colliding keys ended the shard's leader, and then its successor. |
 | [colliding-names](bug-colliding-names.md) | Every hash table had the same public seed, so one command with 200,000 colliding names kept a worker busy until the watchdog ended the node. |
 | [commit-between-grants](bug-commit-between-grants.md) | An original could help to commit an entry between the two grants of its clone's claim, and neither answer named that entry if the leader then crashed, so a replica now claims twice and goes by the second answers. |
+| [console-history-memory](bug-console-history-memory.md) | Nothing bounded the console's pages of history, and a node now holds one large page at a time, of at most 12 MiB. |
 | [console-without-cert](bug-console-without-cert.md) | With `--require-client-certs`, a password alone still read stored values through the HTTP port. |
 | [copies-in-blocks](bug-copies-in-blocks.md) | A block that reads before it writes was charged for the number of its steps, and is now charged for what it has read too. |
 | [counting-block](bug-counting-block.md) | `DBSIZE` and `RANDOMKEY` added steps to a block that no limit counted, and they are now held to the same limits as `KEYS`. |

@@ -21,7 +21,7 @@ use std::{
     time::Duration,
 };
 
-use console::OverviewCache;
+use console::{OverviewCache, PageRoom};
 pub use console_metrics::{CONSOLE_METRICS_INTERVAL, take_console_metrics};
 pub use node_handle::NodeHandle;
 pub use node_metrics::info_fields;
@@ -48,7 +48,7 @@ const DRAWING: &str = include_str!("../console/draw.js");
 /// Starts serving pages, about whichever node is attached to the returned handle.
 pub fn serve(listener: TcpListener, config: &Config) -> io::Result<Arc<NodeHandle>> {
     let (node_handle, cache) = (Arc::<NodeHandle>::default(), OverviewCache::default());
-    let node = node_handle.clone();
+    let (node, room) = (node_handle.clone(), PageRoom::default());
     let (security, config) = (config.security.clone(), config.clone());
     // The probes need no certificate, so the handshake can only ask for one.
     let accept = |security: &Security| match security.require_client_certificates {
@@ -57,8 +57,8 @@ pub fn serve(listener: TcpListener, config: &Config) -> io::Result<Arc<NodeHandl
     };
     let begin_tls = move || security.as_ref().map(accept).transpose();
     http::serve(listener, begin_tls, move |request| {
-        let page =
-            authorize(request, &config, &node).and_then(|()| page(request.url, &node, &cache));
+        let page = authorize(request, &config, &node)
+            .and_then(|()| page(request.url, &node, &cache, &room));
         page.unwrap_or_else(|refusal| refusal)
     })?;
     Ok(node_handle)
@@ -103,7 +103,12 @@ fn is_own_host(header: &[u8], config: &Config) -> bool {
 }
 
 /// The pages under `/api` may take a few seconds.
-fn page(url: &str, node_handle: &NodeHandle, cache: &OverviewCache) -> Result<Reply, Reply> {
+fn page(
+    url: &str,
+    node_handle: &NodeHandle,
+    cache: &OverviewCache,
+    room: &PageRoom,
+) -> Result<Reply, Reply> {
     let (path, query) = url.split_once('?').unwrap_or((url, ""));
     match path {
         "/" => Ok(Reply::found("text/html; charset=utf-8", INDEX)),
@@ -118,7 +123,7 @@ fn page(url: &str, node_handle: &NodeHandle, cache: &OverviewCache) -> Result<Re
             node_handle.with_node(|node| Reply::found(PROMETHEUS, node_metrics::prometheus(node)))
         }
         "/api/overview" => console::overview(node_handle, cache),
-        "/api/history" => console::history(node_handle, query),
+        "/api/history" => console::history(node_handle, query, room),
         "/api/transaction" => console::transaction(node_handle, query),
         _ => Err(Reply::text(404, "try /, /metrics, /health or /ready\n")),
     }

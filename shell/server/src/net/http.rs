@@ -41,19 +41,21 @@ pub struct Reply {
     pub status: u16,
     pub content_type: &'static str,
     pub body: String,
+    /// The room that a large body was given. It is dropped once the body has been sent.
+    pub room: Option<Box<dyn Send>>,
 }
 
 impl Reply {
     pub fn found(content_type: &'static str, body: impl Into<String>) -> Reply {
-        Reply { status: 200, content_type, body: body.into() }
+        Reply { status: 200, content_type, body: body.into(), room: None }
     }
 
     pub fn text(status: u16, body: impl Into<String>) -> Reply {
-        Reply { status, content_type: "text/plain; charset=utf-8", body: body.into() }
+        Reply { status, content_type: "text/plain; charset=utf-8", body: body.into(), room: None }
     }
 
     fn render(&self) -> String {
-        let Reply { status, content_type, body } = self;
+        let Reply { status, content_type, body, .. } = self;
         let challenge = match status {
             401 => "WWW-Authenticate: Basic realm=\"Tallyport\"\r\n",
             _ => "",
@@ -113,12 +115,13 @@ fn exchange(
         });
         let has_certificate = tunnel.as_ref().is_some_and(Tunnel::has_certificate);
         if let Some(reply) = reply_to(&received, Caller { address, has_certificate }, &respond) {
-            break reply.render();
+            break reply;
         }
     };
+    let text = reply.render();
     match &mut tunnel {
-        Some(tunnel) => tunnel.write(reply.as_bytes(), &mut stream).map(drop),
-        None => stream.write_all(reply.as_bytes()),
+        Some(tunnel) => tunnel.write(text.as_bytes(), &mut stream).map(drop),
+        None => stream.write_all(text.as_bytes()),
     }
 }
 

@@ -3,14 +3,14 @@
 //! every node, however many people are watching, and nothing while nobody is.
 
 use std::{
-    sync::Mutex,
+    sync::{Arc, Mutex, Weak},
     time::{Duration, Instant, SystemTime},
 };
 
 use serde_json::{Value, json};
 use tallyport_model::{
     Blob, NodeId, Slot, codec,
-    history::{HistoryAnswer, HistoryRequest, KeyCursor, KeyQuery},
+    history::{Cursor, HistoryAnswer, HistoryRequest, KeyCursor, KeyQuery, Position, Transaction},
     placement::{AdminAnswer, AdminRequest, NodeStatus, Overview},
     request::{Answer, Outcome, Request},
     step::Output,
@@ -37,6 +37,30 @@ const OVERVIEW_TTL_PER_NODE: Duration = Duration::from_millis(4);
 const LISTED_EVENTS: usize = 100;
 /// How many transactions one page of a key's history has.
 const LISTED_TRANSACTIONS: u16 = 50;
+
+/// Any number of pages of history may be this long. Only one at a time may be longer.
+const SMALL_PAGE_BYTES: usize = 256 << 10;
+/// A page is built whole, so a longer one is refused. `tallyport history key` streams its lines.
+const MAX_PAGE_BYTES: usize = 12 << 20;
+
+/// The room for one large page of history. It is taken for as long as that page's reply lives.
+#[derive(Default)]
+pub struct PageRoom(Mutex<Weak<()>>);
+
+impl PageRoom {
+    fn take(&self) -> Result<Box<dyn Send>, Reply> {
+        let mut holder = self.0.lock().expect("a panic stops the node");
+        if holder.strong_count() > 0 {
+            return Err(Reply::text(
+                503,
+                "another large page of history is being sent; try again\n",
+            ));
+        }
+        let room = Arc::new(());
+        *holder = Arc::downgrade(&room);
+        Ok(Box::new(room))
+    }
+}
 
 /// The last overview and when it expires. All viewers share it.
 #[derive(Default)]
@@ -162,7 +186,7 @@ pub fn transaction(node_handle: &NodeHandle, query: &str) -> Result<Reply, Reply
 }
 
 /// One page of a key's history. The query is `before=CURSOR&key=KEY`, and the cursor may be empty.
-pub fn history(node_handle: &NodeHandle, query: &str) -> Result<Reply, Reply> {
+pub fn history(node_handle: &NodeHandle, query: &str, room: &PageRoom) -> Result<Reply, Reply> {
     let query =
         key_query(query).ok_or_else(|| Reply::text(400, "that is no key or no cursor\n"))?;
     let request = Request::History(Box::new(HistoryRequest::Key(query)));
@@ -173,12 +197,40 @@ pub fn history(node_handle: &NodeHandle, query: &str) -> Result<Reply, Reply> {
     let HistoryAnswer::Key(transactions, next, (cluster, pasts)) = answer else {
         return Err(Reply::text(409, "history is off; see `tallyport history enable`\n"));
     };
-    let lines: Vec<_> = transactions
-        .iter()
-        .filter_map(|it| transaction_json(it, pasts.cursor_after(cluster, it.position), |_| true))
-        .collect();
-    let (lines, next) = (text(&lines.join(&b',')), json!(next.map(|next| next.to_text())));
-    Ok(Reply::found(JSON, format!(r#"{{"transactions":[{lines}],"next":{next}}}"#)))
+    history_page(transactions, next, |position| pasts.cursor_after(cluster, position), room)
+}
+
+fn history_page(
+    transactions: Vec<Transaction>,
+    next: Option<KeyCursor>,
+    cursor_after: impl Fn(Position) -> Cursor,
+    room: &PageRoom,
+) -> Result<Reply, Reply> {
+    let mut page = Reply::found(JSON, r#"{"transactions":["#);
+    let make_room = |page: &mut Reply, more: usize| {
+        let bytes = page.body.len() + more;
+        if bytes > MAX_PAGE_BYTES {
+            let advice = "these transactions are too large to show; use `tallyport history key`\n";
+            return Err(Reply::text(413, advice));
+        }
+        if bytes > SMALL_PAGE_BYTES && page.room.is_none() {
+            page.room = Some(room.take()?);
+        }
+        Ok(())
+    };
+    let mut separator = "";
+    for transaction in transactions {
+        // This is only an estimate, which escaping can exceed, so the line itself is measured too.
+        make_room(&mut page, transaction.text_bytes())?;
+        let cursor = cursor_after(transaction.position);
+        if let Some(line) = transaction_json(&transaction, cursor, |_| true) {
+            make_room(&mut page, line.len())?;
+            page.body.extend([separator, &String::from_utf8_lossy(&line)]);
+            separator = ",";
+        }
+    }
+    page.body += &format!(r#"],"next":{}}}"#, json!(next.map(|next| next.to_text())));
+    Ok(page)
 }
 
 fn key_query(query: &str) -> Option<KeyQuery> {
@@ -203,7 +255,36 @@ fn text(bytes: &[u8]) -> String {
 
 #[cfg(test)]
 mod tests {
+    use tallyport_model::{
+        ClusterId,
+        history::{Change, Edit, KeyChanges, Target},
+    };
+
     use super::*;
+
+    /// A page with two transactions, each of which added to so many fields of a hash with a long name.
+    fn page_with(fields: i64, room: &PageRoom) -> Result<Reply, u16> {
+        let add = |field: i64| Change { target: Target::Field(field.into()), edit: Edit::Add(1) };
+        let (key, changes) = (Blob::new(&[b'k'; 4000]), (0..fields).map(add).collect());
+        let keys = vec![KeyChanges { key, changes, expiry: None, previous: 0 }];
+        let transaction =
+            Transaction { position: Position::default(), time: 0, receipt: None, keys };
+        let cursor_after = |position| Cursor::new(ClusterId(1), position);
+        history_page(vec![transaction; 2], None, cursor_after, room).map_err(|it| it.status)
+    }
+
+    #[test]
+    fn only_one_large_page_of_history_is_held_at_a_time_and_none_that_is_huge() {
+        let room = PageRoom::default();
+        let large = page_with(100, &room).unwrap();
+        let parsed: Value = serde_json::from_str(&large.body).unwrap();
+        assert_eq!(parsed["transactions"][1]["changes"][99]["field"], "99");
+        assert_eq!(page_with(100, &room).err(), Some(503));
+        assert!(page_with(1, &room).is_ok());
+        drop(large);
+        assert_eq!(page_with(10_000, &room).err(), Some(413));
+        assert!(page_with(100, &room).is_ok());
+    }
 
     #[test]
     fn a_percentile_is_the_ceiling_of_the_bucket_that_it_falls_in() {
