@@ -75,7 +75,7 @@ pub fn run_once(
                 .with_packet_rate(config.packet_rate),
         ),
         copying: CopyBudget::new(config.copy_rate, chunk_bytes),
-        readings: Mutex::new(Readings::first(&disk)),
+        readings: Mutex::new(Readings::first(&disk, config)),
         disk,
         clients: Arc::new(ClientLoad::new(config.threads, shares.clients)),
         acceptor: acceptor.mailbox(),

@@ -5,6 +5,7 @@
 //!
 //! The engine and the log keep their files open, and have more as the data grows. So clients get only
 //! the descriptors that are left, and idle ones are closed when the rest of the node needs theirs.
+//! An open connection takes memory too, so `--memory` also limits their number.
 
 #![expect(clippy::disallowed_methods, reason = "this is the thread that may wait for the disk")]
 
@@ -15,7 +16,7 @@ use std::{
 
 use tallyport_storage::{Disk, Usage};
 
-use crate::{mail::Mail, shared::Shared, system};
+use crate::{config::Config, mail::Mail, shared::Shared, system};
 
 const INTERVAL: Duration = Duration::from_millis(250);
 /// Counting takes time by the number of open files, so it is done only once in so many intervals
@@ -23,6 +24,10 @@ const INTERVAL: Duration = Duration::from_millis(250);
 const FILES_PER_INTERVAL: usize = 16 << 10;
 /// However few files are left, an operator can still connect.
 const MIN_CLIENTS: usize = 16;
+/// A node takes one client for so much of its memory, with TLS and without. An idle one takes about
+/// a third of that, which the caches give up.
+const MEMORY_PER_TLS_CLIENT: usize = 32 << 10;
+const MEMORY_PER_CLIENT: usize = 8 << 10;
 
 /// What was last measured.
 #[derive(Clone, Copy)]
@@ -34,10 +39,11 @@ pub struct Readings {
 
 impl Readings {
     /// The readings of a node that has no clients yet.
-    pub fn first(disk: &Disk) -> Readings {
+    pub fn first(disk: &Disk, config: &Config) -> Readings {
         let limit = system::file_limit();
         let files = FileBudget { limit, others: system::open_files().unwrap_or(0) };
-        Readings { disk: disk.usage(), max_clients: files.max_clients() }
+        let max_clients = files.max_clients_within(config.memory, config.security.is_some());
+        Readings { disk: disk.usage(), max_clients }
     }
 }
 
@@ -53,7 +59,8 @@ pub fn run(node: &Shared, stop: &Receiver<()>) {
             // Clients come and go during the count, and none of them must pass for something else.
             let clients = clients.max(node.clients.total_connections());
             let files = FileBudget { limit, others: open.saturating_sub(clients) };
-            readings().max_clients = files.max_clients();
+            readings().max_clients =
+                files.max_clients_within(node.config.memory, node.config.security.is_some());
             if let excess @ 1.. = files.excess(clients) {
                 tracing::warn!(excess, "closing idle clients; raise the limit on open files");
                 node.broadcast(|| Mail::CloseIdleClients(excess.div_ceil(node.mailboxes.len())));
@@ -82,6 +89,12 @@ impl FileBudget {
         (self.limit - self.limit / 4).saturating_sub(self.others).max(MIN_CLIENTS)
     }
 
+    /// The same, unless a node with this much memory has room for fewer.
+    fn max_clients_within(&self, memory: usize, has_tls: bool) -> usize {
+        let each = if has_tls { MEMORY_PER_TLS_CLIENT } else { MEMORY_PER_CLIENT };
+        self.max_clients().min(memory / each)
+    }
+
     /// How many clients must go, once a third of that reserve has been used.
     fn excess(&self, clients: usize) -> usize {
         let is_short = self.others + clients > self.limit - self.limit / 6;
@@ -92,6 +105,15 @@ impl FileBudget {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn memory_limits_the_clients_however_many_files_may_be_open() {
+        let (many, few) =
+            (FileBudget { limit: 1 << 20, others: 0 }, FileBudget { limit: 1024, others: 0 });
+        assert_eq!(many.max_clients_within(256 << 20, true), 8192);
+        assert_eq!(many.max_clients_within(256 << 20, false), 32_768);
+        assert_eq!(few.max_clients_within(256 << 20, true), 768);
+    }
 
     #[test]
     fn clients_give_way_as_the_rest_of_the_node_opens_files() {
