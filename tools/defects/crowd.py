@@ -30,11 +30,23 @@ def repeat(cluster, connections, commands, seconds=5):
     at_once(send, range(connections))
 
 
-def send_without_majority(cluster, connections, commands):
-    """Pauses the other nodes. Then one connection after another sends the commands to node 0."""
+def pause_others(cluster):
     cluster.settle()
     for node in range(1, cluster.size):
         cluster.processes[node].send_signal(signal.SIGSTOP)
+
+
+def widened(cluster, connections):
+    """Clients of node 0 whose replies have been small, so that many ASYNC commands may be in flight."""
+    clients = [cluster.client() for _ in range(connections)]
+    for client in clients:
+        client.pipeline([("ASYNC", 1, "GET", "missing")] * 300)
+    return clients
+
+
+def send_without_majority(cluster, connections, commands):
+    """Pauses the other nodes. Then one connection after another sends the commands to node 0."""
+    pause_others(cluster)
     sent, sockets = b"".join(map(encode, commands)), []
     for _ in range(connections):
         sockets.append(socket.create_connection(("127.0.0.1", cluster.port), 10))
