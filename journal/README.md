@@ -380,6 +380,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [unknown-on-shared-disks](bug-unknown-on-shared-disks.md) | This bug is open: where several shards share a saturated disk, some large writes get `UNKNOWN` or `UNAVAILABLE` although nothing has failed. |
 | [unrecorded-trust](bug-unrecorded-trust.md) | A trusted replica spoke under its new incarnation before it had recorded it, so after a crash it took that number for another copy's, and its messages now wait for the record. |
 | [unsent-withdrawal](bug-unsent-withdrawal.md) | A trade for a shard that was already lost blocked its keys on a healthy shard, if its coordinator paused past the deadline. |
+| [unweighed-requests](bug-unweighed-requests.md) | A coordinator counted only the bytes that a request would write, and now counts its guards, the members that it looks up and its memo too. |
 | [users-after-two-trusts](bug-users-after-two-trusts.md) | A lost table of users was taken only if it was lost at the last fork, so a leap of the edition now counts as no change to the users. |
 | [waiting-blocks](bug-waiting-blocks.md) | A block was charged only until its `EXEC`, and is now charged for what its session holds until the reply. |
 | [waiting-edits](bug-waiting-edits.md) | A large `ACL` or `TALLYPORT` command was not charged while it waited, and now takes its turn like any other large command. |

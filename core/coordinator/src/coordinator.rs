@@ -24,7 +24,7 @@ use tallyport_model::{
     quorum_recovery::{Doubt, RevivedIntent},
     request::{Answer, Outages, Outcome, Request, Ticket},
     request_stage::{RequestStage, StageTimer},
-    step::weigh,
+    step::{Op, ReadOp, Step, Test, weigh},
 };
 
 use self::admit::{CallAdmission, SheddingLog};
@@ -693,8 +693,11 @@ fn bulk_of(request: &Request) -> usize {
         Request::Read(steps)
         | Request::MergedRead(steps)
         | Request::MergedWrite { steps, .. }
-        | Request::ReadPinned(_, steps)
-        | Request::Write { steps, .. } => size_of_val(&steps[..]) + weigh(steps),
+        | Request::ReadPinned(_, steps) => memory_of(steps),
+        Request::Write { steps, idempotency_key } => {
+            memory_of(steps) + idempotency_key.as_ref().map_or(0, |it| it.memo.len())
+        }
+        Request::Abort { idempotency_key, .. } => idempotency_key.memo.len(),
         Request::Control { control, .. } => {
             codec::encoded_size(control)
                 + match control {
@@ -708,4 +711,41 @@ fn bulk_of(request: &Request) -> usize {
         _ => 0,
     };
     if bytes > SMALL_REQUEST { bytes } else { 0 }
+}
+
+/// Steps hold what they compare, as well as what they write.
+fn memory_of(steps: &[Step]) -> usize {
+    let compared = |step: &Step| match &step.op {
+        Op::Guard { test: Test::Equal(bytes) | Test::NotEqual(bytes), .. }
+        | Op::ReadOp(ReadOp::IsMember(bytes)) => bytes.len(),
+        _ => 0,
+    };
+    size_of_val(steps) + weigh(steps) + steps.iter().map(compared).sum::<usize>()
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyport_model::{
+        request::IdempotencyKey,
+        step::{Reason, StepError},
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_request_counts_for_the_bytes_that_it_compares_and_those_of_its_memo() {
+        let long = Blob::new(&[0; 30_000]);
+        let steps = |op| vec![Step { key: "k".into(), op, position: 1, answered: false }];
+        let guard = |test| steps(Op::Guard { field: None, test });
+        let key = IdempotencyKey { id: "id".into(), fingerprint: 0, memo: long.clone() };
+        let fault = StepError { reason: Reason::TooLarge, position: 0 };
+        let requests = [
+            Request::Write { steps: guard(Test::Equal(long.clone())), idempotency_key: None },
+            Request::Write { steps: guard(Test::NotEqual(long.clone())), idempotency_key: None },
+            Request::Read(steps(Op::ReadOp(ReadOp::IsMember(long.clone())))),
+            Request::Write { steps: guard(Test::Exists), idempotency_key: Some(key.clone()) },
+            Request::Abort { idempotency_key: key, fault },
+        ];
+        assert_eq!(requests.map(|request| bulk_of(&request) >= long.len()), [true; 5]);
+    }
 }
