@@ -60,6 +60,10 @@ const PIPELINES_DIVISOR: usize = 16;
 const HEADROOM_DIVISOR: usize = 8;
 /// When memory is short, the connections that have not logged in may keep this fraction of it.
 const UNAUTHENTICATED_DIVISOR: usize = 16;
+/// Until a turn ends, connections may hold this many times their memory, since much is about to be sent.
+const TURN_FACTOR: usize = 2;
+/// Output of no more than this is not counted until then.
+const UNCOUNTED_BYTES: usize = 4 << 10;
 /// A thread that has not looked at its sockets for this long has stood still. One that is idle looks
 /// at least twice as often.
 pub const STANDSTILL: Duration = Duration::from_secs(2);
@@ -506,12 +510,17 @@ impl Clients {
         if connection.session.is_redirected() {
             self.look_at.get_or_insert(Instant(0));
         }
-        if room.is_some() {
+        let is_counted = room.is_some() || connection.session.output().len() > UNCOUNTED_BYTES;
+        if is_counted {
             connection.update_buffered(&mut self.buffered);
             self.report_buffered();
         }
         self.add_to_rotation(key);
         self.schedule_flush(key);
+        // One turn can answer thousands of requests, each with far more than was expected.
+        if is_counted && self.load.buffered.load(Relaxed) / TURN_FACTOR > self.load.max_buffered {
+            self.keep_within_budget();
+        }
     }
 
     /// Ends the turn: writes once to each connection that has something.

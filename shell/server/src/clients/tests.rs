@@ -287,6 +287,23 @@ fn an_admins_large_commands_wait_in_their_sockets_too() {
 }
 
 #[test]
+fn the_replies_of_one_turn_cannot_take_many_times_the_clients_memory() {
+    let mut node = Node::new(1 << 20);
+    let mut client = node.connect();
+    client.write_all("ASYNC 1 GET k\r\n".repeat(100).as_bytes()).unwrap();
+    let calls = std::iter::repeat_with(|| node.turn(Instant(0))).flatten();
+    let outputs = vec![Output::String("v".repeat(100_000)[..].into())];
+    for ticket in calls.take(100).collect::<Vec<_>>() {
+        let answer = Answer::Snapshot { at: Timestamp(1), outputs: outputs.clone() };
+        node.clients.respond(ticket, Response::Answer(answer));
+        let mut connections = node.clients.connections.iter();
+        assert!(connections.all(|(_, it)| it.session.buffered_bytes() < 3 << 20));
+    }
+    node.turn(Instant(0));
+    assert_eq!((node.clients.evicted, node.clients.load.buffered.load(Relaxed)), (1, 0));
+}
+
+#[test]
 fn a_large_request_that_waits_too_long_is_refused_and_its_connection_goes_on() {
     let mut node = Node::new(CLIENT_MEMORY);
     let _first = converse(node.connect(), large_set());
