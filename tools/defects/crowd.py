@@ -44,6 +44,18 @@ def widened(cluster, connections):
     return clients
 
 
+def send_unread(clients, sent):
+    """All send these bytes at once, and take no replies."""
+
+    def send(client):
+        try:
+            client.socket.sendall(sent)
+        except OSError:
+            pass  # The node may close any of them.
+
+    at_once(send, clients)
+
+
 def send_without_majority(cluster, connections, commands):
     """Pauses the other nodes. Then one connection after another sends the commands to node 0."""
     pause_others(cluster)

@@ -5,8 +5,8 @@ write (core/coordinator/src/coordinator.rs:697), so it takes these for small one
 
 import socket
 
-from crowd import MEMORY_MIB, pause_others, require_within_memory, widened
-from rig import CONTROL, Cluster, at_once, encode, judge
+from crowd import MEMORY_MIB, pause_others, require_within_memory, send_unread, widened
+from rig import CONTROL, Cluster, encode, judge
 
 TEXT = "x" * (10 if CONTROL else 30_000)
 
@@ -14,15 +14,7 @@ TEXT = "x" * (10 if CONTROL else 30_000)
 def overlap(cluster, command):
     clients = widened(cluster, 4)
     pause_others(cluster)
-    sent = b"".join(encode(("ASYNC", n, *command(n))) for n in range(8000))
-
-    def send(client):
-        try:
-            client.socket.sendall(sent)
-        except OSError:
-            pass  # The node may close any of them.
-
-    at_once(send, clients)
+    send_unread(clients, b"".join(encode(("ASYNC", n, *command(n))) for n in range(8000)))
 
 
 def hang_up(cluster):
