@@ -171,6 +171,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [console-history-memory](bug-console-history-memory.md) | Nothing bounded the console's pages of history, and a node now holds one large page at a time, of at most 12 MiB. |
 | [console-without-cert](bug-console-without-cert.md) | With `--require-client-certs`, a password alone still read stored values through the HTTP port. |
 | [copies-in-blocks](bug-copies-in-blocks.md) | A block that reads before it writes was charged for the number of its steps, and is now charged for what it has read too. |
+| [copies-of-wide-txn](bug-copies-of-wide-txn.md) | Any number of copies of a large request could join the first, and each was given its own outputs, so now only eight may. |
 | [counting-block](bug-counting-block.md) | `DBSIZE` and `RANDOMKEY` added steps to a block that no limit counted, and they are now held to the same limits as `KEYS`. |
 | [crash-after-recover](bug-crash-after-recover.md) | One crash after `tallyport recover` could leave the shard map's new group with no members, so that no node could join and every shard stayed at one copy. |
 | [crash-after-refounding](bug-crash-after-refounding.md) | One crash after `tallyport recover` could leave a group that it had founded anew with no members, so that it never had a leader again and a second recovery deleted its log. |

@@ -40,6 +40,8 @@ use crate::{
 
 /// Smaller requests are bounded well enough by their number, and are never refused for their size.
 const SMALL_REQUEST: usize = 4 << 10;
+/// No more copies of a larger request may join its call, since each is given its own list of outputs.
+const MAX_BULKY_COPIES: usize = 8;
 
 /// Takes clients' requests to the shards. There is one for each worker.
 pub struct Coordinator {
@@ -175,7 +177,8 @@ impl Coordinator {
             let index = *self.by_id.entry(id.clone()).or_insert(self.calls.vacant_key());
             // A copy that arrived earlier must be answered earlier, so it goes by itself.
             if let Some(first) = self.calls.get_mut(index).filter(|it| it.submitted <= submitted) {
-                if self.joined >= self.context.tuning.max_requests {
+                let is_full = bulk > 0 && first.copies.len() >= MAX_BULKY_COPIES;
+                if is_full || self.joined >= self.context.tuning.max_requests {
                     return self.context.answer(ticket, Answer::Overloaded);
                 }
                 coverage::reached("a resent request joins its first copy");

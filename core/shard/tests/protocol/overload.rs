@@ -185,6 +185,17 @@ fn a_resent_request_joins_its_first_copy_and_sends_nothing() {
 }
 
 #[test]
+fn only_a_few_copies_of_a_bulky_request_join_the_first() {
+    let trade = format!("ID a7, ADD a -1, ADD b 1{}", ", GET a".repeat(100));
+    let mut harness = Harness::new();
+    let first = harness.prepare(&trade);
+    let [.., joined, refused] = [(); 9].map(|()| harness.send(&trade));
+    assert_eq!([harness.answer(joined), harness.answer(refused)], [WAITING, "Overloaded"]);
+    let outcome = harness.decide(&first);
+    assert_eq!([harness.answer(joined), harness.run(&trade)], [&*outcome; 2]);
+}
+
+#[test]
 fn large_replies_and_large_writes_go_a_few_at_a_time_and_small_ones_pass_them() {
     let large = "v".repeat(1 << 20);
     let mut harness = Harness::new();
