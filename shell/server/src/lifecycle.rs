@@ -282,6 +282,7 @@ fn worker_config(shared: &Shared, index: u16, memory: usize, is_separating: bool
     tuning.coordinator.backup_pages_mib = Shares::of(config.memory).backup_pages() >> 20;
     tuning.shard.max_request_memory = Shares::of(config.memory).largest_request();
     tuning.coordinator.max_edited_bytes = Shares::of(config.memory).largest_edits();
+    fit_requests(&mut tuning, config.memory, config.threads);
     tuning.placement.dead_timeout = config.dead_after;
     tuning.replication.prefer_availability = config.prefer_availability;
     tuning.replication.is_separating = is_separating;
@@ -302,5 +303,30 @@ fn worker_config(shared: &Shared, index: u16, memory: usize, is_separating: bool
         memory,
         echo_local: false,
         tuning,
+    }
+}
+
+/// Lowers a worker's number of requests to what its memory holds. A shard's window keeps its part of
+/// that number, so that a lost shard cannot take it all.
+fn fit_requests(tuning: &mut node::Tuning, memory: usize, workers: u16) {
+    let tuning = &mut tuning.coordinator;
+    let most = tuning.max_requests.min(Shares::of(memory).small_requests(workers));
+    tuning.max_window = tuning.max_window * most / tuning.max_requests;
+    tuning.max_requests = most;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_worker_with_little_memory_keeps_fewer_requests() {
+        let limits = |mib: usize, workers| {
+            let mut tuning = node::Tuning::default();
+            fit_requests(&mut tuning, mib << 20, workers);
+            (tuning.coordinator.max_requests, tuning.coordinator.max_window)
+        };
+        assert_eq!(limits(2048, 6), (16_384, 4096));
+        assert_eq!([limits(256, 2), limits(2048, 16)], [(6144, 1536); 2]);
     }
 }

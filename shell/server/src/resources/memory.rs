@@ -15,6 +15,10 @@ const MIN_CLIENT_BYTES: usize = 32 << 20;
 const MAX_REPLY_BYTES: usize = 256 << 20;
 /// What a burst of large requests needs, however little memory there is.
 const MIN_BURST_BYTES: usize = 128 << 20;
+/// About what a small request can take in a coordinator, with its place in the tables there.
+const SMALL_REQUEST_BYTES: usize = 8 << 10;
+/// A worker may have this many small requests, however little memory it has.
+const MIN_SMALL_REQUESTS: usize = 2048;
 /// The caches keep this fraction of their share, whoever else is at fault.
 const MIN_CACHE_DIVISOR: usize = 8;
 
@@ -74,6 +78,11 @@ impl Shares {
     /// The most that one request may need in a shard's cache at once.
     pub fn largest_request(&self) -> usize {
         (self.caches / 3 * 2).max(MIN_CLIENT_BYTES)
+    }
+
+    /// How many small requests each of so many workers may keep waiting. The caches give way to them.
+    pub fn small_requests(&self, workers: u16) -> usize {
+        (self.caches / usize::from(workers) / SMALL_REQUEST_BYTES).max(MIN_SMALL_REQUESTS)
     }
 
     /// What the caches may hold next, given what they and the process hold now. They take only half
