@@ -34,13 +34,20 @@ impl Overlay {
     #[inline]
     pub fn effort(&self, op: &Op) -> u64 {
         let size = self.value.fields() as u64;
-        let candidates = if self.pool.is_some() && !self.deletes_all_fields { 0 } else { size };
+        let has_pool = self.pool.is_some() && !self.deletes_all_fields;
+        let candidates = if has_pool { 0 } else { size.saturating_add(self.removed) };
         match op {
             Op::ReadOp(ReadOp::Sample { count: repeating @ ..0, .. }) => {
                 candidates.saturating_add(repeating.unsigned_abs())
             }
             Op::ReadOp(ReadOp::Sample { .. }) => candidates,
-            Op::ReadOp(ReadOp::Slice { count, .. }) => size.min(slice_length(*count, size) as u64),
+            Op::ReadOp(ReadOp::Slice { count, .. }) => {
+                size.min(slice_length(*count, size) as u64) + self.removed
+            }
+            Op::Fields
+            | Op::ReadOp(ReadOp::Members | ReadOp::Contents | ReadOp::SliceEnd { .. }) => {
+                self.removed
+            }
             Op::WriteOp { edit, .. } if matches!(**edit, WriteOp::Pop { .. }) => candidates,
             _ => 0,
         }

@@ -455,7 +455,7 @@ impl Spent {
         key: &Key,
         step: &Step,
     ) -> Result<Output, Reason> {
-        if !matches!(step.op, Op::ReadOp(_) | Op::WriteOp { .. }) {
+        if !matches!(step.op, Op::Fields | Op::ReadOp(_) | Op::WriteOp { .. }) {
             return overlay.run(key, &step.op);
         }
         let effort = overlay.effort(&step.op);

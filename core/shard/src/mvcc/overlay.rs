@@ -22,6 +22,8 @@ use crate::{
     row_keys::{self, FieldKey},
 };
 
+/// A hash with more fields than this is deleted without a removal for each.
+const MAX_REMOVED_AT_ONCE: u64 = 1024;
 const UNLOADED_STRING: &str = "a string is loaded before it is read";
 
 /// A string that steps are editing in place.
@@ -44,6 +46,8 @@ pub struct Overlay {
     pub value: Value,
     pub meta: KeyMeta,
     pub fields: BTreeMap<FieldKey, Option<Blob>>,
+    /// A bound on how many of those are removals, which a listing must pass over.
+    pub removed: u64,
     pub written: bool,
     /// Whether a step has set, edited or deleted the value as a whole. Unlike a comparison of the
     /// values, this does not depend on whether a long string is in memory.
@@ -64,6 +68,7 @@ impl Overlay {
             value: key.value.clone(),
             meta: key.meta,
             fields: BTreeMap::new(),
+            removed: 0,
             written: false,
             replaces_value: false,
             huge: false,
@@ -185,6 +190,7 @@ impl Overlay {
             Undo::String { was } => self.value = was.clone().map_or(Value::Missing, Value::String),
             Undo::Field { name, was, growth } => {
                 self.value = self.value.grown(growth.reversed());
+                self.removed += u64::from(was.is_none());
                 self.fields.insert(FieldKey::of(name.clone()), was.clone());
             }
             Undo::KeyMeta { was } => self.meta = *was,
@@ -301,8 +307,11 @@ impl Overlay {
         if let Some(name) = field {
             let growth = Growth::of(name, self.get(key, field).ok().flatten(), value.as_deref());
             self.value = self.value.grown(growth);
+            self.removed += u64::from(value.is_none());
             self.fields.insert(FieldKey::of(name.clone()), value);
         } else {
+            // This counts even for a key that is deleted whole, since a replay may differ in that.
+            self.removed += (self.value.fields() as u64).min(MAX_REMOVED_AT_ONCE);
             if self.huge {
                 (self.deletes_all_fields, self.fields) = (true, BTreeMap::new());
             } else if let Value::Hash { .. } = self.value {

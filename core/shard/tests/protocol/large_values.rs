@@ -112,6 +112,26 @@ fn a_block_of_a_thousand_pops_loads_about_a_thousand_members() {
 }
 
 #[test]
+fn a_request_may_pass_over_only_so_many_members_that_it_has_removed() {
+    let listings = [
+        Op::Fields,
+        Op::ReadOp(ReadOp::Members),
+        Op::ReadOp(ReadOp::Sample { kind: Kind::Set, count: 1, seed: 1 }),
+        Op::ReadOp(ReadOp::Slice { kind: Kind::Set, from: 0, count: 10 }),
+        edit(WriteOp::Pop { count: 1, seed: 1 }),
+    ];
+    for listing in listings {
+        let is_refused = [500, 600].map(|times| {
+            let added = (0..2000).map(|member| edit(WriteOp::Insert(member.into())));
+            let removed = (0..2000).map(|member| edit(WriteOp::Remove(member.into())));
+            let ops = added.chain(removed).chain(vec![listing.clone(); times]);
+            run(&mut Harness::new(), ops.map(|op| ("d", op))) == [TOO_LARGE]
+        });
+        assert_eq!(is_refused, [false, true], "{listing:?}");
+    }
+}
+
+#[test]
 fn draws_from_a_large_set_are_about_even() {
     let mut harness = Harness::new();
     run(&mut harness, (0..1100).map(|member| ("d", edit(WriteOp::Insert(member.into())))));
