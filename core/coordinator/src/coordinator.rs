@@ -24,7 +24,7 @@ use tallyport_model::{
     quorum_recovery::{Doubt, RevivedIntent},
     request::{Answer, Outages, Outcome, Request, Ticket},
     request_stage::{RequestStage, StageTimer},
-    step::weigh,
+    step::{Op, ReadOp, Step, Test, weigh},
 };
 
 use self::admit::{CallAdmission, SheddingLog};
@@ -40,6 +40,8 @@ use crate::{
 
 /// Smaller requests are bounded well enough by their number, and are never refused for their size.
 const SMALL_REQUEST: usize = 4 << 10;
+/// No more copies of a larger request may join its call, since each is given its own list of outputs.
+const MAX_BULKY_COPIES: usize = 8;
 
 /// Takes clients' requests to the shards. There is one for each worker.
 pub struct Coordinator {
@@ -175,7 +177,8 @@ impl Coordinator {
             let index = *self.by_id.entry(id.clone()).or_insert(self.calls.vacant_key());
             // A copy that arrived earlier must be answered earlier, so it goes by itself.
             if let Some(first) = self.calls.get_mut(index).filter(|it| it.submitted <= submitted) {
-                if self.joined >= self.context.tuning.max_requests {
+                let is_full = bulk > 0 && first.copies.len() >= MAX_BULKY_COPIES;
+                if is_full || self.joined >= self.context.tuning.max_requests {
                     return self.context.answer(ticket, Answer::Overloaded);
                 }
                 coverage::reached("a resent request joins its first copy");
@@ -694,8 +697,11 @@ fn bulk_of(request: &Request) -> usize {
         Request::Read(steps)
         | Request::MergedRead(steps)
         | Request::MergedWrite { steps, .. }
-        | Request::ReadPinned(_, steps)
-        | Request::Write { steps, .. } => size_of_val(&steps[..]) + weigh(steps),
+        | Request::ReadPinned(_, steps) => memory_of(steps),
+        Request::Write { steps, idempotency_key } => {
+            memory_of(steps) + idempotency_key.as_ref().map_or(0, |it| it.memo.len())
+        }
+        Request::Abort { idempotency_key, .. } => idempotency_key.memo.len(),
         Request::Control { control, .. } => {
             codec::encoded_size(control)
                 + match control {
@@ -709,4 +715,41 @@ fn bulk_of(request: &Request) -> usize {
         _ => 0,
     };
     if bytes > SMALL_REQUEST { bytes } else { 0 }
+}
+
+/// Steps hold what they compare, as well as what they write.
+fn memory_of(steps: &[Step]) -> usize {
+    let compared = |step: &Step| match &step.op {
+        Op::Guard { test: Test::Equal(bytes) | Test::NotEqual(bytes), .. }
+        | Op::ReadOp(ReadOp::IsMember(bytes)) => bytes.len(),
+        _ => 0,
+    };
+    size_of_val(steps) + weigh(steps) + steps.iter().map(compared).sum::<usize>()
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyport_model::{
+        request::IdempotencyKey,
+        step::{Reason, StepError},
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_request_counts_for_the_bytes_that_it_compares_and_those_of_its_memo() {
+        let long = Blob::new(&[0; 30_000]);
+        let steps = |op| vec![Step { key: "k".into(), op, position: 1, answered: false }];
+        let guard = |test| steps(Op::Guard { field: None, test });
+        let key = IdempotencyKey { id: "id".into(), fingerprint: 0, memo: long.clone() };
+        let fault = StepError { reason: Reason::TooLarge, position: 0 };
+        let requests = [
+            Request::Write { steps: guard(Test::Equal(long.clone())), idempotency_key: None },
+            Request::Write { steps: guard(Test::NotEqual(long.clone())), idempotency_key: None },
+            Request::Read(steps(Op::ReadOp(ReadOp::IsMember(long.clone())))),
+            Request::Write { steps: guard(Test::Exists), idempotency_key: Some(key.clone()) },
+            Request::Abort { idempotency_key: key, fault },
+        ];
+        assert_eq!(requests.map(|request| bulk_of(&request) >= long.len()), [true; 5]);
+    }
 }

@@ -27,6 +27,69 @@ fn widths(value_bytes: usize) -> [usize; 2] {
 }
 
 #[test]
+fn no_command_runs_beside_a_stream_however_much_output_may_gather() {
+    struct Endless;
+    impl crate::resp::Source for Endless {
+        fn write_next(&mut self, output: &mut Vec<u8>) -> bool {
+            output.extend([b'x'; 1000]);
+            true
+        }
+    }
+    let mut session = Session::new(1);
+    session.limit_output(crate::limits::MAX_IN_FLIGHT_BYTES);
+    session.client.replies.stream(Box::new(Endless), 0);
+    session.receive(b"CHANGES\r\n", NOW);
+    assert_eq!(session.poll(NOW), None);
+}
+
+#[test]
+fn a_name_that_no_user_can_have_is_not_kept_for_its_password_to_be_hashed() {
+    let mut session = Session::new(1);
+    let name = "n".repeat(crate::limits::MAX_CREDENTIAL_BYTES + 1);
+    session.receive(format!("AUTH {name} password\r\n").as_bytes(), NOW);
+    assert_eq!(session.poll(NOW), None);
+    assert!(session.output().starts_with(b"-WRONGPASS"));
+}
+
+/// Answers a block of two `COPY`s up to the first one's read, which finds a string of 1 MiB.
+fn session_that_has_read_to_copy(room: usize) -> Session {
+    use tallyport_model::step::{Kind, Output};
+    let mut session = Session::new(1);
+    session.receive(b"MULTI\r\nCOPY a b REPLACE\r\nCOPY c d REPLACE\r\nEXEC\r\n", NOW);
+    let Some((id, Call::Moment)) = session.poll(NOW) else { panic!() };
+    let (now, wall, agreed, serial) = Default::default();
+    session.respond(id, Response::Moment(crate::Moment { now, wall, agreed, serial }));
+    let (id, _) = session.poll(NOW).unwrap();
+    session.written(session.output().len());
+    let value = Output::String("v".repeat(1 << 20)[..].into());
+    let outputs = vec![Output::Integer(Kind::String as i64), Output::Integer(-1), value];
+    session.limit_block_growth(room);
+    session.respond(id, Response::Answer(Answer::Snapshot { at: Default::default(), outputs }));
+    session
+}
+
+#[test]
+fn a_block_is_charged_for_the_values_that_it_has_read() {
+    assert!(session_that_has_read_to_copy(2 << 20).buffered_bytes() > 1 << 20);
+    assert!(session_that_has_read_to_copy(1 << 19).output().starts_with(b"-OVERLOADED"));
+}
+
+#[test]
+fn a_block_is_charged_for_what_it_holds_after_its_exec() {
+    let text = "x".repeat(10_000);
+    for (before, command) in [("MULTI\r\nGET k", "ECHO"), ("GET k\r\nMULTI", "SET k")] {
+        let mut session = Session::new(1);
+        let commands = std::iter::repeat_n(format!("{command} {text}"), 100);
+        for line in [before.into()].into_iter().chain(commands).chain(["EXEC".into()]) {
+            session.receive(format!("{line}\r\n").as_bytes(), NOW);
+            while session.poll(NOW).is_some() {}
+            session.written(session.output().len());
+        }
+        assert!(!session.has_open_block() && session.buffered_bytes() > 1_000_000, "{command}");
+    }
+}
+
+#[test]
 fn a_refusal_is_not_taken_for_a_small_reply() {
     let mut session = Session::new(1);
     session.receive("GET k\r\n".repeat(100).as_bytes(), NOW);
