@@ -13,6 +13,7 @@ use tallyport_model::{
     disk::{DiskCondition, DiskEvent, DiskOp, DiskRequest, EntryKind},
     event::Event,
     placement::{AdminAnswer, AdminRequest, LeaderStatus, Role, ShardMap},
+    protocol::{Refusal, ToCoordinator},
     request::{Answer, Request, Ticket},
     rows::{Change, Changes},
     step::UnixMillis,
@@ -77,6 +78,8 @@ pub struct Cluster {
     pub trace: Trace,
     pub notices: VecDeque<Notice>,
     pub trigger: Option<Kind>,
+    /// How often an anchor has said that it has forgotten the attempt that it was to decide.
+    pub forgotten_attempts: u64,
     /// The newest that any node has.
     pub map: Option<Arc<ShardMap>>,
     pub max_packets: u64,
@@ -137,6 +140,7 @@ impl Cluster {
             notices: VecDeque::new(),
             events: Vec::new(),
             trigger: None,
+            forgotten_attempts: 0,
             map: None,
             max_packets: MAX_PACKETS,
             longest_turn: Default::default(),
@@ -798,6 +802,9 @@ impl Cluster {
             && self.unchecked_answers.is_none()
         {
             self.history.saw_message(message);
+        }
+        if let Message::Coordinator(ToCoordinator::Decided { result, .. }) = &envelope.message {
+            self.forgotten_attempts += u64::from(matches!(result, Err(Refusal::TooOld)));
         }
         let kind = Kind::of(&envelope.message);
         if self.trigger.take_if(|awaited| *awaited == kind).is_some() {

@@ -15,6 +15,7 @@ use tallyport_model::{
 
 use crate::{
     backup::RestoredState,
+    cluster::Cluster,
     promise::Verdict,
     rng::{seconds, wall_time},
     run::Run,
@@ -83,8 +84,10 @@ impl Run {
         let request =
             Request::Control { shard, control: ControlRequest::Restore(BACKUP_ID, phase) };
         self.eventually(|run| {
-            if run.cluster.now > run.storm_until {
-                run.cluster.network.storm = None;
+            let Cluster { now, network, .. } = &mut run.cluster;
+            // A congested link must not keep the storm's pace for what it has queued.
+            if *now > run.storm_until && network.storm.take().is_some() {
+                network.empty_queues();
             }
             let running = run.cluster.running();
             if running.is_empty() {

@@ -11,6 +11,7 @@ use tallyport_model::{
     request::{Answer, IdempotencyKey, Outcome, Request},
     step::{Lifetime, Op, Output, Step, Test, UnixMillis, WriteOp},
 };
+use tallyport_node::Tuning;
 
 use crate::{
     cluster::Cluster,
@@ -410,10 +411,23 @@ impl Run {
 
     fn expect_served(&mut self, key: &Blob, requests: [Request; 2], machines: &[usize]) -> Verdict {
         let shard = Slot::of(key).shard(self.cluster.setup.shards);
-        for request in requests {
+        let is_hasty = self.cluster.setup.tuning.shard.gc_delay < Tuning::default().shard.gc_delay;
+        for mut request in requests {
             let machine = self.rng.pick(machines);
             let was_disputed = self.is_expiry_disputed(key, machines);
-            let answer = self.call(machine, request)?;
+            let forgotten = self.cluster.forgotten_attempts;
+            let mut answer = self.call(machine, request.clone())?;
+            // An anchor that forgets an attempt while its request lives must answer `UNKNOWN`, unless
+            // the request has an ID by which it can be tried again.
+            if is_hasty
+                && answer == Some(Answer::Unknown)
+                && self.cluster.forgotten_attempts > forgotten
+                && let Request::Write { idempotency_key: slot @ None, .. } = &mut request
+            {
+                let id = self.unused_key(shard);
+                *slot = Some(IdempotencyKey { id, fingerprint: 1, memo: Blob::default() });
+                answer = self.call(machine, request)?;
+            }
             if answer == Some(Answer::Unavailable)
                 && (was_disputed || self.is_expiry_disputed(key, machines))
             {
