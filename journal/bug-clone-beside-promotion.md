@@ -17,6 +17,6 @@ A candidate that has the vote of a superseded voter steps down. So does a leader
 The mutants are `vote_without_numbers`, `acceptance_without_numbers`, `counted_vote` and `counted_acceptance`.
 
 **The wrong guesses** were argued, and not built. If a learner needed every voter, no dead node could be replaced. If a voter needed every learner, a dead learner would stop it.
-Passing on the number below a claim, as [announcements do](bug-announced-claim.md), would leave the original at work between the two claims.
+Passing on the number below a claim, as [announcements do](bug-announced-claim.md), would leave the original at work between the two claims. That proved harmless, and acceptances [now do so](bug-accepted-claim.md).
 
-**The cost.** A few bytes for each known number in a vote, and in acceptances during a change of members. Such news can outrun a claim, which costs it another round. A claim that meets an uncommitted acceptance costs an election. No format has changed.
+**The cost.** A few bytes for each known number in a vote, and in acceptances during a change of members. A vote can outrun a claim, which costs it another round. A claim that meets an uncommitted acceptance costs an election. No format has changed.

@@ -4,7 +4,7 @@
 //! evidence that it is untouched. So a replica that starts without evidence claims a higher
 //! incarnation number from its witnesses, and they record it before they answer. Every message
 //! carries its sender's number, and one with an older number is refused. Any majority that counts
-//! the original includes one of those witnesses, whose vote passes the number on.
+//! the original includes one of those witnesses, whose vote or acceptance passes the number on.
 //!
 //! A replica records its claim before it makes it. So one that hears of a higher number for itself knows
 //! that its disk has been superseded or rolled back, and is treated as old. Whoever asks it to be a
@@ -109,9 +109,10 @@ impl Incarnations {
         let mut known = is_needed.then(|| Box::new(self.highest.clone()))?;
         // A witness that heard of our claim in this way would take it for another's, and refuse it.
         known.0.retain(|&replica, &mut number| replica != ctx.replica || number <= self.own);
-        // So it would another's, and these two messages name no grants and are repeated for as long as
-        // their receiver claims. The number below a claim still shuts out all that were shut out before.
-        if matches!(body, Body::Announce { .. } | Body::Superseded) {
+        // So it would another's, and these messages name no grants and may go on for as long as a claim
+        // does. The number below a claim still shuts out all that were shut out before. Below a second
+        // claim, which alone counts, it is the first, and so shuts out the original.
+        if matches!(body, Body::Announce { .. } | Body::Superseded | Body::AppendAccepted { .. }) {
             for claimant in self.granted_to.keys().filter(|&&claimant| claimant != receiver) {
                 known.0.entry(*claimant).and_modify(|number| *number -= 1);
             }

@@ -1290,9 +1290,7 @@ fn two_of_five_voters_take_part_again_after_one_moves_as_the_other_reboots_or_mo
     }
 }
 
-/// An expected failure: journal/bug-accepted-claim.md says why.
 #[test]
-#[should_panic(expected = "not within 5000 ms")]
 fn a_replica_far_from_a_leader_that_cannot_leave_takes_part_again_after_a_reboot() {
     let mut harness = with_learner_for(0);
     harness.group(0).defer_promotion(false);
