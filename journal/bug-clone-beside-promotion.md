@@ -10,7 +10,7 @@ A voter that a clone had not asked could count the original during a change of m
 
 **The cause.** [Every voter must grant a claim](bug-clone-among-five.md), but only the voters that the claimant knows of, and only if it votes itself. A witness told nobody else, so its vote or acceptance completed a majority with the original's.
 
-**The fix.** A vote carries the numbers that its sender knows. So does an acceptance, if its sender is in a joint change or does not know its leader as a voter.
+**The fix.** A vote carries the numbers that its sender knows. So does an acceptance, if its sender is in a joint change or does not know its leader as a voter. [Now every acceptance does](bug-lagging-witness.md).
 A candidate that has the vote of a superseded voter steps down. So does a leader that has its acceptance of an entry that is not yet committed. The next attempt refuses the original.
 
 **The tests** are in [`copies.rs`](../core/replication/tests/group/copies.rs): `a_voter_that_was_never_asked_does_not_promote_the_original_of_a_cloned_learner`, `a_newly_promoted_voter_that_was_never_asked_is_not_elected_by_an_original` and `nor_does_it_commit_with_the_original_if_it_was_elected_before_the_claim`.

@@ -77,7 +77,7 @@ impl Incarnations {
         self.known(own).max(self.own).saturating_add(1)
     }
 
-    /// The numbers that go with a message. Ordinary traffic carries none.
+    /// The numbers that go with a message. Of ordinary traffic, only acceptances carry any.
     pub fn to_send_with(
         &self,
         ctx: &Context,
@@ -96,10 +96,8 @@ impl Incarnations {
             }
             // A voter that was no witness must learn of a claim before it leads.
             Body::VoteResponse { pre_vote: false, granted: true, .. } => true,
-            // One that has just been promoted may lead already, unknown to the claimant.
-            Body::AppendAccepted { .. } => {
-                !ctx.membership.outgoing.is_empty() || !ctx.membership.voters.contains(&receiver)
-            }
+            // One may lead already, unknown to the claimant. Our membership may be too old to tell.
+            Body::AppendAccepted { .. } => true,
             Body::SnapshotOffer { .. }
             | Body::RecoveryResponse { .. }
             | Body::Superseded

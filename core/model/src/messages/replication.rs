@@ -27,7 +27,7 @@ pub struct Message {
     pub health: Health,
     /// The sender's incarnation. A receiver that knows of a higher one refuses the message.
     pub incarnation: u64,
-    /// The incarnations that the sender knows, in the few messages that need them. A `RecoveryRequest`
+    /// The incarnations that the sender knows, in the messages that need them. A `RecoveryRequest`
     /// has only the receiver's.
     pub known: Option<Box<KnownIncarnations>>,
     /// The message itself.

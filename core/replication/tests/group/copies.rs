@@ -1349,3 +1349,45 @@ fn a_leaving_voter_that_was_never_asked_does_not_commit_with_the_original() {
     harness.within(10_000, |harness| harness.is_settled());
     assert_eq!(committed, now_committed, "it committed with the original");
 }
+
+#[test]
+fn nor_does_it_beside_a_witness_that_has_yet_to_hear_of_the_joint_change() {
+    let mut harness = with_learner_for(0);
+    harness.set_target(&[1, 2, 3], Some(2));
+    harness.within(3000, |harness| harness.leader() == Some(2));
+    harness.run(100);
+    harness.isolate(1);
+    let before = harness.report(2).last_index;
+    harness.group(2).defer_promotion(false);
+
+    // Only node 2 learns that the end of the joint change is committed.
+    let has_logged = |harness: &Harness, node| harness.report(node).last_index > before + 1;
+    harness.within(1000, |harness| has_logged(harness, 0) && has_logged(harness, 3));
+    harness.cuts.extend([(2, 0), (2, 3)]);
+    harness.within(2000, |harness| harness.report(2).membership.outgoing.is_empty());
+
+    // The leaver is elected, and pauses.
+    harness.group(3).set_slow_nodes(&[replica(3).node()]);
+    link_only(&mut harness, &[(0, 1), (0, 3)]);
+    harness.within(10_000, |harness| harness.report(0).leader == Some(replica(0)));
+    let committed = harness.report(0).committed;
+    let leader = std::mem::take(&mut harness.nodes[0]);
+    link_only(&mut harness, &[(2, 1), (2, 3)]);
+    let original = clone_elsewhere(&mut harness, 2);
+    harness.within(1000, |harness| !harness.report(2).silent);
+    let clone = std::mem::replace(&mut harness.nodes[2], original);
+    harness.nodes[0] = leader;
+
+    link_only(&mut harness, &[(0, 1), (0, 2)]);
+    harness.run(300);
+    let now_committed = harness.report(0).committed;
+
+    harness.nodes[2] = clone;
+    link_only(&mut harness, &[(2, 3)]);
+    try_to_write(&mut harness);
+    harness.cuts.clear();
+    harness.run(3000);
+    assert!(!(0..NODES).any(|node| has_diverged(&mut harness, node)), "a commit was contradicted");
+    assert_eq!(committed, now_committed, "it committed with the original");
+    harness.within(10_000, |harness| harness.is_settled());
+}
