@@ -17,7 +17,7 @@ pub type Rows = BTreeMap<Blob, Blob>;
 
 #[derive(Clone, Default)]
 pub struct Disk {
-    record: Option<ReplicaRecord>,
+    pub record: Option<ReplicaRecord>,
     entries: BTreeMap<u64, Entry>,
     pub engine: Engine,
     pub flushed: Engine,
@@ -59,6 +59,18 @@ impl Disk {
             DiskCompletion::Flushed { index },
             DiskCompletion::Trim { through: index, pressure: self.log_pressure },
         ]
+    }
+
+    /// An entry in the log, as it will be once the writes so far are done.
+    pub fn entry(&self, index: u64) -> Option<&Entry> {
+        for work in self.log_queue.iter().rev() {
+            let DiskOp::Append(Append { discard, entries, .. }) = work else { continue };
+            let first = entries.first().map_or(u64::MAX, |entry| entry.position.index);
+            if first <= index || *discard == Discard::Everything {
+                return entries.iter().find(|entry| entry.position.index == index);
+            }
+        }
+        self.entries.get(&index)
     }
 
     /// A record's commit index is only a lower bound, and this is the least that it can be.

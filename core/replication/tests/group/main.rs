@@ -1,6 +1,7 @@
 //! A group of replicas in memory, put through one story at a time and then through random ones.
 
 mod chaos;
+mod clones;
 mod copies;
 mod disk;
 mod exits;

@@ -1,0 +1,53 @@
+//! Random stories in which replicas are cloned, moved and rolled back while their group changes members.
+//!
+//! No commit may be lost, no term may have two leaders, and no deposed leader may confirm a read. In
+//! most stories one node's disk is copied and rolled back at will, and its copies run side by side. In
+//! the rest any node may move, and what it leaves behind runs on. No disk is ever trusted.
+//!
+//! `SEEDS=0..8 STORIES=100000` in the environment runs more. A failure prints a `STORY=...`, which tells
+//! that story alone with all its messages. journal/clone-search.md says what the search has found.
+
+mod search;
+mod story;
+mod world;
+
+use std::ops::Range;
+
+use self::story::Story;
+
+fn setting(name: &str, default: &str) -> String {
+    std::env::var(name).unwrap_or(default.into())
+}
+
+fn seeds(default: &str) -> Range<u64> {
+    let seeds = setting("SEEDS", default);
+    let (first, end) = seeds.split_once("..").expect("a range of seeds");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+#[test]
+fn no_copy_of_a_disk_loses_a_commit_or_makes_a_second_leader() {
+    if let Some((seed, scenes)) = setting("STORY", "").split_once(':') {
+        let scenes = scenes.split(',').map(|scene| scene.parse().unwrap());
+        return search::tell(&(seed.parse().unwrap(), scenes.collect()), |_, _| {}).unwrap();
+    }
+    let stories = setting("STORIES", "8000").parse().unwrap();
+    let mut is_sound = true;
+    for seed in seeds("0..1") {
+        if let Some(((story, scenes), failure)) = search::search(seed, stories) {
+            let scenes: Vec<_> = scenes.iter().map(u16::to_string).collect();
+            println!("seed {seed}: {failure}: STORY={story}:{}", scenes.join(","));
+            is_sound = false;
+        }
+    }
+    assert!(is_sound);
+}
+
+#[test]
+fn replicas_that_reboot_on_slow_links_during_a_change_of_members_take_part_again() {
+    for seed in seeds("0..4000") {
+        if let Err(failure) = Story::new(seed).reboot_on_slow_links() {
+            panic!("\nseed {seed}: {failure}");
+        }
+    }
+}
