@@ -67,6 +67,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [memory-bound](memory-bound.md) | Where memory went in a bulk load, and the back-pressure that bounds it. |
 | [full-disks](full-disks.md) | Curing full disks by deleting keys or adding nodes, and what ate the reserve. |
 | [old-disks](old-disks.md) | Evidence that a disk is current, incarnations, and why a short wait and a seal were not enough. |
+| [clone-search](clone-search.md) | A random search for lost commits among clones during changes of members, and which old bugs it finds. |
 | [replica-parts](replica-parts.md) | Breaking a Raft replica into parts, and the proof that its behaviour stayed the same. |
 | [failed-syncs](failed-syncs.md) | What a restart may trust after a sync has failed, tried on a real file system. |
 | [damaged-disks](damaged-disks.md) | Why a node never deletes its own data, and every path that deletes any. |
