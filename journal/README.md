@@ -67,6 +67,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [memory-bound](memory-bound.md) | Where memory went in a bulk load, and the back-pressure that bounds it. |
 | [full-disks](full-disks.md) | Curing full disks by deleting keys or adding nodes, and what ate the reserve. |
 | [old-disks](old-disks.md) | Evidence that a disk is current, incarnations, and why a short wait and a seal were not enough. |
+| [clone-search](clone-search.md) | A random search for lost commits among clones during changes of members, and which old bugs it finds. |
 | [replica-parts](replica-parts.md) | Breaking a Raft replica into parts, and the proof that its behaviour stayed the same. |
 | [failed-syncs](failed-syncs.md) | What a restart may trust after a sync has failed, tried on a real file system. |
 | [damaged-disks](damaged-disks.md) | Why a node never deletes its own data, and every path that deletes any. |
@@ -110,7 +111,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | bugs, one to a file | |
 |---|---|
 | [abandoned-learner](bug-abandoned-learner.md) | A node that had failed while it was being filled kept its half-made replica until the whole repair was over, so the repair could not use that node and might never end. |
-| [accepted-claim](bug-accepted-claim.md) | A rebooted replica with a slow link to a leader that is leaving claims for as long as writes go on, since acceptances tell that leader of each claim first; this is open. |
+| [accepted-claim](bug-accepted-claim.md) | A rebooted replica with a slow link to a leader that was leaving claimed for as long as writes went on, since acceptances told that leader of each claim first, so they now pass on the number below a claim. |
 | [acked-far-anchor](bug-acked-far-anchor.md) | An acknowledged trade blocked its keys on healthy shards, even on its ID's, if its coordinator died together with the majority of an anchor that was another shard. |
 | [acked-hostage](bug-acked-hostage.md) | An acknowledged trade blocked its keys on a healthy shard, if its anchor lost its majority just after the reply. |
 | [advice-after-restart](bug-advice-after-restart.md) | After a restart, `status` could name a disk that was proved old as the one to trust, so each replica now reports that it was rolled back, and such a disk is named last and is called old. |
@@ -223,6 +224,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [killed-at-once](bug-killed-at-once.md) | A replica that had not heard of its last commits let them be overwritten after `trust-disk`, so it now keeps its last entries and says `DIVERGED` if the trusted disk was known to be old. |
 | [killed-witness](bug-killed-witness.md) | A replica that was killed forgot how much was committed and so could not say `DIVERGED`, and it now saves its commit index with every write, and once more when its log falls quiet. |
 | [known-rollbacks](bug-known-rollbacks.md) | Two nodes logged that they had been rolled back and then voted on each other's word, so a replica that knows this is now no witness, and believes only disks that are known to be current. |
+| [lagging-witness](bug-lagging-witness.md) | A witness that had missed a change of members hid a claim from a leaving leader, which committed an entry with a clone's original, so every acceptance now carries the incarnations. |
 | [large-between-waits](bug-large-between-waits.md) | Waits for lost shards added up along a pipeline, to 8 seconds, when large commands kept the rest of it in the socket. |
 | [large-packets](bug-large-packets.md) | Two nodes whose link carried small packets but not large ones refused all work for each other's shards, although a third node reached both. |
 | [last-timestamp](bug-last-timestamp.md) | A pin from a client is now refused unless some shard has reached its timestamp. |
@@ -347,7 +349,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [shared-outage](bug-shared-outage.md) | A shared connection whose callers kept resending for a lost shard was taken to be overloaded, and then refused the commands for healthy shards too. |
 | [shared-overload](bug-shared-overload.md) | While a shard was lost, reads for healthy shards could get `OVERLOADED` because they shared a batch with a read that had queued for the lost one. |
 | [shop-negative-price](bug-shop-negative-price.md) | A listing at a negative price gave its buyer coins that were never in the game. |
-| [simulator-checks](bug-simulator-checks.md) | Fourteen seeds failed through faults of the simulator and not of the system, and two of its checks asked less than is promised. |
+| [simulator-checks](bug-simulator-checks.md) | Sixteen seeds failed through faults of the simulator and not of the system, and two of its checks asked less than is promised. |
 | [since-after-recovery](bug-since-after-recovery.md) | A start by time is no longer moved up to where history is whole, and a shard that was rebuilt notes when its history begins. |
 | [slow-disk-bursts](bug-slow-disk-bursts.md) | A node with a slow disk could keep its leaders for over five seconds, because each large write made its disk look busy and not slow. |
 | [small-requests-wait](bug-small-requests-wait.md) | Each worker could keep 16,384 small requests waiting however little memory it had, and that number now follows its memory. |
