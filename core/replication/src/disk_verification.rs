@@ -321,11 +321,18 @@ impl Recovery {
                 Some(claim) if self.is_fenced => NextStep::ResumeAs(claim),
                 Some(_) => NextStep::ClaimAgain,
             }
-        } else if self.is_trusted && has_timed_out {
+        } else if self.is_trusted && has_timed_out && self.may_be_needed(ctx) {
             NextStep::ResumeOnTrust
         } else {
             NextStep::Wait
         }
+    }
+
+    /// Going on by trust deposes the leader. A blank replica has reason to do that only if it is a voter
+    /// whose log has been lost. A new one is merely waiting for its leader to add it.
+    fn may_be_needed(&self, ctx: &Context) -> bool {
+        let memberships = self.responses().flat_map(|witness| &witness.membership);
+        !ctx.is_blank() || memberships.flat_map(|it| quorum::voters(it)).any(|id| id == ctx.replica)
     }
 
     /// A replica that is missing may know of later terms than we do. If we used one of them again,

@@ -614,6 +614,25 @@ fn an_operator_who_prefers_availability_does_not_wait_for_a_dead_witness() {
 }
 
 #[test]
+fn a_new_replica_on_a_trusted_disk_deposes_nobody_however_late_it_is_added() {
+    for by_flag in [true, false] {
+        let mut harness = Harness::new();
+        harness.write(5);
+        harness.tuning.prefer_availability = by_flag;
+        harness.nodes[3].disk = Default::default();
+        harness.restart(3);
+        if !by_flag {
+            harness.group(3).trust_disk();
+        }
+        let term = harness.report(0).term;
+        harness.run(3000);
+        harness.set_target(&[0, 1, 3], Some(0));
+        harness.within(5000, |harness| harness.is_settled());
+        assert_eq!(harness.report(0).term, term);
+    }
+}
+
+#[test]
 fn a_replica_that_has_never_had_a_log_does_not_vote() {
     let mut harness = Harness::new();
     harness.isolate(3);
@@ -628,10 +647,14 @@ fn a_replica_that_has_never_had_a_log_does_not_vote() {
 #[test]
 fn a_replica_without_a_log_does_not_vote_even_after_its_silence_has_ended() {
     let mut harness = Harness::new();
-    harness.isolate(3);
-    harness.group(3).trust_disk();
+    harness.nodes[3].disk.engine_stalled = true;
+    harness.set_target(&[0, 1, 3], None);
     harness.within(2000, |harness| !harness.report(3).silent);
-    let (from, last, before) = (replica(0), Position { term: 2, index: 2 }, harness.votes_granted);
+    harness.isolate(3);
+    harness.run(2000);
+    assert_eq!(harness.report(3).last_index, 0);
+    // Only its own lack of a log speaks against a candidate whose log is better than any witness's.
+    let (from, last, before) = (replica(0), Position { term: 2, index: 99 }, harness.votes_granted);
     let body = Body::RequestVote { pre_vote: false, invited: false, last, commit: last };
     let message = Message::new(from, replica(3), harness.report(3).term + 1, Health::Fit, body);
     harness.group(3).receive(from.node(), message);
