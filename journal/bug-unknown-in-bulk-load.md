@@ -24,7 +24,7 @@ These are the replies `UNKNOWN` and `OK` to 96 clients that wrote to one shard, 
 | 1 MiB, twelve workers | 173 and 10 | 60 and 18 | 0 and 20 |
 
 [Three gaps in this fix](bug-log-queue-gaps.md) were closed later.
-A load on many shards of the same disks [still gets `UNKNOWN`](bug-unknown-on-shared-disks.md).
+A load on many shards of the same disks [needed more](bug-unknown-on-shared-disks.md).
 
 **The tests** are `a_bulk_load_on_a_slow_log_is_refused_and_never_left_in_doubt`, `writes_wait_for_the_log_in_order_and_small_ones_do_not_wait` and `a_write_leaves_as_much_time_for_its_reply_as_the_last_commits_needed`.
 

@@ -1,8 +1,8 @@
 """As unknown_in_bulk_load, but the writes go to six shards that share the same disks, through two workers on
-each node. With no fault nothing gets UNKNOWN (P36 and P37 of tools/PROMISES.md), and yet some writes do.
+each node. With no fault nothing gets UNKNOWN (P36 and P37 of tools/PROMISES.md).
 
-Each leader bounds only its own log, and takes one write however slow that is. Six writes of 1 MiB are more
-than such a disk logs in 2.6 seconds. The control has three clients, and disks that are not slowed."""
+Each leader bounds only its own log, and takes one write however slow that is. Six writes of 1 MiB were more
+than such a disk logged in 2.6 seconds. The control has three clients, and disks that are not slowed."""
 
 import collections
 import os

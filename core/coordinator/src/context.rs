@@ -85,11 +85,16 @@ impl TaskContext {
 
     /// How much longer than `reply_timeout` a write must leave for this shard's reply. A Decide takes
     /// several turns to answer, and waits for all that the log has to write before it.
-    pub fn extra_reply_time(&self, shard: GroupId, now: Instant) -> Duration {
+    ///
+    /// So few large writes are under way that most shards have not been timed. Shards share their
+    /// disks, so such a write goes by the slowest.
+    pub fn extra_reply_time(&self, shard: GroupId, is_large: bool, now: Instant) -> Duration {
         let Tuning { deadline, reply_timeout, ping_delay, .. } = self.tuning;
         let for_turns = deadline / 2 * u32::from(self.routes.has_long_turns(shard, now));
+        let elsewhere = self.routes.slowest_large_commit(now) * u32::from(is_large);
+        let slowest = self.routes.slowest_commit(shard, now).max(elsewhere);
         // The next commit may also wait for room in the log, and for the syncs of a new log file.
-        let for_log = (3 * self.routes.slowest_commit(shard, now)).saturating_sub(reply_timeout);
+        let for_log = (3 * slowest).saturating_sub(reply_timeout);
         // However slow the shard is, a large write that has just arrived may start.
         for_log.min(deadline.saturating_sub(reply_timeout + 2 * ping_delay)).max(for_turns)
     }

@@ -38,6 +38,8 @@ pub struct Routes {
     routes: Vec<Route>,
     /// The shards that owe an answer.
     watched: Vec<GroupId>,
+    /// The longest that a large write has lately taken to commit on any shard, and until when that counts.
+    slowest_large_commit: (Duration, Instant),
 }
 
 #[derive(Default, Clone)]
@@ -212,6 +214,18 @@ impl Routes {
     /// The longest that one of its commits has lately taken.
     pub fn slowest_commit(&self, shard: GroupId, now: Instant) -> Duration {
         let (time, until) = self.routes[usize::from(shard.0)].slowest_commit;
+        if now < until { time } else { Duration::ZERO }
+    }
+
+    /// A large write has been committed after this long.
+    pub fn note_large_commit(&mut self, time: Duration, now: Instant) {
+        if time >= self.slowest_large_commit(now) {
+            self.slowest_large_commit = (time, now + SLOW_LEADER_TTL);
+        }
+    }
+
+    pub fn slowest_large_commit(&self, now: Instant) -> Duration {
+        let (time, until) = self.slowest_large_commit;
         if now < until { time } else { Duration::ZERO }
     }
 

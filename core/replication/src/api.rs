@@ -150,9 +150,10 @@ pub struct Tuning {
     /// A checkpoint of this size does not wait for the interval.
     pub checkpoint_bytes: usize,
 
-    /// A log write that takes this long means that the disk has stalled.
+    /// A log write that takes this long means that the disk has stalled. A leader counts from when a
+    /// follower had finished the same write.
     pub log_stall_timeout: Duration,
-    /// A checkpoint that takes this long means that the disk has stalled.
+    /// A checkpoint or any other write that takes this long means that the disk has stalled.
     pub engine_stall_timeout: Duration,
     /// How long a replica declines to lead after a stall or [`resign`](crate::Group::resign).
     pub decline_timeout: Duration,

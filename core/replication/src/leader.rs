@@ -9,9 +9,11 @@ pub(crate) mod peer;
 mod proposals;
 mod read_index;
 
+use std::time::Duration;
+
 use raft::Progress;
 use tallyport_model::{
-    ReplicaId, consistency::Consistency, disk::Membership, event::Event, verify,
+    Instant, ReplicaId, consistency::Consistency, disk::Membership, event::Event, verify,
 };
 
 use self::{peer::Peer, proposals::Proposals, read_index::ReadIndex};
@@ -30,6 +32,8 @@ pub(crate) struct Leadership {
     last_index_at_heartbeat: u64,
     /// For how many heartbeats in a row there have been entries to commit, and none has been.
     heartbeats_without_commit: u32,
+    /// An entry that a follower has logged and we have not, and since when that has been known.
+    outrun: Option<(u64, Instant)>,
 
     /// The other members. Those that last answered a ReadIndex round come first.
     pub peers: Vec<Peer>,
@@ -52,6 +56,7 @@ impl Leadership {
             committed_at_heartbeat: first_index,
             last_index_at_heartbeat: first_index,
             heartbeats_without_commit: 0,
+            outrun: None,
             peers: Vec::new(),
             proposals: Proposals::default(),
             read_index: ReadIndex::default(),
@@ -89,6 +94,14 @@ impl Leadership {
 
     pub fn is_stalled(&self) -> bool {
         self.heartbeats_without_commit >= STALLED_HEARTBEATS
+    }
+
+    /// For how long our log has lacked an entry that a follower's has. This is to be asked at each tick.
+    pub fn log_lag(&mut self, ctx: &Context) -> Duration {
+        let furthest = self.followers(ctx).map(|(_, progress)| progress.matched).max();
+        let mut samples = self.outrun.into_iter().chain(furthest.map(|index| (index, ctx.age)));
+        self.outrun = samples.find(|&(index, _)| index > ctx.raft.raft_log.persisted);
+        self.outrun.map_or(Duration::ZERO, |(_, since)| ctx.age - since)
     }
 
     pub fn peer(&self, id: ReplicaId) -> Option<&Peer> {

@@ -36,7 +36,7 @@ pub(crate) fn recover(
     let space = Arc::new(Space::new(config, notifier.clone()));
     // Opening writes a little, so a disk that filled up may need its ballast back.
     space.check();
-    let files = |access| Files { space: space.clone(), notifier: notifier.clone(), access };
+    let files = |access| Files::new(config, space.clone(), notifier.clone(), access);
 
     if !directory.is_new() {
         let (_, writer, _) = log::recover(config, &directory, files(Access::ReadOnly))?;

@@ -88,7 +88,7 @@ pub fn salvage(config: &Config) -> Result<Salvaged, OpenError> {
     let sync_seq = surviving.sync_seq.max(witnessed);
     let (path, new_path) = (config.dir.join(LOG), config.dir.join(NEW_LOG));
     fs_util::if_found(fs::remove_dir_all(&new_path))?;
-    let files = Files { space, notifier, access: Access::ReadWrite };
+    let files = Files::new(config, space, notifier, Access::ReadWrite);
     let logs = replicas.into_iter().map(|it| (it.group, it.record, it.entries));
     log::create(config, &new_path, files, (directory.secret(), sync_seq), node, logs)?;
 

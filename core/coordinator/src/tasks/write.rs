@@ -204,7 +204,8 @@ impl Write {
             return self.await_receipt(attempt, receipt, deadline, context, now);
         }
         let shards = self.shard_batches.batches.iter().map(|batch| batch.shard);
-        let extra = shards.map(|shard| context.extra_reply_time(shard, now)).max();
+        let is_large = self.cost.bytes > context.tuning.large;
+        let extra = shards.map(|shard| context.extra_reply_time(shard, is_large, now)).max();
         let deadline = deadline.sooner_by(extra.unwrap_or_default());
         let is_out_of_time = deadline.has_passed(now);
 
@@ -248,7 +249,6 @@ impl Write {
                 return Progress::AwaitingLeader(shard);
             }
             // A large write needs more than `reply_timeout` to be logged, so it must start sooner.
-            let is_large = self.cost.bytes > context.tuning.large;
             if is_out_of_time || is_large && deadline.has_passed(now + context.tuning.reply_timeout)
             {
                 return self.give_up(Answer::Overloaded, context);
@@ -664,6 +664,13 @@ impl Write {
                     }
                     Ok(WriteResult { at, outputs }) => {
                         clock.observe(at);
+                        // Only a commit that ends is evidence of a slow disk, and not of a lost shard.
+                        if let Some(sent) = self.first_decide.filter(|_| !self.has_decide_waited)
+                            && self.cost.bytes > context.tuning.large
+                            && !context.routes.leader_changed_since(shard, sent)
+                        {
+                            context.routes.note_large_commit(clock.now() - sent.at, clock.now());
+                        }
                         if let Some(batch) = &mut self.batch {
                             batch.note_committed(outputs);
                             return None;

@@ -53,8 +53,10 @@ impl Group {
 
     pub(super) fn tick_election(&mut self) {
         let (log_wait, engine_wait) = self.disk_waits();
-        if log_wait >= self.ctx.tuning.log_stall_timeout
-            || engine_wait >= self.ctx.tuning.engine_stall_timeout
+        // A transfer among disks that are all as slow cures nothing, and stops the shard for several writes.
+        let log_lag = self.leadership.as_mut().map_or(log_wait, |it| it.log_lag(&self.ctx));
+        if log_lag >= self.ctx.tuning.log_stall_timeout
+            || log_wait.max(engine_wait) >= self.ctx.tuning.engine_stall_timeout
         {
             coverage::reached("replication: disk stalled");
             self.transfer.note_disk_stall(&self.ctx);

@@ -80,3 +80,28 @@ fn a_transfer_goes_ahead_soon_though_the_first_call_to_campaign_is_missed() {
     harness.lose_messages();
     harness.within(100, |harness| harness.leader() == Some(1));
 }
+
+#[test]
+fn a_leader_whose_log_is_slow_keeps_the_lead_if_its_followers_logs_are_nearly_as_slow() {
+    let mut harness = Harness::new();
+    harness.write(5);
+    harness.run(1000);
+    let term = harness.report(0).term;
+    (0..3).for_each(|node| harness.nodes[node].disk.log_stalled = true);
+    harness.propose(0).expect("it leads");
+    harness.run(800);
+    (1..3).for_each(|node| harness.nodes[node].disk.log_stalled = false);
+    harness.run(600);
+    harness.nodes[0].disk.log_stalled = false;
+    harness.run(3000);
+    assert_eq!((harness.leader(), harness.report(0).term), (Some(0), term));
+}
+
+#[test]
+fn a_leader_whose_log_stalls_with_no_entry_to_write_hands_over_in_the_end() {
+    let mut harness = Harness::new();
+    harness.write(5);
+    // What is left to write is the commit index.
+    harness.nodes[0].disk.log_stalled = true;
+    harness.within(5000, |harness| harness.leader().is_some_and(|leader| leader != 0));
+}

@@ -18,7 +18,8 @@ const LEAST_BYTES: u64 = 256 << 10;
 /// Beyond that, as much may be uncommitted as was both proposed and committed in this time. A full
 /// log then takes half of this time to commit an entry.
 const HORIZON: Duration = Duration::from_millis(500);
-/// A write that has waited this long is refused as busy.
+/// A write that has waited this long is refused as busy. So is one that has only this much time left,
+/// since a log that has no room is slow to commit.
 const MAX_WAIT: Duration = Duration::from_millis(500);
 /// So is one that finds this much waiting. With room for only one, the coordinator that had just been
 /// answered would always take that place.
@@ -74,7 +75,7 @@ impl LogQueue {
 
     /// When [`Leader::resume_log_queue`] next has anything to do.
     pub fn deadline(&self) -> Option<Instant> {
-        self.waiting.front().map(|it| if self.may_have_room { Instant(0) } else { it.until })
+        self.waiting.iter().map(|it| if self.may_have_room { Instant(0) } else { it.until }).min()
     }
 
     /// The bytes in all of the batches before the first for which `is_before` is false.
@@ -87,18 +88,25 @@ impl LogQueue {
 
 impl Leader {
     /// Judges a sizeable write that is ready to run. One that must wait will be woken as by a load.
-    pub(crate) fn admit_to_log(&mut self, attempt: Attempt, bytes: usize, now: Instant) -> Verdict {
+    pub(crate) fn admit_to_log(
+        &mut self,
+        attempt: Attempt,
+        bytes: usize,
+        deadline: Instant,
+        now: Instant,
+    ) -> Verdict {
         let queue = &self.log_queue;
         let is_next = queue.waiting.is_empty() || queue.first == Some(attempt);
         if is_next && self.log_has_room(now) {
             return Verdict::Run;
         }
         let waiting: usize = queue.waiting.iter().map(|it| it.bytes).sum();
-        if waiting >= MAX_WAITING_BYTES {
+        if waiting >= MAX_WAITING_BYTES || deadline <= now + MAX_WAIT {
             return Verdict::Refuse;
         }
         coverage::reached("a write waits for the log");
-        self.log_queue.waiting.push_back(Waiting { attempt, bytes, until: now + MAX_WAIT });
+        let until = now + (deadline - now - MAX_WAIT).min(MAX_WAIT);
+        self.log_queue.waiting.push_back(Waiting { attempt, bytes, until });
         Verdict::Wait
     }
 
@@ -116,20 +124,16 @@ impl Leader {
             return;
         }
         self.log_queue.may_have_room = false;
-        while let Some(&Waiting { attempt, until, .. }) = self.log_queue.waiting.front() {
-            let has_room = self.log_has_room(now);
-            if !has_room && now < until {
-                break;
-            }
-            self.log_queue.waiting.pop_front();
-            if has_room {
-                self.log_queue.first = Some(attempt);
-                self.job_loaded(attempt, clock);
-                self.log_queue.first = None;
-            } else {
-                self.refuse_parked_as_busy(attempt, clock);
-            }
+        while self.log_has_room(now)
+            && let Some(next) = self.log_queue.waiting.pop_front()
+        {
+            self.log_queue.first = Some(next.attempt);
+            self.job_loaded(next.attempt, clock);
+            self.log_queue.first = None;
         }
+        let (late, waiting) = self.log_queue.waiting.drain(..).partition(|it| it.until <= now);
+        self.log_queue.waiting = waiting;
+        late.into_iter().for_each(|it| self.refuse_parked_as_busy(it.attempt, clock));
         self.wake_waiters(clock);
     }
 

@@ -402,7 +402,7 @@ impl Leader {
         let bytes = if is_ready { weigh(&job.plan.steps) } else { 0 };
         let is_sizeable = bytes > SMALL_WRITE_BYTES;
         if is_sizeable {
-            match self.admit_to_log(job.attempt, bytes, clock.now()) {
+            match self.admit_to_log(job.attempt, bytes, job.deadline, clock.now()) {
                 Verdict::Run => {}
                 Verdict::Wait => job.loads = 1,
                 Verdict::Refuse => return self.refuse(job, Refusal::Busy, clock),

@@ -85,6 +85,38 @@ fn a_write_leaves_as_much_time_for_its_reply_as_the_last_commits_needed() {
     assert_eq!(answer_after(5000, 1 << 20, 900), "ok");
 }
 
+#[test]
+fn a_large_write_leaves_as_much_time_as_one_needed_on_another_shard_that_is_not_lost() {
+    for (is_committed, expected) in [(true, "Overloaded"), (false, "ok")] {
+        let mut harness = with_stalled_log();
+        write(&mut harness, 0, 200_000, 0);
+        harness.pass(900);
+        harness.shard('d').stalls.log = !is_committed;
+        harness.pass(10);
+        let answers = [200_000, 5000].map(|bytes| {
+            let line = format!("SET e {}", "x".repeat(bytes));
+            let request = Box::new(script::request(&line, Timestamp(0)));
+            let begun = Instant(harness.now.0 - Duration::from_millis(900).as_nanos() as u64);
+            let late =
+                harness.submit(Request::Continuation { begun, is_pipelined: false, request });
+            harness.wait(late)
+        });
+        assert_eq!(answers, [expected, "ok"]);
+    }
+}
+
+#[test]
+fn a_write_does_not_wait_for_a_slow_log_until_it_has_no_time_left_to_commit() {
+    let mut harness = with_stalled_log();
+    write(&mut harness, 0, 300_000, 0);
+    for age in [0, 1300, 1800] {
+        write(&mut harness, 1, 100_000, age);
+    }
+    assert_eq!(harness.report('d').parked_writes, 2);
+    harness.pass(210);
+    assert_eq!(harness.report('d').parked_writes, 1);
+}
+
 /// Lets time pass while every entry of shard `d` takes `latency` milliseconds to commit, and calls
 /// `each` before every millisecond.
 fn with_latency(

@@ -13,9 +13,6 @@ use crate::harness::{Cluster, TIMEOUT};
 
 const MEMORY: usize = 256 << 20;
 const CLIENTS_A_NODE: usize = 48;
-/// With as many as above, a saturated disk can fail the load on a healthy cluster. See
-/// `tools/defects/unknown_on_shared_disks.py`.
-const STRICT_CLIENTS_A_NODE: usize = 4;
 const PIPELINE: usize = 3;
 
 static WRITES: AtomicUsize = AtomicUsize::new(0);
@@ -41,7 +38,7 @@ fn write_large_values(host: &str, client: usize, allowed: &[&str]) -> usize {
 }
 
 /// Each client goes on until it has stored a pipeline's worth, so none may be starved.
-fn bulk_load(cluster: &Cluster, nodes: usize, clients_a_node: usize, allowed: &[&str]) {
+fn bulk_load(cluster: &Cluster, nodes: usize, allowed: &[&str]) {
     let (hosts, deadline) = (&cluster.hosts()[..nodes], Instant::now() + TIMEOUT);
     let load = |client: usize| {
         let mut stored = 0;
@@ -51,7 +48,7 @@ fn bulk_load(cluster: &Cluster, nodes: usize, clients_a_node: usize, allowed: &[
         }
     };
     thread::scope(|scope| {
-        (0..nodes * clients_a_node).for_each(|client| _ = scope.spawn(move || load(client)));
+        (0..nodes * CLIENTS_A_NODE).for_each(|client| _ = scope.spawn(move || load(client)));
     });
 }
 
@@ -61,11 +58,11 @@ fn pipelines_of_large_values_stay_within_memory_while_a_follower_catches_up() {
     let mut cluster = Cluster::start(3);
     cluster.kill(&[2]);
     cluster.await_status("two nodes to serve", |status| status["shards"]["unavailable"] == 0);
-    bulk_load(&cluster, 2, CLIENTS_A_NODE, IN_A_FAULT);
+    bulk_load(&cluster, 2, IN_A_FAULT);
     cluster.restart(2);
-    bulk_load(&cluster, 2, CLIENTS_A_NODE, IN_A_FAULT);
+    bulk_load(&cluster, 2, IN_A_FAULT);
     cluster.await_calm();
-    bulk_load(&cluster, 3, STRICT_CLIENTS_A_NODE, WHEN_HEALTHY);
+    bulk_load(&cluster, 2, WHEN_HEALTHY);
     for node in 0..3 {
         let peak = cluster.peak_memory(node);
         assert!(peak < MEMORY, "node {node} grew to {peak} bytes");

@@ -11,13 +11,14 @@ use std::{
     path::Path,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
-use crate::{config::Access, error::DiskError, notifier::Notifier, space::Space};
+use super::writer::TRIM_PERIODS;
+use crate::{Config, config::Access, error::DiskError, notifier::Notifier, space::Space};
 
 /// A sync that must also record a file's growth costs about twice as much, so a file grows ahead
 /// of its contents, by its own length up to this much. An idle node's files thus stay small.
@@ -30,6 +31,8 @@ pub(crate) struct Files {
     pub notifier: Arc<Notifier>,
     /// With `ReadOnly`, every change seems to succeed and none is made.
     pub access: Access,
+    /// The write that takes a file to this length is its last.
+    full_length: u64,
 }
 
 pub(crate) struct LogFile {
@@ -39,6 +42,8 @@ pub(crate) struct LogFile {
     cut_at: AtomicU64,
     /// It was synced and closed, so it cannot have a torn end.
     is_finished: bool,
+    /// Whether it may have changed since it was last synced.
+    is_dirty: AtomicBool,
 }
 
 /// One reader's or writer's position in a shared file.
@@ -48,9 +53,25 @@ pub(crate) struct Cursor {
     length: u64,
     /// raft-engine cuts off the zeros at a file's end only if they are within what it allocated.
     allocated: u64,
+    /// Whether the file is full, and has been cut at `length`.
+    is_cut: bool,
+}
+
+/// The length at which the log goes on to its next file.
+pub(super) fn full_length(config: &Config) -> u64 {
+    config.log_budget / TRIM_PERIODS / 4
 }
 
 impl Files {
+    pub fn new(
+        config: &Config,
+        space: Arc<Space>,
+        notifier: Arc<Notifier>,
+        access: Access,
+    ) -> Files {
+        Files { space, notifier, access, full_length: full_length(config) }
+    }
+
     /// Every change to a file goes through here.
     fn change(&self, make: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         self.notifier.check().map_err(io::Error::other)?;
@@ -79,7 +100,13 @@ impl FileSystem for Files {
         let is_finished = permission == Permission::ReadOnly;
         let writable = !is_finished && self.access == Access::ReadWrite;
         let file = File::options().read(true).write(writable).open(path)?;
-        Ok(LogFile { file, files: self.clone(), cut_at: u64::MAX.into(), is_finished })
+        Ok(LogFile {
+            file,
+            files: self.clone(),
+            cut_at: u64::MAX.into(),
+            is_finished,
+            is_dirty: true.into(),
+        })
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
@@ -91,11 +118,17 @@ impl FileSystem for Files {
     }
 
     fn new_reader(&self, log: Arc<LogFile>) -> io::Result<Cursor> {
-        Ok(Cursor { log, offset: 0, length: 0, allocated: 0 })
+        Ok(Cursor { log, offset: 0, length: 0, allocated: 0, is_cut: false })
     }
 
     fn new_writer(&self, log: Arc<LogFile>) -> io::Result<Cursor> {
-        Ok(Cursor { length: log.file.metadata()?.len(), log, offset: 0, allocated: 0 })
+        Ok(Cursor {
+            length: log.file.metadata()?.len(),
+            log,
+            offset: 0,
+            allocated: 0,
+            is_cut: false,
+        })
     }
 }
 
@@ -109,6 +142,7 @@ impl Handle for LogFile {
         if self.files.access == Access::ReadOnly {
             self.cut_at.store(offset as u64, Relaxed);
         }
+        self.is_dirty.store(true, Relaxed);
         self.files.change(|| self.file.set_len(offset as u64))
     }
 
@@ -118,7 +152,9 @@ impl Handle for LogFile {
 
     /// Never fails, so a writer must ask whether the disk has stopped before it acknowledges.
     fn sync(&self) -> io::Result<()> {
-        if let Err(error) = self.files.change(|| self.file.sync_data()) {
+        if self.is_dirty.swap(false, Relaxed)
+            && let Err(error) = self.files.change(|| self.file.sync_data())
+        {
             self.files.stop("sync", &error);
         }
         Ok(())
@@ -127,6 +163,7 @@ impl Handle for LogFile {
 
 impl LogFile {
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.is_dirty.store(true, Relaxed);
         self.files
             .change(|| self.files.space.with_retries(|| self.file.write_all_at(bytes, offset)))
     }
@@ -163,9 +200,16 @@ impl Cursor {
 
 impl Write for Cursor {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.is_cut = false;
         self.write_whole_pages(bytes)?;
         self.offset += bytes.len() as u64;
-        if self.offset > self.length {
+        if self.offset >= self.log.files.full_length {
+            // raft-engine will cut the file here and sync it again. Now this write's sync does for both.
+            if self.offset < self.length {
+                self.log.truncate(self.offset as usize)?;
+            }
+            (self.length, self.is_cut) = (self.offset, true);
+        } else if self.offset > self.length {
             let room = self.allocated.saturating_sub(self.offset);
             let ahead = room.min(self.offset).min(ZEROS.len() as u64);
             self.log.write_at(&ZEROS[..ahead as usize], self.offset)?;
@@ -192,8 +236,9 @@ impl Seek for Cursor {
 
 impl WriteExt for Cursor {
     fn truncate(&mut self, offset: usize) -> io::Result<()> {
+        let is_done = std::mem::take(&mut self.is_cut) && offset as u64 == self.length;
         (self.offset, self.length, self.allocated) = (offset as u64, offset as u64, offset as u64);
-        self.log.truncate(offset)
+        if is_done { Ok(()) } else { self.log.truncate(offset) }
     }
 
     fn allocate(&mut self, offset: usize, size: usize) -> io::Result<()> {
@@ -207,7 +252,7 @@ mod tests {
     use tallyport_model::disk::{DiskEvent, DiskRequest};
 
     use super::*;
-    use crate::{Config, Disk};
+    use crate::Disk;
 
     #[test]
     #[cfg_attr(not(target_os = "linux"), ignore = "it relies on how Linux treats files")]
@@ -216,7 +261,7 @@ mod tests {
         let config = Config { reserve: Some(0), ..Config::new(dir.path(), 8 << 20, 1) };
         let (disk, _) = Disk::open(&config, |_, _| {}).unwrap();
         let (space, notifier) = (disk.shared.space.clone(), disk.shared.notifier.clone());
-        let files = Files { space, notifier, access: Access::ReadWrite };
+        let files = Files::new(&config, space, notifier, Access::ReadWrite);
         let (path, mut expected) = (dir.path().join("recycled"), vec![9; 5 * PAGE_BYTES]);
         fs::write(&path, &expected).unwrap();
 
@@ -232,6 +277,27 @@ mod tests {
     }
 
     #[test]
+    fn the_sync_of_a_files_last_write_leaves_nothing_to_sync_when_the_file_is_closed() {
+        let dir = tempfile::tempdir().unwrap();
+        let config = Config { reserve: Some(0), ..Config::new(dir.path(), 8 << 20, 1) };
+        let (disk, _) = Disk::open(&config, |_, _| {}).unwrap();
+        let (space, notifier) = (disk.shared.space.clone(), disk.shared.notifier.clone());
+        let files = Files::new(&config, space, notifier, Access::ReadWrite);
+        let (path, full) = (dir.path().join("file"), files.full_length as usize);
+        for (old_length, length) in [(0, full), (2 * full, full + 1), (2 * full, full - 1)] {
+            fs::write(&path, vec![9; old_length]).unwrap();
+            let file = Arc::new(files.open(&path, Permission::ReadWrite).unwrap());
+            let mut writer = files.new_writer(file.clone()).unwrap();
+            writer.write_all(&vec![1; length]).unwrap();
+            assert!(file.is_dirty.load(Relaxed));
+            file.sync().unwrap();
+            writer.truncate(length).unwrap();
+            assert_eq!(file.is_dirty.load(Relaxed), length < full);
+            assert!(fs::read(&path).unwrap() == vec![1; length]);
+        }
+    }
+
+    #[test]
     #[cfg_attr(not(target_os = "linux"), ignore = "it relies on how Linux treats files")]
     fn after_a_failed_sync_nothing_is_acknowledged_or_changed_until_the_disk_is_opened_again() {
         let dir = tempfile::tempdir().unwrap();
@@ -239,7 +305,7 @@ mod tests {
         let (sender, events) = crossbeam_channel::unbounded();
         let (disk, _) = Disk::open(&config, move |_, batch| sender.send(batch).unwrap()).unwrap();
         let (space, notifier) = (disk.shared.space.clone(), disk.shared.notifier.clone());
-        let files = Files { space, notifier, access: Access::ReadWrite };
+        let files = Files::new(&config, space, notifier, Access::ReadWrite);
 
         // Linux refuses to sync this file.
         files.open("/dev/null", Permission::ReadWrite).unwrap().sync().unwrap();

@@ -33,7 +33,8 @@ use tallyport_model::{
 };
 
 use super::{
-    Header, Job, Log, NODE, RECORD, Trailer, Writer, continuity, files::Files, writer::TRIM_PERIODS,
+    Header, Job, Log, NODE, RECORD, Trailer, Writer, continuity,
+    files::{self, Files},
 };
 use crate::{
     Config, OpenError, Requester, config::Access, directory::Directory, error::DiskError, fs_util,
@@ -202,7 +203,7 @@ fn settings(config: &Config, path: &Path) -> io::Result<raft_engine::Config> {
         dir: dir.map_err(|_| io::Error::other("the data directory's name is not UTF-8"))?,
         // Zero turns compression off.
         batch_compression_threshold: ReadableSize(0),
-        target_file_size: ReadableSize(config.log_budget / TRIM_PERIODS / 4),
+        target_file_size: ReadableSize(files::full_length(config)),
         // Five trim periods are in use at a purge, or six if a flush is slow. If ten purges running find
         // a busy group in the oldest fifth of the files, raft-engine copies most of its entries.
         purge_threshold: ReadableSize(config.log_budget / 16 * 15),

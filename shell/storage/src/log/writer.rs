@@ -2,7 +2,10 @@
 //!
 //! Every write is synced before the next begins, so only the last can ever be torn.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use crossbeam_channel::Sender;
@@ -21,6 +24,10 @@ use crate::{
 /// A write takes no more turns once it is this fraction of the log's budget, and the rest wait for
 /// the next. The writer and each reader keep a buffer of the size of a write.
 const WRITE_DIVISOR: u64 = 128;
+/// After a write that took this long, the next may be this larger fraction. Otherwise each shard with a
+/// large entry would make all of the others wait for one more slow sync.
+const SLOW_WRITE: Duration = Duration::from_millis(100);
+const SLOW_WRITE_DIVISOR: u64 = 16;
 /// A trim period lasts until this fraction of the log's budget has been written.
 pub(super) const TRIM_PERIODS: u64 = 8;
 /// How many of the latest trim periods keep their entries.
@@ -40,6 +47,7 @@ pub(crate) struct Writer {
     /// Each owner's part of the trailer's digest.
     digests: HashMap<u64, u64>,
     budget: u64,
+    was_last_write_slow: bool,
     written_this_period: u64,
     /// Where each replica's log ended at the end of each recent trim period.
     period_ends: VecDeque<Vec<(Requester, u64)>>,
@@ -60,6 +68,7 @@ impl Writer {
             headers: BTreeMap::new(),
             digests: HashMap::default(),
             budget,
+            was_last_write_slow: false,
             written_this_period: 0,
             period_ends: VecDeque::new(),
             must_mark_diverged: false,
@@ -149,11 +158,12 @@ impl Writer {
         {
             self.batch.put(NODE, SPARE_RECORD.into(), node.to_vec())?;
         }
+        let divisor = if self.was_last_write_slow { SLOW_WRITE_DIVISOR } else { WRITE_DIVISOR };
         for turn in std::iter::once(first).chain(std::iter::from_fn(|| more.try_pop())) {
             for job in turn {
                 events.extend(self.stage(job)?);
             }
-            if self.batch.approximate_size() as u64 >= self.budget / WRITE_DIVISOR {
+            if self.batch.approximate_size() as u64 >= self.budget / divisor {
                 break;
             }
         }
@@ -161,7 +171,9 @@ impl Writer {
             // If this fails, the next write tries again.
             self.must_mark_diverged = quarantine::mark_diverged(&shared.config.dir).is_err();
         }
+        let began = Instant::now();
         self.commit(&shared.log, &shared.notifier)?;
+        self.was_last_write_slow = began.elapsed() >= SLOW_WRITE;
         // This precedes the answers, so that the evidence never certifies a copy that lacks this write.
         let Ok(evidence) = &shared.evidence else { return Ok(()) };
         let failed = |error| DiskError::Failed(format!("cannot write to --run-dir: {error}"));
@@ -268,5 +280,31 @@ impl Writer {
             })
         });
         old
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::{Config, open, queue};
+
+    #[test]
+    fn a_slow_disk_takes_several_large_turns_in_one_write() {
+        let dir = tempfile::tempdir().unwrap();
+        let config = Config { reserve: Some(0), ..Config::new(dir.path(), 96 << 20, 1) };
+        let notifier = Arc::new(Notifier::new(&config, Box::new(|_, _| {})));
+        let (shared, mut writer, _) = open::recover(&config, notifier).unwrap();
+        let turn = |bytes| vec![Job::SaveNode { save: 1, record: vec![0; bytes].into() }];
+        let (producer, turns) = queue::new();
+        (0..20).for_each(|_| producer.push(turn(1 << 20)));
+        let taken = [false, true].map(|is_slow| {
+            let mut events = Vec::new();
+            (writer.was_last_write_slow, writer.node) = (is_slow, None);
+            writer.write(&shared, turn(1 << 20), &turns, &mut events).unwrap();
+            events.len()
+        });
+        assert_eq!(taken, [1, 6]);
     }
 }
