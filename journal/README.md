@@ -351,7 +351,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [stalled-disk-hang](bug-stalled-disk-hang.md) | Measuring the disk takes the engine's lock, and both `INFO` and the main thread measured it for themselves. |
 | [stalled-disk-read](bug-stalled-disk-read.md) | RocksDB wrote to its own log file with its mutex held, and a worker's look into the engine's caches may need that mutex. |
 | [starved-in-line](bug-starved-in-line.md) | A key that could serve all of its clients in under a second refused some of them with `OVERLOADED`, because of a rule that was meant for overload. |
-| [starved-rename](bug-starved-rename.md) | This bug is open: a command that reads before it writes gets `OVERLOADED` from a healthy shard, if its source is written once in each round trip. |
+| [starved-rename](bug-starved-rename.md) | A command that reads before it writes got `OVERLOADED` from a healthy shard, if its source was written once in each round trip. |
 | [stored-abort-refused](bug-stored-abort-refused.md) | If the reply to a stored fence or abort was lost and the shard was then busy, the request got `OVERLOADED` or `UNAVAILABLE`, although it had settled its ID for good. |
 | [stranger-files](bug-stranger-files.md) | Connections that never logged in could hold so many descriptors that a secure node exited when its log needed a file. |
 | [stranger-memory](bug-stranger-memory.md) | What TLS holds now counts against the clients' memory, and unfinished handshakes have a bound in bytes. |

@@ -1,7 +1,7 @@
 # Commands that read before they write
 
 **Conclusion.** A command such as `RENAME` reads a snapshot, works out its writes, and commits only if what it read is unchanged. That adds nothing to the commit protocol.
-The price is that such a command can starve on a key that is written all the time.
+The price is that such a command would starve on a key that is written all the time, unless [that key's writers are held back](bug-starved-rename.md).
 
 **Problem.** A step acts on one key, but what `RENAME` writes on one shard depends on what it finds on another. It must
 work inside `MULTI` too, after the block's own writes, and under an ID. The rejected options were argued, not built.
@@ -20,7 +20,7 @@ with the answer. The time and random seeds are asked for in the same way, so oth
   as they do any other, and a resent block whose first copy removed the source still gets its first reply.
 - All of a command's requests share the first one's deadline.
 
-It can starve: a key that is written more often than once a round trip is never unchanged, and the command gets `OVERLOADED`.
+A key that is written more often than once a round trip is never unchanged, so the command needs many tries, and delays that key's writers.
 That is why everything on a single key, `SET NX`, `APPEND` and `SPOP` included, is a step that the shard runs.
 
 ## Evidence

@@ -4,7 +4,7 @@ as it is when the adds go to another key of that shard.
 
 COPY, like RENAME, SMOVE and the STORE commands, reads a snapshot and commits only if its source is
 unchanged (core/redis/src/client/read_modify_write.rs). A source that is written once in each round
-trip never is, so the command starts again until its time runs out."""
+trip never is, so the command started again until its time ran out."""
 
 import threading
 

@@ -37,6 +37,7 @@ use crate::{
         read::{ReadRequest, Reader},
         receipt_gc::ReceiptGc,
         records::TxnRecords,
+        reservations::Reservations,
         resolve::Intent,
     },
 };
@@ -65,6 +66,7 @@ pub struct Leader {
     pub(crate) receipt_gc: ReceiptGc,
     pub(crate) history: History,
     pub(crate) locks: LockTable,
+    pub(crate) reservations: Reservations,
     pub(crate) rank: ShardRank,
     pub(crate) large_edits: Vec<LargeEdit>,
     pub(crate) log_queue: LogQueue,
@@ -128,6 +130,7 @@ impl Leader {
             node: None,
             delegated_sums: DelegatedSums::new(txn_records.marks().highest_commit),
             locks: LockTable::new(&tuning),
+            reservations: Reservations::default(),
             rank: ShardRank::default(),
             tuning,
             cache,

@@ -10,4 +10,5 @@ pub mod loose;
 pub mod read;
 pub mod receipt_gc;
 pub mod records;
+pub mod reservations;
 pub mod resolve;

@@ -283,6 +283,10 @@ impl Leader {
             coverage::reached("a shard is too busy to write");
             return self.refuse(job, Refusal::Busy, clock);
         }
+        if self.reservations.hold_back(&job.plan.steps, job.deadline, clock.now()) {
+            coverage::reached("a writer is held back from a reserved key");
+            return self.refuse(job, Refusal::Busy, clock);
+        }
         self.advance(job, clock);
     }
 
@@ -481,6 +485,7 @@ impl Leader {
     fn run(&mut self, mut job: Job, mut evaluation: Evaluation, clock: &mut Clock) {
         self.report_hot_keys(&job, false);
         self.leave_queues(&mut job);
+        self.reservations.note_passed(&job.plan.steps, clock.now());
         self.note_edits_logged(job.attempt);
         if matches!(job.task, Task::Prepare(_)) {
             self.note_if_unrecordable(job.attempt, &job.plan, &evaluation);
@@ -617,6 +622,9 @@ impl Leader {
         self.leave_queues(&mut job);
         let refusal = if self.is_too_old(&job) { Refusal::TooOld } else { refusal };
         self.counters.count_refusal(&refusal);
+        if matches!(refusal, Refusal::Failed(StepError { reason: Reason::Outdated, .. })) {
+            self.reservations.note_outdated(&job.plan.steps, job.deadline, clock.now());
+        }
         let (attempt, batch) = (job.attempt, job.plan.certain_after(&self.cache));
         let reply = |message| Effect::Reply { to: job.from, message };
         match (&job.task, refusal) {

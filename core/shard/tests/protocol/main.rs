@@ -28,6 +28,7 @@ mod overload;
 mod pins;
 mod reads;
 mod receipt_gc;
+mod reservations;
 mod restores;
 mod script;
 mod shard;
