@@ -576,10 +576,13 @@ impl Coordinator {
     }
 
     fn outages(&self, now: Instant) -> Outages {
-        let shards = self.context.routes.shards();
-        let lost =
-            (0..shards).map(GroupId).filter(|&shard| self.is_in_outage(shard, now)).collect();
-        Outages { shards, lost }
+        let TaskContext { routes, tuning, .. } = &self.context;
+        let shards = routes.shards();
+        let silent = (0..shards)
+            .map(GroupId)
+            .filter(|&shard| routes.silence(shard, now) >= tuning.ping_delay);
+        let (lost, suspected) = silent.partition(|&shard| self.is_in_outage(shard, now));
+        Outages { shards, lost, suspected }
     }
 
     /// A shorter silence than an outage may be a long turn or an election, and shows no lost majority.

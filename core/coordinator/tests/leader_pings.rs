@@ -2,8 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tallyport_coordinator::{Coordinator, Directory, Tuning};
-use tallyport_model::{Clock, GroupId, Instant, NodeId, Slot, Timestamp};
+use tallyport_coordinator::{Coordinator, Directory, Effect, Tuning};
+use tallyport_model::{
+    Clock, GroupId, Instant, NodeId, Slot, Timestamp,
+    request::{Answer, Request, Ticket},
+};
 
 struct Fleet;
 
@@ -48,4 +51,23 @@ fn a_routine_message_goes_where_the_map_says_and_costs_no_leader_ping() {
     coordinator.set_routes(Arc::new(Fleet));
     assert_eq!(coordinator.route(Slot(7), true, &clock).unwrap().node, NodeId(8));
     assert_eq!((coordinator.effects().count(), coordinator.deadline()), (0, None));
+}
+
+#[test]
+fn a_silent_shard_is_suspected_long_before_it_is_lost() {
+    let mut clock = Clock::new(Instant(0), Timestamp(0));
+    let mut coordinator = Coordinator::new(1, Tuning::default());
+    coordinator.set_routes(Arc::new(Fleet));
+    coordinator.route(Slot(7), false, &clock);
+    let mut outages_at = |milliseconds| {
+        clock.advance(Instant(0) + Duration::from_millis(milliseconds));
+        coordinator.submit(Ticket(0), Request::Outages, &mut clock);
+        match coordinator.effects().next_back() {
+            Some(Effect::Answer { answer: Answer::Outages(it), .. }) => (it.suspected, it.lost),
+            other => panic!("{other:?}"),
+        }
+    };
+    assert_eq!(outages_at(50), (vec![], vec![]));
+    assert_eq!(outages_at(100), (vec![GroupId(7)], vec![]));
+    assert_eq!(outages_at(1700), (vec![], vec![GroupId(7)]));
 }

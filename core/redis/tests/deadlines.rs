@@ -240,7 +240,9 @@ fn requests_beside_a_failing_key(command: &str, failure: Answer) -> usize {
     let commands = |count| (0..count).map(|n| command.replace("KEY", &key(n))).collect::<String>();
     let mut harness = Harness::new(&commands(40));
     let answer = |request: &Request| match request {
-        Request::Outages => Answer::Outages(Outages { shards: 1, lost: Default::default() }),
+        Request::Outages => {
+            Answer::Outages(Outages { shards: 1, lost: Vec::new(), suspected: Vec::new() })
+        }
         _ if format!("{request:?}").contains("bad") => failure.clone(),
         _ => success(request),
     };

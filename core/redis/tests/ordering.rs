@@ -112,11 +112,8 @@ struct Model {
     expected: Vec<Option<String>>,
     in_flight: Vec<InFlight>,
     output: Vec<u8>,
-    /// The last batch of several commands that was unavailable, or that was reads and overloaded in an outage.
+    /// The last batch of several commands that was unavailable.
     unavailable: Option<InFlight>,
-    /// Whether a command that can be batched has been unavailable since one last succeeded, and since a
-    /// batch last named no lost shard. The session takes the cluster for one shard.
-    has_met_outage: bool,
 }
 
 impl Model {
@@ -130,7 +127,6 @@ impl Model {
             in_flight: vec![],
             output: vec![],
             unavailable: None,
-            has_met_outage: false,
         }
     }
 
@@ -192,25 +188,15 @@ impl Model {
         if call == Call::Request(Request::Outages) {
             return self.report_outage(id, GroupId(choice as u16 % 8));
         }
-        let is_write = matches!(call, Call::Request(Request::Write { .. }));
-        let is_plain =
-            matches!(self.commands[commands[0]].kind, Kind::Read | Kind::Write | Kind::Block);
-        let may_be_lost = |error: &&str| {
-            *error == "UNAVAILABLE" || *error == "OVERLOADED" && self.has_met_outage && !is_write
-        };
-        if commands.len() > 1
-            && let Some(error) = error.filter(may_be_lost)
-        {
+        if commands.len() > 1 && error == Some("UNAVAILABLE") {
             self.unavailable = Some(InFlight { id, call, commands });
-            return self.session.respond(id, failure(error));
+            return self.session.respond(id, failure("UNAVAILABLE"));
         }
+        let is_write = matches!(call, Call::Request(Request::Write { .. }));
         let error = error.filter(|error| match *error {
             "WRONGTYPE" | "UNKNOWN" => is_write,
             _ => matches!(call, Call::Request(_)),
         });
-        if is_plain && matches!(error, None | Some("UNAVAILABLE")) {
-            self.has_met_outage = error.is_some();
-        }
         // After any other error, the commands of a batch have yet to run.
         let is_final = commands.len() == 1
             || matches!(
@@ -228,7 +214,7 @@ impl Model {
 
     /// The commands of the unavailable batch that name the lost shard are to be refused.
     fn report_outage(&mut self, id: CallId, lost: GroupId) {
-        let outages = Outages { shards: 8, lost: vec![lost] };
+        let outages = Outages { shards: 8, lost: vec![lost], suspected: Vec::new() };
         let Some(InFlight {
             call: Call::Request(Request::MergedRead(steps) | Request::Write { steps, .. }),
             ..
@@ -236,7 +222,6 @@ impl Model {
         else {
             panic!("no batch was unavailable")
         };
-        self.has_met_outage = steps.iter().any(|step| outages.include(&step.key));
         for step in steps.into_iter().filter(|step| outages.include(&step.key)) {
             let n = self.commands_in(&Call::Request(Request::Read(vec![step])))[0];
             self.expected[n] = Some(self.commands[n].replies(n, Some("UNAVAILABLE")));

@@ -178,7 +178,7 @@ impl Node {
             ["unavailable"] => Answer::Unavailable,
             ["outages", ref keys @ ..] => {
                 let lost = keys.iter().map(|key| Slot::of(key.as_bytes()).shard(1024)).collect();
-                Answer::Outages(Outages { shards: 1024, lost })
+                Answer::Outages(Outages { shards: 1024, lost, suspected: Vec::new() })
             }
             ["overloaded"] => Answer::Overloaded,
             ["unknown"] => Answer::Unknown,

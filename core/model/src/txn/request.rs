@@ -142,11 +142,18 @@ pub struct Outages {
     pub shards: u16,
     /// The silent ones, in order.
     pub lost: Vec<GroupId>,
+    /// Those that have been silent for less time, and may yet turn out to be lost, in order.
+    pub suspected: Vec<GroupId>,
 }
 
 impl Outages {
     /// Whether the key belongs to a lost shard.
     pub fn include(&self, key: &[u8]) -> bool {
         self.lost.binary_search(&Slot::of(key).shard(self.shards)).is_ok()
+    }
+
+    /// Whether the key belongs to a suspected shard.
+    pub fn may_include(&self, key: &[u8]) -> bool {
+        self.suspected.binary_search(&Slot::of(key).shard(self.shards)).is_ok()
     }
 }

@@ -133,7 +133,8 @@ fn commands_for_a_lost_shard_do_not_keep_an_overload_going() {
 /// many. Returns the last of 8,000 milliseconds in which one was answered `OVERLOADED`.
 fn last_refusal_beside_a_lost_shard(surge: std::ops::Range<u64>) -> Option<u64> {
     use tallyport_model::{Slot, request::Outages, step::Output};
-    let outages = Outages { shards: 16, lost: vec![Slot::of(b"lost").shard(16)] };
+    let outages =
+        Outages { shards: 16, lost: vec![Slot::of(b"lost").shard(16)], suspected: vec![] };
     let (mut session, mut started, mut last) = (Session::new(1), None, None);
     for ms in 0..8000 {
         let now = NOW + std::time::Duration::from_millis(ms);
@@ -225,7 +226,8 @@ fn only_small_reads_are_merged_widely() {
 #[test]
 fn reads_for_healthy_shards_do_not_share_the_overload_of_a_lost_one() {
     use tallyport_model::{Slot, request::Outages, step::Output};
-    let outages = Outages { shards: 16, lost: vec![Slot::of(b"lost").shard(16)] };
+    let outages =
+        Outages { shards: 16, lost: vec![Slot::of(b"lost").shard(16)], suspected: vec![] };
     let mut session = Session::new(1);
     session.set_shards(16);
     session.receive(b"GET k\r\n", NOW);
@@ -254,10 +256,54 @@ fn reads_for_healthy_shards_do_not_share_the_overload_of_a_lost_one() {
     assert_eq!(codes, ["$-1", "-UNAVAILABLE", "$-1", "-UNAVAILABLE", "$-1"]);
 }
 
+/// Every request that names one shard is `OVERLOADED`, and the node has these outages. Returns the
+/// replies to five reads, of which the third is for that shard, and how many reads the node was sent.
+fn reads_beside_an_overloaded_shard(is_lost: bool, is_suspected: bool) -> (String, usize) {
+    use tallyport_model::{Slot, request::Outages, step::Output};
+    let shard = |is_listed: bool| Vec::from_iter(is_listed.then(|| Slot::of(b"lost").shard(16)));
+    let outages = Outages { shards: 16, lost: shard(is_lost), suspected: shard(is_suspected) };
+    let (mut session, mut sent) = (Session::new(1), 0);
+    session.set_shards(16);
+    for reads in ["GET k\r\n", "GET k\r\nGET k\r\nGET lost\r\nGET k\r\nGET k\r\n"] {
+        session.written(session.output().len());
+        session.receive(reads.as_bytes(), NOW);
+        sent = 0;
+        while let Some((id, Call::Request(request))) = session.poll(NOW) {
+            let answer = match request {
+                Request::Read(steps) | Request::MergedRead(steps) => {
+                    sent += 1;
+                    let outputs = vec![Output::Nil; steps.len()];
+                    match steps.iter().any(|step| *step.key == *b"lost") {
+                        true => Answer::Overloaded,
+                        false => Answer::Snapshot { at: Default::default(), outputs },
+                    }
+                }
+                _ => Answer::Outages(outages.clone()),
+            };
+            session.respond(id, Response::Answer(answer));
+        }
+    }
+    let replies = String::from_utf8_lossy(session.output());
+    (Vec::from_iter(replies.lines().filter_map(|line| line.split(' ').next())).join(" "), sent)
+}
+
+#[test]
+fn reads_do_not_share_the_overload_of_a_silent_shard_that_has_never_been_unavailable() {
+    let beside = reads_beside_an_overloaded_shard;
+    assert_eq!(beside(true, false), ("$-1 $-1 -UNAVAILABLE $-1 $-1".into(), 2));
+    assert_eq!(beside(false, true), ("$-1 $-1 -OVERLOADED $-1 $-1".into(), 4));
+}
+
+#[test]
+fn reads_that_are_overloaded_while_no_shard_is_silent_are_not_sent_again() {
+    assert_eq!(reads_beside_an_overloaded_shard(false, false), (["-OVERLOADED"; 5].join(" "), 1));
+}
+
 #[test]
 fn a_late_batch_is_not_split_for_want_of_time_to_ask_about_outages() {
     use tallyport_model::{Slot, request::Outages, step::Output};
-    let outages = Outages { shards: 16, lost: vec![Slot::of(b"lost").shard(16)] };
+    let outages =
+        Outages { shards: 16, lost: vec![Slot::of(b"lost").shard(16)], suspected: vec![] };
     // Answers every request, and returns how many there were.
     let serve = |session: &mut Session, now| {
         let mut requests = 0;

@@ -13,7 +13,8 @@
 //!
 //! Trying commands alone is too slow for a connection that keeps sending some for a lost shard. So
 //! when a batch is unavailable, the node is first asked which shards are lost. The commands that
-//! name those are refused, and the others go again together.
+//! name those are refused, and the others go again together. Reads that are overloaded may have
+//! queued for a shard that has only just fallen silent, so the node is asked about those too.
 //!
 //! A command that fails for a reason of its own is likely to be sent again. So its first key is
 //! remembered, and commands that begin with that key go alone until one of them succeeds.
@@ -25,7 +26,7 @@ use std::{
 };
 
 use tallyport_model::{
-    Blob, GroupId, HashMap, Instant, Slot, Threshold, coverage,
+    Blob, HashMap, Instant, Slot, Threshold, coverage,
     request::{Answer, Outcome, Request},
     step::{Op, Output, Reason, Step},
 };
@@ -40,8 +41,6 @@ use crate::{
 
 /// How many failing keys a connection remembers. The one that failed longest ago is forgotten first.
 const MAX_FAILING_KEYS: usize = 16;
-/// How many unavailable shards it remembers.
-const MAX_SUSPECTS: usize = 64;
 /// A long pipeline goes shard by shard until one of its commands has waited this long, or until this
 /// long after it first filled the queue.
 const MAX_WAIT_APART: Duration = Duration::from_millis(500);
@@ -72,8 +71,6 @@ pub struct Batching {
     /// it back to one. So commands that often fail are not often tried twice.
     write_width: usize,
     retry: Option<Retry>,
-    /// The shards that have been unavailable, and have not served since.
-    suspects: BTreeSet<GroupId>,
     /// The first key of the command that is in flight alone.
     lone_key: Option<Blob>,
     /// The first keys of the commands that have lately failed for reasons of their own.
@@ -83,11 +80,11 @@ pub struct Batching {
     refused: BinaryHeap<Reverse<Sequence>>,
 }
 
-/// What is next for the first plain commands, which were unavailable as one batch.
+/// What is next for the first plain commands, which were unavailable or overloaded as one batch.
 #[derive(Clone, Copy)]
 enum Retry {
     /// The node is to be asked, or has been asked, which shards are lost.
-    FindOutages { count: usize },
+    FindOutages { count: usize, was_overloaded: bool },
     /// These name no lost shard. Later commands may, and so are left for the next batch.
     Survivors { count: usize },
 }
@@ -104,7 +101,6 @@ impl Default for Batching {
             read_width: 1,
             write_width: 1,
             retry: None,
-            suspects: BTreeSet::new(),
             lone_key: None,
             failing_keys: VecDeque::new(),
             refused: BinaryHeap::new(),
@@ -203,7 +199,7 @@ impl Pipeline {
         if self.entry(first).blockers > 0 || !self.may_start(first) {
             return None;
         }
-        if let Some(Retry::FindOutages { count }) = self.batching.retry {
+        if let Some(Retry::FindOutages { count, .. }) = self.batching.retry {
             self.batching.in_flight = count;
             self.note_start(first, client);
             return Some(Request::Outages);
@@ -228,31 +224,37 @@ impl Pipeline {
     }
 
     /// Answers the commands in the batch, or leaves them to be tried again.
-    pub fn finish_batch(&mut self, client: &mut Client, response: Response) {
+    pub fn finish_batch(&mut self, client: &mut Client, mut response: Response) {
         let (count, is_write) =
             (std::mem::take(&mut self.batching.in_flight), self.batching.is_write);
-        let has_asked = matches!(self.batching.retry.take(), Some(Retry::FindOutages { .. }));
-        // A batch that has waited too long to ask is overloaded like any other.
-        if has_asked && response != Response::Answer(Answer::Overloaded) {
-            return self.refuse_for_lost_shards(client, count, &response);
-        }
-        let is_unavailable = response == Response::Answer(Answer::Unavailable);
-        // Reads may have been turned away only because one of them queued for a lost shard.
-        let may_be_lost = !is_write
-            && !has_asked
-            && response == Response::Answer(Answer::Overloaded)
-            && self.shards_of_batch(count).any(|it| self.batching.suspects.contains(&it));
-        if count > 1 && (is_unavailable || may_be_lost) {
-            self.batching.retry = Some(Retry::FindOutages { count });
-            return;
+        let (is_unavailable, is_overloaded) = (
+            response == Response::Answer(Answer::Unavailable),
+            response == Response::Answer(Answer::Overloaded),
+        );
+        let steps = || self.plain_entries().take(count).flat_map(Entry::steps);
+        let may_name_lost_shard = count > 1
+            && (is_unavailable || is_overloaded && !is_write && self.spans_shards(steps()));
+        match self.batching.retry.take() {
+            // A batch that has waited too long to ask is overloaded like any other.
+            Some(Retry::FindOutages { .. }) if is_overloaded => {}
+            Some(Retry::FindOutages { was_overloaded, .. }) => {
+                if self.refuse_for_lost_shards(client, count, &response) {
+                    return;
+                } else if !was_overloaded {
+                    return self.split_batch(count, is_write);
+                } else if self.isolate_suspected_shards(count, &response) {
+                    return;
+                }
+                response = Response::Answer(Answer::Overloaded);
+            }
+            _ if may_name_lost_shard => {
+                self.batching.retry =
+                    Some(Retry::FindOutages { count, was_overloaded: is_overloaded });
+                return;
+            }
+            _ => {}
         }
         let has_succeeded = has_succeeded(&response);
-        if is_unavailable {
-            self.suspect(self.shards_of_batch(count).collect());
-        } else if has_succeeded && !self.batching.suspects.is_empty() {
-            let served: BTreeSet<_> = self.shards_of_batch(count).collect();
-            self.batching.suspects.retain(|shard| !served.contains(shard));
-        }
         let must_retry = count > 1 && !has_succeeded && may_succeed_apart(&response, is_write);
         let was_expected_to_fail = count == 1 && self.update_failing_keys(&response);
         if is_write && !has_succeeded && !was_expected_to_fail {
@@ -275,19 +277,6 @@ impl Pipeline {
         if has_succeeded {
             self.adjust_width(is_write, count, reply_bytes);
         }
-    }
-
-    fn shards_of_batch(&self, count: usize) -> impl Iterator<Item = GroupId> {
-        // A command that goes alone gives up its steps.
-        let (lone, merged) =
-            if count == 1 { (self.batching.lone_key.as_ref(), 0) } else { (None, count) };
-        let keys = self.plain_entries().take(merged).flat_map(Entry::steps).map(|step| &step.key);
-        keys.chain(lone).map(|key| Slot::of(key).shard(self.batching.shards))
-    }
-
-    fn suspect(&mut self, shards: BTreeSet<GroupId>) {
-        let room = MAX_SUSPECTS - self.batching.suspects.len();
-        self.batching.suspects.extend(shards.into_iter().take(room));
     }
 
     /// Learns from the answer to a command that went alone. Returns whether its key was failing before.
@@ -367,9 +356,13 @@ impl Pipeline {
         if may_span { self.without_torn_writes(count) } else { count }
     }
 
-    /// Refuses those of the first `count` commands that name a lost shard. If there are none, the
-    /// batch is split.
-    fn refuse_for_lost_shards(&mut self, client: &mut Client, count: usize, response: &Response) {
+    /// Refuses those of the first `count` commands that name a lost shard, and returns whether any do.
+    fn refuse_for_lost_shards(
+        &mut self,
+        client: &mut Client,
+        count: usize,
+        response: &Response,
+    ) -> bool {
         let is_lost = |step: &Step| matches!(response, Response::Answer(Answer::Outages(it)) if it.include(&step.key));
         let batch: Vec<Sequence> = self.plain.drain(..count).collect();
         let (refused, survivors): (Vec<_>, Vec<_>) =
@@ -378,19 +371,29 @@ impl Pipeline {
             self.plain.push_front(sequence);
         }
         if refused.is_empty() {
-            self.batching.suspects.clear();
-            return self.split_batch(count, self.batching.is_write);
+            return false;
         }
         coverage::reached("a batch leaves out the commands for a lost shard");
-        let lost = refused
-            .iter()
-            .flat_map(|&it| self.entries[(it - self.first) as usize].steps())
-            .filter(|it| is_lost(it));
-        self.suspect(lost.map(|step| Slot::of(&step.key).shard(self.batching.shards)).collect());
         self.batching.retry =
             (!survivors.is_empty()).then_some(Retry::Survivors { count: survivors.len() });
         self.batching.refused.extend(refused.into_iter().map(Reverse));
         self.answer_refused(client);
+        true
+    }
+
+    /// Keeps those of the first `count` commands that name a suspected shard out of batches, and returns
+    /// whether any do.
+    fn isolate_suspected_shards(&mut self, count: usize, response: &Response) -> bool {
+        let Response::Answer(Answer::Outages(outages)) = response else { return false };
+        let mut has_any = false;
+        for place in 0..count {
+            let entry = self.entry(self.plain[place]);
+            if entry.steps().iter().any(|step| outages.may_include(&step.key)) {
+                coverage::reached("a read for a silent shard leaves its overloaded batch");
+                (entry.must_go_alone, has_any) = (true, true);
+            }
+        }
+        has_any
     }
 
     /// Answers the refused commands that no unanswered plain command precedes.
