@@ -226,6 +226,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [late-behind-proxy](bug-late-behind-proxy.md) | A proxy that decrypted a slow client's abandoned backlog handed it to a resumed node in whole commands, which the node took for new and ran. |
 | [late-beside-giants](bug-late-beside-giants.md) | Beside twelve clients that wrote hashes of 120,000 fields, replies took up to 4.6 seconds with no fault, and on very scarce cores some still take more than 3. |
 | [late-bursts](bug-late-bursts.md) | When 3,000 connections each sent a burst, the node read them all at once, and answered the last 14 seconds later. |
+| [late-deep-in-pipeline](bug-late-deep-in-pipeline.md) | This bug is open: a command that lies more than 128 requests deep in a pipeline can be answered more than 3 seconds after the node read it. |
 | [late-generation](bug-late-generation.md) | From generation 4,096 on, a rebuilt group had a term that its peers took for nonsense, so it never got a second replica, and the limit on terms now covers every generation. |
 | [late-huge-backlog](bug-late-huge-backlog.md) | A paused node judged by counts of bytes and seconds where a backlog ended, and now waits for evidence that its client has nothing left to send. |
 | [late-lease](bug-late-lease.md) | A late request hid what a shard had granted since, and the check that it confused has been removed. |

@@ -538,3 +538,18 @@ fn a_pipeline_of_large_scattered_writes_is_finished_before_its_client_would_repe
     }
     assert!(unsent.next().is_none() && harness.now < 2000, "it took {} ms", harness.now);
 }
+
+/// An expected failure: see journal/bug-late-deep-in-pipeline.md.
+#[test]
+#[should_panic(expected = "the last reply came at")]
+fn expected_failure_a_command_behind_a_run_of_successes_is_answered_within_3_seconds_of_being_read()
+{
+    let mut harness = Harness::new(&on_one_key(PROMPT_RUN + 1));
+    harness.answer(1900, success);
+    (1..PROMPT_RUN).for_each(|_| _ = harness.answer(0, success));
+    // Its shard has been lost, so the node lets it wait for the 2 seconds that it is told to.
+    let (id, _, begun) = harness.poll().expect("the last command starts");
+    harness.now = harness.now.max(begun + 2000);
+    harness.session.respond(id, Response::Answer(Answer::Unavailable));
+    assert!(harness.now <= 3000, "the last reply came at {} ms", harness.now);
+}
