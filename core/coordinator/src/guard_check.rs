@@ -11,6 +11,7 @@
 //!
 //! Among many coordinators, each has too few racers to get that evidence. So those that queue to
 //! overwrite a key, which serves only one at a time, are also checked each time that their age doubles.
+//! Checks without evidence pause while a worker is overloaded, since admission control does not see them.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -32,6 +33,8 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Checks that find nothing wrong are wasted, so only this many are made in a second, or in a burst.
 const WASTED_PER_SECOND: u32 = 250;
 const WASTED_IN_A_BURST: u32 = 32;
+/// None is made for this long after a reply from an overloaded worker.
+const PAUSE: Duration = Duration::from_millis(250);
 
 /// The transactions that are queued for hot keys, by the keys that they guard.
 #[derive(Default)]
@@ -100,6 +103,11 @@ pub struct CheckBudget {
 
 impl CheckBudget {
     const COST: Duration = Duration::from_nanos(1_000_000_000 / WASTED_PER_SECOND as u64);
+
+    /// A shard's worker is overloaded. The budgets of many coordinators add up to more than it can check.
+    pub fn pause(&mut self, now: Instant) {
+        self.full_at = now + CheckBudget::COST * WASTED_IN_A_BURST + PAUSE;
+    }
 
     pub fn try_spend(&mut self, now: Instant) -> bool {
         let is_affordable = self.full_at - now < CheckBudget::COST * WASTED_IN_A_BURST;

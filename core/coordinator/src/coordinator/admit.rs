@@ -242,6 +242,9 @@ impl Coordinator {
         is_done: bool,
         now: Instant,
     ) -> Option<usize> {
+        if pressure.ratio() > 1.0 {
+            self.context.check_budget.pause(now);
+        }
         let (&index, tuning) = (self.current.get(&request_id)?, &self.context.tuning);
         let Call { admission: call, locked_on, task, .. } = &mut self.calls[index];
         let was_locked = locked_on.take_if(|it| *it == shard).is_some();

@@ -94,6 +94,21 @@ fn a_queued_racer_learns_that_it_has_lost_although_its_coordinator_never_saw_the
 }
 
 #[test]
+fn a_queued_racer_has_no_guard_tried_just_after_a_worker_was_overloaded() {
+    let mut harness = Harness::tuned(|it| it.coordinator.max_window = 1);
+    heat_up(&mut harness);
+    assert_eq!(harness.run("SET d taken"), "ok");
+    harness.prepare("SET b 1, SET c 1");
+    harness.pressure = tallyport_model::Pressure(150);
+    assert_eq!(harness.run("SET e 1"), "ok");
+    harness.pressure = tallyport_model::Pressure(0);
+    let racer = harness.send("IF d EQ free, SET d mine, SET b 2, SET c 2");
+    harness.pass(100);
+    assert_eq!((&*harness.answer(racer), harness.sent(Read)), (WAITING, 0));
+    assert_eq!(harness.wait(racer), "aborted: Guard");
+}
+
+#[test]
 fn a_queued_racer_whose_rights_are_gone_has_no_guard_tried() {
     let mut harness = Harness::tuned(|it| it.coordinator.max_window = 1);
     heat_up(&mut harness);
