@@ -197,6 +197,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [feed-long-line](bug-feed-long-line.md) | A line that no reply could hold now shows each deleted hash as one change, as it always did a large one. |
 | [feed-long-values](bug-feed-long-values.md) | A long line is now written only as fast as its client reads it, and each node makes room for one such line at a time. |
 | [feed-older-disks](bug-feed-older-disks.md) | After every node went back to older disks, a consumer's cursor was still accepted, so cursors now carry a fingerprint of the leaders that sealed what they have seen. |
+| [feed-pieces-room](bug-feed-pieces-room.md) | A page of a key's history that kept changing was kept in every version and could hold the room for pieces for ever, so only its latest version is now kept, and it gives way when it changes or is answered. |
 | [feed-slow-link](bug-feed-slow-link.md) | A large record was dropped when it arrived, or was sent several times, and it is now sent once and kept, in pieces if it cannot come within a deadline. |
 | [feed-slow-queue](bug-feed-slow-queue.md) | If a page took over 0.6 seconds to fetch, each of several consumers got its turn too late, so a large page that has missed a deadline is now fetched in pieces that are kept for the next request. |
 | [fenced-auction](bug-fenced-auction.md) | Recipes that named their ID after the event could never be tried again once `OUTCOME` had fenced it. |

@@ -661,7 +661,7 @@ impl Coordinator {
         match call.task {
             Task::Read(_) | Task::KeyScan(_) => counters.read_latency.record(age),
             Task::Write(_) | Task::FinalizeOutcome(_) => counters.write_latency.record(age),
-            Task::Broadcast(task) => task.note_missed(&mut self.context.download, now),
+            Task::Broadcast(task) => task.note_end(&answer, &mut self.context.download, now),
         }
         self.bulk -= call.bulk;
         self.joined -= call.copies.len();

@@ -252,9 +252,19 @@ impl Broadcast {
         }
     }
 
+    /// Call this when it ends. Only a reader of history that is told to try again keeps its page's room.
+    pub fn note_end(&self, answer: &Answer, download: &mut Download, now: Instant) {
+        self.note_missed(download, now);
+        if let Purpose::History(_, _, fetch) = &self.purpose
+            && !matches!(answer, Answer::Overloaded)
+        {
+            download.give_way(fetch, now);
+        }
+    }
+
     /// Call this when it ends, or stops waiting for a silent shard. It notes whether a large page of
     /// history has failed to come.
-    pub fn note_missed(&self, download: &mut Download, now: Instant) {
+    fn note_missed(&self, download: &mut Download, now: Instant) {
         let awaits_reply = self.awaited.values().any(Option::is_some);
         if let Purpose::History(task, _, fetch) = &self.purpose
             && task.may_be_large()
@@ -359,14 +369,11 @@ impl Broadcast {
                 *self = Broadcast::new(Purpose::Relay(control.clone()), shards.iter().copied());
                 return self.poll(deadline, has_permit, context, clock);
             }
-            Purpose::History(task, queries, fetch) => {
+            Purpose::History(task, queries, _) => {
                 let responses = responses.map(|(_, response)| response);
                 let (cluster, room) = (context.routes.cluster(), context.tuning.max_reply_bytes);
                 match task.advance(queries, responses, cluster, room, clock) {
-                    Next::Answer(answer) => {
-                        context.download.note_served(fetch, clock.now());
-                        return Progress::Done(Answer::History(answer.into()));
-                    }
+                    Next::Answer(answer) => return Progress::Done(Answer::History(answer.into())),
                     Next::Ask(next) => *queries = next,
                 }
                 self.awaited = queries.keys().map(|&shard| (shard, None)).collect();

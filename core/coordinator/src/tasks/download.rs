@@ -16,8 +16,6 @@ use tallyport_model::{
 const SLOW_TTL: Duration = Duration::from_secs(30);
 /// A page that has got no further for this long gives way to another.
 const CLAIM_TTL: Duration = Duration::from_secs(5);
-/// A result that no request has met for this long gives way to others of its own page.
-const RESULT_TTL: Duration = Duration::from_secs(10);
 /// All the shards together may send this much whole, which is twice an ordinary page of the feed.
 const WHOLE_BYTES: Threshold = Threshold::new(512 << 10, 1200);
 /// However many shards there are, each may send this much, whole or as a piece.
@@ -30,7 +28,11 @@ const ROUND_TIME: Duration = Duration::from_millis(300);
 
 /// What a coordinator has of the page that it is fetching in pieces.
 #[derive(Default)]
-pub struct Download(Option<Slow>);
+pub struct Download {
+    slow: Option<Slow>,
+    /// How many requests have met a piece.
+    fetches: u64,
+}
 
 struct Slow {
     until: Instant,
@@ -45,14 +47,16 @@ struct Slow {
 
 struct Partial {
     bytes: Vec<u8>,
-    begun: Instant,
-    met: Instant,
+    /// The numbers of the first and the last request that met it.
+    begun_by: u64,
+    met_by: u64,
 }
 
 /// One request's part in a download.
 pub struct Fetch {
     request: HistoryRequest,
-    began: Instant,
+    /// It is given one when it meets its first piece.
+    number: Option<u64>,
     /// Where the next piece begins, for each shard whose result is not yet whole.
     pub unfinished: BTreeMap<GroupId, u32>,
     /// When the round in flight began, and how many shards it asks for further pieces.
@@ -74,14 +78,12 @@ pub enum Arrival {
 
 impl Fetch {
     pub fn new(request: HistoryRequest) -> Fetch {
-        let (began, unfinished, round, round_bytes, scan_time, has_progressed) = Default::default();
-        Fetch { request, began, unfinished, round, round_bytes, scan_time, has_progressed }
+        let (number, unfinished, round, round_bytes, scan_time, has_progressed) =
+            Default::default();
+        Fetch { request, number, unfinished, round, round_bytes, scan_time, has_progressed }
     }
 
     pub fn begin_round(&mut self, now: Instant) {
-        if self.began == Instant::default() {
-            self.began = now;
-        }
         (self.round, self.round_bytes) = ((now, self.unfinished.len()), 0);
     }
 
@@ -93,21 +95,21 @@ impl Fetch {
 
 impl Download {
     pub fn deadline(&self) -> Option<Instant> {
-        self.0.as_ref().map(|slow| slow.until)
+        self.slow.as_ref().map(|slow| slow.until)
     }
 
     pub fn expire(&mut self, now: Instant) {
-        self.0.take_if(|slow| slow.until <= now);
+        self.slow.take_if(|slow| slow.until <= now);
     }
 
     /// A request that had asked for a large page ends without it. If pieces get nowhere either, they
     /// are given up in time, since each costs its shard a scan.
     pub fn note_missed(&mut self, fetch: &Fetch, awaits_reply: bool, now: Instant) {
-        let Some(slow) = &mut self.0 else {
+        let Some(slow) = &mut self.slow else {
             coverage::reached("history: large pages begin to go in pieces");
             let (until, round_bytes) = (now + SLOW_TTL, FIRST_ROUND_BYTES.get());
             let (owner, claimed_until, results) = Default::default();
-            return self.0 = Some(Slow { until, round_bytes, owner, claimed_until, results });
+            return self.slow = Some(Slow { until, round_bytes, owner, claimed_until, results });
         };
         if fetch.has_progressed {
             slow.until = now + SLOW_TTL;
@@ -117,10 +119,12 @@ impl Download {
         }
     }
 
-    /// A request has been answered, so its page need not be kept if another wants the room.
-    pub fn note_served(&mut self, fetch: &Fetch, now: Instant) {
-        if let Some(slow) = self.0.as_mut().filter(|it| it.owner.as_ref() == Some(&fetch.request)) {
-            (slow.owner, slow.claimed_until) = (None, now);
+    /// A request has been answered or needs a lost shard, so another page may have the room.
+    pub fn give_way(&mut self, fetch: &Fetch, now: Instant) {
+        if let Some(slow) =
+            self.slow.as_mut().filter(|it| it.owner.as_ref() == Some(&fetch.request))
+        {
+            slow.claimed_until = now;
         }
     }
 
@@ -129,7 +133,7 @@ impl Download {
     pub fn request(&self, fetch: &Fetch, shard: GroupId, shards: usize) -> Option<PieceRequest> {
         let share =
             |bytes: usize, among: usize| (bytes / among.max(1)).max(LEAST_BYTES.get()) as u32;
-        let round_bytes = self.0.as_ref()?.round_bytes;
+        let round_bytes = self.slow.as_ref()?.round_bytes;
         let (from, length) = match fetch.unfinished.get(&shard) {
             Some(&from) => (from, share(round_bytes, fetch.round.1)),
             None => (0, LEAST_BYTES.get() as u32),
@@ -146,26 +150,33 @@ impl Download {
         now: Instant,
     ) -> Arrival {
         let (key, total) = ((shard, after, piece.whole), piece.whole.0 as usize);
-        let Some(slow) = &mut self.0 else { return Arrival::Refused };
+        let Some(slow) = &mut self.slow else { return Arrival::Refused };
+        let number = *fetch.number.get_or_insert_with(|| {
+            self.fetches += 1;
+            self.fetches
+        });
         if !slow.results.contains_key(&key) {
             if slow.owner.as_ref() != Some(&fetch.request) {
                 if now < slow.claimed_until {
                     return Arrival::Refused;
                 }
-                slow.results.clear();
                 (slow.owner, slow.claimed_until) = (Some(fetch.request.clone()), now + CLAIM_TTL);
+            } else if slow.results.values().any(|it| it.met_by < number) {
+                // Its page has changed. If it kept doing so, it would never end and never give way.
+                slow.claimed_until = now;
             }
-            slow.results.retain(|_, it| now < it.met + RESULT_TTL);
+            // A request meets the results of its page in order, so those that it has not met are of another.
+            slow.results.retain(|_, it| it.met_by >= number);
         }
-        let new = || Partial { bytes: Vec::with_capacity(total), begun: now, met: now };
+        let new = || Partial { bytes: Vec::with_capacity(total), begun_by: number, met_by: number };
         let partial = slow.results.entry(key).or_insert_with(new);
-        partial.met = now;
+        partial.met_by = partial.met_by.max(number);
         if piece.from as usize == partial.bytes.len() {
             partial.bytes.extend_from_slice(&piece.bytes);
             fetch.round_bytes += piece.bytes.len();
             fetch.has_progressed |= piece.from > 0;
             // A page whose records differ for every request would never end, and never give way.
-            if partial.begun < fetch.began {
+            if partial.begun_by < number {
                 slow.claimed_until = now + CLAIM_TTL;
             }
         }
@@ -179,7 +190,7 @@ impl Download {
 
     /// Every shard has answered a round. The next is sized by how long this one took.
     pub fn end_round(&mut self, fetch: &mut Fetch, now: Instant) {
-        let (Some(slow), (began, shards)) = (&mut self.0, fetch.round) else { return };
+        let (Some(slow), (began, shards)) = (&mut self.slow, fetch.round) else { return };
         if shards == 0 {
             return fetch.scan_time = now - began;
         }
@@ -188,5 +199,27 @@ impl Download {
         // The last piece of a result may be short, and then shows only that the link is no slower.
         let least = if on_link < ROUND_TIME { slow.round_bytes } else { slow.round_bytes / 4 };
         slow.round_bytes = (fitting as usize).max(least).clamp(LEAST_BYTES.get(), MAX_ROUND_BYTES);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyport_model::Blob;
+
+    use super::*;
+
+    #[test]
+    fn only_the_latest_version_of_a_page_is_kept() {
+        let (mut download, now) = (Download::default(), Instant::default());
+        download.note_missed(&Fetch::new(HistoryRequest::Status), true, now);
+        for digest in 0..10 {
+            let mut fetch = Fetch::new(HistoryRequest::Status);
+            for shard in [0, 1].map(GroupId) {
+                let (bytes, through) = (Blob::new(b"some"), Position::default());
+                let piece = Piece { whole: (1 << 20, digest), from: 0, bytes, through };
+                download.add(&mut fetch, (shard, through), &piece, now);
+            }
+        }
+        assert_eq!(download.slow.unwrap().results.len(), 2);
     }
 }

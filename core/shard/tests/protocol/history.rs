@@ -931,6 +931,46 @@ fn small_pages_are_served_beside_one_that_comes_in_pieces() {
 }
 
 #[test]
+fn a_slow_page_that_keeps_changing_gives_way_to_the_feed() {
+    let mut harness = with_history();
+    let requests = [key_request("c1"), large_page(&mut harness)];
+    let rewrite = |harness: &mut Harness, now| {
+        if now % 6000 == 0 {
+            assert_eq!(harness.run(&format!("SET c1 {now}{}", "v".repeat(900_000))), "ok");
+        }
+    };
+    rewrite(&mut harness, 0);
+    // The reader of the key begins alone, and is the first to ask for pieces.
+    miss_a_page(&mut harness, &requests[0]);
+    let mut answers = answers_over_link(&mut harness, &requests, 8000, rewrite);
+    end_history(harness);
+    assert!(transactions_in(answers.remove(1)).is_some(), "the feed is starved");
+}
+
+/// Loses one large page, so that the next ones go in pieces.
+fn miss_a_page(harness: &mut Harness, request: &HistoryRequest) {
+    harness.delay(Kind::Page);
+    let ticket = send(harness, request.clone());
+    harness.pass(2700);
+    assert!(harness.has_answer(ticket, &Answer::Overloaded));
+    harness.intercept(Kind::Page);
+}
+
+#[test]
+fn a_page_that_is_served_beside_a_lost_shard_leaves_its_room() {
+    let mut harness = with_history();
+    for key in ["b1", "c1"] {
+        assert_eq!(harness.run(&format!("SET {key} {}", key.repeat(450_000))), "ok");
+    }
+    miss_a_page(&mut harness, &key_request("b1"));
+    harness.shard('d').stalls.log = true;
+    let served = ["b1", "c1"].map(|key| read_at_once(&mut harness, &key_request(key)).is_some());
+    harness.shard('d').stalls.log = false;
+    end_history(harness);
+    assert_eq!(served, [true; 2]);
+}
+
+#[test]
 fn a_large_record_is_not_loaded_for_every_page_that_comes_before_it() {
     let mut harness = with_history();
     for key in ["a1", "a2", "a3", "a4", "b1"] {
