@@ -232,7 +232,11 @@ impl Broadcast {
             return Progress::NeedsPermit(Resource::BackupPages, cost);
         }
         self.asked_at.get_or_insert(now);
-        if let (None, Purpose::History(_, _, fetch)) = (self.request_id, &mut self.purpose) {
+        if let (None, Purpose::History(_, queries, fetch)) = (self.request_id, &mut self.purpose) {
+            let is_late = deadline.sooner_by(context.tuning.deadline / 2).has_passed(now);
+            if is_late && !fetch.is_under_way() {
+                context.download.resume(fetch, queries);
+            }
             fetch.begin_round(now);
         }
         let request_id = *self.request_id.get_or_insert_with(|| context.new_request_id(clock));
@@ -290,9 +294,8 @@ impl Broadcast {
             fetch.unfinished.remove(&shard);
             if let ControlResponse::History(report) = &mut *response
                 && let QueryResult::Piece(piece) = &report.result
-                && let ShardQuery::Scan { after, .. } = queries[&shard]
             {
-                match context.download.add(fetch, (shard, after), piece, now) {
+                match context.download.add(fetch, (shard, &queries[&shard]), piece, now) {
                     Arrival::Whole(result) => report.result = result,
                     Arrival::Unfinished => {
                         return (!self.awaited.is_empty()).then_some(Progress::Waiting);

@@ -9,8 +9,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
     GroupId, Instant, Threshold, coverage,
-    history::{HistoryRequest, Piece, PieceRequest, Position, QueryResult},
+    history::{HistoryRequest, Piece, PieceRequest, Position, QueryResult, ShardQuery},
 };
+
+use super::history::Queries;
 
 /// Pages go in pieces for this long after one has missed its deadline.
 const SLOW_TTL: Duration = Duration::from_secs(30);
@@ -46,6 +48,7 @@ struct Slow {
 }
 
 struct Partial {
+    query: ShardQuery,
     bytes: Vec<u8>,
     /// The numbers of the first and the last request that met it.
     begun_by: u64,
@@ -64,7 +67,7 @@ pub struct Fetch {
     /// How many bytes it has brought.
     round_bytes: usize,
     /// How long a round takes that brings next to nothing. Every round repeats the shards' scans.
-    scan_time: Duration,
+    scan_time: Option<Duration>,
     has_progressed: bool,
 }
 
@@ -128,6 +131,16 @@ impl Download {
         }
     }
 
+    /// A request whose turn has come late has no time for first pieces. It asks for the next ones at once.
+    pub fn resume(&self, fetch: &mut Fetch, queries: &Queries) {
+        for (&(shard, _, (total, _)), partial) in self.slow.iter().flat_map(|it| &it.results) {
+            let from = partial.bytes.len() as u32;
+            if from < total && queries.get(&shard) == Some(&partial.query) {
+                fetch.unfinished.insert(shard, from);
+            }
+        }
+    }
+
     /// What to ask one of so many shards for, unless pages go whole. Its first piece is small, since
     /// it may only show that the rest is here already.
     pub fn request(&self, fetch: &Fetch, shard: GroupId, shards: usize) -> Option<PieceRequest> {
@@ -141,14 +154,15 @@ impl Download {
         Some(PieceRequest { whole_up_to: share(WHOLE_BYTES.get(), shards), from, length })
     }
 
-    /// Takes a piece of the result of this shard's scan from `after`.
+    /// Takes a piece of the result of this shard's scan.
     pub fn add(
         &mut self,
         fetch: &mut Fetch,
-        (shard, after): (GroupId, Position),
+        (shard, query): (GroupId, &ShardQuery),
         piece: &Piece,
         now: Instant,
     ) -> Arrival {
+        let &ShardQuery::Scan { after, .. } = query else { return Arrival::Refused };
         let (key, total) = ((shard, after, piece.whole), piece.whole.0 as usize);
         let Some(slow) = &mut self.slow else { return Arrival::Refused };
         let number = *fetch.number.get_or_insert_with(|| {
@@ -168,7 +182,12 @@ impl Download {
             // A request meets the results of its page in order, so those that it has not met are of another.
             slow.results.retain(|_, it| it.met_by >= number);
         }
-        let new = || Partial { bytes: Vec::with_capacity(total), begun_by: number, met_by: number };
+        let new = || Partial {
+            query: query.clone(),
+            bytes: Vec::with_capacity(total),
+            begun_by: number,
+            met_by: number,
+        };
         let partial = slow.results.entry(key).or_insert_with(new);
         partial.met_by = partial.met_by.max(number);
         if piece.from as usize == partial.bytes.len() {
@@ -192,19 +211,22 @@ impl Download {
     pub fn end_round(&mut self, fetch: &mut Fetch, now: Instant) {
         let (Some(slow), (began, shards)) = (&mut self.slow, fetch.round) else { return };
         if shards == 0 {
-            return fetch.scan_time = now - began;
+            return fetch.scan_time = Some(now - began);
         }
-        let on_link = (now - began).saturating_sub(fetch.scan_time).max(ROUND_TIME / 4);
+        let on_link =
+            (now - began).saturating_sub(fetch.scan_time.unwrap_or_default()).max(ROUND_TIME / 4);
         let fitting = fetch.round_bytes as f64 * ROUND_TIME.div_duration_f64(on_link);
         // The last piece of a result may be short, and then shows only that the link is no slower.
-        let least = if on_link < ROUND_TIME { slow.round_bytes } else { slow.round_bytes / 4 };
+        // So does a round whose scans may have taken most of its time.
+        let is_no_slower = on_link < ROUND_TIME || fetch.scan_time.is_none();
+        let least = if is_no_slower { slow.round_bytes } else { slow.round_bytes / 4 };
         slow.round_bytes = (fitting as usize).max(least).clamp(LEAST_BYTES.get(), MAX_ROUND_BYTES);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tallyport_model::Blob;
+    use tallyport_model::{Blob, history::Selection};
 
     use super::*;
 
@@ -212,12 +234,14 @@ mod tests {
     fn only_the_latest_version_of_a_page_is_kept() {
         let (mut download, now) = (Download::default(), Instant::default());
         download.note_missed(&Fetch::new(HistoryRequest::Status), true, now);
+        let (after, selection) = (Position::default(), Selection::Only(Vec::new()));
+        let query = ShardQuery::Scan { after, selection, max_bytes: 0 };
         for digest in 0..10 {
             let mut fetch = Fetch::new(HistoryRequest::Status);
             for shard in [0, 1].map(GroupId) {
                 let (bytes, through) = (Blob::new(b"some"), Position::default());
                 let piece = Piece { whole: (1 << 20, digest), from: 0, bytes, through };
-                download.add(&mut fetch, (shard, through), &piece, now);
+                download.add(&mut fetch, (shard, &query), &piece, now);
             }
         }
         assert_eq!(download.slow.unwrap().results.len(), 2);

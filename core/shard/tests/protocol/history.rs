@@ -776,6 +776,17 @@ fn answers_over_link(
     harness: &mut Harness,
     requests: &[HistoryRequest],
     page_millis: u64,
+    meanwhile: impl FnMut(&mut Harness, u64),
+) -> Vec<Answer> {
+    answers_over_distant_link(harness, requests, page_millis, 0, meanwhile)
+}
+
+/// As [`answers_over_link`], if every page takes `latency` milliseconds longer, without filling the link.
+fn answers_over_distant_link(
+    harness: &mut Harness,
+    requests: &[HistoryRequest],
+    page_millis: u64,
+    latency: u64,
     mut meanwhile: impl FnMut(&mut Harness, u64),
 ) -> Vec<Answer> {
     let (mut consumers, mut link) = (Vec::new(), VecDeque::<(u64, Letter)>::new());
@@ -802,7 +813,7 @@ fn answers_over_link(
             }
         }
         harness.delay(Kind::Page);
-        if let Some((_, page)) = link.pop_front_if(|(due, _)| *due <= now) {
+        if let Some((_, page)) = link.pop_front_if(|(due, _)| *due + latency <= now) {
             harness.deliver(&[page]);
         }
     }
@@ -928,6 +939,15 @@ fn small_pages_are_served_beside_one_that_comes_in_pieces() {
     let answers = answers_over_link(&mut harness, &requests, 10_000, meanwhile);
     assert!(small.is_none() && answers.into_iter().all(|it| transactions_in(it).is_some()));
     end_history(harness);
+}
+
+#[test]
+fn a_crowd_whose_turns_all_come_late_still_gets_past_a_slow_page() {
+    let mut harness = with_history();
+    let requests = vec![large_page(&mut harness); 60];
+    let answers = answers_over_distant_link(&mut harness, &requests, 6000, 100, |_, _| ());
+    end_history(harness);
+    assert_eq!(answers.into_iter().filter_map(transactions_in).count(), requests.len());
 }
 
 #[test]
