@@ -653,13 +653,16 @@ fn assert_holds_up_no_partial_backup(stuck: impl Fn(Position, Timestamp) -> Cont
     let partial = harness.submit(request(changes_request(after, last, excluded)));
     harness.pass(100);
     assert!(harness.answer(partial).contains("Records"), "the partial backup is held up");
-    assert!(!harness.answer(stuck).contains("Page"));
+    assert!(!["Page", "Records"].iter().any(|it| harness.answer(stuck).contains(it)));
 
     harness.shard('a').stalls.log = false;
     harness.pass(1500);
+    let is_export = matches!(control, ControlRequest::Export(_));
     match ask(&mut harness, control) {
-        ControlResponse::Page(_) => {}
-        ControlResponse::History(it) => assert!(matches!(it.result, QueryResult::Records { .. })),
+        ControlResponse::Page(_) if is_export => {}
+        ControlResponse::History(it) if !is_export => {
+            assert!(matches!(it.result, QueryResult::Records { .. }))
+        }
         other => panic!("the request that waited gets {other:?}"),
     }
 }
@@ -689,6 +692,31 @@ fn a_request_for_changes_is_refused_while_an_intent_is_stalled_and_later_has_its
     harness.allow(Status);
     let ControlResponse::History(report) = ask(&mut harness, scan) else { panic!("no page") };
     assert!(matches!(report.result, QueryResult::Records { records, .. } if records.len() == 1));
+}
+
+/// An expected failure: journal/bug-pages-never-in-time.md says why.
+#[test]
+#[should_panic(expected = "no page came")]
+fn a_page_that_takes_longer_than_a_deadline_to_cross_its_link_is_copied() {
+    let mut harness = Harness::new();
+    let after = Position::end_of(lease(&mut harness).start);
+    assert_eq!(harness.run(&format!("SET b1 {}", "v".repeat(200_000))), "ok");
+    let scan = request(changes_request(after, harness.last_commit(), ExcludedShards::default()));
+    let is_copied = (0..15).any(|_| {
+        lease(&mut harness);
+        harness.delay(Page);
+        let ticket = harness.submit(scan.clone());
+        while !harness.is_answered(ticket) {
+            let pages = harness.intercept(Page);
+            harness.delay(Page);
+            // The link carries 50,000 bytes a second.
+            harness.pass(1 + pages.first().map_or(0, |page| page.size() as u64 / 50));
+            harness.deliver(&pages);
+        }
+        harness.intercept(Page);
+        harness.answer(ticket).contains("Records")
+    });
+    assert!(is_copied, "no page came");
 }
 
 #[test]

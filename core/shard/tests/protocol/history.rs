@@ -950,19 +950,21 @@ fn a_crowd_whose_turns_all_come_late_still_gets_past_a_slow_page() {
     assert_eq!(answers.into_iter().filter_map(transactions_in).count(), requests.len());
 }
 
+/// Gives a key another large value every six seconds.
+fn rewrite_c1(harness: &mut Harness, now: u64) {
+    if now.is_multiple_of(6000) {
+        assert_eq!(harness.run(&format!("SET c1 {now}{}", "v".repeat(900_000))), "ok");
+    }
+}
+
 #[test]
 fn a_slow_page_that_keeps_changing_gives_way_to_the_feed() {
     let mut harness = with_history();
     let requests = [key_request("c1"), large_page(&mut harness)];
-    let rewrite = |harness: &mut Harness, now| {
-        if now % 6000 == 0 {
-            assert_eq!(harness.run(&format!("SET c1 {now}{}", "v".repeat(900_000))), "ok");
-        }
-    };
-    rewrite(&mut harness, 0);
+    rewrite_c1(&mut harness, 0);
     // The reader of the key begins alone, and is the first to ask for pieces.
     miss_a_page(&mut harness, &requests[0]);
-    let mut answers = answers_over_link(&mut harness, &requests, 8000, rewrite);
+    let mut answers = answers_over_link(&mut harness, &requests, 8000, rewrite_c1);
     end_history(harness);
     assert!(transactions_in(answers.remove(1)).is_some(), "the feed is starved");
 }
@@ -988,6 +990,50 @@ fn a_page_that_is_served_beside_a_lost_shard_leaves_its_room() {
     harness.shard('d').stalls.log = false;
     end_history(harness);
     assert_eq!(served, [true; 2]);
+}
+
+/// An expected failure: journal/bug-pages-never-in-time.md says why.
+#[test]
+#[should_panic(expected = "no page came")]
+fn an_ordinary_page_that_takes_longer_than_a_deadline_is_read_too() {
+    let mut harness = with_history();
+    let mut cursor = None;
+    read_on(&mut harness, &mut cursor);
+    for number in 1..50 {
+        let line = ('a'..='i').map(|key| format!("SET {key}{number} {}", "v".repeat(1000)));
+        assert_eq!(harness.run(&line.collect::<Vec<_>>().join(", ")), "ok");
+    }
+    let request = HistoryRequest::Changes(Start::After(cursor.unwrap()), Partition::WHOLE);
+    // The link carries 45,000 bytes a second.
+    let mut answers = answers_over_link(&mut harness, &[request], 20_000, |_, _| ());
+    end_history(harness);
+    assert!(transactions_in(answers.remove(0)).is_some_and(|it| !it.is_empty()), "no page came");
+}
+
+/// An expected failure: journal/bug-pages-never-in-time.md says why.
+#[test]
+#[should_panic(expected = "their turns came too late")]
+fn a_queue_of_readers_gets_past_a_slow_page_that_takes_several_rounds() {
+    let served_of = |readers| {
+        let mut harness = with_history();
+        for text in ["u", "v"] {
+            assert_eq!(harness.run(&format!("SET b1 {}", text.repeat(450_000))), "ok");
+        }
+        served(harness, &vec![key_request("b1"); readers], 1300)
+    };
+    assert_eq!(served_of(1), 1);
+    assert_eq!(served_of(12), 12, "their turns came too late");
+}
+
+/// An expected failure: journal/bug-pages-never-in-time.md says why.
+#[test]
+#[should_panic(expected = "no page came")]
+fn a_slow_page_that_keeps_changing_is_read_too() {
+    let mut harness = with_history();
+    rewrite_c1(&mut harness, 0);
+    let mut answers = answers_over_link(&mut harness, &[key_request("c1")], 8000, rewrite_c1);
+    end_history(harness);
+    assert!(transactions_in(answers.remove(0)).is_some(), "no page came");
 }
 
 #[test]
