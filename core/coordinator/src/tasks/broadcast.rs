@@ -232,7 +232,11 @@ impl Broadcast {
             return Progress::NeedsPermit(Resource::BackupPages, cost);
         }
         self.asked_at.get_or_insert(now);
-        if let (None, Purpose::History(_, _, fetch)) = (self.request_id, &mut self.purpose) {
+        if let (None, Purpose::History(_, queries, fetch)) = (self.request_id, &mut self.purpose) {
+            let is_late = deadline.sooner_by(context.tuning.deadline / 2).has_passed(now);
+            if is_late && !fetch.is_under_way() {
+                context.download.resume(fetch, queries);
+            }
             fetch.begin_round(now);
         }
         let request_id = *self.request_id.get_or_insert_with(|| context.new_request_id(clock));
@@ -252,9 +256,19 @@ impl Broadcast {
         }
     }
 
+    /// Call this when it ends. Only a reader of history that is told to try again keeps its page's room.
+    pub fn note_end(&self, answer: &Answer, download: &mut Download, now: Instant) {
+        self.note_missed(download, now);
+        if let Purpose::History(_, _, fetch) = &self.purpose
+            && !matches!(answer, Answer::Overloaded)
+        {
+            download.give_way(fetch, now);
+        }
+    }
+
     /// Call this when it ends, or stops waiting for a silent shard. It notes whether a large page of
     /// history has failed to come.
-    pub fn note_missed(&self, download: &mut Download, now: Instant) {
+    fn note_missed(&self, download: &mut Download, now: Instant) {
         let awaits_reply = self.awaited.values().any(Option::is_some);
         if let Purpose::History(task, _, fetch) = &self.purpose
             && task.may_be_large()
@@ -280,9 +294,8 @@ impl Broadcast {
             fetch.unfinished.remove(&shard);
             if let ControlResponse::History(report) = &mut *response
                 && let QueryResult::Piece(piece) = &report.result
-                && let ShardQuery::Scan { after, .. } = queries[&shard]
             {
-                match context.download.add(fetch, (shard, after), piece, now) {
+                match context.download.add(fetch, (shard, &queries[&shard]), piece, now) {
                     Arrival::Whole(result) => report.result = result,
                     Arrival::Unfinished => {
                         return (!self.awaited.is_empty()).then_some(Progress::Waiting);
@@ -359,14 +372,11 @@ impl Broadcast {
                 *self = Broadcast::new(Purpose::Relay(control.clone()), shards.iter().copied());
                 return self.poll(deadline, has_permit, context, clock);
             }
-            Purpose::History(task, queries, fetch) => {
+            Purpose::History(task, queries, _) => {
                 let responses = responses.map(|(_, response)| response);
                 let (cluster, room) = (context.routes.cluster(), context.tuning.max_reply_bytes);
                 match task.advance(queries, responses, cluster, room, clock) {
-                    Next::Answer(answer) => {
-                        context.download.note_served(fetch, clock.now());
-                        return Progress::Done(Answer::History(answer.into()));
-                    }
+                    Next::Answer(answer) => return Progress::Done(Answer::History(answer.into())),
                     Next::Ask(next) => *queries = next,
                 }
                 self.awaited = queries.keys().map(|&shard| (shard, None)).collect();

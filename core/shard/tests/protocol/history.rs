@@ -776,6 +776,17 @@ fn answers_over_link(
     harness: &mut Harness,
     requests: &[HistoryRequest],
     page_millis: u64,
+    meanwhile: impl FnMut(&mut Harness, u64),
+) -> Vec<Answer> {
+    answers_over_distant_link(harness, requests, page_millis, 0, meanwhile)
+}
+
+/// As [`answers_over_link`], if every page takes `latency` milliseconds longer, without filling the link.
+fn answers_over_distant_link(
+    harness: &mut Harness,
+    requests: &[HistoryRequest],
+    page_millis: u64,
+    latency: u64,
     mut meanwhile: impl FnMut(&mut Harness, u64),
 ) -> Vec<Answer> {
     let (mut consumers, mut link) = (Vec::new(), VecDeque::<(u64, Letter)>::new());
@@ -802,7 +813,7 @@ fn answers_over_link(
             }
         }
         harness.delay(Kind::Page);
-        if let Some((_, page)) = link.pop_front_if(|(due, _)| *due <= now) {
+        if let Some((_, page)) = link.pop_front_if(|(due, _)| *due + latency <= now) {
             harness.deliver(&[page]);
         }
     }
@@ -928,6 +939,101 @@ fn small_pages_are_served_beside_one_that_comes_in_pieces() {
     let answers = answers_over_link(&mut harness, &requests, 10_000, meanwhile);
     assert!(small.is_none() && answers.into_iter().all(|it| transactions_in(it).is_some()));
     end_history(harness);
+}
+
+#[test]
+fn a_crowd_whose_turns_all_come_late_still_gets_past_a_slow_page() {
+    let mut harness = with_history();
+    let requests = vec![large_page(&mut harness); 60];
+    let answers = answers_over_distant_link(&mut harness, &requests, 6000, 100, |_, _| ());
+    end_history(harness);
+    assert_eq!(answers.into_iter().filter_map(transactions_in).count(), requests.len());
+}
+
+/// Gives a key another large value every six seconds.
+fn rewrite_c1(harness: &mut Harness, now: u64) {
+    if now.is_multiple_of(6000) {
+        assert_eq!(harness.run(&format!("SET c1 {now}{}", "v".repeat(900_000))), "ok");
+    }
+}
+
+#[test]
+fn a_slow_page_that_keeps_changing_gives_way_to_the_feed() {
+    let mut harness = with_history();
+    let requests = [key_request("c1"), large_page(&mut harness)];
+    rewrite_c1(&mut harness, 0);
+    // The reader of the key begins alone, and is the first to ask for pieces.
+    miss_a_page(&mut harness, &requests[0]);
+    let mut answers = answers_over_link(&mut harness, &requests, 8000, rewrite_c1);
+    end_history(harness);
+    assert!(transactions_in(answers.remove(1)).is_some(), "the feed is starved");
+}
+
+/// Loses one large page, so that the next ones go in pieces.
+fn miss_a_page(harness: &mut Harness, request: &HistoryRequest) {
+    harness.delay(Kind::Page);
+    let ticket = send(harness, request.clone());
+    harness.pass(2700);
+    assert!(harness.has_answer(ticket, &Answer::Overloaded));
+    harness.intercept(Kind::Page);
+}
+
+#[test]
+fn a_page_that_is_served_beside_a_lost_shard_leaves_its_room() {
+    let mut harness = with_history();
+    for key in ["b1", "c1"] {
+        assert_eq!(harness.run(&format!("SET {key} {}", key.repeat(450_000))), "ok");
+    }
+    miss_a_page(&mut harness, &key_request("b1"));
+    harness.shard('d').stalls.log = true;
+    let served = ["b1", "c1"].map(|key| read_at_once(&mut harness, &key_request(key)).is_some());
+    harness.shard('d').stalls.log = false;
+    end_history(harness);
+    assert_eq!(served, [true; 2]);
+}
+
+/// An expected failure: journal/bug-pages-never-in-time.md says why.
+#[test]
+#[should_panic(expected = "no page came")]
+fn an_ordinary_page_that_takes_longer_than_a_deadline_is_read_too() {
+    let mut harness = with_history();
+    let mut cursor = None;
+    read_on(&mut harness, &mut cursor);
+    for number in 1..50 {
+        let line = ('a'..='i').map(|key| format!("SET {key}{number} {}", "v".repeat(1000)));
+        assert_eq!(harness.run(&line.collect::<Vec<_>>().join(", ")), "ok");
+    }
+    let request = HistoryRequest::Changes(Start::After(cursor.unwrap()), Partition::WHOLE);
+    // The link carries 45,000 bytes a second.
+    let mut answers = answers_over_link(&mut harness, &[request], 20_000, |_, _| ());
+    end_history(harness);
+    assert!(transactions_in(answers.remove(0)).is_some_and(|it| !it.is_empty()), "no page came");
+}
+
+/// An expected failure: journal/bug-pages-never-in-time.md says why.
+#[test]
+#[should_panic(expected = "their turns came too late")]
+fn a_queue_of_readers_gets_past_a_slow_page_that_takes_several_rounds() {
+    let served_of = |readers| {
+        let mut harness = with_history();
+        for text in ["u", "v"] {
+            assert_eq!(harness.run(&format!("SET b1 {}", text.repeat(450_000))), "ok");
+        }
+        served(harness, &vec![key_request("b1"); readers], 1300)
+    };
+    assert_eq!(served_of(1), 1);
+    assert_eq!(served_of(12), 12, "their turns came too late");
+}
+
+/// An expected failure: journal/bug-pages-never-in-time.md says why.
+#[test]
+#[should_panic(expected = "no page came")]
+fn a_slow_page_that_keeps_changing_is_read_too() {
+    let mut harness = with_history();
+    rewrite_c1(&mut harness, 0);
+    let mut answers = answers_over_link(&mut harness, &[key_request("c1")], 8000, rewrite_c1);
+    end_history(harness);
+    assert!(transactions_in(answers.remove(0)).is_some(), "no page came");
 }
 
 #[test]
