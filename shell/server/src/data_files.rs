@@ -214,6 +214,17 @@ impl DataFiles {
     }
 }
 
+/// Turns a stop that leads to the loss of the files into a failure, if the writes that were to be set aside
+/// from them could not be. The workers must have ended.
+pub fn confirm(stop: Stop, disk: &Disk) -> Stop {
+    match stop {
+        Stop::OldDisk(_) | Stop::Replaceable(_) | Stop::Removed => {
+            disk.finish_setting_aside().map_or_else(Stop::Failed, |()| stop)
+        }
+        _ => stop,
+    }
+}
+
 /// Rebuilds the damaged log of a node that is not running, from all that can still be read.
 pub fn salvage(dir: &Path) -> Result<storage::Salvaged> {
     Ok(storage::salvage(&storage::Config::new(dir, SALVAGE_MEMORY, 1))?)
@@ -233,7 +244,7 @@ pub fn delete_quarantined(dir: &Path, cluster: ClusterId) {
 
 #[cfg(test)]
 mod tests {
-    use tallyport_model::{GroupId, disk::DiskRequest};
+    use tallyport_model::{GroupId, NodeId, ReplicaId, disk::*};
 
     use super::*;
 
@@ -267,6 +278,50 @@ mod tests {
         assert_eq!(recovered.condition, DiskCondition::Damaged);
         _ = fs::remove_dir_all(root);
         recovered.evidence.is_rolled_back
+    }
+
+    #[test]
+    fn files_are_not_given_up_if_their_last_writes_could_not_be_set_aside() {
+        for has_room in [true, false] {
+            let dir = std::env::temp_dir().join(format!("tallyport-copy-{}", std::process::id()));
+            _ = fs::remove_dir_all(&dir);
+            let (sender, events) = std::sync::mpsc::channel();
+            let deliver = move |_, batch: Vec<DiskEvent>| {
+                batch.into_iter().for_each(|it| _ = sender.send(it))
+            };
+            let config = storage::Config::new(&dir, SALVAGE_MEMORY, 1);
+            let (disk, _) = Disk::open(&config, deliver).unwrap();
+            let (group, replica) = (GroupId(0), ReplicaId::new(NodeId(7), 1));
+            let (vote, terms, initial_voters, verification) = Default::default();
+            let record = ReplicaRecord {
+                replica,
+                term: 1,
+                vote,
+                commit: 0,
+                terms,
+                initial_voters,
+                verification,
+            };
+            let position = Position { term: 1, index: 1 };
+            let entries = vec![Entry { position, kind: EntryKind::Rows, body: "lost".into() }];
+            let append =
+                Append { write: 1, discard: Discard::Nothing, record: Some(record), entries };
+            disk.submit([DiskRequest::Replica { group, replica, work: DiskOp::Append(append) }]);
+            while !matches!(events.recv().unwrap(), DiskEvent::Replica { .. }) {}
+
+            if !has_room {
+                std::os::unix::fs::symlink("/dev/full", dir.join("set-aside.draft")).unwrap();
+            }
+            let work = DiskOp::SetAside(vec![Fork { term: 1 << 20, last: Position::default() }]);
+            disk.submit([DiskRequest::Replica { group, replica, work }]);
+            for stop in [Stop::OldDisk(None), Stop::Replaceable(ClusterId(7)), Stop::Removed] {
+                let confirmed = confirm(stop.clone(), &disk);
+                assert_eq!(confirmed == stop, has_room, "{confirmed:?}");
+                assert_eq!(storage::set_aside::list(&dir).unwrap().len(), usize::from(has_room));
+            }
+            drop(disk);
+            _ = fs::remove_dir_all(dir);
+        }
     }
 
     #[test]

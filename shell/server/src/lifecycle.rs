@@ -179,6 +179,7 @@ pub fn run_once(
         acceptor.forget_workers();
         files.note_cluster(shared.address_book.cluster());
     })
+    .map(|stop| stop.map(|stop| data_files::confirm(stop, &shared.disk)))
 }
 
 /// Runs the acceptor and the periodic work of the main thread until the node must stop.

@@ -50,6 +50,7 @@ use std::{
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
     thread::{self, JoinHandle},
+    time::Duration,
 };
 
 use crossbeam_channel::{Sender, unbounded};
@@ -129,6 +130,8 @@ struct Shared {
     untaken_history: history_reader::Untaken,
     /// How many files of entries were set aside, when the maintenance thread last looked.
     set_aside_files: AtomicUsize,
+    /// How many requests to set entries aside have yet to be carried out.
+    owed_copies: AtomicUsize,
     /// An error says why there is none.
     evidence: std::io::Result<EvidenceFile>,
     /// This field is last, so that the lock is held until all else is closed.
@@ -269,6 +272,7 @@ impl Disk {
         let job = match work {
             DiskOp::Append(append) => return writes.push(log::Job::Append(requester, append)),
             DiskOp::SetAside(forks) => {
+                self.shared.owed_copies.fetch_add(1, Relaxed);
                 return writes.push(log::Job::SetAside(requester.group, forks));
             }
             DiskOp::Load { load, query } if history_reader::serves(&query) => {
@@ -335,6 +339,20 @@ impl Disk {
     /// Makes the machine forget this disk, which is old, or will not be used again.
     pub fn discard_evidence(&self) -> std::io::Result<()> {
         self.shared.evidence.as_ref().map_or(Ok(()), EvidenceFile::remove)
+    }
+
+    /// Waits until all that was to be [set aside](DiskOp::SetAside) has been, or says why it cannot be.
+    /// It is for a disk that is about to close, since no write waits for room afterwards.
+    pub fn finish_setting_aside(&self) -> Result<(), String> {
+        self.shared.space.stop_waiting();
+        loop {
+            let health = self.shared.notifier.check();
+            if self.shared.owed_copies.load(Relaxed) == 0 {
+                return Ok(());
+            }
+            health.map_err(|error| error.to_string())?;
+            thread::sleep(Duration::from_millis(10));
+        }
     }
 
     /// Measures the disk for placement. The log's budget counts as used, since it soon will be.

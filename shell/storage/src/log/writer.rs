@@ -2,7 +2,10 @@
 //!
 //! Every write is synced before the next begins, so only the last can ever be torn.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::atomic::Ordering::Relaxed,
+};
 
 use bytes::Bytes;
 use crossbeam_channel::Sender;
@@ -153,10 +156,11 @@ impl Writer {
         for turn in std::iter::once(first).chain(std::iter::from_fn(|| more.try_pop())) {
             for job in turn {
                 // What is staged has yet to change the log, and has been acknowledged to nobody.
-                if let Job::SetAside(group, forks) = &job
-                    && let Some(header) = self.headers.get(group)
-                {
-                    set_aside::copy(shared, *group, header.record.commit, forks)?;
+                if let Job::SetAside(group, forks) = &job {
+                    if let Some(header) = self.headers.get(group) {
+                        set_aside::copy(shared, *group, header.record.commit, forks)?;
+                    }
+                    shared.owed_copies.fetch_sub(1, Relaxed);
                 }
                 events.extend(self.stage(job)?);
             }
