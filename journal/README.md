@@ -335,6 +335,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [scan-emptied-hash](bug-scan-emptied-hash.md) | A scan could miss a hash that existed throughout, if its shard removed the last field before it heard of the commit that had added another. |
 | [second-leap](bug-second-leap.md) | The second of two trusted disks leapt up to a minute's worth of terms ahead of the clock, so its history could prevail over a later trust, and terms now grow 16 times as fast with time. |
 | [second-slow-node](bug-second-slow-node.md) | A node that was well again still counted as its copyset's one slow node, so a second that became slow kept its leaders for up to five minutes. |
+| [set-aside-damages-log](bug-set-aside-damages-log.md) | A turn that only set entries aside made a write that the next start took for damage, so a replaced node that had said `DIVERGED` lost its files when it was started again. |
 | [set-aside-fails](bug-set-aside-fails.md) | A node that had been replaced did not ask whether its last writes had been set aside before it gave up its files, and it now stops and keeps them if that failed. |
 | [shared-hostage](bug-shared-hostage.md) | Pipelined writes without IDs shared one transaction across shards, so the loss of its anchor blocked keys on healthy shards that had each been written alone. |
 | [shared-outage](bug-shared-outage.md) | A shared connection whose callers kept resending for a lost shard was taken to be overloaded, and then refused the commands for healthy shards too. |

@@ -168,6 +168,11 @@ impl Writer {
                 break;
             }
         }
+        // Copies alone change nothing, and a numbered write that has no job would make the log look damaged.
+        if self.batch.is_empty() {
+            self.trailer.sync_seq -= 1;
+            return Ok(());
+        }
         if self.must_mark_diverged {
             // If this fails, the next write tries again.
             self.must_mark_diverged = quarantine::mark_diverged(&shared.config.dir).is_err();

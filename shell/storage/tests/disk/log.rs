@@ -61,6 +61,17 @@ fn entries_that_a_fork_leaves_out_are_set_aside_before_the_same_write_destroys_t
 }
 
 #[test]
+fn a_log_opens_again_after_a_turn_that_only_set_entries_aside() {
+    let dir = scratch();
+    let mut harness = Harness::open(dir.path());
+    harness.append(1, Discard::Nothing, vec![entry(1, 1, 5)]);
+    harness.tell(1, DiskOp::SetAside(vec![Fork { term: 1 << 20, last: Position::default() }]));
+    drop(harness);
+    assert_eq!(set_aside::list(dir.path()).unwrap().len(), 1);
+    assert_eq!(Harness::open(dir.path()).fetch(1, 1, 1), [entry(1, 1, 5)]);
+}
+
+#[test]
 fn restarting_does_not_raise_the_mark() {
     let dir = scratch();
     let sync_seq = Harness::open(dir.path()).append(1, Discard::Nothing, vec![]);
