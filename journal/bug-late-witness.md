@@ -8,7 +8,7 @@ a snapshot replaced its rows. If it stayed away until it was replaced, it delete
 **The cause.** Divergence was found only by comparing entries at one index. A snapshot is far beyond the replica's last index, and a replaced replica hears from no leader at all.
 
 **The fix.** A trusted disk already skips at least 65,536 terms, so the place shows in the log. Each replica keeps the last 32 such *forks* in its record: the last position before the leap, and the term after it.
-A committed entry that is past that position and below that term is not in the group's history. That is never so after a disk was rightly trusted, so there is no false alarm.
+A committed entry that is past that position and below that term is not in the group's history. That is never so after a disk was rightly trusted, so there is no false alarm, unless the replica has [missed 32 forks](bug-forgotten-fork.md).
 
 - Every offer of a snapshot carries the forks. The receiver checks them before it gives up its rows, and keeps them for when it leads.
 - The planner copies a leader's forks into the shard map, in the same change that lets a replica go. A node checks them before it deletes that replica.

@@ -23,7 +23,8 @@ use tallyport_model::{
 
 use crate::context::Context;
 
-/// A group remembers this many forks. An older one is forgotten.
+/// A group remembers this many forks. The oldest stands for any earlier ones too, so a replica that has
+/// missed them all stops, though it may have lost nothing.
 const MAX_FORKS: usize = 32;
 
 /// The latest forks among those that are `known` and those in the committed part of the log. A fork
@@ -35,7 +36,10 @@ pub(crate) fn forks<'a>(ctx: &Context, known: impl IntoIterator<Item = &'a Fork>
     }
     forks.sort();
     forks.dedup();
-    forks.drain(..forks.len().saturating_sub(MAX_FORKS));
+    let earliest = forks.drain(..forks.len().saturating_sub(MAX_FORKS)).map(|it| it.last).min();
+    if let Some(earliest) = earliest {
+        forks[0].last = forks[0].last.min(earliest);
+    }
     forks
 }
 

@@ -1036,6 +1036,36 @@ fn a_last_entry_that_may_have_committed_is_set_aside_if_nothing_knew_the_disk_to
 }
 
 #[test]
+fn lost_writes_are_kept_however_often_a_disk_has_been_trusted_since() {
+    for knows_of_commit in [true, false] {
+        let mut harness = Harness::new();
+        harness.write(5);
+        harness.run(300);
+        let copy = harness.nodes[2].disk.clone();
+        harness.isolate(1);
+        harness.write(1);
+        harness.run(if knows_of_commit { 500 } else { 0 });
+        harness.kill(0);
+        harness.lose_messages();
+        harness.cuts.clear();
+        harness.committed.clear();
+        harness.restore(2, copy);
+        for _ in 0..40 {
+            harness.reboot(2);
+            harness.group(2).trust_disk();
+            harness.run(2000);
+            harness.write(2);
+            harness.run(500);
+            (1..3).for_each(|node| harness.trim(node));
+        }
+        harness.run(500);
+        harness.restart(0);
+        harness.run(5000);
+        assert!(has_diverged(&mut harness, 0) || !harness.nodes[0].disk.set_aside.is_empty());
+    }
+}
+
+#[test]
 fn a_clone_loses_no_commit_that_its_original_makes_between_the_grants_of_its_claim() {
     let mut harness = Harness::new();
     harness.write(5);
