@@ -379,6 +379,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [unknown-on-shared-disks](bug-unknown-on-shared-disks.md) | This bug is open: where several shards share a saturated disk, some large writes get `UNKNOWN` or `UNAVAILABLE` although nothing has failed. |
 | [unrecorded-trust](bug-unrecorded-trust.md) | A trusted replica spoke under its new incarnation before it had recorded it, so after a crash it took that number for another copy's, and its messages now wait for the record. |
 | [unsent-withdrawal](bug-unsent-withdrawal.md) | A trade for a shard that was already lost blocked its keys on a healthy shard, if its coordinator paused past the deadline. |
+| [unusable-witness](bug-unusable-witness.md) | This bug is open: if the only node with writes that a trusted disk lacked returns with unusable files, they are deleted from the quarantine, and nothing says that writes were lost. |
 | [users-after-two-trusts](bug-users-after-two-trusts.md) | A lost table of users was taken only if it was lost at the last fork, so a leap of the edition now counts as no change to the users. |
 | [wound-thrashing](bug-wound-thrashing.md) | Transactions on several hot keys aborted each other with no deadlock, so after a stall the cluster served fewer than it was offered and never recovered. |
 | [write-after-moved](bug-write-after-moved.md) | A connection that had been answered `MOVED` had its next write refused with `OVERLOADED`, although nothing was wrong with the cluster. |
