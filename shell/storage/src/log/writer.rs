@@ -4,6 +4,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
 };
 
@@ -163,16 +164,22 @@ impl Writer {
         for turn in std::iter::once(first).chain(std::iter::from_fn(|| more.try_pop())) {
             for job in turn {
                 // What is staged has yet to change the log, and has been acknowledged to nobody.
-                if let Job::SetAside(group, forks) = &job
-                    && let Some(header) = self.headers.get(group)
-                {
-                    set_aside::copy(shared, *group, header.record.commit, forks)?;
+                if let Job::SetAside(group, forks) = &job {
+                    if let Some(header) = self.headers.get(group) {
+                        set_aside::copy(shared, *group, header.record.commit, forks)?;
+                    }
+                    shared.owed_copies.fetch_sub(1, Relaxed);
                 }
                 events.extend(self.stage(job)?);
             }
             if self.batch.approximate_size() as u64 >= self.budget / divisor {
                 break;
             }
+        }
+        // Copies alone change nothing, and a numbered write that has no job would make the log look damaged.
+        if self.batch.is_empty() {
+            self.trailer.sync_seq -= 1;
+            return Ok(());
         }
         if self.must_mark_diverged {
             // If this fails, the next write tries again.
