@@ -104,12 +104,11 @@ struct Intent {
 }
 
 /// A key or a receipt that an entry wrote, and its new version unless it was deleted.
+#[derive(Clone)]
 struct Written<'a> {
     space: Space,
     key: &'a [u8],
     version: Option<Timestamp>,
-    /// It has the timestamp of a commit that this shard anchored.
-    is_anchored: bool,
 }
 
 impl LogScan {
@@ -216,11 +215,10 @@ impl LogScan {
 
     /// Looks in the next entry of the log for transactions that involve a rebuilt shard.
     pub fn examine(&mut self, entry: &[u8], request: &AuditRequest) -> Result<(), Malformed> {
-        let mut written = Vec::new();
-        // Each resolved intent, and how many rows had been written by then.
-        let mut resolved = Vec::new();
-        // How many had been written when each intent was last seen to stand. Those are not its own.
-        let mut stood = HashMap::default();
+        // The rows that are no intent's, and each resolved intent with its own.
+        let (mut written, mut resolved) = (Vec::new(), Vec::new());
+        // How many of the first kind there were when the present resolution began, and the last ended.
+        let (mut began, mut ended) = (None, 0);
         for change in Changes::decode(entry) {
             let (row, value) = match change? {
                 Change::Put { row, value } | Change::Create { row, value } => (row, Some(value)),
@@ -232,14 +230,13 @@ impl LogScan {
                 continue;
             }
             match (RecordRow::parse(row)?, value) {
+                (_, None) if row == row_keys::RESOLUTION => began = Some(written.len()),
                 (RecordRow::Marks, Some(value)) if self.covers_from.is_none() => {
                     self.covers_from = Some(codec::decode::<Marks>(value)?.highest_commit);
                 }
                 (RecordRow::Intent(attempt), Some(value)) => {
                     self.logged_intents.insert(attempt, self.decode_intent(value)?);
-                    stood.insert(attempt, written.len());
                 }
-                (RecordRow::Emptied(attempt), Some(_)) => _ = stood.insert(attempt, written.len()),
                 (RecordRow::Intent(attempt), None) => {
                     if !self.logged_intents.contains_key(&attempt) {
                         // It was logged before the log now begins, so only the engine may know of it.
@@ -248,29 +245,31 @@ impl LogScan {
                             self.logged_intents.insert(attempt, self.decode_intent(row)?);
                         }
                     }
-                    resolved.push((attempt, written.len()));
+                    let own = match began.take() {
+                        Some(began) => written.split_off(began),
+                        // An older build left no mark, so these are only the rows that may be its own.
+                        None => written[ended..].to_vec(),
+                    };
+                    resolved.push((attempt, own));
+                    ended = written.len();
                 }
                 (RecordRow::Page(number), Some(value)) => {
                     self.examined_pages.insert(number);
-                    self.examine_records(value, &mut written, request)?;
+                    self.examine_records(value, &written, request)?;
                 }
                 // The page may be older than the log, and is then about to be lost to the audit.
                 (RecordRow::Page(number), None) => {
                     if !self.examined_pages.remove(&number)
                         && let Some(page) = self.txn_records.get(row).cloned()
                     {
-                        self.examine_records(&page, &mut [], request)?;
+                        self.examine_records(&page, &[], request)?;
                     }
                 }
                 _ => {}
             }
         }
-        // An intent's writes are logged just before its deletion, and so after the previous one.
-        let mut start = 0;
-        for (attempt, end) in resolved {
-            let own = stood.get(&attempt).map_or(start, |&place| place.clamp(start, end));
-            self.examine_resolved(attempt, &written[own..end], request);
-            start = end;
+        for (attempt, own) in resolved {
+            self.examine_resolved(attempt, &own, request);
         }
         Ok(())
     }
@@ -293,7 +292,7 @@ impl LogScan {
                 RecordRow::Page(number) => {
                     self.examine_copies(&value, request)?;
                     if !self.examined_pages.contains(&number) {
-                        self.examine_records(&value, &mut [], request)?;
+                        self.examine_records(&value, &[], request)?;
                     }
                 }
                 _ => {}
@@ -353,9 +352,7 @@ impl LogScan {
     /// An intent that this shard has resolved must agree with what its rebuilt anchor will know.
     fn examine_resolved(&mut self, attempt: Attempt, written: &[Written], request: &AuditRequest) {
         let Some(intent) = self.logged_intents.remove(&attempt) else { return };
-        let rows = || written.iter().filter(|row| intent.writes(row));
-        // A commit that this shard anchored may have written a counter or a hash that they shared.
-        let applied = rows().any(|row| !row.is_anchored || !intent.shares(row));
+        let applied = written.iter().any(|row| intent.writes(row));
         match applied {
             true => self.note_applied(attempt, intent.first_start),
             false => _ = self.unapplied.insert(attempt),
@@ -366,7 +363,7 @@ impl LogScan {
         let is_broken = match anchor.attempts.get(&attempt) {
             None => applied && attempt.start_ts >= anchor.gc_threshold,
             // The survivor has an entry that was never committed, and a later leader disagreed.
-            Some(AttemptState::Committed) => rows().next().is_none() && intent.always_writes(),
+            Some(AttemptState::Committed) => !applied && intent.always_writes(),
             Some(_) => applied,
         };
         if is_broken {
@@ -415,23 +412,17 @@ impl LogScan {
     fn examine_records(
         &mut self,
         page: &[u8],
-        written: &mut [Written],
+        written: &[Written],
         request: &AuditRequest,
     ) -> Result<(), Malformed> {
-        // An add that resolves late repeats its counter's version, so only the first row counts.
-        let mut by_version: HashMap<_, Vec<usize>> = HashMap::default();
-        let mut seen = HashSet::default();
-        for (place, it) in written.iter().enumerate() {
-            if seen.insert((it.space == Space::Data, it.key, it.version)) {
-                by_version.entry(it.version).or_default().push(place);
-            }
-        }
+        // No two commits that this shard anchors have the same timestamp.
+        let mut by_version: HashMap<_, Vec<&Written>> = HashMap::default();
+        written.iter().for_each(|it| by_version.entry(it.version).or_default().push(it));
         for (attempt, record) in decode_page(page)? {
             let Some(record @ Record { result: Ok(done), keeper: None, .. }) = &record else {
                 continue;
             };
             let own_rows = by_version.remove(&Some(done.at)).unwrap_or_default();
-            own_rows.iter().for_each(|&place| written[place].is_anchored = true);
             let first_start = record.first_start.unwrap_or(attempt.start_ts);
             self.note_applied(attempt, first_start);
             let (mut fate, mut rebuilt) = (None, Vec::new());
@@ -463,8 +454,7 @@ impl LogScan {
             }
             if fate.is_some() {
                 let own = |space| {
-                    let own = own_rows.iter().map(|&place| &written[place]);
-                    own.filter(move |it| it.space == space).map(|it| show(it.key))
+                    own_rows.iter().filter(move |it| it.space == space).map(|it| show(it.key))
                 };
                 let id = own(Space::Receipts).next();
                 let writes = abridge(own(Space::Data).map(|key| format!("WRITE {key}")));
@@ -568,12 +558,6 @@ impl Intent {
         }
     }
 
-    /// Whether another transaction could write this key while the intent was held.
-    fn shares(&self, written: &Written) -> bool {
-        let mut steps = self.steps.iter().filter(|step| *step.key == *written.key);
-        written.space == Space::Data && steps.all(|it| it.commutes() || it.op.field().is_some())
-    }
-
     /// Whether committing it is sure to leave a row in the log, as deleting a missing key does not.
     fn always_writes(&self) -> bool {
         let is_sure = |step: &Step| matches!(step.op, Op::Set { .. } | Op::Add { .. });
@@ -621,7 +605,7 @@ impl<'a> Written<'a> {
         let is_index = row.starts_with(row_keys::EXPIRIES) || row_keys::is_history(row);
         let (_, key) = row_keys::parse_head(row).ok().filter(|_| !is_index)?;
         let version = value.and_then(|mut value| codec::take(&mut value).ok());
-        Some(Written { space: Space::of(row), key, version, is_anchored: false })
+        Some(Written { space: Space::of(row), key, version })
     }
 }
 

@@ -48,6 +48,9 @@ pub const RESTORATION: &[u8] = &[0, 4];
 pub const HISTORY: &[u8] = &[0, 9];
 pub const ENDED_EPOCHS: &[u8] = &[0, 10];
 pub const LATEST_EPOCH: &[u8] = &[0, 11];
+/// This row never exists. Its deletion marks the place in the log where an intent's resolution begins.
+/// It is a name for the attempt zero, so every other reader of the log passes over it.
+pub const RESOLUTION: &[u8] = &[0, INTENT, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
 pub const EXPIRIES: &[u8] = &[3];
 pub const HISTORY_PAGES: &[u8] = &[4];
 const HISTORY_INDEX: &[u8] = &[5];

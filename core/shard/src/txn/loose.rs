@@ -65,7 +65,7 @@ impl Leader {
             self.txn_records.decide(attempt, Record::refused(&Refusal::Blocked), &mut self.outbox);
         }
         if tied.is_empty() {
-            return self.release_intent(attempt, intent);
+            return self.discard_intent(attempt, intent);
         }
         coverage::reached("a participant keeps the keys that a command ties to other shards");
         // No batch has an ID, but a faulty peer's may, and the new plan will not keep it in the cache.

@@ -279,6 +279,7 @@ impl Leader {
         if intent.logged_in == BatchId::NONE {
             self.lower_missing_versions(&intent, commit.at);
         }
+        self.begin_resolution();
         let mut certain_after = BatchId::NONE;
         if intent.tied.is_some() {
             certain_after = self.outbox.open_batch();
@@ -422,7 +423,7 @@ impl Leader {
             return;
         }
         match self.intents.remove(&attempt) {
-            Some(intent) => self.release_intent(attempt, intent),
+            Some(intent) => self.discard_intent(attempt, intent),
             None => self.txn_records.resolve(attempt),
         }
     }
@@ -436,7 +437,19 @@ impl Leader {
         self.abort(attempt, clock);
     }
 
-    pub(super) fn release_intent(&mut self, attempt: Attempt, intent: Intent) {
+    /// The rows between this mark and the next deletion of an intent are that intent's, and no others
+    /// are. A [scan](crate::LogScan) could not otherwise tell whose a row is.
+    fn begin_resolution(&mut self) {
+        self.outbox.log(Change::Delete { row: row_keys::RESOLUTION });
+    }
+
+    /// Ends an intent without a write.
+    pub(super) fn discard_intent(&mut self, attempt: Attempt, intent: Intent) {
+        self.begin_resolution();
+        self.release_intent(attempt, intent);
+    }
+
+    fn release_intent(&mut self, attempt: Attempt, intent: Intent) {
         self.outbox.log(Change::Delete { row: &row_keys::intent(attempt) });
         if intent.emptied.is_some() {
             self.outbox.log(Change::Delete { row: &row_keys::emptied(attempt) });

@@ -12,7 +12,7 @@ use tallyport_model::{
 use tallyport_shard::{Leader, LogScan};
 
 use crate::{
-    harness::{Harness, Kind::*, TRANSFER},
+    harness::{Harness, Kind::*, TRANSFER, WAITING},
     script::{SHARDS, shard_number},
     shard::{Shard, apply},
     transferee::Transferee,
@@ -594,4 +594,39 @@ fn a_retry_that_its_rebuilt_anchor_knows_is_listed_beside_the_aborted_attempt() 
         let listed = states(&scan.finish(true, &request).unwrap());
         assert_eq!(listed, [PartState::Aborted, PartState::Applied], "{is_release_late}");
     }
+}
+
+/// Makes two prepared transactions commit at one timestamp, and shard `b` log both in one entry.
+fn commit_at_one_timestamp(harness: &mut Harness, anchored_on_b: &str, anchored_on_a: &str) {
+    let trades = [anchored_on_b, anchored_on_a].map(|line| harness.prepare(line));
+    let ahead = harness.shard('b').clock.reading() + Duration::from_secs(1);
+    ['a', 'b'].into_iter().for_each(|shard| harness.shard(shard).clock.observe(ahead));
+    harness.shard('b').stalls.proposals = true;
+    trades.iter().for_each(|trade| drop(harness.decide(trade)));
+    assert_eq!(harness.answer(trades[0].ticket), WAITING, "shard b is its anchor");
+    let on_a = harness.last_commit();
+    harness.shard('b').stalls.proposals = false;
+    assert_eq!(harness.wait(trades[0].ticket), "ok");
+    assert_eq!(harness.last_commit(), on_a);
+    harness.pass(100);
+}
+
+#[test]
+fn a_commit_is_not_credited_with_the_writes_of_another_that_has_its_timestamp() {
+    let mut harness = Harness::new();
+    let survivor = Replica::of(&mut harness, 'c');
+    commit_at_one_timestamp(&mut harness, "SET b1 1, SET b3 1, SET c1 1", "SET a2 2, SET b2 2");
+    let audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]);
+    assert_eq!(fates(&audit), [Some(TxnOutcome::HalfApplied)]);
+    assert_eq!(audit.findings[0].writes.len(), 2, "{audit:?}");
+}
+
+#[test]
+fn an_applied_add_is_listed_though_another_commit_has_its_timestamp() {
+    let mut harness = Harness::new();
+    let survivor = Replica::of(&mut harness, 'a');
+    commit_at_one_timestamp(&mut harness, "SET b1 1, SET b3 1, SET c1 1", TRANSFER);
+    let audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]);
+    assert_eq!(fates(&audit), [Some(TxnOutcome::HalfApplied)]);
+    assert_eq!(states(&audit), [PartState::Applied]);
 }
