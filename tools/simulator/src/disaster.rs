@@ -50,9 +50,7 @@ struct Disaster<'a> {
     lost: Vec<usize>,
     /// Of every run of the command that was allowed to change something.
     reports: Vec<RecoveryReport>,
-    /// The groups' generations when each of those reports was asked for.
-    generations_before: Vec<Vec<u16>>,
-    /// The places of the reports whose commands were interrupted before they had rebuilt any shard.
+    /// The places of the reports whose commands were interrupted before they had changed the map.
     abandoned: BTreeSet<usize>,
     /// The groups' generations in the asked node's map, when a run last said that it had no plan yet.
     planned_from: Vec<u16>,
@@ -76,7 +74,7 @@ impl Run {
         }
         self.commit_on_every_shard()?;
 
-        let (trades, lost, reports, generations_before, abandoned) = Default::default();
+        let (trades, lost, reports, abandoned) = Default::default();
         let (planned_from, was_overtaken) = Default::default();
         let mut disaster = Disaster {
             run: self,
@@ -85,7 +83,6 @@ impl Run {
             replicated: 0,
             lost,
             reports,
-            generations_before,
             abandoned,
             planned_from,
             was_overtaken,
@@ -210,13 +207,11 @@ impl Disaster<'_> {
 
     fn recover_within(&mut self, polls: usize) -> Result<Option<AdminAnswer>, Violation> {
         let (asked, mut request) = self.new_command();
-        let generations = self.newest_generations();
         match self.poll(asked, &request, MAX_POLLS)? {
             Some(AdminAnswer::RecoveryReport(report)) => {
                 self.check_nothing_survives(&report)?;
                 self.note_abandoned_reports();
                 self.reports.push(*report);
-                self.generations_before.push(generations);
             }
             other => return Err(Promise::Recovers.broken(format!("recover says {other:?}"))),
         }
@@ -244,21 +239,20 @@ impl Disaster<'_> {
         {
             coverage::reached("disaster: the planner overtakes a recovery");
             self.reports.pop();
-            self.generations_before.pop();
             return self.recover_within(polls);
         }
         Ok(answer)
     }
 
+    /// The one change that a recovery makes declares the nodes lost, and nothing else does that.
     fn note_abandoned_reports(&mut self) {
-        let now = self.newest_generations();
-        for (place, (report, before)) in
-            self.reports.iter().zip(&self.generations_before).enumerate()
-        {
-            let mut shards = report.shards.iter().map(|loss| usize::from(loss.shard));
-            if self.rebuilds() == 0 && shards.all(|shard| before[shard] == now[shard]) {
-                self.abandoned.insert(place);
-            }
+        let cluster = &self.run.cluster;
+        let map = cluster.map.as_ref().expect("it is formed");
+        let is_trusted = |&machine: &usize| {
+            map.members.get(&cluster.machines[machine].node).is_some_and(|it| !it.role.is_gone())
+        };
+        if self.lost.iter().all(is_trusted) {
+            self.abandoned.extend(0..self.reports.len());
         }
     }
 
@@ -571,11 +565,6 @@ impl Disaster<'_> {
     fn generations(&self, machine: usize) -> Vec<u16> {
         let process = self.run.cluster.machines[machine].process.iter();
         let groups = process.flat_map(|it| &it.map).flat_map(|map| map.groups.values());
-        groups.map(|assignment| assignment.generation).collect()
-    }
-
-    fn newest_generations(&self) -> Vec<u16> {
-        let groups = self.run.cluster.map.iter().flat_map(|map| map.groups.values());
         groups.map(|assignment| assignment.generation).collect()
     }
 
