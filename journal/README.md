@@ -294,6 +294,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [recover-dates](bug-recover-dates.md) | `tallyport recover` printed readings of the logical clock as if they were dates, and now says what they are and how far that clock is from the wall time. |
 | [recover-denies-recorded-commit](bug-recover-denies-recorded-commit.md) | The listing of `tallyport recover` could disagree with a commit that an anchor had recorded, so an operator who followed it would have made writes twice, or not at all. |
 | [recover-diverged-successor](bug-recover-diverged-successor.md) | If the shard map had put a new replica on a node that kept a diverged replica of the same shard, `tallyport recover` waited without end for the new one to be read. |
+| [recover-forgetful-anchor](bug-recover-forgetful-anchor.md) | If a rebuilt anchor had forgotten a commit, `tallyport recover` aborted a survivor's part of it although the coordinator remembered it, and so left the transaction half applied. |
 | [recover-forgotten-revival](bug-recover-forgotten-revival.md) | A second `tallyport recover` could call a whole transaction half applied, if the first had revived one of its attempts. |
 | [recover-gives-up-early](bug-recover-gives-up-early.md) | `tallyport recover`, run again just after its survivor had restarted, could report a failure although every group had been rebuilt and elected its leader. |
 | [recover-hides-retry](bug-recover-hides-retry.md) | `tallyport recover` could list a write only as aborted although a later attempt of the same transaction had applied it, so an operator would have made it twice. |

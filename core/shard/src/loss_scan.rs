@@ -311,13 +311,7 @@ impl LogScan {
         let is_rebuilt = |shard: &GroupId| request.rebuilt.contains_key(shard);
         let fate = match request.rebuilt.get(&intent.anchor) {
             // The anchor's own audit says what becomes of an intent on a rebuilt shard.
-            None if request.rebuilt.contains_key(&self.shard) => {
-                if self.findings.len() < MAX_FINDINGS {
-                    let revived = RevivedIntent { attempt, participant: intent.participant };
-                    self.audit.revived.push((revived, intent.coordinator));
-                }
-                None
-            }
+            None if is_rebuilt(&self.shard) => None,
             None => return,
             Some(anchor) => match anchor.as_ref().and_then(|it| it.attempts.get(&attempt)) {
                 Some(AttemptState::Committed) => Some(TxnOutcome::Completed),
@@ -329,8 +323,19 @@ impl LogScan {
         };
         let rebuilt = [intent.anchor, self.shard].into_iter().filter(is_rebuilt).collect();
         let finding = intent.describe(attempt, rebuilt, PartState::Pending);
-        if fate == Some(TxnOutcome::InDoubt) && self.findings.len() < MAX_FINDINGS {
-            self.audit.in_doubt.push((attempt, intent.coordinator));
+        // If the attempt has committed, then an anchor that has lost nothing of it has its own part.
+        let has_lost_nothing = |anchor: &Option<TxnSummary>| {
+            anchor.as_ref().is_some_and(|it| attempt.start_ts < it.gc_threshold)
+        };
+        if fate != Some(TxnOutcome::Completed) && self.findings.len() < MAX_FINDINGS {
+            if is_rebuilt(&self.shard)
+                && request.rebuilt.get(&intent.anchor).is_none_or(has_lost_nothing)
+            {
+                let revived = RevivedIntent { attempt, participant: intent.participant };
+                self.audit.revived.push((revived, intent.coordinator));
+            } else {
+                self.audit.in_doubt.push((attempt, intent.coordinator));
+            }
         }
         // A retry need not wait for an intent that it commutes with, and has made the same writes.
         let first = Attempt { start_ts: intent.first_start, ..attempt };

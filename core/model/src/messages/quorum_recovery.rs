@@ -111,7 +111,7 @@ pub struct Audit {
     pub is_cut_short: bool,
     /// The findings that are open intents with no surviving record, each with its coordinator.
     pub in_doubt: Vec<(Attempt, Address)>,
-    /// A rebuilt shard's open intents whose anchors are not rebuilt, each with its coordinator.
+    /// A rebuilt shard's open intents of which their anchors have lost nothing, each with its coordinator.
     pub revived: Vec<(RevivedIntent, Address)>,
 }
 

@@ -16,7 +16,8 @@ use tallyport_model::{
     Timestamp,
     control::{ControlRequest, ControlResponse, Pin},
     history::QueryResult,
-    protocol::{Confirmation, LeaderAck, RequestId, ToCoordinator, ToShard},
+    protocol::{Commit, Confirmation, LeaderAck, RequestId, ToCoordinator, ToShard},
+    quorum_recovery::RevivedIntent,
     request::{Answer, Outcome, Request, Ticket},
 };
 use tallyport_shard::{self as shard, Effect};
@@ -230,6 +231,12 @@ impl Harness {
     pub fn kill_coordinator(&mut self) {
         *self.coordinators.last_mut().expect("there is one") = None;
         self.use_coordinator_ahead_by(0);
+    }
+
+    /// What the latest coordinator would tell a recovery about a survivor's intent.
+    pub fn known_commit(&mut self, intent: RevivedIntent) -> Option<Commit> {
+        let (coordinator, _) = self.coordinators.iter_mut().flatten().last().expect("one lives");
+        coordinator.known_commit(intent).expect("the attempt has ended")
     }
 
     /// The users have changed, and the rights of every request in flight are gone.

@@ -630,3 +630,31 @@ fn an_applied_add_is_listed_though_another_commit_has_its_timestamp() {
     assert_eq!(fates(&audit), [Some(TxnOutcome::HalfApplied)]);
     assert_eq!(states(&audit), [PartState::Applied]);
 }
+
+/// The anchor's survivor has the commit, but has dropped its record and trimmed its log since.
+#[test]
+fn a_coordinator_is_asked_for_a_commit_that_a_rebuilt_anchor_has_forgotten() {
+    let mut harness = Harness::new();
+    let before = Replica::of(&mut harness, 'a');
+    let (participant, disks) = (survivor_with_an_intent(&mut harness), harness.copy_disks());
+    harness.allow(Resolve);
+    harness.pass(5000);
+    let anchor = Replica::of(&mut harness, 'a');
+    let anchor = Replica { first: anchor.end, ..anchor };
+    assert_eq!(anchor.audit(&mut harness, &[anchor, participant]).commits, []);
+
+    // A survivor that never had the commit lacks its own part, so nothing can make that whole.
+    let audit = participant.audit(&mut harness, &[before, participant]);
+    assert_eq!((audit.in_doubt.len(), audit.revived.len()), (1, 0));
+
+    let audit = participant.audit(&mut harness, &[anchor, participant]);
+    assert_eq!(audit.in_doubt, [], "its coordinator would be told to forget the commit");
+    let (intent, _) = audit.revived[0];
+    let commit = harness.known_commit(intent).expect("the coordinator remembers it");
+    let mut now = harness.copy_disks();
+    now[1].clone_from(&disks[1]);
+    harness.put_back(now);
+    let rebuilt = harness.shard('b');
+    rebuilt.leader.replay_commit(intent.attempt, commit, &mut rebuilt.clock);
+    assert_eq!(harness.run("GET a, GET b"), "9 11");
+}
