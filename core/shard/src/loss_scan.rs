@@ -579,15 +579,15 @@ impl Intent {
     }
 }
 
-/// A survivor that was a deposed leader can revive an earlier attempt, which may fill the gap that
-/// `retry` leaves. Nothing names the attempts in between, so any of the same coordinator's may be one.
-/// An earlier recovery may also have revived one that the survivor has since forgotten.
+/// Whether an earlier attempt may fill the gap that `retry` leaves, as one that a recovery revives can.
+/// Only a survivor that has no trace of one, and has forgotten none, proves otherwise. Nothing names the
+/// attempts in between, so any of the same coordinator's may be one.
 fn may_revive(survivor: &TxnSummary, first_start: Timestamp, retry: Attempt) -> bool {
     let first = Attempt { start_ts: first_start, ..retry };
     let may_be_forgotten = first < retry && first_start < survivor.gc_threshold;
     may_be_forgotten
         || survivor.attempts.range(first.min(retry)..retry).any(|(attempt, state)| {
-            attempt.incarnation == retry.incarnation && *state == AttemptState::Committed
+            attempt.incarnation == retry.incarnation && *state != AttemptState::Refused
         })
 }
 

@@ -78,11 +78,7 @@ fn merge_findings(
         if let Some(earlier) = transactions.remove(&first) {
             // A survivor that was a deposed leader can revive an attempt that was retried. The two
             // attempts may then fill each other's gaps, or may not.
-            let is_applied = later.parts.iter().any(|part| part.state == PartState::Applied);
-            let both_took_effect = earlier.fate > TxnOutcome::InDoubt
-                && (later.fate > TxnOutcome::InDoubt || is_applied);
-            later.fate =
-                if both_took_effect { TxnOutcome::InDoubt } else { earlier.fate.max(later.fate) };
+            later.fate = TxnOutcome::InDoubt;
             later.id = later.id.or(earlier.id);
             later.rebuilt.extend(earlier.rebuilt);
             later.parts.splice(..0, earlier.parts);
@@ -154,6 +150,33 @@ mod tests {
         let audits = [(GroupId(1), Audit { findings, ..Audit::default() })].into();
         let listed = merge_findings(&audits, &BTreeSet::new());
         assert_eq!(Vec::from_iter(listed.iter().map(|it| it.fate)), [TxnOutcome::InDoubt]);
+    }
+
+    /// The first attempt's intent is applied where its retry's is lost.
+    #[test]
+    fn no_two_attempts_together_have_a_definite_fate() {
+        let finding = |start, fate, state| Finding {
+            attempt: Attempt { start_ts: Timestamp(start), incarnation: 1 },
+            first_start: Some(Timestamp(1)),
+            is_committed: true,
+            fate: Some(fate),
+            rebuilt: vec![GroupId(0)],
+            id: None,
+            writes: vec!["ADD k 1".into()],
+            state,
+        };
+        for fate in [TxnOutcome::HalfApplied, TxnOutcome::Completed] {
+            let audits = [
+                (GroupId(0), finding(1, TxnOutcome::InDoubt, PartState::Pending)),
+                (GroupId(1), finding(2, fate, PartState::Applied)),
+            ];
+            let audits =
+                audits.map(|(shard, it)| (shard, Audit { findings: vec![it], ..Audit::default() }));
+            assert_eq!(
+                merge_findings(&audits.into(), &BTreeSet::new())[0].fate,
+                TxnOutcome::InDoubt
+            );
+        }
     }
 
     #[test]

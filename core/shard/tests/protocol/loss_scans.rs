@@ -658,3 +658,25 @@ fn a_coordinator_is_asked_for_a_commit_that_a_rebuilt_anchor_has_forgotten() {
     rebuilt.leader.replay_commit(intent.attempt, commit, &mut rebuilt.clock);
     assert_eq!(harness.run("GET a, GET b"), "9 11");
 }
+
+/// An earlier recovery may have completed the first attempt there, from another shard's record.
+#[test]
+fn a_retry_is_half_applied_only_if_the_survivor_has_no_trace_of_an_earlier_attempt() {
+    let mut harness =
+        Harness::tuned(|tuning| tuning.shard.coordinator_timeout = Duration::from_millis(150));
+    let (deposed, aborted) = revive_a_middle_attempt(&mut harness);
+    let survivor = survive(&mut harness, deposed);
+    let mut summary = survivor.scan(&mut harness, &AuditRequest::default()).summarize().unwrap();
+    let (earlier, _) = std::mem::take(&mut summary.attempts).pop_last().expect("it has the commit");
+    for (trace, fate) in [
+        (None, TxnOutcome::HalfApplied),
+        (Some(AttemptState::Ended), TxnOutcome::InDoubt),
+        (Some(AttemptState::Prepared { anchor: GroupId(2) }), TxnOutcome::InDoubt),
+    ] {
+        summary.attempts.extend(trace.map(|state| (earlier, state)));
+        let request = AuditRequest { rebuilt: [(survivor.group(), Some(summary.clone()))].into() };
+        let trimmed = Replica { first: aborted, ..Replica::of(&mut harness, 'b') };
+        let audit = trimmed.scan(&mut harness, &request).finish(false, &request).unwrap();
+        assert_eq!(fates(&audit), [Some(fate)]);
+    }
+}
