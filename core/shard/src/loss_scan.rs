@@ -11,6 +11,8 @@
 //! | a participant | the intent | its part is lost, since no other shard has those steps |
 //! | a participant | only the intent's resolution | repaired from the record in the anchor's log |
 
+mod later_writes;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyport_model::{
@@ -25,6 +27,7 @@ use tallyport_model::{
     step::{Op, Step},
 };
 
+use self::later_writes::{LaterWrites, Lifetime};
 use crate::{
     Leader,
     ids::BatchId,
@@ -86,6 +89,10 @@ pub struct LogScan {
     /// The retries that have taken effect here, each under its transaction's first attempt.
     applied_retries: HashMap<Attempt, Attempt>,
     findings: BTreeMap<Attempt, Finding>,
+    /// The intents among the findings that have not been applied.
+    denied: Vec<(Attempt, Intent)>,
+    /// It watches the keys of those, and of the logged intents.
+    later_writes: LaterWrites,
     audit: Audit,
     /// The log shows the whole of every transaction that committed after this. It is missing until
     /// the log next says what the highest commit is.
@@ -101,6 +108,7 @@ struct Intent {
     steps: Vec<Step>,
     id: Option<Blob>,
     coordinator: Address,
+    lifetime: Lifetime,
 }
 
 /// A key or a receipt that an entry wrote, and its new version unless it was deleted.
@@ -125,6 +133,8 @@ impl LogScan {
             unapplied: HashSet::default(),
             applied_retries: HashMap::default(),
             findings: BTreeMap::new(),
+            denied: Vec::new(),
+            later_writes: LaterWrites::default(),
             audit: Audit::default(),
             covers_from: None,
             examined_pages: HashSet::default(),
@@ -220,13 +230,19 @@ impl LogScan {
         // How many of the first kind there were when the present resolution began, and the last ended.
         let (mut began, mut ended) = (None, 0);
         for change in Changes::decode(entry) {
-            let (row, value) = match change? {
+            let change = change?;
+            let (row, value) = match change {
                 Change::Put { row, value } | Change::Create { row, value } => (row, Some(value)),
                 Change::Delete { row } => (row, None),
                 Change::DeleteAll { .. } => continue,
             };
             if !row.starts_with(row_keys::TXN_RECORDS) {
-                written.extend(Written::parse(row, value));
+                if let Some(row) = Written::parse(row, value) {
+                    if row.space == Space::Data {
+                        self.later_writes.note(row.key);
+                    }
+                    written.push(row);
+                }
                 continue;
             }
             match (RecordRow::parse(row)?, value) {
@@ -235,15 +251,22 @@ impl LogScan {
                     self.covers_from = Some(codec::decode::<Marks>(value)?.highest_commit);
                 }
                 (RecordRow::Intent(attempt), Some(value)) => {
-                    self.logged_intents.insert(attempt, self.decode_intent(value)?);
+                    self.follow_intent(
+                        attempt,
+                        self.decode_intent(value)?,
+                        matches!(change, Change::Create { .. }),
+                    );
                 }
                 (RecordRow::Intent(attempt), None) => {
                     if !self.logged_intents.contains_key(&attempt) {
                         // It was logged before the log now begins, so only the engine may know of it.
                         self.covers_from = None;
                         if let Some(row) = self.txn_records.get(row) {
-                            self.logged_intents.insert(attempt, self.decode_intent(row)?);
+                            self.follow_intent(attempt, self.decode_intent(row)?, false);
                         }
+                    }
+                    if let Some(intent) = self.logged_intents.get_mut(&attempt) {
+                        intent.lifetime.ended = Some(self.later_writes.count());
                     }
                     let own = match began.take() {
                         Some(began) => written.split_off(began),
@@ -269,9 +292,50 @@ impl LogScan {
             }
         }
         for (attempt, own) in resolved {
-            self.examine_resolved(attempt, &own, request);
+            if let Some(intent) = self.logged_intents.remove(&attempt) {
+                self.examine_resolved(attempt, &intent, &own, request);
+                self.keep_if_denied(attempt, intent);
+            }
         }
         Ok(())
+    }
+
+    /// Takes an intent's row, which is written again if it drops its loose keys.
+    fn follow_intent(&mut self, attempt: Attempt, mut intent: Intent, is_new: bool) {
+        self.later_writes.watch(&intent.steps);
+        intent.lifetime.created = is_new.then(|| self.later_writes.count());
+        if let Some(earlier) = self.logged_intents.remove(&attempt) {
+            self.later_writes.unwatch(&earlier.steps);
+            intent.lifetime = earlier.lifetime;
+        }
+        self.logged_intents.insert(attempt, intent);
+    }
+
+    fn keep_if_denied(&mut self, attempt: Attempt, intent: Intent) {
+        match self.findings.get(&attempt).is_some_and(|it| it.state != PartState::Applied) {
+            true => self.denied.push((attempt, intent)),
+            false => self.later_writes.unwatch(&intent.steps),
+        }
+    }
+
+    /// Marks each write that its own attempt has not made, unless it is proved that no other has. The
+    /// open intents are given by the keys that they may yet write.
+    fn doubt_denials(&mut self, open: &HashMap<Blob, Vec<(Attempt, Timestamp)>>) {
+        for (attempt, intent) in &self.denied {
+            // The listing shows the transaction's own attempts together.
+            let is_shown = |&(other, first_start): &(Attempt, Timestamp)| {
+                (other.incarnation, first_start) == (attempt.incarnation, intent.first_start)
+                    && self.findings.contains_key(&other)
+            };
+            let is_proved = |step: &Step| {
+                self.later_writes.rules_out_repeat(step, intent.lifetime)
+                    && open.get(&step.key).into_iter().flatten().all(is_shown)
+            };
+            let writes = intent.steps.iter().filter(|step| step.op.writes()).enumerate();
+            let unproved = writes.filter(|(_, step)| !is_proved(step));
+            let places = unproved.map(|(place, _)| place.min(MAX_WRITES)).collect();
+            self.findings.get_mut(attempt).expect("it was reported").maybe_repeated = places;
+        }
     }
 
     /// Ends an audit, once every entry has been examined and applied.
@@ -298,9 +362,24 @@ impl LogScan {
                 _ => {}
             }
         }
+        let mut writers: HashMap<_, Vec<_>> = HashMap::default();
         for (attempt, row) in open {
-            self.examine_open(attempt, &self.decode_intent(&row)?, request);
+            self.follow_intent(attempt, self.decode_intent(&row)?, false);
+            let intent = self.logged_intents.remove(&attempt).expect("it is followed");
+            self.examine_open(attempt, &intent, request);
+            // One that its rebuilt anchor has refused will write nothing.
+            let anchor = request.rebuilt.get(&intent.anchor).and_then(Option::as_ref);
+            if anchor.and_then(|it| it.attempts.get(&attempt)) != Some(&AttemptState::Refused) {
+                for step in intent.steps.iter().filter(|step| step.op.writes()) {
+                    writers
+                        .entry(step.key.clone())
+                        .or_default()
+                        .push((attempt, intent.first_start));
+                }
+            }
+            self.keep_if_denied(attempt, intent);
         }
+        self.doubt_denials(&writers);
         self.find_forgotten(marks.gc_threshold, request);
         self.audit.findings = self.findings.into_values().collect();
         Ok(self.audit)
@@ -355,15 +434,20 @@ impl LogScan {
     }
 
     /// An intent that this shard has resolved must agree with what its rebuilt anchor will know.
-    fn examine_resolved(&mut self, attempt: Attempt, written: &[Written], request: &AuditRequest) {
-        let Some(intent) = self.logged_intents.remove(&attempt) else { return };
+    fn examine_resolved(
+        &mut self,
+        attempt: Attempt,
+        intent: &Intent,
+        written: &[Written],
+        request: &AuditRequest,
+    ) {
         let applied = written.iter().any(|row| intent.writes(row));
         match applied {
             true => self.note_applied(attempt, intent.first_start),
             false => _ = self.unapplied.insert(attempt),
         }
         let Some(Some(anchor)) = request.rebuilt.get(&intent.anchor) else {
-            return self.examine_retry(attempt, &intent, applied);
+            return self.examine_retry(attempt, intent, applied);
         };
         let is_broken = match anchor.attempts.get(&attempt) {
             None => applied && attempt.start_ts >= anchor.gc_threshold,
@@ -385,12 +469,12 @@ impl LogScan {
                 self.report(Finding { fate, is_committed: true, ..finding });
             }
         } else {
-            self.examine_retry(attempt, &intent, applied);
+            self.examine_retry(attempt, intent, applied);
         }
         // A retry that commutes with it may have been applied first.
         let first = Attempt { start_ts: intent.first_start, ..attempt };
         if let Some(&retry) = self.applied_retries.get(&first).filter(|&&it| it > attempt) {
-            self.examine_retry(retry, &intent, true);
+            self.examine_retry(retry, intent, true);
         }
     }
 
@@ -551,6 +635,7 @@ impl LogScan {
             steps,
             id,
             coordinator,
+            lifetime: Lifetime::default(),
         })
     }
 }
@@ -600,6 +685,7 @@ fn bare_finding(attempt: Attempt, rebuilt: Vec<GroupId>, state: PartState) -> Fi
         rebuilt,
         id: None,
         writes: Vec::new(),
+        maybe_repeated: BTreeSet::new(),
         state,
     }
 }

@@ -452,7 +452,9 @@ impl Disaster<'_> {
         let listed: Vec<_> = listed.filter(|it| names(it, trade)).collect();
         // An operator would do again what is listed as not applied.
         let states: Vec<_> = listed.iter().flat_map(|it| &it.parts).map(|it| it.state).collect();
-        let is_denied = !states.is_empty() && states.iter().all(|&it| it == PartState::Aborted);
+        let is_unapplied = |it| matches!(it, PartState::Aborted | PartState::MaybeRepeated);
+        let is_denied =
+            states.contains(&PartState::Aborted) && states.into_iter().all(is_unapplied);
         ensure!(!is_denied || !is_whole, TrueReasons, "{id:?} is listed as not applied, and is");
         let fates: Vec<_> = listed.iter().map(|it| it.fate).collect();
         let is_unaudited =

@@ -151,6 +151,8 @@ pub struct Finding {
     pub id: Option<String>,
     /// The transaction's writes on this shard, in words.
     pub writes: Vec<String>,
+    /// The places of those that a retry or a resend may have made, if this attempt has not.
+    pub maybe_repeated: BTreeSet<usize>,
     /// What has become of this shard's writes.
     pub state: PartState,
 }
@@ -165,6 +167,8 @@ pub enum PartState {
     Pending,
     /// They are not applied, and never will be.
     Aborted,
+    /// This attempt will never apply them, but a retry or a resend may have. Only a report says this.
+    MaybeRepeated,
 }
 
 /// What a recovery does to a transaction. Where shards differ, the later variant is the truth.

@@ -83,6 +83,9 @@ fn merge_findings(
             later.rebuilt.extend(earlier.rebuilt);
             later.parts.splice(..0, earlier.parts);
         }
+        if later.parts.iter().any(|part| part.state == PartState::MaybeRepeated) {
+            later.fate = TxnOutcome::InDoubt;
+        }
         later.rebuilt.sort_unstable();
         later.rebuilt.dedup();
         transactions.insert(first, later);
@@ -101,11 +104,7 @@ fn describe_attempt(
     let findings = || found.iter().map(|(_, finding)| finding);
     let is_committed = is_planned || findings().any(|finding| finding.is_committed);
     let described = found.iter().filter(|(_, it)| it.is_committed || !it.writes.is_empty());
-    let parts = described.map(|(shard, finding)| {
-        let must_be_replaced = finding.state == PartState::Pending && !is_committed;
-        let state = if must_be_replaced { PartState::Aborted } else { finding.state };
-        TxnPart { shard: shard.0, state, writes: finding.writes.clone() }
-    });
+    let parts = described.flat_map(|(shard, finding)| describe_part(*shard, finding, is_committed));
     // An anchor that has the commit is in doubt only of a lost part, which no other shard completes.
     let may_lack_part =
         findings().any(|it| it.is_committed && it.fate == Some(TxnOutcome::InDoubt));
@@ -119,6 +118,23 @@ fn describe_attempt(
         rebuilt: findings().flat_map(|finding| &finding.rebuilt).map(|shard| shard.0).collect(),
         parts: parts.collect(),
     })
+}
+
+/// A write is called not applied only if its shard has proved that nothing else has made it.
+fn describe_part(GroupId(shard): GroupId, finding: &Finding, is_committed: bool) -> Vec<TxnPart> {
+    let Finding { state, writes, maybe_repeated, .. } = finding;
+    if *state == PartState::Applied || *state == PartState::Pending && is_committed {
+        return vec![TxnPart { shard, state: *state, writes: writes.clone() }];
+    }
+    let mut parts = [PartState::Aborted, PartState::MaybeRepeated].map(|state| TxnPart {
+        shard,
+        state,
+        writes: Vec::new(),
+    });
+    for (place, write) in writes.iter().enumerate() {
+        parts[usize::from(maybe_repeated.contains(&place))].writes.push(write.clone());
+    }
+    parts.into_iter().filter(|part| !part.writes.is_empty()).collect()
 }
 
 fn milliseconds(at: Timestamp) -> u64 {
@@ -141,6 +157,7 @@ mod tests {
             rebuilt: vec![GroupId(0)],
             id: None,
             writes: vec!["ADD k 1".into()],
+            maybe_repeated: BTreeSet::new(),
             state,
         };
         let findings = vec![
@@ -163,6 +180,7 @@ mod tests {
             rebuilt: vec![GroupId(0)],
             id: None,
             writes: vec!["ADD k 1".into()],
+            maybe_repeated: BTreeSet::new(),
             state,
         };
         for fate in [TxnOutcome::HalfApplied, TxnOutcome::Completed] {
@@ -180,6 +198,34 @@ mod tests {
     }
 
     #[test]
+    fn a_write_that_may_have_been_repeated_is_not_called_not_applied() {
+        let listed = |is_committed, fate| {
+            let finding = Finding {
+                attempt: Attempt::default(),
+                first_start: None,
+                is_committed,
+                fate: Some(fate),
+                rebuilt: vec![GroupId(0)],
+                id: None,
+                writes: vec!["ADD k 1".into(), "SET j 1".into()],
+                maybe_repeated: [0].into(),
+                state: PartState::Pending,
+            };
+            let audits = [(GroupId(1), Audit { findings: vec![finding], ..Audit::default() })];
+            let AffectedTxn { fate, parts, .. } =
+                merge_findings(&audits.into(), &BTreeSet::new()).remove(0);
+            (fate, Vec::from_iter(parts.into_iter().map(|it| (it.state, it.writes.join("; ")))))
+        };
+        let parts = vec![
+            (PartState::Aborted, "SET j 1".into()),
+            (PartState::MaybeRepeated, "ADD k 1".into()),
+        ];
+        assert_eq!(listed(false, TxnOutcome::HalfApplied), (TxnOutcome::InDoubt, parts));
+        let parts = vec![(PartState::Pending, "ADD k 1; SET j 1".into())];
+        assert_eq!(listed(true, TxnOutcome::Completed), (TxnOutcome::Completed, parts));
+    }
+
+    #[test]
     fn a_survivors_applied_retry_is_listed_if_and_only_if_its_open_intent_is() {
         let finding = |start, state| Finding {
             attempt: Attempt { start_ts: Timestamp(start), incarnation: 1 },
@@ -189,6 +235,7 @@ mod tests {
             rebuilt: vec![GroupId(0)],
             id: None,
             writes: vec!["ADD k 1".into()],
+            maybe_repeated: BTreeSet::new(),
             state,
         };
         let (open, retry) = (finding(1, PartState::Pending), finding(2, PartState::Applied));
@@ -215,6 +262,7 @@ mod tests {
                 rebuilt: vec![GroupId(0)],
                 id: None,
                 writes: vec!["ADD k 1".into()],
+                maybe_repeated: BTreeSet::new(),
                 state,
             };
             Audit { findings: vec![finding], ..Audit::default() }
@@ -239,6 +287,7 @@ mod tests {
             rebuilt: vec![anchor, participant],
             id: None,
             writes: vec!["ADD b 1".into()],
+            maybe_repeated: BTreeSet::new(),
             state: PartState::Pending,
         };
         let audits = [

@@ -680,3 +680,61 @@ fn a_retry_is_half_applied_only_if_the_survivor_has_no_trace_of_an_earlier_attem
         assert_eq!(fates(&audit), [Some(fate)]);
     }
 }
+
+/// The writes of each finding that another attempt or transaction may have made.
+fn unproved(audit: &Audit) -> Vec<Vec<usize>> {
+    audit.findings.iter().map(|it| Vec::from_iter(it.maybe_repeated.iter().copied())).collect()
+}
+
+#[test]
+fn an_add_is_not_denied_if_the_log_may_have_lost_its_retry() {
+    let mut harness = Harness::new();
+    let survivor = Replica::of(&mut harness, 'a');
+    let trade = harness.prepare(TRANSFER);
+    harness.refuse_as_busy(&trade.decide[0]);
+    harness.delay(Release);
+    assert_eq!(harness.wait(trade.ticket), "ok");
+    harness.pass(100);
+
+    let whole = Replica::of(&mut harness, 'b');
+    let audit = Replica { first: whole.end, ..whole }.audit(&mut harness, &[survivor]);
+    assert_eq!(harness.run("GET b"), "11");
+    assert_eq!((states(&audit), unproved(&audit)), (vec![PartState::Pending], vec![vec![0]]));
+}
+
+/// Nothing ties a client's resend, or a smaller batch, to the attempt that it repeats.
+#[test]
+fn an_open_intents_write_is_denied_only_while_nothing_else_can_have_made_it() {
+    let mut harness = Harness::new();
+    let survivor = Replica::of(&mut harness, 'a');
+    harness.prepare("ADD a -1, SET b1 1, ADD b 1, ADD b2 1");
+    let prepared = Replica::of(&mut harness, 'b');
+    assert_eq!(unproved(&prepared.audit(&mut harness, &[survivor])), [[]]);
+    let trimmed = Replica { first: prepared.end, ..prepared };
+    assert_eq!(unproved(&trimmed.audit(&mut harness, &[survivor])), [[1, 2]], "it holds b1 alone");
+
+    // The other has an anchor that is not rebuilt, so it is not listed, and may yet commit.
+    let other = harness.prepare("ADD b 1, ADD c 1, SET c1 1");
+    assert_eq!(unproved(&Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor])), [[1]]);
+    assert_eq!(harness.decide(&other), "ok");
+    harness.pass(100);
+    assert_eq!(unproved(&Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor])), [[1]]);
+}
+
+#[test]
+fn an_aborted_write_is_denied_only_until_its_key_is_written() {
+    let mut harness = Harness::new();
+    let trade = harness.prepare("SET a 1, SET b 1, SET b1 1");
+    harness.shard('a').stalls.log = true;
+    harness.decide(&trade);
+    harness.kill_coordinator();
+    let deposed = harness.fail_over('a');
+    harness.pass(1100);
+    let aborted = Replica::of(&mut harness, 'b');
+    assert_eq!(harness.run("SET b1 1"), "ok");
+    let survivor = survive(&mut harness, deposed);
+    assert_eq!(unproved(&aborted.audit(&mut harness, &[survivor])), [[]]);
+    let audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]);
+    assert_eq!((states(&audit), unproved(&audit)), (vec![PartState::Aborted], vec![vec![1]]));
+    rebuild(&mut harness, 'a');
+}
