@@ -11,7 +11,7 @@ Disasters seldom had such a transaction: 99 of 1,500 seeds ever made a copy of a
 | A copy committed an intent just after that shard's audit, and was dropped before its own shard's. The write was listed as not applied. | A shard with intents in doubt is audited again after all the others, and the plan keeps every commit that any audit has found. | `an_intent_that_a_copy_of_its_record_commits_between_two_audits_is_not_listed_as_not_applied` |
 | The ID's shard was rebuilt without the receipt, and `OUTCOME` or a resend stored another. Once the recovery was over, it told a healthy participant that the attempt would never commit, although its healthy anchor had the commit. | A shard logs its clock when it is rebuilt, and draws no such conclusion about an attempt that began earlier. | `a_rebuilt_shard_takes_no_receipt_as_proof_against_an_attempt_that_it_may_have_lost` |
 
-A rebuilt anchor also took its copy only at the end of the turn in which it began to lead, so a push in that turn would have aborted the attempt first. It now takes it at once. That was found by reading, and has no test.
+A rebuilt anchor also took its copy only at the end of the turn in which it began to lead, so a push in that turn would have aborted the attempt first. It now takes it at once. That was found by reading. The simulator's scenario `a_rebuilt_anchor_takes_the_copy_of_a_record_before_a_push_in_the_turn_of_its_election` fails without it, and the mutant is `recover_copy_before_push`.
 
 **Wrong guesses.** The audit could have taken copies from the log, as it does records. But for an anchor with no survivor, that would put every copy in the log into the shard map.
 

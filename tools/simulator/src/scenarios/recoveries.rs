@@ -1,11 +1,12 @@
 //! Faults that come during `tallyport recover`, or while its instruction is still in the shard map.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use tallyport_model::{
-    Address, Blob, Endpoint, Envelope, GroupId, Message, Slot, Timestamp,
+    Address, Blob, Endpoint, Envelope, GroupId, Message, Slot, TimeLeft, Timestamp,
     placement::{self, AdminAnswer, AdminRequest, LostVersions, RecoverRequest, ShardMap},
-    quorum_recovery::{PartState, RecoveryReport},
+    protocol::{Attempt, Commit, Relay, ToShard, TxnMeta},
+    quorum_recovery::{Audit, InspectionResult, PartState, RecoveryReport},
     request::{Answer, Outcome, Request},
     step::Output,
 };
@@ -245,6 +246,76 @@ fn a_recovery_that_is_run_again_waits_for_a_rebooted_source_that_was_already_reb
     let mut command = Command::new(&mut run, SURVIVOR, &LOST);
     assert!(command.list(&mut run).shards.is_empty());
     command.finish(&mut run);
+}
+
+/// Hands a message to a part of a machine, as if another part of the same had sent it.
+fn forge(run: &mut Run, machine: usize, from: Endpoint, to: Endpoint, message: Message) {
+    let node = run.cluster.machines[machine].node;
+    let worker = run.cluster.machines[machine].process.as_ref().unwrap().owner(to);
+    let [from, to] = [from, to].map(|endpoint| Address { node, endpoint });
+    run.cluster.post(
+        machine,
+        worker,
+        Input::Envelope(Envelope::new(from, to, Timestamp(0), message)),
+    );
+}
+
+#[test]
+fn a_rebuilt_anchor_takes_the_copy_of_a_record_before_a_push_in_the_turn_of_its_election() {
+    let mut run = cluster(3);
+    run.pass(seconds(10)).unwrap();
+    let shards = [GroupId(0), GroupId(1)];
+    let keys = shards.map(|shard| run.unused_key(shard));
+    let [anchor, participant] = [&keys[0], &keys[1]].map(|key| Slot::of(key));
+    let [at_anchor, at_participant] = shards.map(Endpoint::Group);
+
+    // The participant has an intent, of which the anchor knows nothing.
+    let leader = run.cluster.leaders()[&shards[1]].0;
+    let start_ts =
+        run.cluster.machines[leader].process.as_ref().unwrap().slowest_clock(run.cluster.now);
+    let attempt = Attempt { start_ts, incarnation: 1 };
+    let prepare = ToShard::Prepare {
+        txn_meta: TxnMeta { attempt, first_start_ts: start_ts, anchor },
+        participant,
+        steps: vec![set(&keys[1], None, "x".into())],
+        id: None,
+        far_id: None,
+        tied: None,
+        time_left: TimeLeft(2000),
+    };
+    forge(&mut run, leader, Endpoint::Coordinator(0), at_participant, Message::Shard(prepare));
+    run.pass(millis(100)).unwrap();
+    lose(&mut run, &LOST);
+
+    // An audit finds a copy of its record.
+    let mut command = Command::new(&mut run, SURVIVOR, &LOST);
+    let relay = Relay::to_others(anchor, &[participant]);
+    let commit = Commit { at: start_ts + millis(50), receipt: None, relay };
+    let audit = Audit { commits: vec![(shards[0], attempt, commit)], ..Audit::default() };
+    while matches!(command.poll(&mut run, 1, |_| false), AdminAnswer::Waiting(_)) {
+        let (group, result) = (GroupId(2), InspectionResult::Audit(audit.clone()));
+        let found = placement::Message::Inspected { run: command.request.run, group, result };
+        forge(
+            &mut run,
+            SURVIVOR,
+            Endpoint::Group(group),
+            Endpoint::Agent,
+            Message::Placement(found.into()),
+        );
+    }
+    command.list(&mut run);
+    command.poll(&mut run, 600, |run| has_the_instruction(run, SURVIVOR));
+
+    // Pushes come so often that one follows the anchor's rows in every turn.
+    let limit = run.cluster.now + seconds(2);
+    while !run.cluster.leaders().contains_key(&shards[0]) {
+        assert!(run.cluster.now < limit, "the anchor is never elected");
+        let push = ToShard::Push { attempt, asker: participant };
+        forge(&mut run, SURVIVOR, at_participant, at_anchor, Message::Shard(push));
+        run.pass(Duration::from_micros(4)).unwrap();
+    }
+    command.finish(&mut run);
+    assert!(is_present(&mut run, &keys[1]));
 }
 
 /// A trade between a shard that will lose its leader and its majority, and one that will stay healthy.
