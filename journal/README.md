@@ -304,10 +304,12 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [read-hostage](bug-read-hostage.md) | Reads between pipelined writes joined their transaction, so the loss of its anchor left read locks on healthy shards. |
 | [readable-data-files](bug-readable-data-files.md) | A node's files and a backup's were made with the usual mode, which lets anyone read them. |
 | [rebuilt-again](bug-rebuilt-again.md) | A survivor that was put back to a copy from before `tallyport recover` obeyed the recovery again and answered without later commits, so the instruction now lapses as soon as its group begins to grow. |
+| [recover-abandoned-listing](bug-recover-abandoned-listing.md) | The simulator took an interrupted `tallyport recover` to have rebuilt a shard when it was the planner that had changed the map, and so called a true listing false. |
 | [recover-borrowed-write](bug-recover-borrowed-write.md) | `tallyport recover` could list an aborted transaction as half applied, and show a write as applied that was never made. |
 | [recover-dates](bug-recover-dates.md) | `tallyport recover` printed readings of the logical clock as if they were dates, and now says what they are and how far that clock is from the wall time. |
 | [recover-denies-recorded-commit](bug-recover-denies-recorded-commit.md) | The listing of `tallyport recover` could disagree with a commit that an anchor had recorded, so an operator who followed it would have made writes twice, or not at all. |
 | [recover-diverged-successor](bug-recover-diverged-successor.md) | If the shard map had put a new replica on a node that kept a diverged replica of the same shard, `tallyport recover` waited without end for the new one to be read. |
+| [recover-forgetful-anchor](bug-recover-forgetful-anchor.md) | If a rebuilt anchor had forgotten a commit, `tallyport recover` aborted a survivor's part of it although the coordinator remembered it, and so left the transaction half applied. |
 | [recover-forgotten-revival](bug-recover-forgotten-revival.md) | A second `tallyport recover` could call a whole transaction half applied, if the first had revived one of its attempts. |
 | [recover-gives-up-early](bug-recover-gives-up-early.md) | `tallyport recover`, run again just after its survivor had restarted, could report a failure although every group had been rebuilt and elected its leader. |
 | [recover-hides-retry](bug-recover-hides-retry.md) | `tallyport recover` could list a write only as aborted although a later attempt of the same transaction had applied it, so an operator would have made it twice. |
@@ -319,10 +321,13 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [recover-revived-attempt](bug-recover-revived-attempt.md) | `tallyport recover` could call a transaction half applied although all of it was there, if the survivor of its anchor was a deposed leader. |
 | [recover-revived-deletion](bug-recover-revived-deletion.md) | If a survivor was a deposed leader that had logged a commit which its group refused, `tallyport recover` left it half applied and unlisted, unless a participant's part had a `SET`, an `ADD` or the ID. |
 | [recover-revived-refusal](bug-recover-revived-refusal.md) | If a survivor was a deposed leader that had refused an attempt which its successor committed, `tallyport recover` did not list that attempt's open intents, and they could go either way. |
+| [recover-same-timestamp](bug-recover-same-timestamp.md) | `tallyport recover` could show one transaction's writes under another, or leave out a half-applied one, if two shards had given them the same timestamp. |
 | [recover-survivors-retry](bug-recover-survivors-retry.md) | `tallyport recover` could list a survivor's write only as not applied although that survivor had applied a retry of it, so an operator would have made it twice. |
 | [recover-stalled-coordinator](bug-recover-stalled-coordinator.md) | A coordinator could have a write applied that `tallyport recover` had listed as not applied, or leave a transaction half applied that was not listed at all. |
 | [recover-stalled-disk](bug-recover-stalled-disk.md) | `tallyport recover` read only what disks had finished writing, so a write that was stalled took effect after a listing that left it out or denied it. |
 | [recover-trimmed-abort](bug-recover-trimmed-abort.md) | `tallyport recover` gave no sign of a half-applied transaction if a survivor had aborted its part in an uncommitted entry, and the anchor's log no longer had the commit. |
+| [recover-unproved-denial](bug-recover-unproved-denial.md) | `tallyport recover` could list a write as not applied although a retry, a resend or a smaller batch had made it, so an operator would have made it twice. |
+| [recover-unproved-fate](bug-recover-unproved-fate.md) | `tallyport recover` could call a retried transaction half applied although an earlier attempt had filled the gap, since it doubted that only in the cases that had been seen. |
 | [recover-waits-for-ever](bug-recover-waits-for-ever.md) | `tallyport recover` waited without end if its source had stopped as old, was found damaged or had rebooted, and running it again did not always help. |
 | [redirected-for-good](bug-redirected-for-good.md) | A client that sent commands faster than it read their replies was refused for ever after a `MOVED`, and its connection now ends two seconds after that reply is sent. |
 | [refused-block-id](bug-refused-block-id.md) | A block with a malformed or forbidden `WATCH`, or with an overlong key in some commands, stored an abort under its ID, so the corrected block could never run under it. |

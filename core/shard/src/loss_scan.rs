@@ -11,6 +11,8 @@
 //! | a participant | the intent | its part is lost, since no other shard has those steps |
 //! | a participant | only the intent's resolution | repaired from the record in the anchor's log |
 
+mod later_writes;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyport_model::{
@@ -25,6 +27,7 @@ use tallyport_model::{
     step::{Op, Step},
 };
 
+use self::later_writes::{LaterWrites, Lifetime};
 use crate::{
     Leader,
     ids::BatchId,
@@ -86,6 +89,10 @@ pub struct LogScan {
     /// The retries that have taken effect here, each under its transaction's first attempt.
     applied_retries: HashMap<Attempt, Attempt>,
     findings: BTreeMap<Attempt, Finding>,
+    /// The intents among the findings that have not been applied.
+    denied: Vec<(Attempt, Intent)>,
+    /// It watches the keys of those, and of the logged intents.
+    later_writes: LaterWrites,
     audit: Audit,
     /// The log shows the whole of every transaction that committed after this. It is missing until
     /// the log next says what the highest commit is.
@@ -101,15 +108,15 @@ struct Intent {
     steps: Vec<Step>,
     id: Option<Blob>,
     coordinator: Address,
+    lifetime: Lifetime,
 }
 
 /// A key or a receipt that an entry wrote, and its new version unless it was deleted.
+#[derive(Clone)]
 struct Written<'a> {
     space: Space,
     key: &'a [u8],
     version: Option<Timestamp>,
-    /// It has the timestamp of a commit that this shard anchored.
-    is_anchored: bool,
 }
 
 impl LogScan {
@@ -126,6 +133,8 @@ impl LogScan {
             unapplied: HashSet::default(),
             applied_retries: HashMap::default(),
             findings: BTreeMap::new(),
+            denied: Vec::new(),
+            later_writes: LaterWrites::default(),
             audit: Audit::default(),
             covers_from: None,
             examined_pages: HashSet::default(),
@@ -216,63 +225,117 @@ impl LogScan {
 
     /// Looks in the next entry of the log for transactions that involve a rebuilt shard.
     pub fn examine(&mut self, entry: &[u8], request: &AuditRequest) -> Result<(), Malformed> {
-        let mut written = Vec::new();
-        // Each resolved intent, and how many rows had been written by then.
-        let mut resolved = Vec::new();
-        // How many had been written when each intent was last seen to stand. Those are not its own.
-        let mut stood = HashMap::default();
+        // The rows that are no intent's, and each resolved intent with its own.
+        let (mut written, mut resolved) = (Vec::new(), Vec::new());
+        // How many of the first kind there were when the present resolution began, and the last ended.
+        let (mut began, mut ended) = (None, 0);
         for change in Changes::decode(entry) {
-            let (row, value) = match change? {
+            let change = change?;
+            let (row, value) = match change {
                 Change::Put { row, value } | Change::Create { row, value } => (row, Some(value)),
                 Change::Delete { row } => (row, None),
                 Change::DeleteAll { .. } => continue,
             };
             if !row.starts_with(row_keys::TXN_RECORDS) {
-                written.extend(Written::parse(row, value));
+                if let Some(row) = Written::parse(row, value) {
+                    if row.space == Space::Data {
+                        self.later_writes.note(row.key);
+                    }
+                    written.push(row);
+                }
                 continue;
             }
             match (RecordRow::parse(row)?, value) {
+                (_, None) if row == row_keys::RESOLUTION => began = Some(written.len()),
                 (RecordRow::Marks, Some(value)) if self.covers_from.is_none() => {
                     self.covers_from = Some(codec::decode::<Marks>(value)?.highest_commit);
                 }
                 (RecordRow::Intent(attempt), Some(value)) => {
-                    self.logged_intents.insert(attempt, self.decode_intent(value)?);
-                    stood.insert(attempt, written.len());
+                    self.follow_intent(
+                        attempt,
+                        self.decode_intent(value)?,
+                        matches!(change, Change::Create { .. }),
+                    );
                 }
-                (RecordRow::Emptied(attempt), Some(_)) => _ = stood.insert(attempt, written.len()),
                 (RecordRow::Intent(attempt), None) => {
                     if !self.logged_intents.contains_key(&attempt) {
                         // It was logged before the log now begins, so only the engine may know of it.
                         self.covers_from = None;
                         if let Some(row) = self.txn_records.get(row) {
-                            self.logged_intents.insert(attempt, self.decode_intent(row)?);
+                            self.follow_intent(attempt, self.decode_intent(row)?, false);
                         }
                     }
-                    resolved.push((attempt, written.len()));
+                    if let Some(intent) = self.logged_intents.get_mut(&attempt) {
+                        intent.lifetime.ended = Some(self.later_writes.count());
+                    }
+                    let own = match began.take() {
+                        Some(began) => written.split_off(began),
+                        // An older build left no mark, so these are only the rows that may be its own.
+                        None => written[ended..].to_vec(),
+                    };
+                    resolved.push((attempt, own));
+                    ended = written.len();
                 }
                 (RecordRow::Page(number), Some(value)) => {
                     self.examined_pages.insert(number);
-                    self.examine_records(value, &mut written, request)?;
+                    self.examine_records(value, &written, request)?;
                 }
                 // The page may be older than the log, and is then about to be lost to the audit.
                 (RecordRow::Page(number), None) => {
                     if !self.examined_pages.remove(&number)
                         && let Some(page) = self.txn_records.get(row).cloned()
                     {
-                        self.examine_records(&page, &mut [], request)?;
+                        self.examine_records(&page, &[], request)?;
                     }
                 }
                 _ => {}
             }
         }
-        // An intent's writes are logged just before its deletion, and so after the previous one.
-        let mut start = 0;
-        for (attempt, end) in resolved {
-            let own = stood.get(&attempt).map_or(start, |&place| place.clamp(start, end));
-            self.examine_resolved(attempt, &written[own..end], request);
-            start = end;
+        for (attempt, own) in resolved {
+            if let Some(intent) = self.logged_intents.remove(&attempt) {
+                self.examine_resolved(attempt, &intent, &own, request);
+                self.keep_if_denied(attempt, intent);
+            }
         }
         Ok(())
+    }
+
+    /// Takes an intent's row, which is written again if it drops its loose keys.
+    fn follow_intent(&mut self, attempt: Attempt, mut intent: Intent, is_new: bool) {
+        self.later_writes.watch(&intent.steps);
+        intent.lifetime.created = is_new.then(|| self.later_writes.count());
+        if let Some(earlier) = self.logged_intents.remove(&attempt) {
+            self.later_writes.unwatch(&earlier.steps);
+            intent.lifetime = earlier.lifetime;
+        }
+        self.logged_intents.insert(attempt, intent);
+    }
+
+    fn keep_if_denied(&mut self, attempt: Attempt, intent: Intent) {
+        match self.findings.get(&attempt).is_some_and(|it| it.state != PartState::Applied) {
+            true => self.denied.push((attempt, intent)),
+            false => self.later_writes.unwatch(&intent.steps),
+        }
+    }
+
+    /// Marks each write that its own attempt has not made, unless it is proved that no other has. The
+    /// open intents are given by the keys that they may yet write.
+    fn doubt_denials(&mut self, open: &HashMap<Blob, Vec<(Attempt, Timestamp)>>) {
+        for (attempt, intent) in &self.denied {
+            // The listing shows the transaction's own attempts together.
+            let is_shown = |&(other, first_start): &(Attempt, Timestamp)| {
+                (other.incarnation, first_start) == (attempt.incarnation, intent.first_start)
+                    && self.findings.contains_key(&other)
+            };
+            let is_proved = |step: &Step| {
+                self.later_writes.rules_out_repeat(step, intent.lifetime)
+                    && open.get(&step.key).into_iter().flatten().all(is_shown)
+            };
+            let writes = intent.steps.iter().filter(|step| step.op.writes()).enumerate();
+            let unproved = writes.filter(|(_, step)| !is_proved(step));
+            let places = unproved.map(|(place, _)| place.min(MAX_WRITES)).collect();
+            self.findings.get_mut(attempt).expect("it was reported").maybe_repeated = places;
+        }
     }
 
     /// Ends an audit, once every entry has been examined and applied.
@@ -293,15 +356,30 @@ impl LogScan {
                 RecordRow::Page(number) => {
                     self.examine_copies(&value, request)?;
                     if !self.examined_pages.contains(&number) {
-                        self.examine_records(&value, &mut [], request)?;
+                        self.examine_records(&value, &[], request)?;
                     }
                 }
                 _ => {}
             }
         }
+        let mut writers: HashMap<_, Vec<_>> = HashMap::default();
         for (attempt, row) in open {
-            self.examine_open(attempt, &self.decode_intent(&row)?, request);
+            self.follow_intent(attempt, self.decode_intent(&row)?, false);
+            let intent = self.logged_intents.remove(&attempt).expect("it is followed");
+            self.examine_open(attempt, &intent, request);
+            // One that its rebuilt anchor has refused will write nothing.
+            let anchor = request.rebuilt.get(&intent.anchor).and_then(Option::as_ref);
+            if anchor.and_then(|it| it.attempts.get(&attempt)) != Some(&AttemptState::Refused) {
+                for step in intent.steps.iter().filter(|step| step.op.writes()) {
+                    writers
+                        .entry(step.key.clone())
+                        .or_default()
+                        .push((attempt, intent.first_start));
+                }
+            }
+            self.keep_if_denied(attempt, intent);
         }
+        self.doubt_denials(&writers);
         self.find_forgotten(marks.gc_threshold, request);
         self.audit.findings = self.findings.into_values().collect();
         Ok(self.audit)
@@ -312,13 +390,7 @@ impl LogScan {
         let is_rebuilt = |shard: &GroupId| request.rebuilt.contains_key(shard);
         let fate = match request.rebuilt.get(&intent.anchor) {
             // The anchor's own audit says what becomes of an intent on a rebuilt shard.
-            None if request.rebuilt.contains_key(&self.shard) => {
-                if self.findings.len() < MAX_FINDINGS {
-                    let revived = RevivedIntent { attempt, participant: intent.participant };
-                    self.audit.revived.push((revived, intent.coordinator));
-                }
-                None
-            }
+            None if is_rebuilt(&self.shard) => None,
             None => return,
             Some(anchor) => match anchor.as_ref().and_then(|it| it.attempts.get(&attempt)) {
                 Some(AttemptState::Committed) => Some(TxnOutcome::Completed),
@@ -330,8 +402,19 @@ impl LogScan {
         };
         let rebuilt = [intent.anchor, self.shard].into_iter().filter(is_rebuilt).collect();
         let finding = intent.describe(attempt, rebuilt, PartState::Pending);
-        if fate == Some(TxnOutcome::InDoubt) && self.findings.len() < MAX_FINDINGS {
-            self.audit.in_doubt.push((attempt, intent.coordinator));
+        // If the attempt has committed, then an anchor that has lost nothing of it has its own part.
+        let has_lost_nothing = |anchor: &Option<TxnSummary>| {
+            anchor.as_ref().is_some_and(|it| attempt.start_ts < it.gc_threshold)
+        };
+        if fate != Some(TxnOutcome::Completed) && self.findings.len() < MAX_FINDINGS {
+            if is_rebuilt(&self.shard)
+                && request.rebuilt.get(&intent.anchor).is_none_or(has_lost_nothing)
+            {
+                let revived = RevivedIntent { attempt, participant: intent.participant };
+                self.audit.revived.push((revived, intent.coordinator));
+            } else {
+                self.audit.in_doubt.push((attempt, intent.coordinator));
+            }
         }
         // A retry need not wait for an intent that it commutes with, and has made the same writes.
         let first = Attempt { start_ts: intent.first_start, ..attempt };
@@ -351,22 +434,25 @@ impl LogScan {
     }
 
     /// An intent that this shard has resolved must agree with what its rebuilt anchor will know.
-    fn examine_resolved(&mut self, attempt: Attempt, written: &[Written], request: &AuditRequest) {
-        let Some(intent) = self.logged_intents.remove(&attempt) else { return };
-        let rows = || written.iter().filter(|row| intent.writes(row));
-        // A commit that this shard anchored may have written a counter or a hash that they shared.
-        let applied = rows().any(|row| !row.is_anchored || !intent.shares(row));
+    fn examine_resolved(
+        &mut self,
+        attempt: Attempt,
+        intent: &Intent,
+        written: &[Written],
+        request: &AuditRequest,
+    ) {
+        let applied = written.iter().any(|row| intent.writes(row));
         match applied {
             true => self.note_applied(attempt, intent.first_start),
             false => _ = self.unapplied.insert(attempt),
         }
         let Some(Some(anchor)) = request.rebuilt.get(&intent.anchor) else {
-            return self.examine_retry(attempt, &intent, applied);
+            return self.examine_retry(attempt, intent, applied);
         };
         let is_broken = match anchor.attempts.get(&attempt) {
             None => applied && attempt.start_ts >= anchor.gc_threshold,
             // The survivor has an entry that was never committed, and a later leader disagreed.
-            Some(AttemptState::Committed) => rows().next().is_none() && intent.always_writes(),
+            Some(AttemptState::Committed) => !applied && intent.always_writes(),
             Some(_) => applied,
         };
         if is_broken {
@@ -383,12 +469,12 @@ impl LogScan {
                 self.report(Finding { fate, is_committed: true, ..finding });
             }
         } else {
-            self.examine_retry(attempt, &intent, applied);
+            self.examine_retry(attempt, intent, applied);
         }
         // A retry that commutes with it may have been applied first.
         let first = Attempt { start_ts: intent.first_start, ..attempt };
         if let Some(&retry) = self.applied_retries.get(&first).filter(|&&it| it > attempt) {
-            self.examine_retry(retry, &intent, true);
+            self.examine_retry(retry, intent, true);
         }
     }
 
@@ -415,23 +501,17 @@ impl LogScan {
     fn examine_records(
         &mut self,
         page: &[u8],
-        written: &mut [Written],
+        written: &[Written],
         request: &AuditRequest,
     ) -> Result<(), Malformed> {
-        // An add that resolves late repeats its counter's version, so only the first row counts.
-        let mut by_version: HashMap<_, Vec<usize>> = HashMap::default();
-        let mut seen = HashSet::default();
-        for (place, it) in written.iter().enumerate() {
-            if seen.insert((it.space == Space::Data, it.key, it.version)) {
-                by_version.entry(it.version).or_default().push(place);
-            }
-        }
+        // No two commits that this shard anchors have the same timestamp.
+        let mut by_version: HashMap<_, Vec<&Written>> = HashMap::default();
+        written.iter().for_each(|it| by_version.entry(it.version).or_default().push(it));
         for (attempt, record) in decode_page(page)? {
             let Some(record @ Record { result: Ok(done), keeper: None, .. }) = &record else {
                 continue;
             };
             let own_rows = by_version.remove(&Some(done.at)).unwrap_or_default();
-            own_rows.iter().for_each(|&place| written[place].is_anchored = true);
             let first_start = record.first_start.unwrap_or(attempt.start_ts);
             self.note_applied(attempt, first_start);
             let (mut fate, mut rebuilt) = (None, Vec::new());
@@ -463,8 +543,7 @@ impl LogScan {
             }
             if fate.is_some() {
                 let own = |space| {
-                    let own = own_rows.iter().map(|&place| &written[place]);
-                    own.filter(move |it| it.space == space).map(|it| show(it.key))
+                    own_rows.iter().filter(move |it| it.space == space).map(|it| show(it.key))
                 };
                 let id = own(Space::Receipts).next();
                 let writes = abridge(own(Space::Data).map(|key| format!("WRITE {key}")));
@@ -556,6 +635,7 @@ impl LogScan {
             steps,
             id,
             coordinator,
+            lifetime: Lifetime::default(),
         })
     }
 }
@@ -566,12 +646,6 @@ impl Intent {
             Space::Data => self.steps.iter().any(|it| it.op.writes() && *it.key == *written.key),
             Space::Receipts => self.id.as_deref() == Some(written.key),
         }
-    }
-
-    /// Whether another transaction could write this key while the intent was held.
-    fn shares(&self, written: &Written) -> bool {
-        let mut steps = self.steps.iter().filter(|step| *step.key == *written.key);
-        written.space == Space::Data && steps.all(|it| it.commutes() || it.op.field().is_some())
     }
 
     /// Whether committing it is sure to leave a row in the log, as deleting a missing key does not.
@@ -590,15 +664,15 @@ impl Intent {
     }
 }
 
-/// A survivor that was a deposed leader can revive an earlier attempt, which may fill the gap that
-/// `retry` leaves. Nothing names the attempts in between, so any of the same coordinator's may be one.
-/// An earlier recovery may also have revived one that the survivor has since forgotten.
+/// Whether an earlier attempt may fill the gap that `retry` leaves, as one that a recovery revives can.
+/// Only a survivor that has no trace of one, and has forgotten none, proves otherwise. Nothing names the
+/// attempts in between, so any of the same coordinator's may be one.
 fn may_revive(survivor: &TxnSummary, first_start: Timestamp, retry: Attempt) -> bool {
     let first = Attempt { start_ts: first_start, ..retry };
     let may_be_forgotten = first < retry && first_start < survivor.gc_threshold;
     may_be_forgotten
         || survivor.attempts.range(first.min(retry)..retry).any(|(attempt, state)| {
-            attempt.incarnation == retry.incarnation && *state == AttemptState::Committed
+            attempt.incarnation == retry.incarnation && *state != AttemptState::Refused
         })
 }
 
@@ -611,6 +685,7 @@ fn bare_finding(attempt: Attempt, rebuilt: Vec<GroupId>, state: PartState) -> Fi
         rebuilt,
         id: None,
         writes: Vec::new(),
+        maybe_repeated: BTreeSet::new(),
         state,
     }
 }
@@ -621,7 +696,7 @@ impl<'a> Written<'a> {
         let is_index = row.starts_with(row_keys::EXPIRIES) || row_keys::is_history(row);
         let (_, key) = row_keys::parse_head(row).ok().filter(|_| !is_index)?;
         let version = value.and_then(|mut value| codec::take(&mut value).ok());
-        Some(Written { space: Space::of(row), key, version, is_anchored: false })
+        Some(Written { space: Space::of(row), key, version })
     }
 }
 

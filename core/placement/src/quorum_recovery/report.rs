@@ -78,14 +78,13 @@ fn merge_findings(
         if let Some(earlier) = transactions.remove(&first) {
             // A survivor that was a deposed leader can revive an attempt that was retried. The two
             // attempts may then fill each other's gaps, or may not.
-            let is_applied = later.parts.iter().any(|part| part.state == PartState::Applied);
-            let both_took_effect = earlier.fate > TxnOutcome::InDoubt
-                && (later.fate > TxnOutcome::InDoubt || is_applied);
-            later.fate =
-                if both_took_effect { TxnOutcome::InDoubt } else { earlier.fate.max(later.fate) };
+            later.fate = TxnOutcome::InDoubt;
             later.id = later.id.or(earlier.id);
             later.rebuilt.extend(earlier.rebuilt);
             later.parts.splice(..0, earlier.parts);
+        }
+        if later.parts.iter().any(|part| part.state == PartState::MaybeRepeated) {
+            later.fate = TxnOutcome::InDoubt;
         }
         later.rebuilt.sort_unstable();
         later.rebuilt.dedup();
@@ -105,11 +104,7 @@ fn describe_attempt(
     let findings = || found.iter().map(|(_, finding)| finding);
     let is_committed = is_planned || findings().any(|finding| finding.is_committed);
     let described = found.iter().filter(|(_, it)| it.is_committed || !it.writes.is_empty());
-    let parts = described.map(|(shard, finding)| {
-        let must_be_replaced = finding.state == PartState::Pending && !is_committed;
-        let state = if must_be_replaced { PartState::Aborted } else { finding.state };
-        TxnPart { shard: shard.0, state, writes: finding.writes.clone() }
-    });
+    let parts = described.flat_map(|(shard, finding)| describe_part(*shard, finding, is_committed));
     // An anchor that has the commit is in doubt only of a lost part, which no other shard completes.
     let may_lack_part =
         findings().any(|it| it.is_committed && it.fate == Some(TxnOutcome::InDoubt));
@@ -123,6 +118,23 @@ fn describe_attempt(
         rebuilt: findings().flat_map(|finding| &finding.rebuilt).map(|shard| shard.0).collect(),
         parts: parts.collect(),
     })
+}
+
+/// A write is called not applied only if its shard has proved that nothing else has made it.
+fn describe_part(GroupId(shard): GroupId, finding: &Finding, is_committed: bool) -> Vec<TxnPart> {
+    let Finding { state, writes, maybe_repeated, .. } = finding;
+    if *state == PartState::Applied || *state == PartState::Pending && is_committed {
+        return vec![TxnPart { shard, state: *state, writes: writes.clone() }];
+    }
+    let mut parts = [PartState::Aborted, PartState::MaybeRepeated].map(|state| TxnPart {
+        shard,
+        state,
+        writes: Vec::new(),
+    });
+    for (place, write) in writes.iter().enumerate() {
+        parts[usize::from(maybe_repeated.contains(&place))].writes.push(write.clone());
+    }
+    parts.into_iter().filter(|part| !part.writes.is_empty()).collect()
 }
 
 fn milliseconds(at: Timestamp) -> u64 {
@@ -145,6 +157,7 @@ mod tests {
             rebuilt: vec![GroupId(0)],
             id: None,
             writes: vec!["ADD k 1".into()],
+            maybe_repeated: BTreeSet::new(),
             state,
         };
         let findings = vec![
@@ -154,6 +167,62 @@ mod tests {
         let audits = [(GroupId(1), Audit { findings, ..Audit::default() })].into();
         let listed = merge_findings(&audits, &BTreeSet::new());
         assert_eq!(Vec::from_iter(listed.iter().map(|it| it.fate)), [TxnOutcome::InDoubt]);
+    }
+
+    /// The first attempt's intent is applied where its retry's is lost.
+    #[test]
+    fn no_two_attempts_together_have_a_definite_fate() {
+        let finding = |start, fate, state| Finding {
+            attempt: Attempt { start_ts: Timestamp(start), incarnation: 1 },
+            first_start: Some(Timestamp(1)),
+            is_committed: true,
+            fate: Some(fate),
+            rebuilt: vec![GroupId(0)],
+            id: None,
+            writes: vec!["ADD k 1".into()],
+            maybe_repeated: BTreeSet::new(),
+            state,
+        };
+        for fate in [TxnOutcome::HalfApplied, TxnOutcome::Completed] {
+            let audits = [
+                (GroupId(0), finding(1, TxnOutcome::InDoubt, PartState::Pending)),
+                (GroupId(1), finding(2, fate, PartState::Applied)),
+            ];
+            let audits =
+                audits.map(|(shard, it)| (shard, Audit { findings: vec![it], ..Audit::default() }));
+            assert_eq!(
+                merge_findings(&audits.into(), &BTreeSet::new())[0].fate,
+                TxnOutcome::InDoubt
+            );
+        }
+    }
+
+    #[test]
+    fn a_write_that_may_have_been_repeated_is_not_called_not_applied() {
+        let listed = |is_committed, fate| {
+            let finding = Finding {
+                attempt: Attempt::default(),
+                first_start: None,
+                is_committed,
+                fate: Some(fate),
+                rebuilt: vec![GroupId(0)],
+                id: None,
+                writes: vec!["ADD k 1".into(), "SET j 1".into()],
+                maybe_repeated: [0].into(),
+                state: PartState::Pending,
+            };
+            let audits = [(GroupId(1), Audit { findings: vec![finding], ..Audit::default() })];
+            let AffectedTxn { fate, parts, .. } =
+                merge_findings(&audits.into(), &BTreeSet::new()).remove(0);
+            (fate, Vec::from_iter(parts.into_iter().map(|it| (it.state, it.writes.join("; ")))))
+        };
+        let parts = vec![
+            (PartState::Aborted, "SET j 1".into()),
+            (PartState::MaybeRepeated, "ADD k 1".into()),
+        ];
+        assert_eq!(listed(false, TxnOutcome::HalfApplied), (TxnOutcome::InDoubt, parts));
+        let parts = vec![(PartState::Pending, "ADD k 1; SET j 1".into())];
+        assert_eq!(listed(true, TxnOutcome::Completed), (TxnOutcome::Completed, parts));
     }
 
     #[test]
@@ -166,6 +235,7 @@ mod tests {
             rebuilt: vec![GroupId(0)],
             id: None,
             writes: vec!["ADD k 1".into()],
+            maybe_repeated: BTreeSet::new(),
             state,
         };
         let (open, retry) = (finding(1, PartState::Pending), finding(2, PartState::Applied));
@@ -192,6 +262,7 @@ mod tests {
                 rebuilt: vec![GroupId(0)],
                 id: None,
                 writes: vec!["ADD k 1".into()],
+                maybe_repeated: BTreeSet::new(),
                 state,
             };
             Audit { findings: vec![finding], ..Audit::default() }
@@ -216,6 +287,7 @@ mod tests {
             rebuilt: vec![anchor, participant],
             id: None,
             writes: vec!["ADD b 1".into()],
+            maybe_repeated: BTreeSet::new(),
             state: PartState::Pending,
         };
         let audits = [

@@ -12,7 +12,7 @@ use tallyport_model::{
 use tallyport_shard::{Leader, LogScan};
 
 use crate::{
-    harness::{Harness, Kind::*, TRANSFER},
+    harness::{Harness, Kind::*, TRANSFER, WAITING},
     script::{SHARDS, shard_number},
     shard::{Shard, apply},
     transferee::Transferee,
@@ -594,4 +594,147 @@ fn a_retry_that_its_rebuilt_anchor_knows_is_listed_beside_the_aborted_attempt() 
         let listed = states(&scan.finish(true, &request).unwrap());
         assert_eq!(listed, [PartState::Aborted, PartState::Applied], "{is_release_late}");
     }
+}
+
+/// Makes two prepared transactions commit at one timestamp, and shard `b` log both in one entry.
+fn commit_at_one_timestamp(harness: &mut Harness, anchored_on_b: &str, anchored_on_a: &str) {
+    let trades = [anchored_on_b, anchored_on_a].map(|line| harness.prepare(line));
+    let ahead = harness.shard('b').clock.reading() + Duration::from_secs(1);
+    ['a', 'b'].into_iter().for_each(|shard| harness.shard(shard).clock.observe(ahead));
+    harness.shard('b').stalls.proposals = true;
+    trades.iter().for_each(|trade| drop(harness.decide(trade)));
+    assert_eq!(harness.answer(trades[0].ticket), WAITING, "shard b is its anchor");
+    let on_a = harness.last_commit();
+    harness.shard('b').stalls.proposals = false;
+    assert_eq!(harness.wait(trades[0].ticket), "ok");
+    assert_eq!(harness.last_commit(), on_a);
+    harness.pass(100);
+}
+
+#[test]
+fn a_commit_is_not_credited_with_the_writes_of_another_that_has_its_timestamp() {
+    let mut harness = Harness::new();
+    let survivor = Replica::of(&mut harness, 'c');
+    commit_at_one_timestamp(&mut harness, "SET b1 1, SET b3 1, SET c1 1", "SET a2 2, SET b2 2");
+    let audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]);
+    assert_eq!(fates(&audit), [Some(TxnOutcome::HalfApplied)]);
+    assert_eq!(audit.findings[0].writes.len(), 2, "{audit:?}");
+}
+
+#[test]
+fn an_applied_add_is_listed_though_another_commit_has_its_timestamp() {
+    let mut harness = Harness::new();
+    let survivor = Replica::of(&mut harness, 'a');
+    commit_at_one_timestamp(&mut harness, "SET b1 1, SET b3 1, SET c1 1", TRANSFER);
+    let audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]);
+    assert_eq!(fates(&audit), [Some(TxnOutcome::HalfApplied)]);
+    assert_eq!(states(&audit), [PartState::Applied]);
+}
+
+/// The anchor's survivor has the commit, but has dropped its record and trimmed its log since.
+#[test]
+fn a_coordinator_is_asked_for_a_commit_that_a_rebuilt_anchor_has_forgotten() {
+    let mut harness = Harness::new();
+    let before = Replica::of(&mut harness, 'a');
+    let (participant, disks) = (survivor_with_an_intent(&mut harness), harness.copy_disks());
+    harness.allow(Resolve);
+    harness.pass(5000);
+    let anchor = Replica::of(&mut harness, 'a');
+    let anchor = Replica { first: anchor.end, ..anchor };
+    assert_eq!(anchor.audit(&mut harness, &[anchor, participant]).commits, []);
+
+    // A survivor that never had the commit lacks its own part, so nothing can make that whole.
+    let audit = participant.audit(&mut harness, &[before, participant]);
+    assert_eq!((audit.in_doubt.len(), audit.revived.len()), (1, 0));
+
+    let audit = participant.audit(&mut harness, &[anchor, participant]);
+    assert_eq!(audit.in_doubt, [], "its coordinator would be told to forget the commit");
+    let (intent, _) = audit.revived[0];
+    let commit = harness.known_commit(intent).expect("the coordinator remembers it");
+    let mut now = harness.copy_disks();
+    now[1].clone_from(&disks[1]);
+    harness.put_back(now);
+    let rebuilt = harness.shard('b');
+    rebuilt.leader.replay_commit(intent.attempt, commit, &mut rebuilt.clock);
+    assert_eq!(harness.run("GET a, GET b"), "9 11");
+}
+
+/// An earlier recovery may have completed the first attempt there, from another shard's record.
+#[test]
+fn a_retry_is_half_applied_only_if_the_survivor_has_no_trace_of_an_earlier_attempt() {
+    let mut harness =
+        Harness::tuned(|tuning| tuning.shard.coordinator_timeout = Duration::from_millis(150));
+    let (deposed, aborted) = revive_a_middle_attempt(&mut harness);
+    let survivor = survive(&mut harness, deposed);
+    let mut summary = survivor.scan(&mut harness, &AuditRequest::default()).summarize().unwrap();
+    let (earlier, _) = std::mem::take(&mut summary.attempts).pop_last().expect("it has the commit");
+    for (trace, fate) in [
+        (None, TxnOutcome::HalfApplied),
+        (Some(AttemptState::Ended), TxnOutcome::InDoubt),
+        (Some(AttemptState::Prepared { anchor: GroupId(2) }), TxnOutcome::InDoubt),
+    ] {
+        summary.attempts.extend(trace.map(|state| (earlier, state)));
+        let request = AuditRequest { rebuilt: [(survivor.group(), Some(summary.clone()))].into() };
+        let trimmed = Replica { first: aborted, ..Replica::of(&mut harness, 'b') };
+        let audit = trimmed.scan(&mut harness, &request).finish(false, &request).unwrap();
+        assert_eq!(fates(&audit), [Some(fate)]);
+    }
+}
+
+/// The writes of each finding that another attempt or transaction may have made.
+fn unproved(audit: &Audit) -> Vec<Vec<usize>> {
+    audit.findings.iter().map(|it| Vec::from_iter(it.maybe_repeated.iter().copied())).collect()
+}
+
+#[test]
+fn an_add_is_not_denied_if_the_log_may_have_lost_its_retry() {
+    let mut harness = Harness::new();
+    let survivor = Replica::of(&mut harness, 'a');
+    let trade = harness.prepare(TRANSFER);
+    harness.refuse_as_busy(&trade.decide[0]);
+    harness.delay(Release);
+    assert_eq!(harness.wait(trade.ticket), "ok");
+    harness.pass(100);
+
+    let whole = Replica::of(&mut harness, 'b');
+    let audit = Replica { first: whole.end, ..whole }.audit(&mut harness, &[survivor]);
+    assert_eq!(harness.run("GET b"), "11");
+    assert_eq!((states(&audit), unproved(&audit)), (vec![PartState::Pending], vec![vec![0]]));
+}
+
+/// Nothing ties a client's resend, or a smaller batch, to the attempt that it repeats.
+#[test]
+fn an_open_intents_write_is_denied_only_while_nothing_else_can_have_made_it() {
+    let mut harness = Harness::new();
+    let survivor = Replica::of(&mut harness, 'a');
+    harness.prepare("ADD a -1, SET b1 1, ADD b 1, ADD b2 1");
+    let prepared = Replica::of(&mut harness, 'b');
+    assert_eq!(unproved(&prepared.audit(&mut harness, &[survivor])), [[]]);
+    let trimmed = Replica { first: prepared.end, ..prepared };
+    assert_eq!(unproved(&trimmed.audit(&mut harness, &[survivor])), [[1, 2]], "it holds b1 alone");
+
+    // The other has an anchor that is not rebuilt, so it is not listed, and may yet commit.
+    let other = harness.prepare("ADD b 1, ADD c 1, SET c1 1");
+    assert_eq!(unproved(&Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor])), [[1]]);
+    assert_eq!(harness.decide(&other), "ok");
+    harness.pass(100);
+    assert_eq!(unproved(&Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor])), [[1]]);
+}
+
+#[test]
+fn an_aborted_write_is_denied_only_until_its_key_is_written() {
+    let mut harness = Harness::new();
+    let trade = harness.prepare("SET a 1, SET b 1, SET b1 1");
+    harness.shard('a').stalls.log = true;
+    harness.decide(&trade);
+    harness.kill_coordinator();
+    let deposed = harness.fail_over('a');
+    harness.pass(1100);
+    let aborted = Replica::of(&mut harness, 'b');
+    assert_eq!(harness.run("SET b1 1"), "ok");
+    let survivor = survive(&mut harness, deposed);
+    assert_eq!(unproved(&aborted.audit(&mut harness, &[survivor])), [[]]);
+    let audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]);
+    assert_eq!((states(&audit), unproved(&audit)), (vec![PartState::Aborted], vec![vec![1]]));
+    rebuild(&mut harness, 'a');
 }
