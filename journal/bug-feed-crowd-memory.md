@@ -14,6 +14,7 @@ A request [holds more than 64 KiB of records](../core/coordinator/src/tasks/broa
 One that must wait for a leader drops its records, and asks for them again.
 
 **The tests.** `only_as_many_workers_fetch_history_as_the_node_has_room_for_pages`, `one_consumer_at_a_time_fetches_records_however_slow_a_shard_is` and `a_reader_that_has_lost_its_turn_holds_no_large_record`.
+The wait for a leader is tested by `a_reader_that_cannot_drop_its_large_record_does_not_wait_for_a_leader` and `it_holds_the_record_only_until_the_shard_is_taken_to_be_lost`, each of which has a mutant.
 
 **Wrong guesses.** A shard could tell the size of a record before it sends it. But it must load the record to measure it, so a crowd would still fill the nodes that lead. That was not built.
 

@@ -717,6 +717,38 @@ fn only_one_consumer_that_waits_for_a_leader_holds_a_large_record() {
     end_history(harness);
 }
 
+#[test]
+fn it_holds_the_record_only_until_the_shard_is_taken_to_be_lost() {
+    let mut harness = with_history();
+    let request = large_page(&mut harness);
+    harness.shard('c').cut_off();
+    let consumer = send(&mut harness, request);
+    harness.pass(1700);
+    assert!(!harness.has_answer(consumer, &Answer::Unavailable));
+    harness.pass(200);
+    assert!(harness.has_answer(consumer, &Answer::Unavailable));
+    harness.fail_over('c');
+    harness.pass(3000);
+    end_history(harness);
+}
+
+/// An earlier round has brought a large record, and the last asks a shard that has no leader.
+#[test]
+fn a_reader_that_cannot_drop_its_large_record_does_not_wait_for_a_leader() {
+    let mut harness = with_history();
+    large_key_page(&mut harness);
+    harness.shard('c').cut_off();
+    let earlier = send(&mut harness, key_request("c"));
+    harness.pass(600);
+    let began = harness.now;
+    assert!(ask(&mut harness, key_request("b1")).memory() > 900_000);
+    assert!(harness.now - began < Duration::from_millis(100), "it waited with its record");
+    harness.fail_over('c');
+    wait(&mut harness, earlier);
+    harness.pass(3000);
+    end_history(harness);
+}
+
 /// Commits a large value on shard `b` together with key `a`, and returns the request for its history.
 fn large_key_page(harness: &mut Harness) -> HistoryRequest {
     assert_eq!(harness.run(&format!("SET a 1, SET b1 {}", "v".repeat(900_000))), "ok");
