@@ -69,5 +69,5 @@ Since then, [all of a node's pings have been given one bound](bug-ping-storm.md)
 
 ## Left undone
 
-- In a cluster of more than 34 nodes, a search may miss the only node that reaches both ends. That takes 32 or more broken links at those two nodes.
+- In a cluster of more than about 120 nodes, a search may be [slow to find](bug-many-broken-links.md) the only node that reaches both ends.
 - Greetings by address are not relayed. `init` needs every link, and a new node must reach one of its `--join` addresses.

@@ -22,8 +22,21 @@ The tests of the bound are unchanged. Nothing of this size was run on real nodes
 
 **The cost.** On a network that answers promptly, a node may send about 17,000 pings in a burst of several seconds, and 20 a second more than before. No format changed.
 
-**What is still open.** Each has a test that is expected to fail. A dead peer and a broken link look alike until a relay has been tried, and a try that fails earns nothing back.
-So a fixed bound on unanswered pings fixes how many failed tries fit in 5 seconds, and a larger bound only moves the limit and brings the storm nearer.
+**Two further cases** were fixed later, with the same buckets and no new message.
 
-- If more than about 85 peers of a node die at once, a link that breaks with them waits for their first tries, at three a second. `a_link_that_breaks_as_hundreds_of_peers_die_is_relayed_around_within_five_seconds` shows it. The same pace holds where relays take over 200 ms to answer.
-- A search tries 32 candidates, so among more than 34 nodes it can miss the only relay. `the_only_common_neighbour_among_a_hundred_nodes_is_found_within_five_seconds` shows it. Trying them all would have every searcher dial every node for each dead one.
+- If more than about 85 peers died at once, a link that broke with them waited for their first tries, at three a second, since a try that fails earns nothing back.
+  Now, while an untried peer waits for tokens, the node pings a member that is not in doubt, ten times a second. An answer within 100 ms shows that the network has room, and moves tokens from the second bucket to the first.
+  The first answer moves 6, and each that follows twice as many, up to 96. One that is late or lost starts that over.
+  The tests are `a_link_that_breaks_as_hundreds_of_peers_die_is_relayed_around_within_five_seconds` and `so_are_links_that_break_in_the_same_instant_as_half_of_a_thousand_nodes_die`.
+  `a_cluster_falls_quiet_after_every_node_has_searched_for_hundreds_of_dead_peers` guards against a storm.
+- A search tried only 32 candidates, so among more than 34 nodes it could miss the only relay for good. Its later rounds now go through all the rest with routine pings, up to 16 a round at first and then one.
+  The tests are `the_only_common_neighbour_among_a_hundred_nodes_is_found_within_five_seconds` and `the_only_common_neighbour_is_found_wherever_it_comes_among_the_candidates`.
+
+Among more than 34 nodes, one that keeps sending to a dead peer now dials every other in time, and they dial the dead one. The buckets for pings and dials still bound the rates. Neither case was run on real nodes.
+
+**What is still open.** Among more than about 120 nodes, the only relay can take over 5 seconds to find, and among 1,000 about a minute. That needs about half of the links to be broken at both ends.
+`the_only_common_neighbour_among_a_thousand_nodes_is_found_within_five_seconds` is the expected failure. The rest of a search is also slower while many other peers are dead, and nothing is earned back where every answer takes over 100 ms.
+
+No bound that is the same for every size of cluster can close this. Suppose that a node may send B pings in 5 seconds, and reaches more than B others. Let its peer reach just one of those, which it does not ping in that time.
+Until then it sees exactly what it would if the peer were dead, so it acts alike and misses the relay. The peer need have nothing to send, and so no reason to search. Asking others to search only moves the pings to them.
+A larger B moves the limit, but every dead peer then costs B pings from each node that wants it, which is how [the storm](bug-ping-storm.md) began. That stopped shards that had no broken link at all, so the bound is kept.

@@ -32,7 +32,7 @@ pub(crate) use relay_table::RelayTable;
 pub struct LinkTuning {
     /// How long a peer may owe a message before it is pinged.
     pub silence_timeout: Duration,
-    /// The time between rounds of pings, until every candidate relay could have been tried.
+    /// The time between rounds of pings, until the likeliest relays could have been tried.
     pub search_interval: Duration,
     /// The time between rounds after that, when the peer is probably dead.
     pub retry_interval: Duration,

@@ -21,8 +21,11 @@ use super::LinkTuning;
 
 /// How many candidate relays one round of a search tries.
 const FAN_OUT: usize = 4;
-/// A search keeps to this many candidates, so a dead node costs no more in a larger cluster.
-const MAX_CANDIDATES: usize = 32;
+/// A search's urgent pings keep to this many candidates, so a dead node costs no more of them in a
+/// larger cluster.
+const FIRST_CANDIDATES: usize = 32;
+/// Its later rounds each try one of the rest too, or up to this many until all have had a turn.
+const WIDE_FAN_OUT: usize = 16;
 /// A link that answers within this many rounds of a search has not been losing small packets.
 const PROMPT_ROUNDS: usize = 5;
 /// A relay is given up only if it has left at least this many pings unanswered.
@@ -40,6 +43,8 @@ const URGENT_PINGS: TokenBucket = TokenBucket::new(512, Duration::from_millis(50
 const REFUNDS: TokenBucket = TokenBucket::new(16_384, Duration::from_millis(50));
 /// The most pings that one relay earns back.
 const MAX_REFUND: usize = 16;
+/// The least and the most pings that a prompt answer to a [`Sounding`] earns back.
+const SOUNDING_REFUNDS: (u32, u32) = (6, 96);
 /// The pings for peers that are probably dead, and for those whose relays work. They have a bucket
 /// of their own, so that old faults cannot delay the search for a way round a new one.
 const ROUTINE_PINGS: TokenBucket = TokenBucket::new(128, Duration::from_millis(40));
@@ -76,6 +81,7 @@ pub(crate) struct LinkMonitor {
     pings: Buckets,
     padded_pings: Buckets,
     refunds: TokenBucket,
+    sounding: Sounding,
     effects: Vec<LinkEffect>,
 }
 
@@ -90,6 +96,17 @@ struct Account {
     prepaid: usize,
     spent: usize,
     has_adopted: bool,
+}
+
+/// Searches for dead peers earn nothing back, and hundreds of them would hold up the search round a
+/// broken link. So while untried peers wait for tokens, the node pings one that is not in doubt. A
+/// prompt answer shows that the network has room. Each earns twice as much as the last, until one fails.
+#[derive(Default)]
+struct Sounding {
+    /// Who was last pinged, and when.
+    last: Option<(NodeId, Instant)>,
+    is_answered: bool,
+    refund: u32,
 }
 
 struct Suspect {
@@ -111,6 +128,8 @@ struct Search {
     rounds: usize,
     /// How many candidates have been considered, which says whose turn is next.
     considered: usize,
+    /// The same for those that follow the first candidates.
+    considered_later: usize,
     /// A path that has answered. The next round adopts it, unless the direct link answers first.
     found: Option<Vec<NodeId>>,
     doubt: Doubt,
@@ -131,13 +150,13 @@ enum Doubt {
 
 impl Search {
     fn new(doubt: Doubt, began: Instant) -> Search {
-        let (rounds, considered, found, padded) = Default::default();
-        Search { began, wanted: began, rounds, considered, found, doubt, padded }
+        let (rounds, considered, considered_later, found, padded) = Default::default();
+        Search { began, wanted: began, rounds, considered, considered_later, found, doubt, padded }
     }
 
-    /// Whether every candidate could have been tried by now, so that the peer is probably dead.
+    /// Whether the first candidates could have been tried by now, so that the peer is probably dead.
     fn is_exhausted(&self) -> bool {
-        self.rounds > MAX_CANDIDATES / FAN_OUT
+        self.rounds > FIRST_CANDIDATES / FAN_OUT
     }
 }
 
@@ -172,6 +191,7 @@ impl LinkMonitor {
             pings: Buckets { urgent: URGENT_PINGS, routine: ROUTINE_PINGS },
             padded_pings: Buckets { urgent: URGENT_PADDED_PINGS, routine: ROUTINE_PADDED_PINGS },
             refunds: REFUNDS,
+            sounding: Sounding::default(),
             effects: Vec::new(),
         }
     }
@@ -262,6 +282,7 @@ impl LinkMonitor {
             // An earlier process sent the ping.
             Message::Pong { sent, .. } if Instant(sent) > now => {}
             Message::Pong { sent, padding } if return_path.is_empty() => {
+                self.end_sounding(from, Instant(sent), now);
                 self.direct_pong(from, Instant(sent), !padding.is_empty(), now)
             }
             Message::Pong { sent, padding } => {
@@ -309,6 +330,45 @@ impl LinkMonitor {
                 None => self.close_account(peer, false, now),
             }
         }
+        if self.next_sounding().is_some_and(|due| due <= now) {
+            self.sound(now);
+        }
+    }
+
+    /// When the network may next be sounded, if an untried peer must wait for tokens by then.
+    fn next_sounding(&self) -> Option<Instant> {
+        let is_untried = |(peer, suspect): &(&NodeId, &Suspect)| {
+            suspect.is_urgent() && !self.accounts.contains_key(peer)
+        };
+        let wanted = self.suspects.iter().filter(is_untried).map(|(_, it)| it.next_round).min()?;
+        let last = self.sounding.last.map_or(Instant(0), |(_, sent)| sent);
+        let due = wanted.max(last + self.tuning.search_interval);
+        (due < self.pings.urgent.ready_at()).then_some(due)
+    }
+
+    /// Pings the node that answered the last sounding, or else the next that is not in doubt.
+    fn sound(&mut self, now: Instant) {
+        let Sounding { last, is_answered, refund } = self.sounding;
+        let last = last.map_or(self.node, |(node, _)| node);
+        let mut others = self.members_from(last).filter(|it| !self.suspects.contains_key(it));
+        let node = others.find(|&it| is_answered || it != last);
+        drop(others);
+        let (least, most) = SOUNDING_REFUNDS;
+        let refund = if is_answered { most.min(2 * refund) } else { least };
+        self.sounding =
+            Sounding { last: Some((node.unwrap_or(self.node), now)), is_answered: false, refund };
+        if let Some(node) = node {
+            self.ping(node, Vec::new(), Purpose::Trial, false, now);
+        }
+    }
+
+    fn end_sounding(&mut self, from: NodeId, sent: Instant, now: Instant) {
+        let Sounding { last, is_answered, refund } = self.sounding;
+        if last == Some((from, sent)) && !is_answered && now - sent <= self.tuning.search_interval {
+            self.sounding.is_answered = true;
+            let refund = (0..refund).filter(|_| self.refunds.try_take(now)).count();
+            self.pings.urgent.give_back(refund as u32);
+        }
     }
 
     fn open_account(&mut self, peer: NodeId, state: &State, now: Instant) {
@@ -332,7 +392,8 @@ impl LinkMonitor {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.suspects.iter().map(|(&peer, suspect)| self.due(peer, suspect)).min()
+        let rounds = self.suspects.iter().map(|(&peer, suspect)| self.due(peer, suspect));
+        rounds.chain(self.next_sounding()).min()
     }
 
     /// When the suspect's next round can be made. A round needs one token to begin, and may leave
@@ -360,7 +421,8 @@ impl LinkMonitor {
         }
         self.ping(peer, Vec::new(), Purpose::Trial, is_urgent, now);
         if search.rounds > 0 {
-            let candidates = self.candidates(peer);
+            let all = self.candidates(peer);
+            let (candidates, rest) = all.split_at(all.len().min(FIRST_CANDIDATES));
             let mut tried = 0;
             for _ in 0..candidates.len() {
                 let candidate = candidates[search.considered % candidates.len()];
@@ -373,11 +435,28 @@ impl LinkMonitor {
                     break;
                 }
             }
+            if search.is_exhausted() && !rest.is_empty() {
+                self.search_further(peer, &mut search, rest, now);
+            }
         }
         search.rounds += 1;
         let LinkTuning { search_interval, retry_interval, .. } = self.tuning;
         let interval = if search.is_exhausted() { retry_interval } else { search_interval };
         Some(Suspect { next_round: now + interval, state: State::Searching(search) })
+    }
+
+    /// Tries the next of the `rest` of the candidates, and more if there are routine pings to spare.
+    fn search_further(&mut self, peer: NodeId, search: &mut Search, rest: &[NodeId], now: Instant) {
+        for _ in 0..WIDE_FAN_OUT {
+            let candidate = rest[search.considered_later % rest.len()];
+            search.considered_later += 1;
+            if let Some(relays) = self.path_through(candidate, peer) {
+                self.ping(peer, relays, Purpose::Trial, false, now);
+            }
+            if search.considered_later >= rest.len() || self.pings.routine.ready_at() > now {
+                break;
+            }
+        }
     }
 
     /// Pings by both paths, unless the relays have stopped working.
@@ -572,16 +651,21 @@ impl LinkMonitor {
     /// The nodes that might reach `peer`. Those that share a Raft group with it come first, since a
     /// leader must reach one of them. Each searcher starts elsewhere, which spreads the relaying.
     fn candidates(&self, peer: NodeId) -> Vec<NodeId> {
-        let Some(map) = &self.map else { return Vec::new() };
-        let members = map.members.range(self.node..).chain(map.members.range(..self.node));
-        let others = members
-            .filter(|(_, member)| matches!(member.role, Role::Active | Role::Leaving))
-            .map(|(&node, _)| node)
-            .filter(|&node| node != self.node && node != peer);
+        let others = self.members_from(self.node).filter(|&node| node != peer);
         let near = self.co_replicas.get(&peer);
         let is_near = |node: &NodeId| near.is_some_and(|near| near.contains(node));
         let far = others.clone().filter(|node| !is_near(node));
-        others.filter(is_near).chain(far).take(MAX_CANDIDATES).collect()
+        others.filter(is_near).chain(far).collect()
+    }
+
+    /// The other nodes that serve, in a circle that begins at `first`.
+    fn members_from(&self, first: NodeId) -> impl Iterator<Item = NodeId> + Clone {
+        let members = self.map.iter().map(|map| &map.members);
+        members
+            .flat_map(move |members| members.range(first..).chain(members.range(..first)))
+            .filter(|(_, member)| matches!(member.role, Role::Active | Role::Leaving))
+            .map(|(&node, _)| node)
+            .filter(|&node| node != self.node)
     }
 
     /// The path that ends with `last`, which may itself be reached through relays.

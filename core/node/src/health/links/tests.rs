@@ -283,9 +283,7 @@ fn links_that_break_do_not_wait_for_the_searches_for_peers_that_have_just_died()
     assert_eq!(network.nodes[0].relays.len(), 50);
 }
 
-/// An expected failure: journal/bug-many-broken-links.md says why.
 #[test]
-#[should_panic(expected = "no relay in time")]
 fn a_link_that_breaks_as_hundreds_of_peers_die_is_relayed_around_within_five_seconds() {
     let mut network = Network::new(500, 0);
     network.nodes[0].peers = (100..301).collect();
@@ -296,9 +294,7 @@ fn a_link_that_breaks_as_hundreds_of_peers_die_is_relayed_around_within_five_sec
     assert!(network.nodes[0].relays.contains_key(&300), "no relay in time");
 }
 
-/// An expected failure: journal/bug-many-broken-links.md says why.
 #[test]
-#[should_panic(expected = "no relay in time")]
 fn the_only_common_neighbour_among_a_hundred_nodes_is_found_within_five_seconds() {
     let mut network = Network::new(101, 0);
     network.nodes[0].peers = vec![100];
@@ -307,6 +303,53 @@ fn the_only_common_neighbour_among_a_hundred_nodes_is_found_within_five_seconds(
         .extend((51..=100).map(|other| (0, other)).chain((1..50).map(|other| (other, 100))));
     network.pass(5);
     assert!(network.nodes[0].relays.contains_key(&100), "no relay in time");
+}
+
+#[test]
+fn so_are_links_that_break_in_the_same_instant_as_half_of_a_thousand_nodes_die() {
+    let mut network = Network::new(1000, 0);
+    network.nodes[0].peers = (1..1000).collect();
+    (1..495).for_each(|it| network.kill(2 * it));
+    let broken = [101, 501, 999];
+    network.cuts.extend(broken.map(|peer| (0, peer)));
+    network.pass(5);
+    assert!(network.nodes[0].relays.keys().eq(&broken));
+}
+
+/// Whether node 0 finds a path to the last node in so many seconds, if the only one is by the last
+/// candidate that it tries.
+fn is_last_candidate_found(size: usize, seconds: usize) -> bool {
+    let (mut network, peer, relay) = (Network::new(size, 0), size - 1, size - 2);
+    network.nodes[0].peers = vec![peer];
+    network.cuts.extend((size / 2..size).filter(|&it| it != relay).map(|other| (0, other)));
+    network.cuts.extend((1..size / 2).map(|other| (other, peer)));
+    network.pass(seconds);
+    network.nodes[0].relays.contains_key(&peer)
+}
+
+#[test]
+fn the_only_common_neighbour_is_found_wherever_it_comes_among_the_candidates() {
+    assert!(is_last_candidate_found(121, 5));
+    assert!(is_last_candidate_found(1001, 70));
+}
+
+/// An expected failure: journal/bug-many-broken-links.md says why.
+#[test]
+#[should_panic(expected = "no relay in time")]
+fn the_only_common_neighbour_among_a_thousand_nodes_is_found_within_five_seconds() {
+    assert!(is_last_candidate_found(1001, 5), "no relay in time");
+}
+
+#[test]
+fn a_cluster_falls_quiet_after_every_node_has_searched_for_hundreds_of_dead_peers() {
+    let mut network = Network::new(400, 0);
+    (200..400).for_each(|dead| network.kill(dead));
+    let living = |me: usize| (1..=6).map(move |step| (me + step) % 200);
+    (0..200).for_each(|me| network.nodes[me].peers = living(me).chain(200..400).collect());
+    network.pass(5);
+    network.nodes.iter_mut().for_each(|node| node.peers.truncate(6));
+    network.pass(25);
+    assert!(network.serves());
 }
 
 #[test]
