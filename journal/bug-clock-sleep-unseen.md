@@ -29,9 +29,17 @@ These are medians for one client on the leader's node, with real processes on lo
 | a follower is a year fast | up to 4.8 ms | 5.3 to 5.7 ms | 2.0 s |
 | a follower is a year slow, or the leader a year fast | 0.1 to 0.2 ms | 0.7 to 0.9 ms | 0.02 s |
 
-So one client's rate of such writes falls to about a seventh, and the 99th percentile rises from about 5 ms to 12. When the only witness with a right clock dies, all such requests stop for two seconds.
-That is a request's whole deadline, so the first of them can be refused: one got `OVERLOADED` in seven such runs with eight clients.
-The simulator's `so_it_is_when_that_follower_had_the_only_other_right_clock` is the expected failure for that wait.
-Among five or seven nodes, with one clock a year fast or all spread over a second, the medians were at most 5 ms, and no request waited over 0.04 s when other nodes were killed.
+So one client's rate of such writes falls to about a seventh, and the 99th percentile rises from about 5 ms to 12. Among five or seven nodes, with one clock a year fast or all spread over a second, the medians were at most 5 ms, and no request waited over 0.04 s when other nodes were killed.
 
 An only voter in a larger cluster always waits for a reading, which takes 4 ms in the simulator and sometimes 8. It refuses keys with a lifetime while it can reach no other node.
+
+**The wait of two seconds** in the table has since been fixed. The dead witness's last reading outvoted the fast clock until it was too old, so no new reading could bear the time out.
+That was a request's whole deadline, and one got `OVERLOADED` in seven such runs with eight clients.
+A node now [forgets a witness](../core/node/src/wall_clocks.rs) that is still silent when a clock that is ahead answers a question asked 250 ms later. If that clock is over 1.5 s ahead it allows a second, since the two that are left will be in dispute.
+This only brings forward what the reading's age would do, and fewer clocks leave the time more open, never less.
+The tests are `so_it_is_when_that_follower_had_the_only_other_right_clock` and `a_commit_is_dated_in_time_when_the_only_other_right_clock_dies`, and `a_suspension_is_seen_although_a_witness_is_forgotten_for_its_silence` guards the first fix.
+It was not measured on real nodes. The cost is that beside a clock that is far ahead, a pause of the right witness begins a dispute after one second, where it took two.
+
+**What is still open.** A write that *sets* a lifetime just after that death, while the dead witness still counts, gets `UNAVAILABLE` after two seconds if the other clock is over 250 ms fast. A retry succeeds.
+`a_lifetime_can_be_set_just_as_the_only_other_right_clock_dies` is the expected failure. The node sees exactly what it would if it had slept for that long, and the other clock were right.
+To accept the write would then [cut the key's life short](bug-clock-stopped-expiry.md), and to refuse it sooner would turn away writes that a briefly paused witness would have confirmed. Only working the command out anew from the later time could serve it, and that was not built.

@@ -756,17 +756,21 @@ fn an_answer_that_was_on_its_way_does_not_hide_a_suspension() {
     }
 }
 
-/// How long a read of a key with a lifetime takes just after the third node has died, if the second
-/// node's clock is so fast.
-fn wait_beside_a_dead_witness(fast: Duration) -> Duration {
-    let mut drill = Drill::new();
+/// The third node has just died, and the second node's clock is so fast.
+fn beside_a_dead_witness(mut drill: Drill, fast: Duration) -> Drill {
     drill.set_until(drill.now() + 600_000);
-    drill.run.cluster.setup.skew = seconds(1);
+    drill.run.cluster.setup.skew = seconds(1).max(fast);
     drill.run.cluster.machines[1].process.as_mut().unwrap().wall_error = fast;
     drill.pass(seconds(5));
     drill.await_reading();
     drill.run.cluster.crash(2);
     drill.pass(millis(100));
+    drill
+}
+
+/// How long a read of a key with a lifetime then takes.
+fn wait_beside_a_dead_witness(fast: Duration) -> Duration {
+    let mut drill = beside_a_dead_witness(Drill::new(), fast);
     let began = drill.run.cluster.now;
     let answer = drill.run.call(0, read(from_ref(&drill.key))).unwrap();
     assert!(matches!(answer, Some(Answer::Snapshot { .. })), "it is held up, and gets {answer:?}");
@@ -778,10 +782,44 @@ fn a_key_with_a_lifetime_is_read_at_once_when_a_follower_dies() {
     assert!(wait_beside_a_dead_witness(Duration::ZERO) < millis(500));
 }
 
-/// An expected failure: journal/bug-clock-sleep-unseen.md says why.
 #[test]
-#[should_panic(expected = "it is held up")]
 fn so_it_is_when_that_follower_had_the_only_other_right_clock() {
     let wait = wait_beside_a_dead_witness(millis(300));
     assert!(wait < millis(500), "it is held up for {wait:?}");
+}
+
+#[test]
+fn a_commit_is_dated_in_time_when_the_only_other_right_clock_dies() {
+    for (fast, limit) in [(millis(300), millis(500)), (seconds(3600), millis(1200))] {
+        let mut drill = beside_a_dead_witness(Drill::with_history(), fast);
+        let key = drill.run.unused_key(tallyport_model::Slot::of(&drill.key).shard(SHARDS));
+        let began = drill.run.cluster.now;
+        let answer = drill.run.call(0, write(&[key])).unwrap();
+        let wait = drill.run.cluster.now - began;
+        assert!(matches!(answer, Some(Answer::Final(_))) && wait < limit, "{answer:?}, {wait:?}");
+    }
+}
+
+#[test]
+fn a_suspension_is_seen_although_a_witness_is_forgotten_for_its_silence() {
+    for sleep in [400, 1200, 6000] {
+        let mut drill = Drill::new();
+        drill.pass(seconds(5));
+        drill.await_reading();
+        drill.set_until(drill.now() + sleep / 2);
+        drill.run.cluster.crash(2);
+        drill.stop_clocks(millis(sleep as u64));
+        drill.pass(millis(sleep as u64 - 1));
+        drill.expect_key_to_stay_unseen(0);
+    }
+}
+
+/// An expected failure: journal/bug-clock-sleep-unseen.md says why.
+#[test]
+#[should_panic(expected = "it is refused")]
+fn a_lifetime_can_be_set_just_as_the_only_other_right_clock_dies() {
+    let mut drill = beside_a_dead_witness(Drill::new(), millis(300));
+    let steps = set_until(&drill.key, drill.now() + 600_000).into();
+    let answer = drill.run.call(0, Request::Write { steps, idempotency_key: None }).unwrap();
+    assert!(matches!(answer, Some(Answer::Final(_))), "it is refused with {answer:?}");
 }
