@@ -12,5 +12,12 @@ A hot shard that made its leader look slow was moved every seven seconds without
 
 **Wrong guesses.** None.
 
-**The cost, which is still open.** A node that has made way, and is held down again within ten minutes, shields a second slow node until that hold-down ends, as every node used to. The detector cannot tell a new fault from a load that has moved. The shards go on serving.
-`a_node_that_has_lately_made_way_for_a_slow_neighbour_does_so_again` is an expected failure. No format changed.
+**The cost, and its fix.** A node that had made way, and was held down again within ten minutes, shielded any second slow node until that hold-down ended.
+But a load that has moved makes its new leader late at once. So the limit now applies only if some neighbour has been late ever since the first ten seconds after the node was found slow.
+The test is `a_node_that_has_lately_made_way_for_a_slow_neighbour_does_so_again`, and the moves above are unchanged. A load that takes over ten seconds to slow each leader goes round at that pace. No format changed.
+
+**What is still open.** If a neighbour really falls sick within those ten seconds, twice in ten minutes, it keeps its leaders the second time until the hold-down ends. The shards go on serving.
+`a_node_that_twice_becomes_slow_just_as_it_takes_over_is_found_both_times` is an expected failure.
+
+No detector can avoid both this and the circling. In either case one node gets well as its leaders leave, and the next is late from when it takes them, so every measurement is the same until the leaders move again.
+A detector that always moves them within 5 seconds therefore moves a hot shard that often for good, and each move pauses the shard and restarts any backup. One that ever waits leaves them on a sick node for that time.

@@ -126,6 +126,11 @@ impl Peer {
         }
     }
 
+    /// Whether it deserves to be called slow, and is not.
+    fn is_unheeded(&self) -> bool {
+        self.says_slow.is_none() && self.history.deserves_suspicion()
+    }
+
     /// A silent node is down, not slow, and starts afresh when it returns.
     fn forget_if_silent(&mut self, now: Instant) {
         if now - self.heard >= MESSAGE_TTL {
@@ -311,19 +316,27 @@ impl SlowNodeDetector {
     fn end_period(&mut self, metrics: NodeMetrics, now: Instant) {
         self.measure_distances();
         self.peers.values_mut().for_each(|peer| peer.count_missing_answer(now));
-        let findings = self.compare_peers(metrics, now);
+        let findings = self.compare_peers(metrics);
         // Only a minority can usefully be called slow, since a majority has to do the work.
         let slow = self.watched().filter(|peer| peer.says_slow.is_some()).count();
         let may_suspect_more = 2 * (slow + 1) <= self.watched().count();
 
-        for (node, finding) in findings {
+        for (node, sample, finding) in findings {
             let peer = self.peers.get_mut(&node).expect("findings are about peers");
             let was_suspected = peer.history.suspicion().is_some();
-            peer.history.record(finding, self.padded, now);
+            peer.history.record(sample, finding, self.padded, now);
             peer.history.update_suspicion(peer.says_slow.is_some(), may_suspect_more);
+            // A slow node's measurements say more about itself than about its neighbours.
+            if self.slow_state.slowness().is_some() {
+                peer.history.withhold_suspicion();
+            }
             if let Some(slowness) = peer.history.suspicion().filter(|_| !was_suspected) {
                 self.effects.push(Effect::Event(Event::NodeSuspected { node, slowness }));
             }
+        }
+        if !may_suspect_more && self.watched().any(Peer::is_unheeded) {
+            let well = self.peers.values_mut().filter(|peer| peer.history.seems_well_again());
+            well.for_each(|peer| peer.history = History::default());
         }
         self.peers.values_mut().for_each(|peer| peer.forget_if_silent(now));
         self.plan_bandwidth_test(metrics, now);
@@ -352,11 +365,7 @@ impl SlowNodeDetector {
     }
 
     /// For each watched peer that has answered in this period, why it was late, if it was.
-    fn compare_peers(
-        &self,
-        own_metrics: NodeMetrics,
-        now: Instant,
-    ) -> Vec<(NodeId, Option<Slowness>)> {
+    fn compare_peers(&self, own_metrics: NodeMetrics) -> Vec<(NodeId, Sample, Option<Slowness>)> {
         let watched = self.peers.iter().filter(|(_, peer)| peer.watched);
         let samples: Vec<_> = watched
             .filter_map(|(&node, peer)| {
@@ -366,13 +375,7 @@ impl SlowNodeDetector {
         let judge = |&(node, sample): &(NodeId, Sample)| {
             let others = samples.iter().filter(|(other, _)| *other != node);
             let others: Vec<_> = others.map(|&(_, sample)| sample).collect();
-            // A slow node's measurements say more about itself than about its neighbours.
-            let can_judge =
-                self.slow_state.slowness().is_none() || self.slow_state.can_make_way(now);
-            (
-                node,
-                lateness::lateness(sample, &others, own_metrics, self.padded).filter(|_| can_judge),
-            )
+            (node, sample, lateness::lateness(sample, &others, own_metrics, self.padded))
         };
         samples.iter().map(judge).collect()
     }
@@ -380,8 +383,10 @@ impl SlowNodeDetector {
     /// Brings this node's own state up to date, and announces any change in who is slow.
     fn update_slow_nodes(&mut self, now: Instant) {
         // Only a minority can be slow, so a node that is well again makes way for one that is not.
-        let is_unheeded = |it: &Peer| it.history.suspicion().is_some() && it.says_slow.is_none();
-        let is_needed = self.slow_state.can_make_way(now) && self.watched().any(is_unheeded);
+        if self.watched().all(|peer| !peer.history.is_often_late()) {
+            self.slow_state.note_prompt_neighbours(now);
+        }
+        let is_needed = self.slow_state.can_make_way(now) && self.watched().any(Peer::is_unheeded);
         if let Some(event) = self.slow_state.update(is_needed, now) {
             if !is_needed {
                 self.peers.values_mut().for_each(|peer| peer.history = History::default());

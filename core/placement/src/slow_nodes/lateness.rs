@@ -29,6 +29,8 @@ const VERY_LATE: Duration = Duration::from_millis(90);
 const DELAYED_PERIODS: usize = 2;
 /// It stays so while it has been late in 2 of the last 12, or once with padding.
 const KEEP_SUSPECTING_AT: (usize, usize) = (2, 12);
+/// A suspect that has been on time for this many periods may give its place to another neighbour.
+const WELL_PERIODS: usize = 3;
 /// A suspect's bandwidth is tested after this many periods in which it was neither late nor tested.
 const PERIODS_BETWEEN_TESTS: usize = 3;
 /// After this long with no other evidence, a narrow link is given work again, which it may well carry.
@@ -165,6 +167,7 @@ fn late_answers(
     // A long path varies more, and a stall of this node's own may catch only one of the answers.
     let variation = sample.distance / 2 + own.paused.max(own.working).get();
     let slowest = |sample: &Sample| sample.slowest;
+    let delay = || compare(Cause::Delay, |sample| sample.quickest, sample.distance / 2);
     if 2 * sample.metrics.paused.get() > sample.slowest.saturating_sub(sample.distance) {
         compare(Cause::Pauses, slowest, variation)
     } else if sample.metrics.sending_bulk && !has_fixed_delay(sample, others) {
@@ -172,9 +175,10 @@ fn late_answers(
         None
     } else if padded {
         compare(Cause::Bandwidth, slowest, variation + sample.distance * SLOW_START_ROUND_TRIPS)
+            // Only the period's first ping was padded.
+            .or_else(|| delay().filter(|_| sample.answers > 1))
     } else {
-        compare(Cause::Delay, |sample| sample.quickest, sample.distance / 2)
-            .or_else(|| compare(Cause::Jitter, slowest, variation))
+        delay().or_else(|| compare(Cause::Jitter, slowest, variation))
     }
 }
 
@@ -230,11 +234,18 @@ pub struct History {
 struct Period {
     lateness: Option<Slowness>,
     padded: bool,
+    quickest: Duration,
 }
 
 impl History {
-    pub fn record(&mut self, lateness: Option<Slowness>, padded: bool, now: Instant) {
-        self.periods.push_front(Period { lateness, padded });
+    pub fn record(
+        &mut self,
+        sample: Sample,
+        lateness: Option<Slowness>,
+        padded: bool,
+        now: Instant,
+    ) {
+        self.periods.push_front(Period { lateness, padded, quickest: sample.quickest });
         self.periods.truncate(KEEP_SUSPECTING_AT.1);
         if lateness.is_some() && !padded {
             self.late_at = now;
@@ -244,17 +255,45 @@ impl History {
     /// A neighbour that `says_slow` is held to the stricter test, as one that is suspected is.
     pub fn update_suspicion(&mut self, says_slow: bool, may_begin: bool) {
         let is_suspect = if self.suspicion.is_some() || says_slow {
-            self.is_late(KEEP_SUSPECTING_AT)
-                || self.late(KEEP_SUSPECTING_AT.1).any(|late| late.cause == Cause::Bandwidth)
+            self.is_often_late() || self.is_narrow()
         } else {
-            let (times, periods) = SUSPECT_AT;
-            let is_very_late = |it: &Slowness| it.measured.get() >= it.others.get() + VERY_LATE;
-            let very_late = self.late(periods).filter(is_very_late).count();
-            let is_delay = |it: &Slowness| it.cause == Cause::Delay && is_very_late(it);
-            let is_delayed = self.late(DELAYED_PERIODS).filter(is_delay).count() == DELAYED_PERIODS;
-            may_begin && (self.is_late(SUSPECT_AT) || very_late >= times - 1 || is_delayed)
+            may_begin && self.deserves_suspicion()
         };
         self.suspicion = if is_suspect { self.commonest_lateness() } else { None };
+    }
+
+    pub fn withhold_suspicion(&mut self) {
+        self.suspicion = None;
+    }
+
+    /// Whether it has been late enough for a suspicion to begin.
+    pub fn deserves_suspicion(&self) -> bool {
+        let (times, periods) = SUSPECT_AT;
+        let is_very_late = |it: &Slowness| it.measured.get() >= it.others.get() + VERY_LATE;
+        let very_late = self.late(periods).filter(is_very_late).count();
+        let is_delay = |it: &Slowness| it.cause == Cause::Delay && is_very_late(it);
+        let is_delayed = self.late(DELAYED_PERIODS).filter(is_delay).count() == DELAYED_PERIODS;
+        self.is_late(SUSPECT_AT) || very_late >= times - 1 || is_delayed
+    }
+
+    /// Whether it has been late enough for a suspicion to go on.
+    pub fn is_often_late(&self) -> bool {
+        self.is_late(KEEP_SUSPECTING_AT)
+    }
+
+    /// Whether it is suspected only for what is past. A delay must really have shrunk, since any
+    /// node looks prompt beside one that is later still.
+    pub fn seems_well_again(&self) -> bool {
+        let Some(Slowness { cause, measured, others }) = self.suspicion else { return false };
+        let is_well = |it: &Period| {
+            let has_shrunk = 2 * it.quickest < measured.get() + others.get();
+            it.lateness.is_none() && (cause != Cause::Delay || has_shrunk)
+        };
+        !self.is_narrow() && self.periods.iter().take(WELL_PERIODS).all(is_well)
+    }
+
+    fn is_narrow(&self) -> bool {
+        self.late(KEEP_SUSPECTING_AT.1).any(|late| late.cause == Cause::Bandwidth)
     }
 
     pub fn suspicion(&self) -> Option<Slowness> {

@@ -17,8 +17,10 @@ const FIRST_HOLD_DOWN: Duration = Duration::from_secs(3);
 const LONGEST_HOLD_DOWN: Duration = Duration::from_secs(300);
 /// The same kind of trouble within this time of a recovery is a relapse.
 const RELAPSE_INTERVAL: Duration = Duration::from_secs(60);
-/// A node ends a hold-down early only once in this time. The neighbour may be slow from the very load
-/// that it took over, which would otherwise go round the nodes as fast as it could be noticed.
+/// A neighbour that becomes late this soon after a node was found slow may be so from the very load
+/// that it took over, which would go round the nodes as fast as it could be noticed.
+const TAKE_OVER_TIME: Duration = Duration::from_secs(10);
+/// So a node ends a hold-down early for such a neighbour only once in this time.
 const EARLY_END_INTERVAL: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
@@ -28,8 +30,10 @@ pub struct SlowState {
     slow: Option<Episode>,
     /// The last episode that has ended, and when it did.
     recovered: Option<(Episode, Instant)>,
-    /// When a hold-down may next end early.
+    /// When a hold-down may next end early for a neighbour that may have taken over the load.
     next_early_end: Instant,
+    /// When no neighbour was last often late.
+    neighbours_prompt: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -50,14 +54,19 @@ impl SlowState {
         self.suspicion_reports.insert(from, (suspicion, now));
     }
 
-    /// Whether it is slow only because its hold-down has yet to end.
-    pub fn is_held_down(&self) -> bool {
-        self.slow.is_some() && self.suspicion_reports.values().all(|(it, _)| it.is_none())
+    pub fn note_prompt_neighbours(&mut self, now: Instant) {
+        self.neighbours_prompt = now;
+    }
+
+    /// Whether the neighbours coped with the load that they took over, so that any lateness is new.
+    fn was_taken_over(&self, episode: Episode) -> bool {
+        self.neighbours_prompt >= episode.began + TAKE_OVER_TIME
     }
 
     /// Whether it may end its hold-down now, for the sake of a neighbour that is slow.
     pub fn can_make_way(&self, now: Instant) -> bool {
-        self.is_held_down() && now >= self.next_early_end
+        let may_end = |episode| now >= self.next_early_end || self.was_taken_over(episode);
+        self.slow.is_some_and(may_end) && self.shared_suspicion().is_none()
     }
 
     /// Returns the event if the node has become slow, or has recovered. A hold-down ends early if
@@ -78,7 +87,7 @@ impl SlowState {
             (None, slow) => {
                 let episode = slow.take_if(|it| is_needed || now - it.suspected >= it.hold_down)?;
                 self.recovered = Some((episode, now));
-                if is_needed {
+                if is_needed && !self.was_taken_over(episode) {
                     self.next_early_end = now + EARLY_END_INTERVAL;
                 }
                 Some(Event::NodeRecovered { lasted: now - episode.began })

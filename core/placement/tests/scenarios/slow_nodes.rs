@@ -229,19 +229,29 @@ fn is_second_slow_node_found(well_for: Duration) -> bool {
 }
 
 fn is_found_after_relapses(cluster: &mut Detectors, well_for: Duration) -> bool {
+    relapse(cluster);
+    cluster.run(seconds(5));
+    successors_fault(cluster, well_for, millis(100)) == Some(Cause::Delay)
+}
+
+/// Node 0 is slow whenever it leads, until it has just been found so for the fifth time.
+fn relapse(cluster: &mut Detectors) {
     cluster.events.clear();
     while cluster.found_slow().len() < 5 {
         let is_leading = cluster.recoveries() == cluster.found_slow().len();
         cluster.delays[0] = millis(if is_leading { 100 } else { 0 });
         cluster.run(seconds(1));
     }
-    cluster.run(seconds(5));
+}
+
+/// Node 0 gets well, and node 1 is then delayed. Returns what is found of it within 5 seconds.
+fn successors_fault(cluster: &mut Detectors, well_for: Duration, delay: Duration) -> Option<Cause> {
     cluster.delays[0] = Duration::ZERO;
     cluster.run(well_for);
     assert_eq!(cluster.recoveries(), 4);
-    cluster.delays[1] = millis(100);
+    cluster.delays[1] = delay;
     cluster.run(seconds(5));
-    cluster.found_slow().contains(&(1, Cause::Delay))
+    cluster.found_slow().into_iter().find(|&(node, _)| node == 1).map(|(_, cause)| cause)
 }
 
 #[test]
@@ -249,22 +259,45 @@ fn a_node_that_is_well_again_ends_its_hold_down_when_another_becomes_slow() {
     assert!(is_second_slow_node_found(seconds(10)));
 }
 
-/// An expected failure: journal/bug-second-slow-node.md says why.
 #[test]
-#[should_panic(expected = "it keeps its leaders")]
 fn a_node_that_becomes_slow_just_as_another_gets_well_is_found_within_five_seconds() {
     assert!(is_second_slow_node_found(Duration::ZERO), "it keeps its leaders");
 }
 
-/// An expected failure: journal/bug-circling-leaders.md says why.
 #[test]
-#[should_panic(expected = "it keeps its leaders")]
 fn a_node_that_has_lately_made_way_for_a_slow_neighbour_does_so_again() {
     let cluster = &mut Detectors::of(&Harness::formed(3));
     assert!(is_found_after_relapses(cluster, seconds(10)));
     cluster.delays[1] = Duration::ZERO;
     cluster.run(seconds(70));
     assert!(is_found_after_relapses(cluster, seconds(10)), "it keeps its leaders");
+}
+
+#[test]
+fn a_second_slow_node_is_found_in_time_however_slightly_and_whenever_it_is_late() {
+    for (delay, step) in [40, 600].into_iter().flat_map(|it| (0..12).map(move |step| (it, step))) {
+        let cluster = &mut Detectors::of(&Harness::formed(3));
+        relapse(cluster);
+        cluster.run(millis(5000 + 40 * step));
+        let found = successors_fault(cluster, millis(500 * step), millis(delay));
+        assert!(found.is_some(), "{delay} ms late, at step {step}");
+    }
+}
+
+/// An expected failure: journal/bug-circling-leaders.md says why.
+#[test]
+#[should_panic(expected = "it keeps its leaders")]
+fn a_node_that_twice_becomes_slow_just_as_it_takes_over_is_found_both_times() {
+    let cluster = &mut Detectors::of(&Harness::formed(3));
+    relapse(cluster);
+    assert!(successors_fault(cluster, Duration::ZERO, millis(100)).is_some());
+    cluster.delays[1] = Duration::ZERO;
+    cluster.run(seconds(70));
+    relapse(cluster);
+    assert!(
+        successors_fault(cluster, Duration::ZERO, millis(100)).is_some(),
+        "it keeps its leaders"
+    );
 }
 
 #[test]
