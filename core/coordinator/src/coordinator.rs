@@ -471,6 +471,11 @@ impl Coordinator {
         self.calls.len() + self.joined
     }
 
+    /// How many of those were sent again and share the call of an earlier copy, so that they hold no steps.
+    pub fn joined_copies(&self) -> usize {
+        self.joined
+    }
+
     /// The keys that shards have lately called hot, hottest first, with their requests a second.
     pub fn hot_keys(&self, now: Instant) -> Vec<(Blob, u32)> {
         self.context.hot_keys.hottest(now, self.context.tuning.hot_key_ttl)

@@ -331,6 +331,7 @@ impl Worker {
             draining: coordinator_host.is_draining(),
             requests_in_flight: coordinator_host.coordinator.in_flight()
                 + coordinator_host.lifetime_check.len(),
+            joined_copies: coordinator_host.coordinator.joined_copies(),
             hot_keys: coordinator_host.coordinator.hot_keys(router.now()),
             replicas: self.replica_set.iter().map(|replica| replica.state(router.now())).collect(),
         }

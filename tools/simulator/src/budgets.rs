@@ -1,5 +1,7 @@
 //! Checks that leaders' caches, replicas' logs and coordinators' requests stay within their memory.
 
+use std::collections::BTreeSet;
+
 use tallyport_model::{
     request::Request,
     step::{MAX_VALUE_BYTES, Op},
@@ -98,8 +100,18 @@ impl Cluster {
     }
 
     fn check_requests(&self, index: usize, process: &Process) -> Verdict {
-        let sizes = process.calls.keys().map(|&call| value_bytes(&self.history.calls[call]));
-        let sizes: Vec<_> = sizes.filter(|&bytes| bytes >= LARGE_REQUEST).collect();
+        // A copy that has joined an earlier one holds no values. No more are let off than have joined.
+        let mut joined: usize =
+            process.threads.iter().map(|it| it.worker.report().joined_copies).sum();
+        let (mut sizes, mut ids) = (Vec::new(), BTreeSet::new());
+        let calls = process.calls.keys().map(|&call| &self.history.calls[call]);
+        for call in calls.filter(|call| value_bytes(call) >= LARGE_REQUEST) {
+            let id = call.idempotency_key().map(|key| (&key.id, key.fingerprint));
+            match id.is_some_and(|id| !ids.insert(id)) && joined > 0 {
+                true => joined -= 1,
+                false => sizes.push(value_bytes(call)),
+            }
+        }
         // A worker may always take one request, however large.
         let budget = self.setup.tuning.coordinator.max_request_bytes;
         let most = sizes.iter().fold(budget, |most, &size| most.max(size)) * process.threads.len();

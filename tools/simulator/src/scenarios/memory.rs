@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tallyport_model::{
     Blob, GroupId,
-    request::{Answer, Request},
+    request::{Answer, IdempotencyKey, Request},
 };
 
 use super::cluster_with;
@@ -55,6 +55,25 @@ fn a_follower_whose_disk_hangs_holds_no_more_than_its_budget_and_then_catches_up
         bulk_load(&mut run, seconds(6));
         run.recover().unwrap();
     }
+}
+
+#[test]
+fn copies_of_a_large_request_that_share_its_call_count_once_against_the_budget() {
+    let mut run = cluster_with(3, |setup| {
+        (setup.workers, setup.tuning.coordinator.max_request_bytes) = ([1, 1], 5 * VALUE_BYTES / 2)
+    });
+    let key = run.unused_key(GroupId(0));
+    run.cut(seconds(5), |from, to| from != to);
+    let id = IdempotencyKey { id: "order".into(), fingerprint: 1, memo: Default::default() };
+    for _ in 0..3 {
+        let steps = vec![set(&key, None, Blob::new(&[0; VALUE_BYTES]))];
+        run.cluster.request(0, Request::Write { steps, idempotency_key: Some(id.clone()) });
+    }
+    for _ in 0..50 {
+        run.pass(millis(1)).unwrap();
+        run.cluster.check_budgets().unwrap();
+    }
+    assert_eq!(run.cluster.machines[0].process.as_ref().unwrap().calls.len(), 3);
 }
 
 #[test]
