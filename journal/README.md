@@ -362,7 +362,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [shared-outage](bug-shared-outage.md) | A shared connection whose callers kept resending for a lost shard was taken to be overloaded, and then refused the commands for healthy shards too. |
 | [shared-overload](bug-shared-overload.md) | While a shard was lost, reads for healthy shards could get `OVERLOADED` because they shared a batch with a read that had queued for the lost one. |
 | [shop-negative-price](bug-shop-negative-price.md) | A listing at a negative price gave its buyer coins that were never in the game. |
-| [simulator-checks](bug-simulator-checks.md) | Sixteen seeds failed through faults of the simulator and not of the system, and two of its checks asked less than is promised. |
+| [simulator-checks](bug-simulator-checks.md) | Seventeen seeds failed through faults of the simulator and not of the system, and two of its checks asked less than is promised. |
 | [since-after-recovery](bug-since-after-recovery.md) | A start by time is no longer moved up to where history is whole, and a shard that was rebuilt notes when its history begins. |
 | [slow-disk-bursts](bug-slow-disk-bursts.md) | A node with a slow disk could keep its leaders for over five seconds, because each large write made its disk look busy and not slow. |
 | [small-requests-wait](bug-small-requests-wait.md) | Each worker could keep 16,384 small requests waiting however little memory it had, and that number now follows its memory. |

@@ -1,6 +1,6 @@
 # Checks of the simulator that were wrong or too weak
 
-Sixteen seeds failed through faults of the simulator and not of the system, and two of its checks asked less than is promised.
+Seventeen seeds failed through faults of the simulator and not of the system, and two of its checks asked less than is promised.
 
 **Checks that were wrong.** Each correction was made to the commit at which its seeds failed, and they then passed. Seed 329200562, which was [a real bug](bug-called-off-move.md), still failed.
 
