@@ -4,6 +4,8 @@
 //! block before its ID is used. One that must ask something first is only checked then, and is
 //! compiled by a read-modify-write after `EXEC`.
 
+use std::ops::Range;
+
 use tallyport_model::{
     Blob, Timestamp, codec,
     request::{IdempotencyKey, MAX_RECEIPT_BYTES, Request},
@@ -37,6 +39,8 @@ pub struct Block {
     pub plan: Plan,
     pub reply_formats: Vec<ReplyFormat>,
     pub deferred: Vec<Deferred>,
+    /// How many arguments those have between them. The place of each is kept.
+    deferred_words: usize,
     id: Option<Blob>,
     /// Of the commands alone: a client that reconnects to resend a block has lost its watches.
     fingerprint: Fingerprint,
@@ -138,6 +142,7 @@ impl Block {
     pub fn defer(&mut self, compile: Compile, arguments: Arguments) {
         self.reply_formats.push(ReplyFormat::Ok);
         let (number, place) = (self.reply_formats.len(), self.plan.steps.len());
+        self.deferred_words += arguments.len();
         self.deferred.push(Deferred { number, place, compile, arguments: arguments.keep() });
     }
 
@@ -169,7 +174,11 @@ impl Block {
         Exec::Ask(request, reply_formats)
     }
 
+    /// A short command, or one with short words, keeps many times the bytes that were sent.
     pub fn memory(&self) -> usize {
-        self.size.bytes + self.plan.memory()
+        let commands = self.reply_formats.capacity() * size_of::<ReplyFormat>()
+            + self.deferred.capacity() * size_of::<Deferred>()
+            + self.deferred_words * size_of::<Range<usize>>();
+        self.size.bytes + self.plan.memory() + commands
     }
 }

@@ -8,7 +8,6 @@ use crate::{
     commands::{async_requests, table::TABLE},
     error::Limit,
     limits::{BUFFER_BYTES, MAX_STALLED_INPUT_BYTES, MAX_UNAUTHENTICATED_BYTES},
-    reply::ReplyFormat,
     resp::{Frame, is},
 };
 
@@ -102,7 +101,7 @@ impl Session {
         match &self.client.awaited {
             Some(Awaited::Exec(_)) if self.client.call.is_some() => self.current.bytes,
             Some(Awaited::Exec(reply_formats)) => {
-                reply_formats.iter().map(ReplyFormat::argument_bytes).sum()
+                reply_formats.iter().map(|it| size_of_val(it) + it.argument_bytes()).sum()
             }
             _ => 0,
         }

@@ -90,6 +90,24 @@ fn a_block_is_charged_for_what_it_holds_after_its_exec() {
 }
 
 #[test]
+fn a_block_is_charged_for_what_it_keeps_of_short_commands_and_short_words() {
+    let charge = |command: &str, times, end: &str| {
+        let mut session = Session::new(1);
+        for line in ["MULTI", "GET k"].into_iter().chain(vec![command; times]).chain([end]) {
+            session.receive(format!("{line}\r\n").as_bytes(), NOW);
+            while session.poll(NOW).is_some() {}
+            session.written(session.output().len());
+        }
+        session.buffered_bytes()
+    };
+    let formats = 990 * size_of::<crate::reply::ReplyFormat>();
+    assert!(charge("PING", 990, "PING") > formats);
+    assert!(charge("PING", 990, "EXEC") > formats);
+    assert!(charge("KEYS *", 990, "PING") > 2 * formats);
+    assert!(charge(&format!("SUNIONSTORE{}", " a".repeat(100)), 100, "PING") > 160_000);
+}
+
+#[test]
 fn a_refusal_is_not_taken_for_a_small_reply() {
     let mut session = Session::new(1);
     session.receive("GET k\r\n".repeat(100).as_bytes(), NOW);
