@@ -13,7 +13,7 @@ use crate::{
         fields::{self, Entry},
         header::Value,
         key::Key,
-        overlay::{Edited, Overlay},
+        overlay::{Edited, NAME_BYTES_PER_EFFORT, Overlay},
     },
     row_keys::FieldKey,
 };
@@ -26,6 +26,8 @@ const WHOLE_SLICE_FIELDS: usize = 512;
 /// made to collide, so a place that holds more than either of these is refused.
 const MAX_PLACE_FIELDS: usize = 1024;
 const MAX_PLACE_BYTES: usize = 4 * MAX_SLICE_BYTES;
+/// No client can give a field a longer name than this.
+const MAX_NAME_BYTES: u64 = 4 << 10;
 
 type Result<T = Output> = std::result::Result<T, Reason>;
 
@@ -35,7 +37,10 @@ impl Overlay {
     pub fn effort(&self, op: &Op) -> u64 {
         let size = self.value.fields() as u64;
         let has_pool = self.pool.is_some() && !self.deletes_all_fields;
-        let candidates = if has_pool { 0 } else { size.saturating_add(self.removed) };
+        // Without a pool, a draw copies every name. The head does not tell their bytes from the values'.
+        let name_bytes = (self.value.bytes() as u64).min(size.saturating_mul(MAX_NAME_BYTES));
+        let copied = size.max(name_bytes / NAME_BYTES_PER_EFFORT);
+        let candidates = if has_pool { 0 } else { copied.saturating_add(self.removed) };
         match op {
             Op::ReadOp(ReadOp::Sample { count: repeating @ ..0, .. }) => {
                 candidates.saturating_add(repeating.unsigned_abs())

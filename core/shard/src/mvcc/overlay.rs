@@ -24,6 +24,8 @@ use crate::{
 
 /// A hash with more fields than this is deleted without a removal for each.
 const MAX_REMOVED_AT_ONCE: u64 = 1024;
+/// To copy or compare so many bytes of names takes about as long as to pass over a field.
+pub const NAME_BYTES_PER_EFFORT: u64 = 256;
 const UNLOADED_STRING: &str = "a string is loaded before it is read";
 
 /// A string that steps are editing in place.
@@ -46,7 +48,8 @@ pub struct Overlay {
     pub value: Value,
     pub meta: KeyMeta,
     pub fields: BTreeMap<FieldKey, Option<Blob>>,
-    /// A bound on how many of those are removals, which a listing must pass over.
+    /// A bound on how many of those are removals, which a listing must pass over. One with a long name
+    /// counts as several.
     pub removed: u64,
     pub written: bool,
     /// Whether a step has set, edited or deleted the value as a whole. Unlike a comparison of the
@@ -190,7 +193,7 @@ impl Overlay {
             Undo::String { was } => self.value = was.clone().map_or(Value::Missing, Value::String),
             Undo::Field { name, was, growth } => {
                 self.value = self.value.grown(growth.reversed());
-                self.removed += u64::from(was.is_none());
+                self.removed += effort_to_pass(name, was.as_ref());
                 self.fields.insert(FieldKey::of(name.clone()), was.clone());
             }
             Undo::KeyMeta { was } => self.meta = *was,
@@ -307,7 +310,7 @@ impl Overlay {
         if let Some(name) = field {
             let growth = Growth::of(name, self.get(key, field).ok().flatten(), value.as_deref());
             self.value = self.value.grown(growth);
-            self.removed += u64::from(value.is_none());
+            self.removed += effort_to_pass(name, value.as_ref());
             self.fields.insert(FieldKey::of(name.clone()), value);
         } else {
             // This counts even for a key that is deleted whole, since a replay may differ in that.
@@ -326,4 +329,9 @@ impl Overlay {
             self.meta = KeyMeta::default();
         }
     }
+}
+
+/// What a change to a field adds to [`Overlay::removed`].
+fn effort_to_pass(name: &Blob, value: Option<&Blob>) -> u64 {
+    if value.is_none() { 1 + name.len() as u64 / NAME_BYTES_PER_EFFORT } else { 0 }
 }

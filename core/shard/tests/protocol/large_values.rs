@@ -132,6 +132,21 @@ fn a_request_may_pass_over_only_so_many_members_that_it_has_removed() {
 }
 
 #[test]
+fn a_request_may_pass_over_fewer_members_if_they_are_long() {
+    let member = |number: u32| Blob::from(&*format!("{number:04000}"));
+    let sample = |count| Op::ReadOp(ReadOp::Sample { kind: Kind::Set, count, seed: 1 });
+    for removals in [0, 200] {
+        let is_refused = [300, 400].map(|times| {
+            let added = (0..200).map(|number| edit(WriteOp::Insert(member(number))));
+            let removed = (0..removals).map(|number| edit(WriteOp::Remove(member(number))));
+            let ops = added.chain(removed).chain(vec![sample(0); times]);
+            run(&mut Harness::new(), ops.map(|op| ("d", op))) == [TOO_LARGE]
+        });
+        assert_eq!(is_refused, [false, true], "{removals}");
+    }
+}
+
+#[test]
 fn draws_from_a_large_set_are_about_even() {
     let mut harness = Harness::new();
     run(&mut harness, (0..1100).map(|member| ("d", edit(WriteOp::Insert(member.into())))));
