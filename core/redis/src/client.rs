@@ -117,6 +117,8 @@ pub struct AsyncRequests {
     /// A request that the node has yet to collect, with its place. No further command is compiled
     /// until it has, since a command's steps may take hundreds of times its bytes.
     pub uncollected: Option<(usize, Request)>,
+    /// How many the node has room for, if it has said.
+    pub room: Option<usize>,
     /// A running average, once there has been a reply that was no error.
     reply_bytes: Option<usize>,
 }
@@ -130,8 +132,9 @@ impl AsyncRequests {
 
     /// Whether a command must wait for earlier ones to be answered.
     pub fn holds_back(&self, is_async: bool) -> bool {
+        let most = self.room.map_or(MAX_ASYNC, |room| room.min(MAX_ASYNC));
         self.uncollected.is_some()
-            || self.len() >= if is_async { MAX_ASYNC } else { 1 }
+            || self.len() >= if is_async { most } else { 1 }
             || !self.has_room_for_replies(self.len())
     }
 

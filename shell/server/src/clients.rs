@@ -193,6 +193,8 @@ pub struct Clients {
     pub times: RequestTimes,
     /// How many shards the cluster has. Until that is known, each slot may be one.
     pub shards: u16,
+    /// How many requests this worker has room for.
+    pub max_requests: usize,
     registry: Registry,
     load: Arc<ClientLoad>,
     worker: usize,
@@ -243,6 +245,7 @@ impl Clients {
             pipeline_budget: load.max_buffered / PIPELINES_DIVISOR / load.connections.len(),
             pipelining: 0,
             shards: Slot::COUNT,
+            max_requests: usize::MAX,
             registry,
             load,
             worker: worker.into(),
@@ -399,6 +402,7 @@ impl Clients {
         let room = self.room_for_blocks();
         let connection = &mut self.connections[key];
         connection.session.set_shards(self.shards);
+        connection.session.limit_async(self.max_requests);
         connection.session.limit_block_growth(room);
         connection.session.limit_pipeline(self.pipeline_budget / (self.pipelining + 1));
         if let Some(refuses) = shedder

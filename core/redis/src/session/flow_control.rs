@@ -17,6 +17,11 @@ impl Session {
         self.pipeline.allowance = Some(bytes);
     }
 
+    /// Says how many requests the node has room for. Further `ASYNC` commands wait, and are not refused.
+    pub fn limit_async(&mut self, requests: usize) {
+        self.client.async_requests.room = Some(requests);
+    }
+
     /// Says how much output may be unsent before commands stop running. At first it is one buffer.
     pub fn limit_output(&mut self, bytes: usize) {
         self.needs_poll |= std::mem::replace(&mut self.output_limit, bytes) < bytes;

@@ -304,6 +304,18 @@ fn the_replies_of_one_turn_cannot_take_many_times_the_clients_memory() {
 }
 
 #[test]
+fn a_connection_has_no_more_async_commands_in_flight_than_its_worker_has_room_for() {
+    let mut node = Node::new(CLIENT_MEMORY);
+    node.clients.max_requests = 3;
+    let mut client = node.connect();
+    client.write_all("ASYNC 1 GET k\r\n".repeat(10).as_bytes()).unwrap();
+    let calls = std::iter::repeat_with(|| node.turn(Instant(0))).find(|it| !it.is_empty()).unwrap();
+    assert_eq!(calls.len(), 3);
+    node.clients.respond(calls[0], Response::Answer(Answer::Unavailable));
+    assert_eq!(node.turn(Instant(0)).len(), 1);
+}
+
+#[test]
 fn a_large_request_that_waits_too_long_is_refused_and_its_connection_goes_on() {
     let mut node = Node::new(CLIENT_MEMORY);
     let _first = converse(node.connect(), large_set());

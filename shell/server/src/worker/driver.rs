@@ -86,16 +86,18 @@ impl Driver {
     ) -> io::Result<Driver> {
         let mailbox = receiver.mailbox();
         let on_resolved = move |resolved| mailbox.send(Mail::Resolved(Box::new(resolved)));
+        let mut clients = Clients::new(
+            receiver.registry().try_clone()?,
+            node.clients.clone(),
+            index,
+            node.authenticator.policy(),
+            node.slow_log.clone(),
+        );
+        clients.max_requests = Shares::of(node.config.memory).small_requests(node.config.threads);
         Ok(Driver {
             worker,
             pacer: Pacer::new(node.activity.clone()),
-            clients: Clients::new(
-                receiver.registry().try_clone()?,
-                node.clients.clone(),
-                index,
-                node.authenticator.policy(),
-                node.slow_log.clone(),
-            ),
+            clients,
             dispatcher: Dispatcher {
                 peers: Peers::new(
                     node.address_book.clone(),
