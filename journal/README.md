@@ -110,6 +110,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | bugs, one to a file | |
 |---|---|
 | [abandoned-learner](bug-abandoned-learner.md) | A node that had failed while it was being filled kept its half-made replica until the whole repair was over, so the repair could not use that node and might never end. |
+| [absent-members](bug-absent-members.md) | Each scan passed over the cache's entries for fields that were known to be absent, and those are now kept apart. |
 | [accepted-claim](bug-accepted-claim.md) | A rebooted replica with a slow link to a leader that is leaving claims for as long as writes go on, since acceptances tell that leader of each claim first; this is open. |
 | [acked-far-anchor](bug-acked-far-anchor.md) | An acknowledged trade blocked its keys on healthy shards, even on its ID's, if its coordinator died together with the majority of an anchor that was another shard. |
 | [acked-hostage](bug-acked-hostage.md) | An acknowledged trade blocked its keys on a healthy shard, if its anchor lost its majority just after the reply. |

@@ -40,7 +40,10 @@ pub enum Fields {
 #[derive(Default)]
 pub struct Tree {
     fields: BTreeMap<FieldKey, Field>,
-    /// Whether a field that is not in `fields` is known not to exist.
+    /// The fields that were deleted, or looked for in vain, each with the batch that says so. Clients
+    /// can make any number, so they are kept where no scan passes over them.
+    absent: BTreeMap<FieldKey, BatchId>,
+    /// Whether a field that is in neither is known not to exist.
     complete: bool,
     /// Until then, the ranges within which that is so, each from its start to before its end. No
     /// two touch.
@@ -57,7 +60,7 @@ pub struct Tree {
 }
 
 struct Field {
-    value: Option<Blob>,
+    value: Blob,
     written_in: BatchId,
 }
 
@@ -85,7 +88,7 @@ impl Fields {
         match self {
             Fields::Unknown => None,
             Fields::Packed(pairs) => pairs.get(name),
-            Fields::Tree(tree) => tree.fields.get(&FieldKey::of(name.clone()))?.value.as_deref(),
+            Fields::Tree(tree) => Some(&tree.fields.get(&FieldKey::of(name.clone()))?.value),
         }
     }
 
@@ -122,9 +125,7 @@ impl Fields {
             }
             Fields::Tree(tree) => {
                 let known = tree.fields.range(FieldKey::at(place)..self.known_until(place));
-                Box::new(known.filter_map(|(key, field)| {
-                    Some((key.place, &*key.name, field.value.as_deref()?))
-                }))
+                Box::new(known.map(|(key, field)| (key.place, &*key.name, &*field.value)))
             }
         }
     }
@@ -135,7 +136,7 @@ impl Fields {
             Fields::Packed(pairs) => pairs.size(),
             Fields::Tree(tree) => {
                 let copies = if tree.keeps_packed() { 2 } else { 1 };
-                copies * tree.bytes + FIELD_OVERHEAD * (tree.fields.len() + tree.ranges.len())
+                copies * tree.bytes + FIELD_OVERHEAD * tree.entries()
             }
         }
     }
@@ -186,7 +187,7 @@ impl Fields {
             Fields::Tree(tree) => {
                 (tree.complete, tree.keeps_deletions) = (true, false);
                 tree.ranges.clear();
-                let newest = tree.remove(|field| field.value.is_none());
+                let newest = tree.forget_absent(|_| true);
                 tree.forgot_in = tree.forgot_in.max(newest);
                 if is_small(tree.fields.len(), tree.bytes) {
                     *self = Fields::Packed(self.all());
@@ -198,9 +199,7 @@ impl Fields {
     /// Lets go of those of a large hash's fields that the engine has.
     pub fn shed(&mut self, stored: BatchId) {
         let Fields::Tree(tree) = self else { return };
-        if tree.fields.len() + tree.ranges.len() <= WORTH_SHEDDING.get()
-            && tree.bytes <= LARGE_BYTES.get()
-        {
+        if tree.entries() <= WORTH_SHEDDING.get() && tree.bytes <= LARGE_BYTES.get() {
             return;
         }
         // The engine may still have fields whose deletion was forgotten. If no more are forgotten,
@@ -209,18 +208,28 @@ impl Fields {
         if tree.forgot_in <= stored {
             (tree.complete, tree.packed) = (false, OnceCell::new());
             tree.ranges.clear();
-            tree.remove(|field| field.written_in <= stored);
+            let is_stored = |written_in| written_in <= stored;
+            tree.forget_absent(is_stored);
+            for (key, field) in tree.fields.extract_if(.., |_, field| is_stored(field.written_in)) {
+                tree.bytes -= key.name.len() + field.value.len();
+            }
         }
     }
 }
 
 impl Tree {
+    fn entries(&self) -> usize {
+        self.fields.len() + self.absent.len() + self.ranges.len()
+    }
+
     fn keeps_packed(&self) -> bool {
-        self.complete && self.fields.len() > MAX_SORTED_FIELDS && self.bytes <= MAX_OUTPUT_BYTES
+        self.complete && self.entries() > MAX_SORTED_FIELDS && self.bytes <= MAX_OUTPUT_BYTES
     }
 
     fn knows(&self, key: &FieldKey) -> bool {
-        self.fields.contains_key(key) || self.end_of_range(key).is_some()
+        self.fields.contains_key(key)
+            || self.absent.contains_key(key)
+            || self.end_of_range(key).is_some()
     }
 
     /// The end of the known range that holds this key, if one does.
@@ -243,22 +252,30 @@ impl Tree {
     fn set(&mut self, key: FieldKey, value: Option<Blob>, written_in: BatchId) {
         let name_bytes = key.name.len();
         self.packed.take();
-        let old = if value.is_none() && self.complete && !self.keeps_deletions {
-            self.forgot_in = written_in;
-            self.fields.remove(&key)
-        } else {
-            self.bytes += weigh(name_bytes, value.as_ref());
+        let was_absent = self.absent.remove(&key).is_some();
+        let old = if let Some(value) = value {
+            self.bytes += name_bytes + value.len();
             self.fields.insert(key, Field { value, written_in })
+        } else {
+            let old = self.fields.remove(&key);
+            if self.complete && !self.keeps_deletions {
+                self.forgot_in = written_in;
+            } else {
+                self.bytes += name_bytes;
+                self.absent.insert(key, written_in);
+            }
+            old
         };
-        self.bytes -= old.map_or(0, |old| weigh(name_bytes, old.value.as_ref()));
+        self.bytes -= old.map_or(0, |old| name_bytes + old.value.len());
+        self.bytes -= if was_absent { name_bytes } else { 0 };
     }
 
-    /// Returns the newest batch that wrote any of the removed entries.
-    fn remove(&mut self, unwanted: impl Fn(&Field) -> bool) -> BatchId {
+    /// Returns the newest batch of any that it has forgotten.
+    fn forget_absent(&mut self, unwanted: impl Fn(BatchId) -> bool) -> BatchId {
         let mut newest = BatchId::NONE;
-        for (key, field) in self.fields.extract_if(.., |_, field| unwanted(field)) {
-            self.bytes -= weigh(key.name.len(), field.value.as_ref());
-            newest = newest.max(field.written_in);
+        for (key, written_in) in self.absent.extract_if(.., |_, written_in| unwanted(*written_in)) {
+            self.bytes -= key.name.len();
+            newest = newest.max(written_in);
         }
         newest
     }
@@ -278,13 +295,27 @@ fn is_small(fields: usize, bytes: usize) -> bool {
     fields <= MAX_PACKED_FIELDS.get() && bytes <= MAX_PACKED_BYTES
 }
 
-fn weigh(name_bytes: usize, value: Option<&Blob>) -> usize {
-    name_bytes + value.map_or(0, |value| value.len())
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_scan_does_not_pass_over_the_fields_that_are_known_to_be_absent() {
+        let (mut fields, key) = (Fields::Unknown, |name: i64| FieldKey::of(name.into()));
+        (0..10).for_each(|name| fields.set(key(name), Some(name.into()), BatchId::NONE));
+        (5..2000).for_each(|name| fields.set(key(name), None, BatchId(2)));
+        fields.set(key(6), Some(6.into()), BatchId(3));
+        let Fields::Tree(tree) = &fields else { panic!() };
+        assert_eq!(tree.fields.range(FieldKey::at(0)..).count(), 6);
+
+        // A deletion is remembered until the engine has it, and everything is counted until then.
+        let mut known_after = |stored| {
+            fields.shed(BatchId(stored));
+            ([4, 5, 6].map(|name| fields.knows(&name.into())), fields.heap_bytes())
+        };
+        assert_eq!(known_after(1).0, [false, true, true]);
+        assert_eq!(known_after(2), ([false, false, true], 2 + FIELD_OVERHEAD));
+    }
 
     #[test]
     fn a_hash_holds_the_same_whether_packed_or_not() {
