@@ -8,7 +8,6 @@ use crate::{
     commands::{async_requests, table::TABLE},
     error::Limit,
     limits::{BUFFER_BYTES, MAX_STALLED_INPUT_BYTES, MAX_UNAUTHENTICATED_BYTES},
-    reply::ReplyFormat,
     resp::{Frame, is},
 };
 
@@ -16,6 +15,11 @@ impl Session {
     /// Limits the memory for commands that are compiled ahead. One command always fits.
     pub fn limit_pipeline(&mut self, bytes: usize) {
         self.pipeline.allowance = Some(bytes);
+    }
+
+    /// Says how many requests the node has room for. Further `ASYNC` commands wait, and are not refused.
+    pub fn limit_async(&mut self, requests: usize) {
+        self.client.async_requests.room = Some(requests);
     }
 
     /// Says how much output may be unsent before commands stop running. At first it is one buffer.
@@ -102,7 +106,7 @@ impl Session {
         match &self.client.awaited {
             Some(Awaited::Exec(_)) if self.client.call.is_some() => self.current.bytes,
             Some(Awaited::Exec(reply_formats)) => {
-                reply_formats.iter().map(ReplyFormat::argument_bytes).sum()
+                reply_formats.iter().map(|it| size_of_val(it) + it.argument_bytes()).sum()
             }
             _ => 0,
         }
