@@ -4,7 +4,7 @@
 
 use proptest::{collection::vec, prelude::*, sample::select};
 use tallyport_model::{
-    Blob, GroupId, Instant, Timestamp,
+    Blob, GroupId, Instant, Slot, Timestamp,
     request::{Answer, Outages, Outcome, Request},
     step::{Output, Reason, Step, StepError},
 };
@@ -112,21 +112,27 @@ struct Model {
     expected: Vec<Option<String>>,
     in_flight: Vec<InFlight>,
     output: Vec<u8>,
-    /// The last batch of several commands that was unavailable.
-    unavailable: Option<InFlight>,
+    /// How many shards the session takes the cluster to have.
+    shards: u16,
+    /// The last batch of several commands that was unavailable, or that read several shards and was
+    /// overloaded, and which of those it was.
+    turned_away: Option<(InFlight, &'static str)>,
 }
 
 impl Model {
-    fn new(commands: Vec<Command>) -> Model {
+    fn new(commands: Vec<Command>, shards: u16) -> Model {
         let echoed = |(n, it): (usize, &Command)| (it.kind == Kind::Echo).then(|| n.to_string());
         let expected = commands.iter().enumerate().map(echoed).collect();
+        let mut session = Session::new(1);
+        session.set_shards(shards);
         Model {
-            session: Session::new(1),
+            session,
             commands,
             expected,
             in_flight: vec![],
             output: vec![],
-            unavailable: None,
+            shards,
+            turned_away: None,
         }
     }
 
@@ -183,16 +189,25 @@ impl Model {
         commands
     }
 
-    fn answer(&mut self, choice: usize, error: Option<&str>) {
+    fn answer(&mut self, choice: usize, error: Option<&'static str>) {
         let InFlight { id, call, commands } = self.in_flight.remove(choice % self.in_flight.len());
         if call == Call::Request(Request::Outages) {
-            return self.report_outage(id, GroupId(choice as u16 % 8));
-        }
-        if commands.len() > 1 && error == Some("UNAVAILABLE") {
-            self.unavailable = Some(InFlight { id, call, commands });
-            return self.session.respond(id, failure("UNAVAILABLE"));
+            return self.report_outage(id, choice as u16, error == Some("OVERLOADED"));
         }
         let is_write = matches!(call, Call::Request(Request::Write { .. }));
+        let shard = |&n: &usize| {
+            Slot::of(format!("k{}", self.commands[n].keys[0]).as_bytes()).shard(self.shards)
+        };
+        let spans_shards = commands.iter().any(|n| shard(n) != shard(&commands[0]));
+        let may_be_lost = |error: &&str| {
+            *error == "UNAVAILABLE" || *error == "OVERLOADED" && spans_shards && !is_write
+        };
+        if commands.len() > 1
+            && let Some(error) = error.filter(may_be_lost)
+        {
+            self.turned_away = Some((InFlight { id, call, commands }, error));
+            return self.session.respond(id, failure(error));
+        }
         let error = error.filter(|error| match *error {
             "WRONGTYPE" | "UNKNOWN" => is_write,
             _ => matches!(call, Call::Request(_)),
@@ -212,16 +227,26 @@ impl Model {
         self.session.respond(id, response);
     }
 
-    /// The commands of the unavailable batch that name the lost shard are to be refused.
-    fn report_outage(&mut self, id: CallId, lost: GroupId) {
-        let outages = Outages { shards: 8, lost: vec![lost], suspected: Vec::new() };
-        let Some(InFlight {
-            call: Call::Request(Request::MergedRead(steps) | Request::Write { steps, .. }),
-            ..
-        }) = self.unavailable.take()
-        else {
-            panic!("no batch was unavailable")
+    /// The commands of the batch that name the lost shard are to be refused. Overloaded reads go again
+    /// only if one of them names a silent shard, and no reads do if the question was itself overloaded.
+    fn report_outage(&mut self, id: CallId, choice: u16, is_overloaded: bool) {
+        let (lost, suspected) = (vec![GroupId(choice % 8)], vec![GroupId(choice / 8 % 8)]);
+        let outages = Outages { shards: 8, lost, suspected };
+        let (InFlight { call, commands, .. }, error) =
+            self.turned_away.take().expect("a batch was turned away");
+        let is_write = matches!(call, Call::Request(Request::Write { .. }));
+        let Call::Request(Request::MergedRead(steps) | Request::Write { steps, .. }) = call else {
+            panic!("{call:?} is no batch")
         };
+        let is_silent = |step: &Step| outages.include(&step.key) || outages.may_include(&step.key);
+        if !is_write && (is_overloaded || error == "OVERLOADED" && !steps.iter().any(is_silent)) {
+            for n in commands {
+                self.expected[n] = Some(self.commands[n].replies(n, Some("OVERLOADED")));
+            }
+        }
+        if is_overloaded {
+            return self.session.respond(id, failure("OVERLOADED"));
+        }
         for step in steps.into_iter().filter(|step| outages.include(&step.key)) {
             let n = self.commands_in(&Call::Request(Request::Read(vec![step])))[0];
             self.expected[n] = Some(self.commands[n].replies(n, Some("UNAVAILABLE")));
@@ -279,16 +304,17 @@ fn error() -> impl Strategy<Value = Option<&'static str>> {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(3000))]
+    #![proptest_config(ProptestConfig::with_cases(6000))]
 
     /// In each round some bytes arrive, and then one request is answered.
     #[test]
     fn commands_start_only_when_the_rules_allow_and_each_gets_its_own_reply_in_order(
         commands in vec(command(), 1..80),
         rounds in vec((1..600usize, any::<usize>(), error()), 1..40),
+        shards in select(&[1, 8][..]),
     ) {
         let input: String = commands.iter().enumerate().map(|(n, it)| it.text(n)).collect();
-        let (mut input, mut model) = (input.as_bytes(), Model::new(commands));
+        let (mut input, mut model) = (input.as_bytes(), Model::new(commands, shards));
         for (bytes, choice, error) in rounds.into_iter().cycle() {
             model.session.receive(input.split_off(..bytes.min(input.len())).unwrap(), NOW);
             model.start_all();
