@@ -38,7 +38,7 @@ fn write_large_values(host: &str, client: usize, allowed: &[&str]) -> usize {
 }
 
 /// Each client goes on until it has stored a pipeline's worth, so none may be starved.
-fn bulk_load(cluster: &Cluster, nodes: usize, allowed: &[&str]) {
+fn bulk_load(cluster: &Cluster, nodes: usize, clients_a_node: usize, allowed: &[&str]) {
     let (hosts, deadline) = (&cluster.hosts()[..nodes], Instant::now() + TIMEOUT);
     let load = |client: usize| {
         let mut stored = 0;
@@ -48,7 +48,7 @@ fn bulk_load(cluster: &Cluster, nodes: usize, allowed: &[&str]) {
         }
     };
     thread::scope(|scope| {
-        (0..nodes * CLIENTS_A_NODE).for_each(|client| _ = scope.spawn(move || load(client)));
+        (0..nodes * clients_a_node).for_each(|client| _ = scope.spawn(move || load(client)));
     });
 }
 
@@ -58,11 +58,13 @@ fn pipelines_of_large_values_stay_within_memory_while_a_follower_catches_up() {
     let mut cluster = Cluster::start(3);
     cluster.kill(&[2]);
     cluster.await_status("two nodes to serve", |status| status["shards"]["unavailable"] == 0);
-    bulk_load(&cluster, 2, IN_A_FAULT);
+    bulk_load(&cluster, 2, CLIENTS_A_NODE, IN_A_FAULT);
     cluster.restart(2);
-    bulk_load(&cluster, 2, IN_A_FAULT);
+    bulk_load(&cluster, 2, CLIENTS_A_NODE, IN_A_FAULT);
     cluster.await_calm();
-    bulk_load(&cluster, 2, WHEN_HEALTHY);
+    // The node that has caught up must take such writes too.
+    bulk_load(&cluster, 3, 4, WHEN_HEALTHY);
+    bulk_load(&cluster, 2, CLIENTS_A_NODE, WHEN_HEALTHY);
     for node in 0..3 {
         let peak = cluster.peak_memory(node);
         assert!(peak < MEMORY, "node {node} grew to {peak} bytes");
