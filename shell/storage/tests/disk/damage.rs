@@ -388,3 +388,53 @@ fn a_directory_that_is_busy_newer_or_not_ours_is_left_alone() {
     fs::write(home.path().join("log"), "someone's diary").unwrap();
     assert!(matches!(refusal(home.path()), OpenError::NotOurs(_)));
 }
+
+/// A file's last write also cuts that file, and the device may keep any part of either change.
+#[test]
+fn a_power_cut_during_the_last_write_of_a_recycled_file_loses_only_that_write() {
+    let dir = scratch();
+    let mut harness = Harness::open(dir.path());
+    let newest = |dir: &Path| files(dir, "raftlog").pop().unwrap();
+    let length = |file: &Path| fs::metadata(file).unwrap().len();
+    // Long files are left for the short ones that follow to reuse.
+    for index in 1..=40 {
+        harness.append(1, Discard::Everything, vec![entry(1, index, 150_000)]);
+    }
+    let mut cuts = 0;
+    for index in 41..400 {
+        let before = harness.crash_image();
+        let old_file = newest(before.path());
+        harness.append(1, Discard::Through(index - 2), vec![entry(1, index, 25_000)]);
+        let new_file = newest(dir.path());
+        if old_file.file_name() != new_file.file_name() || length(&new_file) >= length(&old_file) {
+            continue;
+        }
+        let (old, new) = (fs::read(&old_file).unwrap(), fs::read(&new_file).unwrap());
+        let is_changed =
+            |&at: &usize| new[at..].iter().zip(&old[at..]).take(4096).any(|(a, b)| a != b);
+        let pages: Vec<usize> = (0..new.len()).step_by(4096).filter(is_changed).collect();
+        let all = (1u32 << pages.len()) - 1;
+        let subsets = (0..pages.len()).flat_map(|page| [(1 << page) - 1, all ^ 1 << page]);
+        for (kept, end) in subsets.chain([all]).flat_map(|it| [(it, old.len()), (it, new.len())]) {
+            let (image, mut bytes) = (scratch(), old[..end].to_vec());
+            for (_, &at) in pages.iter().enumerate().filter(|(page, _)| kept >> page & 1 == 1) {
+                let page = at..new.len().min(at + 4096);
+                bytes[page.clone()].copy_from_slice(&new[page]);
+            }
+            copy(before.path(), image.path()).unwrap();
+            fs::write(newest(image.path()), bytes).unwrap();
+            let mut after = Harness::open(image.path());
+            let last = index - u64::from(kept != all);
+            assert_eq!(after.recovered.replicas[0].last_index, Some(last), "{kept:b}, {end}");
+            after.append(1, Discard::Nothing, vec![entry(2, last + 1, 50_000)]);
+            let again = after.crash_image();
+            let expected = [entry(1, last, 25_000), entry(2, last + 1, 50_000)];
+            assert_eq!(Harness::open(again.path()).fetch(1, last, last + 1), expected);
+        }
+        cuts += 1;
+        if cuts == 2 {
+            return;
+        }
+    }
+    panic!("only {cuts} files were cut");
+}
