@@ -7,7 +7,7 @@ A command that reads before it writes got `OVERLOADED` from a healthy shard, if 
 **The cause.** These commands [commit only if what they read is unchanged](commands-that-read-first.md), and otherwise start again. Nothing held the writers back meanwhile.
 
 **The fix.** When a command fails that check 200 ms or more after it began, its shard [reserves](../core/shard/src/txn/reservations.rs) the source until the command passes, or for 600 ms.
-Meanwhile new writers of that key are refused as busy, and their coordinators try again. A writer that has already waited 600 ms is let through, so that no writer starves in its turn, and a key is not reserved again until it has been free for as long.
+Meanwhile new writers of that key are refused as busy, and their coordinators try again. A writer that has already waited 500 ms is let through, so that no writer starves in its turn, and a key is not reserved again until it has been free for as long.
 A reservation is no lock. The check of the source stays, so no answer depends on it, and a new leader need not know of it.
 
 These are single runs of four seconds on three nodes of a busy machine, with eight connections writing the source and the others repeating the command. No writer was refused in any of them.
@@ -22,7 +22,7 @@ These are single runs of four seconds on three nodes of a busy machine, with eig
 
 **The tests** are the script, `a_command_whose_source_is_written_after_each_of_its_reads_commits_and_so_do_the_writers`, and the others in [`reservations.rs`](../core/shard/tests/protocol/reservations.rs).
 
-**The limit.** A command that needs over 600 ms from one check to the next, or whose source is so overloaded that its writers are that old when they arrive, can still get `OVERLOADED`. A shard reserves at most 32 keys at once.
+**The limit.** A command that needs over 500 ms from one check to the next, or whose source is so overloaded that its writers are that old when they arrive, can still get `OVERLOADED`. A shard reserves at most 32 keys at once.
 
 **An earlier attempt.** A shard that refused a command as out of date then turned away the key's other writers as busy, for four times as long as that try had taken and at most 250 ms, or until the command passed. That is safe, since the check of the source stays. It was run on three nodes, with eight connections adding to the source for four seconds.
 
@@ -36,4 +36,4 @@ So it either starves the writers in place of the command, or still starves a lar
 
 **Wrong guesses.** It seemed that the source would have to be locked, in a new phase of the commit. The earlier attempt lacked only the ages: it held writers back from a command's first failure, and however long they had waited.
 
-**The cost.** A client that repeats such a command on a hot key takes up to two thirds of that key's rate, and can delay one of its writes by up to 1.5 seconds. No format changed.
+**The cost.** A client that repeats such a command on a hot key takes up to two thirds of that key's rate, and can delay one of its writes by up to 1.3 seconds. No format changed.

@@ -17,8 +17,8 @@ use tallyport_model::{
 /// A command that fails with no more than this left, of its 2 seconds, is starving.
 const STARVING: Duration = Duration::from_millis(1800);
 /// A writer with less time left than this is let through. A busy one may pause for one and a half
-/// times as long as it has waited so far.
-const PATIENT: Duration = Duration::from_millis(1400);
+/// times as long as it has waited so far, and a large one must start 600 ms before its deadline.
+const PATIENT: Duration = Duration::from_millis(1500);
 /// A reservation ends after this long, if its command has not come back.
 const MAX_LENGTH: Duration = Duration::from_millis(600);
 /// Every write is compared with each reservation.

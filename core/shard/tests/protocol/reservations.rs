@@ -85,3 +85,23 @@ fn a_key_is_not_reserved_again_until_its_writers_have_had_it_for_as_long() {
         assert_eq!([answer, harness.answer(writer)], ["Outdated", "ok"]);
     }
 }
+
+/// The pauses are random, so the writer arrives at many moments of the reservation.
+#[test]
+fn a_writer_that_is_held_back_comes_back_in_time_however_large_it_is() {
+    let lines = [1, 200_000].map(|bytes| format!("SET b {}", "x".repeat(bytes)));
+    for line in &lines {
+        let mut harness = Harness::new();
+        for round in 0..400 {
+            let begun = harness.now;
+            harness.pass(300);
+            assert_eq!(harness.run("SET b 1"), "ok");
+            assert_eq!(
+                copy_beside_a_writer(&mut harness, "UNCHANGED b, SET a 1", begun).0,
+                "Outdated"
+            );
+            assert_eq!(harness.run(line), "ok", "in round {round}");
+            harness.pass(1200);
+        }
+    }
+}
