@@ -354,6 +354,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [shop-negative-price](bug-shop-negative-price.md) | A listing at a negative price gave its buyer coins that were never in the game. |
 | [simulator-checks](bug-simulator-checks.md) | Sixteen seeds failed through faults of the simulator and not of the system, and two of its checks asked less than is promised. |
 | [since-after-recovery](bug-since-after-recovery.md) | A start by time is no longer moved up to where history is whole, and a shard that was rebuilt notes when its history begins. |
+| [slow-command-starves](bug-slow-command-starves.md) | This bug is open: a command that needs over half a second from its read to its commit gets `OVERLOADED` from a healthy shard, if its source is written all the time. |
 | [slow-disk-bursts](bug-slow-disk-bursts.md) | A node with a slow disk could keep its leaders for over five seconds, because each large write made its disk look busy and not slow. |
 | [small-requests-wait](bug-small-requests-wait.md) | Each worker could keep 16,384 small requests waiting however little memory it had, and that number now follows its memory. |
 | [snapshot-writes](bug-snapshot-writes.md) | Inside a snapshot, a write that reads first was answered from the old moment if it found nothing to do there, so `FLUSHALL` could say `OK` and delete nothing. |
@@ -366,6 +367,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [stale-for-minutes](bug-stale-for-minutes.md) | This bug is open: after a node has stood still, a connection that had much waiting and is never quiet for a second has its writes without IDs refused until it is quiet or connects again. |
 | [stalled-disk-hang](bug-stalled-disk-hang.md) | Measuring the disk takes the engine's lock, and both `INFO` and the main thread measured it for themselves. |
 | [stalled-disk-read](bug-stalled-disk-read.md) | RocksDB wrote to its own log file with its mutex held, and a worker's look into the engine's caches may need that mutex. |
+| [starved-by-movers](bug-starved-by-movers.md) | A command that reads first got `OVERLOADED` from a healthy shard, if the writers of its source also read first. |
 | [starved-in-line](bug-starved-in-line.md) | A key that could serve all of its clients in under a second refused some of them with `OVERLOADED`, because of a rule that was meant for overload. |
 | [starved-rename](bug-starved-rename.md) | A command that reads before it writes got `OVERLOADED` from a healthy shard, if its source was written once in each round trip. |
 | [stored-abort-refused](bug-stored-abort-refused.md) | If the reply to a stored fence or abort was lost and the shard was then busy, the request got `OVERLOADED` or `UNAVAILABLE`, although it had settled its ID for good. |

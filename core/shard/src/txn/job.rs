@@ -485,7 +485,7 @@ impl Leader {
     fn run(&mut self, mut job: Job, mut evaluation: Evaluation, clock: &mut Clock) {
         self.report_hot_keys(&job, false);
         self.leave_queues(&mut job);
-        self.reservations.note_passed(&job.plan.steps, clock.now());
+        self.reservations.note_passed(&job.plan.steps, job.deadline, clock.now());
         self.note_edits_logged(job.attempt);
         if matches!(job.task, Task::Prepare(_)) {
             self.note_if_unrecordable(job.attempt, &job.plan, &evaluation);

@@ -21,6 +21,8 @@ const STARVING: Duration = Duration::from_millis(1800);
 const PATIENT: Duration = Duration::from_millis(1500);
 /// A reservation ends after this long, if its command has not come back.
 const MAX_LENGTH: Duration = Duration::from_millis(600);
+/// A command is known by its deadline, which differs a little from one try to the next.
+const DEADLINE_SLACK: Duration = Duration::from_millis(100);
 /// Every write is compared with each reservation.
 const MAX_RESERVATIONS: usize = 32;
 
@@ -31,6 +33,15 @@ struct Reservation {
     key: Blob,
     from: Instant,
     until: Instant,
+    /// The deadline of the command that it is for.
+    deadline: Instant,
+}
+
+impl Reservation {
+    /// Whether these steps may be that command's, or those of one that has been starving for as long.
+    fn is_for(&self, steps: &[Step], deadline: Instant) -> bool {
+        deadline <= self.deadline + DEADLINE_SLACK && sources(steps).any(|key| self.key == *key)
+    }
 }
 
 impl Reservations {
@@ -43,14 +54,15 @@ impl Reservations {
         for key in sources(steps).take(MAX_RESERVATIONS) {
             if self.0.len() < MAX_RESERVATIONS && self.0.iter().all(|it| it.key != *key) {
                 coverage::reached("a key is reserved for a command that keeps finding it changed");
-                self.0.push(Reservation { key: key.clone(), from: now, until: now + MAX_LENGTH });
+                let (from, until) = (now, now + MAX_LENGTH);
+                self.0.push(Reservation { key: key.clone(), from, until, deadline });
             }
         }
     }
 
     /// These steps are about to run.
-    pub fn note_passed(&mut self, steps: &[Step], now: Instant) {
-        for it in self.0.iter_mut().filter(|it| sources(steps).any(|key| it.key == *key)) {
+    pub fn note_passed(&mut self, steps: &[Step], deadline: Instant, now: Instant) {
+        for it in self.0.iter_mut().filter(|it| it.is_for(steps, deadline)) {
             it.until = it.until.min(now);
         }
     }
@@ -61,7 +73,7 @@ impl Reservations {
         let is_written = |key: &Blob| steps.iter().any(|it| it.op.writes() && it.key == *key);
         deadline >= now + PATIENT
             && self.0.iter().any(|it| now < it.until && is_written(&it.key))
-            && sources(steps).next().is_none()
+            && !self.0.iter().any(|it| now < it.until && it.is_for(steps, deadline))
     }
 
     /// One that has ended is kept for as long again, so that its key cannot be reserved meanwhile.

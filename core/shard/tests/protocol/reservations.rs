@@ -105,3 +105,46 @@ fn a_writer_that_is_held_back_comes_back_in_time_however_large_it_is() {
         }
     }
 }
+
+#[test]
+fn a_later_command_that_reads_first_neither_passes_a_reservation_nor_ends_it() {
+    let mut harness = with_reserved_source();
+    let begun = Instant(0);
+    let read = harness.send("GET b");
+    let Answer::Snapshot { at, .. } = harness.wait_for_answer(read) else {
+        panic!("the source cannot be read")
+    };
+    let tickets = ["UNCHANGED b, SET c 1", "UNCHANGED b, SET b 1"].map(|steps| {
+        let ticket = harness.submit(script::request(steps, at));
+        harness.pass(5);
+        ticket
+    });
+    assert_eq!(tickets.map(|ticket| harness.answer(ticket)), ["ok", WAITING]);
+    assert_eq!(copy_beside_a_writer(&mut harness, "UNCHANGED b, DEL b", begun).0, "ok");
+    assert_eq!(harness.wait(tickets[1]), "Outdated");
+}
+
+/// An expected failure: see journal/bug-slow-command-starves.md.
+#[test]
+#[should_panic(expected = "it has starved")]
+fn expected_failure_a_command_that_takes_most_of_a_second_to_read_commits_beside_a_writer() {
+    let mut harness = Harness::new();
+    let begun = harness.now;
+    loop {
+        let read = harness.send("GET b");
+        let Answer::Snapshot { at, .. } = harness.wait_for_answer(read) else {
+            panic!("the source cannot be read")
+        };
+        harness.send("ADD b 1");
+        harness.pass(690);
+        harness.send("ADD b 1");
+        harness.pass(10);
+        let request = Box::new(script::request("UNCHANGED b, SET a 1", at));
+        let copy = harness.submit(Request::Continuation { begun, is_pipelined: false, request });
+        match &*harness.wait(copy) {
+            "ok" => return,
+            "Outdated" => {}
+            answer => panic!("it has starved: {answer}"),
+        }
+    }
+}

@@ -1,0 +1,11 @@
+# A slow command that reads first can still starve
+
+This bug is open: a command that needs over half a second from its read to its commit gets `OVERLOADED` from a healthy shard, if its source is written all the time.
+
+**How it shows.** On five nodes that shared five busy cores, two connections copied a hash of 40,000 fields while six wrote it. Nine copies of ten were refused, with no effect. No write was refused, but some took 1.4 seconds.
+
+**The cause.** A [reservation](bug-starved-rename.md) lets a writer through once it has waited for 500 ms, and ends after 600.
+
+**Why it is open.** Writers have the same 2 seconds as the command, and [holding them back for longer](bug-held-back-too-long.md) gets them refused in its place. A lock from the read to the commit has not been tried.
+
+**The test** is `expected_failure_a_command_that_takes_most_of_a_second_to_read_commits_beside_a_writer`.
