@@ -6,6 +6,7 @@ import sys
 import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 import redis
@@ -149,6 +150,35 @@ def test_no_pipeline_can_leave_a_block_open_on_a_pooled_connection(cluster):
     assert client.insist("GET", "unqueued") == "1"
     with pytest.raises(ValueError, match="connection of its own"):
         client.redis.pipeline().pipeline_execute_command("SNAPSHOT", "BEGIN")
+
+
+def test_a_watched_block_whose_reply_is_lost_is_not_taken_for_a_conflict(cluster):
+    def pay(block):
+        block.multi()
+        block.incrby("watched", 30)
+
+    with Proxy(cluster.ports[0], "EXEC") as proxy:
+        with pytest.raises(redis.ConnectionError):
+            Client([f"127.0.0.1:{proxy.port}"]).redis.transaction(pay, "watched")
+        assert proxy.copies == 1 and cluster.redis.get("watched") == "30"
+    with Client(cluster.hosts).redis.pipeline() as block, pytest.raises(redis.WatchError):
+        block.watch("watched")
+        cluster.redis.incr("watched")
+        pay(block)
+        block.execute()
+
+
+def test_a_watch_that_fails_dooms_no_other_block_on_a_pooled_connection(own_cluster):
+    client = Client(own_cluster.hosts[:1], patience=PATIENCE)
+    own_cluster.kill(1)
+    own_cluster.kill(2)
+    with client.redis.pipeline() as refused, pytest.raises(redis.ResponseError, match="UNAVAILABLE|OVERLOADED"):
+        refused.watch("other")
+    own_cluster.restart(1)
+    assert client.run(Transaction.near("paid").add("paid", 0))
+    with client.redis.pipeline() as block, suppress(redis.WatchError, redis.ResponseError):
+        block.execute_command("TXID", "{paid}1").incr("paid").execute()
+    assert client.outcome("{paid}1").reason != "watch"
 
 
 def test_the_example_shop_welcomes_and_stocks_once_although_a_try_is_fenced(cluster):
