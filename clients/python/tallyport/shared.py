@@ -1,5 +1,7 @@
 """A redis-py client whose pooled connections stay fit for whichever thread gets them next."""
 
+import sys
+
 import redis
 
 # These change a connection for good. A pipeline holds its connection until its block has ended,
@@ -34,6 +36,16 @@ class SharedPipeline(redis.client.Pipeline):
     def pipeline_execute_command(self, *command, **options):
         self._admit(command[0])
         return super().pipeline_execute_command(*command, **options)
+
+    def execute(self, raise_on_error=True):
+        handled = sys.exc_info()[1]
+        try:
+            return super().execute(raise_on_error)
+        except redis.WatchError as error:
+            # redis-py also says this of a lost reply, although the block may have committed.
+            if error.__context__ is not handled:
+                raise error.__context__ from None
+            raise
 
     def reset(self):
         if self._may_leave_block_open and self.connection:
