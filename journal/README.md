@@ -292,6 +292,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [pipelined-locate](bug-pipelined-locate.md) | Sixty pipelined `LOCATE`s took 6 seconds during an outage, because only requests to the coordinator had their command's deadline. |
 | [planned-reboot](bug-planned-reboot.md) | This bug is open: the shard waits for `trust-disk`, because every way to end the wait either admits an old disk that is refused today or makes an ordinary restart wait instead. |
 | [pooled-block](bug-pooled-block.md) | A pipeline of the Python client could put a connection back in mid-block, so that another thread's `GET` returned `QUEUED` as if it were the value. |
+| [pooled-failed-watch](bug-pooled-failed-watch.md) | The Python client put a connection back after its `WATCH` had failed, so the next block on it was aborted for a watch that it never had. |
 | [pooled-snapshot](bug-pooled-snapshot.md) | The Python client let one thread pin a connection that another thread then read stale values from. |
 | [power-cut-bad-disk](bug-power-cut-bad-disk.md) | This bug is open: the two sound nodes wait for `trust-disk`, because they cannot be told from a pair in which one disk is old. |
 | [power-cut-new-address](bug-power-cut-new-address.md) | This bug is open, and is the price of a worse one's fix: if every node reboots and one comes back at a new peer address, its shards wait for `trust-disk`. |

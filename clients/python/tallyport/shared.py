@@ -27,11 +27,16 @@ class SharedPipeline(redis.client.Pipeline):
 
     def _admit(self, name):
         refuse(LASTING, name)
-        self._may_leave_block_open |= name != "WATCH" and first_word(name) in ("MULTI", "WATCH")
+        self._may_leave_block_open |= first_word(name) in ("MULTI", "WATCH")
 
     def immediate_execute_command(self, *command, **options):
+        was_open = self._may_leave_block_open
         self._admit(command[0])
-        return super().immediate_execute_command(*command, **options)
+        reply = super().immediate_execute_command(*command, **options)
+        # redis-py ends only a WATCH that has succeeded, but one that has failed dooms the next block.
+        if command[0] == "WATCH":
+            self._may_leave_block_open = was_open
+        return reply
 
     def pipeline_execute_command(self, *command, **options):
         self._admit(command[0])
