@@ -8,7 +8,7 @@ use tallyport_model::{
     request::{Answer, Outcome, Request},
     step::Output,
 };
-use tallyport_redis::{Call, CallId, Response, Session};
+use tallyport_redis::{Call, CallId, Moment, Response, Session};
 
 /// A connection to node 1, which at first is cut off and sends every slot to node 2.
 struct Connection {
@@ -217,6 +217,24 @@ fn no_moved_follows_a_write_that_its_client_might_repeat() {
     let mut started = connection.start("TXN 1 DEL a; MSET a 1");
     started.extend(connection.start("TXN foo DEL a"));
     assert!(!connection.finish(started).contains("MOVED"));
+}
+
+#[test]
+fn no_moved_follows_a_change_to_the_cluster_that_its_client_might_repeat() {
+    let moment = Moment { now: Instant(0), wall: Timestamp(1), agreed: Some([0; 2]), serial: 0 };
+    for change in ["RETENTION 60", "HISTORY DISABLE", "ACL DELUSER ann"] {
+        let mut connection = Connection::new(true);
+        connection.session.receive(format!("{change}\r\n").as_bytes(), connection.now);
+        while let Some((id, call)) = connection.session.poll(connection.now) {
+            let response = match call {
+                Call::Moment => Response::Moment(moment),
+                _ => Response::Refused("UNKNOWN".into()),
+            };
+            connection.session.respond(id, response);
+        }
+        assert_eq!(connection.finish(Vec::new()), "-UNKNOWN");
+        assert_eq!(connection.moved("GET foo", 30), [], "after {change}");
+    }
 }
 
 #[test]
