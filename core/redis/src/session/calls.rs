@@ -42,15 +42,15 @@ impl Session {
                 Ok(Call::Request(_)) if self.has_waited_too_long(id, now) => {
                     self.respond(CallId(id), Response::Answer(Answer::Overloaded));
                 }
-                Ok(Call::Request(request)) => {
-                    self.redirects.note_start(&request);
+                Ok(call) => {
+                    self.redirects.note_start(&call);
+                    let Call::Request(request) = call else { return Some((CallId(id), call)) };
                     // With no input left, a lone request is all that there is to do.
                     self.needs_poll = self.is_pipelining()
                         || self.parser.backlog() > 0
                         || self.client.call.is_some();
                     return Some((CallId(id), Call::Request(self.qualify(id, request, now))));
                 }
-                Ok(call) => return Some((CallId(id), call)),
                 Err(error) => {
                     self.respond(CallId(id), Response::Refused(error.into_text().into_owned()))
                 }
@@ -273,7 +273,7 @@ fn is_work(call: &Call) -> bool {
 
 /// Whether a call may change something that outlasts its connection, and has no ID by which a client
 /// that has given up on it could fence it.
-fn must_be_fresh(call: &Call) -> bool {
+pub(super) fn must_be_fresh(call: &Call) -> bool {
     match call {
         Call::Request(Request::History(it)) => matches!(**it, HistoryRequest::Configure(_)),
         Call::Request(request) => matches!(

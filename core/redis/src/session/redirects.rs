@@ -18,9 +18,9 @@ use std::time::Duration;
 
 use tallyport_model::{Instant, Slot, Threshold, coverage, placement::Redirect, request::Request};
 
-use super::Session;
+use super::{Session, calls::must_be_fresh};
 use crate::{
-    api::Response,
+    api::{Call, Response},
     commands::{
         cluster::host_and_port,
         command::{Keys, Run},
@@ -185,8 +185,13 @@ impl Session {
 }
 
 impl Redirects {
-    /// Notes a request that is about to start.
-    pub fn note_start(&mut self, request: &Request) {
-        self.started = self.started.max(Writes::of(request));
+    /// Notes a call that is about to start.
+    pub fn note_start(&mut self, call: &Call) {
+        let writes = match call {
+            _ if must_be_fresh(call) => Writes::WithoutId,
+            Call::Request(request) => Writes::of(request),
+            _ => return,
+        };
+        self.started = self.started.max(writes);
     }
 }
