@@ -220,6 +220,20 @@ fn no_moved_follows_a_write_that_its_client_might_repeat() {
 }
 
 #[test]
+fn no_moved_follows_a_write_that_a_read_before_it_would_see_if_sent_again() {
+    for (before, moved) in [("PING", &[][..]), ("CLIENT UNORDERED ON", &[8])] {
+        let mut connection = Connection::new(true);
+        connection.send(before);
+        connection.send("GET foo; TXN {foo}1 DEL foo");
+        assert_eq!(connection.moved("TXN {foo}2 DEL a", 9), moved, "after {before}");
+    }
+    // Reads that follow every write would see the same writes again.
+    let mut connection = Connection::new(true);
+    connection.send("TXN {foo}1 DEL foo; GET foo");
+    assert_eq!(connection.moved("PEEK {foo}1", 9), [8]);
+}
+
+#[test]
 fn no_moved_follows_a_change_to_the_cluster_that_its_client_might_repeat() {
     let moment = Moment { now: Instant(0), wall: Timestamp(1), agreed: Some([0; 2]), serial: 0 };
     for change in ["RETENTION 60", "HISTORY DISABLE", "ACL DELUSER ann"] {
