@@ -193,7 +193,7 @@ fn writes_without_ids_pipelines_and_blocks_are_never_moved() {
 #[test]
 fn moved_waits_for_the_replies_before_it() {
     let mut connection = Connection::new(true);
-    assert_eq!(connection.moved("GET foo", 6), []);
+    assert_eq!(connection.moved("TXN {foo}0 DEL foo", 6), []);
     let write = connection.start("TXN {foo}1 DEL foo");
     assert!(connection.start("TXN {foo}2 DEL foo").is_empty());
     assert_eq!(connection.finish(write), "*2 $9 committed *0 -MOVED 12182 ::1:2");

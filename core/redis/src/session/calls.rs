@@ -43,7 +43,7 @@ impl Session {
                     self.respond(CallId(id), Response::Answer(Answer::Overloaded));
                 }
                 Ok(call) => {
-                    self.redirects.note_start(&call);
+                    self.redirects.note_start(&call, self.client.is_unordered);
                     let Call::Request(request) = call else { return Some((CallId(id), call)) };
                     // With no input left, a lone request is all that there is to do.
                     self.needs_poll = self.is_pipelining()

@@ -7,9 +7,10 @@
 //! A client sends a redirected command again, after the commands that it had sent behind it, and
 //! some clients send its whole pipeline again. TCP may cut a pipeline anywhere and delay any part, so
 //! every other command of the connection may belong to that pipeline. Hence nothing runs behind a
-//! `MOVED`, which never follows a write without an ID, and a read that follows any write is not
-//! redirected. What is on its way behind it is refused, and only then is the connection closed. A
-//! client would take a command that got no reply for lost, and might send that again first.
+//! `MOVED`, which never follows a write without an ID or one that follows a read, and a read that
+//! follows any write is not redirected. What is on its way behind it is refused, and only then is the
+//! connection closed. A client would take a command that got no reply for lost, and might send that
+//! again first.
 //!
 //! Only a read or a command with an ID is redirected, and only if it arrived by itself and depends on
 //! no block, `WATCH` or snapshot.
@@ -47,6 +48,8 @@ enum Writes {
     Nothing,
     /// A read before it, if sent again, would see it.
     WithId,
+    /// It has an ID, and there is such a read.
+    BehindRead,
     /// It could also be repeated.
     WithoutId,
 }
@@ -69,6 +72,8 @@ pub struct Redirects {
     pub is_read_fresh: bool,
     /// The worst that the connection has started.
     started: Writes,
+    /// Whether it has started a read that must not see its later writes.
+    has_ordered_read: bool,
     /// The slot that the node has been asked about. No command runs until it answers.
     pub asked: Option<Slot>,
     next_sample: Instant,
@@ -186,12 +191,16 @@ impl Session {
 
 impl Redirects {
     /// Notes a call that is about to start.
-    pub fn note_start(&mut self, call: &Call) {
+    pub fn note_start(&mut self, call: &Call, is_unordered: bool) {
         let writes = match call {
             _ if must_be_fresh(call) => Writes::WithoutId,
             Call::Request(request) => Writes::of(request),
             _ => return,
         };
-        self.started = self.started.max(writes);
+        self.started = self.started.max(match writes {
+            Writes::WithId if self.has_ordered_read => Writes::BehindRead,
+            writes => writes,
+        });
+        self.has_ordered_read |= writes == Writes::Nothing && !is_unordered;
     }
 }
