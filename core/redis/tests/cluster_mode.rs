@@ -8,7 +8,7 @@ use tallyport_model::{
     request::{Answer, Outcome, Request},
     step::Output,
 };
-use tallyport_redis::{Call, CallId, Response, Session};
+use tallyport_redis::{Call, CallId, Moment, Response, Session};
 
 /// A connection to node 1, which at first is cut off and sends every slot to node 2.
 struct Connection {
@@ -193,7 +193,7 @@ fn writes_without_ids_pipelines_and_blocks_are_never_moved() {
 #[test]
 fn moved_waits_for_the_replies_before_it() {
     let mut connection = Connection::new(true);
-    assert_eq!(connection.moved("GET foo", 6), []);
+    assert_eq!(connection.moved("TXN {foo}0 DEL foo", 6), []);
     let write = connection.start("TXN {foo}1 DEL foo");
     assert!(connection.start("TXN {foo}2 DEL foo").is_empty());
     assert_eq!(connection.finish(write), "*2 $9 committed *0 -MOVED 12182 ::1:2");
@@ -217,6 +217,38 @@ fn no_moved_follows_a_write_that_its_client_might_repeat() {
     let mut started = connection.start("TXN 1 DEL a; MSET a 1");
     started.extend(connection.start("TXN foo DEL a"));
     assert!(!connection.finish(started).contains("MOVED"));
+}
+
+#[test]
+fn no_moved_follows_a_write_that_a_read_before_it_would_see_if_sent_again() {
+    for (before, moved) in [("PING", &[][..]), ("CLIENT UNORDERED ON", &[8])] {
+        let mut connection = Connection::new(true);
+        connection.send(before);
+        connection.send("GET foo; TXN {foo}1 DEL foo");
+        assert_eq!(connection.moved("TXN {foo}2 DEL a", 9), moved, "after {before}");
+    }
+    // Reads that follow every write would see the same writes again.
+    let mut connection = Connection::new(true);
+    connection.send("TXN {foo}1 DEL foo; GET foo");
+    assert_eq!(connection.moved("PEEK {foo}1", 9), [8]);
+}
+
+#[test]
+fn no_moved_follows_a_change_to_the_cluster_that_its_client_might_repeat() {
+    let moment = Moment { now: Instant(0), wall: Timestamp(1), agreed: Some([0; 2]), serial: 0 };
+    for change in ["RETENTION 60", "HISTORY DISABLE", "ACL DELUSER ann"] {
+        let mut connection = Connection::new(true);
+        connection.session.receive(format!("{change}\r\n").as_bytes(), connection.now);
+        while let Some((id, call)) = connection.session.poll(connection.now) {
+            let response = match call {
+                Call::Moment => Response::Moment(moment),
+                _ => Response::Refused("UNKNOWN".into()),
+            };
+            connection.session.respond(id, response);
+        }
+        assert_eq!(connection.finish(Vec::new()), "-UNKNOWN");
+        assert_eq!(connection.moved("GET foo", 30), [], "after {change}");
+    }
 }
 
 #[test]
