@@ -411,15 +411,17 @@ impl Recovery {
         let better = self.responses().filter(|witness| witness.last > ctx.last());
         let best_informed =
             better.max_by_key(|witness| (witness.last, witness.membership.is_some()));
-        let lists = [
-            knows_voters.then_some(&ctx.membership),
-            best_informed.map_or(Some(&ctx.membership), |witness| witness.membership.as_deref()),
-        ];
+        let latest = best_informed.map_or(Some(&ctx.membership), |it| it.membership.as_deref());
         // A sole voter may be from before its group grew. Nor can anyone refuse its original, which
-        // is a majority by itself. So only an operator can speak for it.
-        let mut voters = lists.into_iter().flatten().flat_map(quorum::voters);
-        lists.iter().all(|list| list.is_some_and(have_answered))
-            && voters.any(|id| id != ctx.replica)
+        // is a majority by itself. So only an operator can speak for it. That includes one whose group
+        // may have finished shrinking, or whose disk is from before its group began to grow.
+        let may_commit_alone = |latest: &Membership| {
+            latest.voters.iter().all(|&id| id == ctx.replica)
+                || latest.outgoing == [ctx.replica] && *latest != ctx.membership
+        };
+        knows_voters
+            && have_answered(&ctx.membership)
+            && latest.is_some_and(|latest| have_answered(latest) && !may_commit_alone(latest))
     }
 
     /// A leader is known to be current only if a majority without us knows of no later term.

@@ -1431,3 +1431,58 @@ fn nor_does_it_beside_a_witness_that_has_yet_to_hear_of_the_joint_change() {
     assert_eq!(committed, now_committed, "it committed with the original");
     harness.within(10_000, |harness| harness.is_settled());
 }
+
+/// Node 0 comes back on a copy that lacks what it committed alone. It waits, and the right disk serves.
+fn copy_of_a_sole_voter_waits(mut harness: Harness, copy: Disk) {
+    let left_behind = (harness.nodes[0].disk.clone(), harness.nodes[0].evidence);
+    harness.nodes[0].disk = copy;
+    start_elsewhere(&mut harness, 0);
+    link_only(&mut harness, &[(0, 1), (0, 2), (1, 2)]);
+    harness.run(5000);
+    assert_eq!(harness.group(0).participation(), Participation::Waiting);
+
+    start_original(&mut harness, 0, left_behind);
+    harness.within(10_000, |harness| harness.is_settled());
+}
+
+#[test]
+fn voters_that_are_leaving_do_not_vouch_for_one_that_may_be_the_only_voter_already() {
+    let mut harness = Harness::new();
+    let (copy, _) = original(&mut harness, 0);
+    let before = harness.report(0).last_index;
+    harness.set_target(&[0], Some(0));
+
+    // Only node 0 learns that the end of the joint change is committed.
+    harness.within(1000, |harness| harness.report(1).last_index > before + 1);
+    harness.cuts.extend([(0, 1), (0, 2)]);
+    harness.write(5);
+    copy_of_a_sole_voter_waits(harness, copy);
+}
+
+#[test]
+fn nor_do_voters_that_are_joining_vouch_for_a_disk_from_when_it_was_the_only_voter() {
+    let mut harness = Harness::new();
+    harness.set_target(&[0], Some(0));
+    harness.within(5000, |harness| harness.is_settled());
+    harness.group(0).defer_promotion(true);
+    harness.set_target(&[0, 1, 2], Some(0));
+    harness.run(2000);
+    let (copy, _) = original(&mut harness, 0);
+
+    // A row that is synced together with the joint change is committed by node 0 alone.
+    let before = harness.report(0).last_index;
+    harness.nodes[0].disk.log_stalled = true;
+    harness.group(0).defer_promotion(false);
+    harness.within(1000, |harness| harness.report(1).last_index > before);
+    harness.run(4);
+    harness.append_delay_ms = 10_000;
+    let row = harness.propose(0).unwrap();
+    harness.step();
+    harness.nodes[0].disk.log_stalled = false;
+    let done: Vec<_> = (0..5).flat_map(|_| harness.nodes[0].disk.run()).collect();
+    done.into_iter().for_each(|done| harness.group(0).disk_done(replica(0), done));
+    harness.within(1000, |harness| !harness.report(1).membership.outgoing.is_empty());
+    assert!(harness.committed.contains(&row));
+    harness.append_delay_ms = 0;
+    copy_of_a_sole_voter_waits(harness, copy);
+}
