@@ -354,6 +354,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [slow-disk-bursts](bug-slow-disk-bursts.md) | A node with a slow disk could keep its leaders for over five seconds, because each large write made its disk look busy and not slow. |
 | [small-requests-wait](bug-small-requests-wait.md) | Each worker could keep 16,384 small requests waiting however little memory it had, and that number now follows its memory. |
 | [snapshot-writes](bug-snapshot-writes.md) | Inside a snapshot, a write that reads first was answered from the old moment if it found nothing to do there, so `FLUSHALL` could say `OK` and delete nothing. |
+| [sole-voter-in-change](bug-sole-voter-in-change.md) | An old disk of a voter that could commit alone was believed during a joint change, and lost commits, so it now waits as any only voter does. |
 | [spinning-expiry](bug-spinning-expiry.md) | A worker could spin while a snapshot was beginning, if an overdue key's lock had a full queue. |
 | [spop-then-copy](bug-spop-then-copy.md) | A block that popped from a large set and then copied it duplicated one member and lost another, because its trial read and its transaction each made their own draw. |
 | [stale-after-handshake](bug-stale-after-handshake.md) | A healthy node refused the first writes of a client that had taken two seconds over its TLS handshake, and said that it had stood still. |
@@ -375,6 +376,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [trusted-twice](bug-trusted-twice.md) | No design can tell which of two such histories is the later, but whichever gives way is now kept and reported as `DIVERGED`. |
 | [two-majorities](bug-two-majorities.md) | This bug is open: if a shard has moved since its trusted disks were copied, the other history can serve it again without the writes that were acknowledged after `trust-disk`, and no design can prevent that. |
 | [two-of-five-wait](bug-two-of-five-wait.md) | Among five voters, one that had moved and one that had rebooted each waited for ever for a credible answer from the other, so beyond a leader's majority any grant now counts. |
+| [two-voters-leftovers](bug-two-voters-leftovers.md) | In a group of two voters, the leftovers of two moves vouched for each other, so a superseded disk now waits there, but two clones that each meet the other's original are still open. |
 | [unanswered-racers](bug-unanswered-racers.md) | With 240 coordinators, a surge of races for hot keys fell to a hundredth of its rate of final answers; that livelock is fixed, but its seed still fails for its latency. |
 | [unavailable-beside-giants](bug-unavailable-beside-giants.md) | Beside huge `HSET`s, requests got `UNAVAILABLE` and `UNKNOWN` with no fault, and on starved cores some still do. |
 | [unaware-witness](bug-unaware-witness.md) | A rebooted disk from an earlier incarnation was believed until it had asked its own questions, so a second old disk could take part on its word, and a request now tells the witness its latest incarnation. |

@@ -45,4 +45,6 @@ The last rule [may no longer be needed](bug-two-of-five-wait.md), now that votes
 
 ## What it leaves out
 
-It has no `trust-disk`, no group of one or two voters, no full disks, and no two disks that are rolled back in place. It runs no shard map, so a replica that has left its group runs on.
+Groups of one and two voters were searched once, with a changed target, and showed [one more bug](bug-two-voters-leftovers.md). An only voter that crashes before its own vote is durable may win that term again, which is harmless but fails the check.
+
+Otherwise it has no `trust-disk`, no group of one or two voters, no full disks, and no two disks that are rolled back in place. It runs no shard map, so a replica that has left its group runs on.

@@ -68,6 +68,8 @@ pub(crate) struct Recovery {
     is_trusted: bool,
     /// The least that a witness must know of its own disk, for its answer to count.
     required: Credibility,
+    /// Another copy of this disk has taken part since, or a past that this one has lost.
+    is_superseded: bool,
     /// The incarnation that we ask for, once a first round has shown that enough replicas answer.
     /// So a copy that cannot reach them never shuts out its original.
     claim: Option<u64>,
@@ -190,6 +192,7 @@ impl Recovery {
             has_evidence,
             is_trusted,
             required: if is_in_doubt { Credibility::Current } else { Credibility::Unverified },
+            is_superseded: false,
             claim: None,
             is_fenced: false,
             silent: true,
@@ -207,6 +210,10 @@ impl Recovery {
     pub fn doubt(&mut self, ctx: &Context) {
         self.is_trusted &= ctx.tuning.is_separating;
         self.required = Credibility::Current;
+    }
+
+    pub fn note_superseded(&mut self) {
+        self.is_superseded = true;
     }
 
     /// Whether nothing has yet spoken for the disk.
@@ -419,8 +426,14 @@ impl Recovery {
             latest.voters.iter().all(|&id| id == ctx.replica)
                 || latest.outgoing == [ctx.replica] && *latest != ctx.membership
         };
+        // Our only fellow voter may be a leftover too. Our successor alone could have told it so.
+        let is_pair = |latest: &Membership| {
+            quorum::voters(latest).count() == 2
+                && quorum::voters(latest).any(|id| id == ctx.replica)
+        };
         knows_voters
             && have_answered(&ctx.membership)
+            && !(self.is_superseded && latest.is_some_and(is_pair))
             && latest.is_some_and(|latest| have_answered(latest) && !may_commit_alone(latest))
     }
 

@@ -21,7 +21,12 @@ use crate::{
 impl Group {
     pub(super) fn begin_recovery(&mut self, has_evidence: bool, is_trusted: bool) {
         let is_in_doubt = self.doubt().is_some();
-        let recovery = Recovery::new(&mut self.ctx, has_evidence, is_trusted, is_in_doubt);
+        let mut recovery = Recovery::new(&mut self.ctx, has_evidence, is_trusted, is_in_doubt);
+        if self.is_rolled_back
+            && self.incarnations.known(self.ctx.replica) > self.incarnations.own()
+        {
+            recovery.note_superseded();
+        }
         self.disk_status = DiskStatus::Recovering(recovery);
         self.ask_witnesses();
     }
@@ -361,7 +366,9 @@ impl Group {
     /// has been rolled back. Two such disks must not vouch for each other.
     fn note_superseded(&mut self) {
         let is_news = !std::mem::replace(&mut self.is_rolled_back, true);
-        if is_news && let Some(recovery) = self.disk_status.recovery_mut() {
+        let Some(recovery) = self.disk_status.recovery_mut() else { return };
+        recovery.note_superseded();
+        if is_news {
             recovery.doubt(&self.ctx);
         }
     }

@@ -1486,3 +1486,81 @@ fn nor_do_voters_that_are_joining_vouch_for_a_disk_from_when_it_was_the_only_vot
     harness.append_delay_ms = 0;
     copy_of_a_sole_voter_waits(harness, copy);
 }
+
+fn with_two_voters() -> Harness {
+    let mut harness = Harness::new();
+    harness.set_target(&[0, 1], None);
+    harness.within(5000, |harness| harness.is_settled());
+    harness.kill(2);
+    harness
+}
+
+#[test]
+fn the_originals_of_the_only_two_voters_make_no_majority_after_both_have_moved_in_turn() {
+    for has_rebooted in [false, true] {
+        let mut harness = with_two_voters();
+        let originals = [0, 1].map(|node| {
+            let left_behind = original(&mut harness, node);
+            start_elsewhere(&mut harness, node);
+            harness.within(3000, |harness| harness.report(node).verified);
+            (node, left_behind)
+        });
+        harness.write(5);
+        harness.lose_messages();
+        for (node, left_behind) in originals {
+            harness.sites[node] = harness.sites[2];
+            start_original(&mut harness, node, left_behind);
+        }
+        if has_rebooted {
+            harness.reboot(0);
+        }
+        for _ in 0..2 {
+            harness.run(5000);
+            assert_eq!(harness.group(0).participation(), Participation::Waiting);
+            harness.restart(0);
+        }
+    }
+}
+
+#[test]
+fn one_of_two_voters_that_was_only_rolled_back_still_catches_up_by_itself() {
+    let mut harness = with_two_voters();
+    let (copy, _) = original(&mut harness, 1);
+    harness.write(5);
+    harness.restart(0);
+    harness.nodes[1].evidence.is_rolled_back = true;
+    harness.restore(1, copy);
+    harness.within(5000, |harness| harness.is_settled() && harness.report(1).verified);
+}
+
+/// An expected failure: journal/bug-two-voters-leftovers.md says why.
+#[test]
+#[should_panic(expected = "a stale leader")]
+fn clones_of_the_only_two_voters_make_no_second_majority_with_each_others_originals() {
+    let mut harness = with_two_voters();
+    harness.write(5);
+    harness.run(200);
+    let first = clone_elsewhere(&mut harness, 0);
+    let copy = harness.nodes[1].disk.clone();
+    harness.within(3000, |harness| harness.report(0).verified);
+    harness.write(5);
+
+    harness.lose_messages();
+    harness.nodes[0] = first;
+    harness.nodes[1].disk = copy;
+    start_elsewhere(&mut harness, 1);
+    harness.confirm(0);
+    harness.run(1000);
+}
+
+/// An expected failure, for the same reason.
+#[test]
+#[should_panic(expected = "not within 5000 ms")]
+fn one_of_two_voters_catches_up_by_itself_on_a_disk_from_before_its_last_reboot() {
+    let mut harness = with_two_voters();
+    let (copy, _) = original(&mut harness, 1);
+    move_node(&mut harness, 1);
+    harness.restart(0);
+    harness.restore(1, copy);
+    harness.within(5000, |harness| harness.report(1).verified);
+}
