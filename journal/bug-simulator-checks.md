@@ -13,7 +13,7 @@ Sixteen seeds failed through faults of the simulator and not of the system, and 
 | 510010883 | History was turned on while a restore's last request was under way, and was taken to be whole from then on. | The restore ends when that request is answered, and not when it is sent. |
 | 992, 550000416, 550003374, 550007387, 570000675 | The only node of a cluster had just restarted with an earlier clock, and keys were held to the time of its last process. | A clock that has just stopped counts only for other machines, which may have read it. |
 | 700002808 | A storm had slowed a link to 12.5 kB/s, and an append of 875 kB was queued on it. The link kept that pace for it after the storm, so the shard's later appends waited for 70 seconds, and a restore ran out of time. | When a storm ends during a restore, what it has queued still arrives late, but no longer holds up its link. |
-| 700007972 | The seed shrank `gc_delay` from 3 seconds to 10 ms, and a key took 24 ms to load. The anchor forgot the attempt, so a write without an ID rightly got `UNKNOWN`. Two other checks allowed for that already. | Only if `gc_delay` is shrunken and an anchor has just said that it forgot an attempt, the write is sent again with an ID, and must then commit. |
+| 700007972 | The seed shrank `gc_delay` from 3 seconds to 10 ms, and a key took 24 ms to load. The anchor forgot the attempt, so a write without an ID rightly got `UNKNOWN`. Two other checks allowed for that already. | Only if `gc_delay` is shrunken and the anchor has said that it forgot an attempt of that very write, the write is sent again with an ID, and must then commit. |
 
 **Checks that were too weak.**
 

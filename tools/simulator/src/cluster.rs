@@ -78,8 +78,8 @@ pub struct Cluster {
     pub trace: Trace,
     pub notices: VecDeque<Notice>,
     pub trigger: Option<Kind>,
-    /// How often an anchor has said that it has forgotten the attempt that it was to decide.
-    pub forgotten_attempts: u64,
+    /// The calls of which an anchor has said that it has forgotten the attempt that it was to decide.
+    pub forgotten_calls: Vec<usize>,
     /// The newest that any node has.
     pub map: Option<Arc<ShardMap>>,
     pub max_packets: u64,
@@ -140,7 +140,7 @@ impl Cluster {
             notices: VecDeque::new(),
             events: Vec::new(),
             trigger: None,
-            forgotten_attempts: 0,
+            forgotten_calls: Vec::new(),
             map: None,
             max_packets: MAX_PACKETS,
             longest_turn: Default::default(),
@@ -808,8 +808,10 @@ impl Cluster {
         {
             self.history.saw_message(message);
         }
-        if let Message::Coordinator(ToCoordinator::Decided { result, .. }) = &envelope.message {
-            self.forgotten_attempts += u64::from(matches!(result, Err(Refusal::TooOld)));
+        if let Message::Coordinator(ToCoordinator::Decided { attempt, result }) = &envelope.message
+            && matches!(result, Err(Refusal::TooOld))
+        {
+            self.forgotten_calls.extend(self.history.call_of(*attempt));
         }
         let kind = Kind::of(&envelope.message);
         if self.trigger.take_if(|awaited| *awaited == kind).is_some() {

@@ -344,6 +344,11 @@ impl History {
         attempt
     }
 
+    /// The call for which this attempt was made, if a shard has been asked to decide it.
+    pub fn call_of(&self, attempt: Attempt) -> Option<usize> {
+        self.attempts.get(&attempt).copied()
+    }
+
     pub fn saw_commit(&mut self, attempt: Attempt, at: Timestamp, now: Time) {
         self.commits.entry((at, attempt)).or_insert(now);
     }

@@ -415,13 +415,13 @@ impl Run {
         for mut request in requests {
             let machine = self.rng.pick(machines);
             let was_disputed = self.is_expiry_disputed(key, machines);
-            let forgotten = self.cluster.forgotten_attempts;
-            let mut answer = self.call(machine, request.clone())?;
+            let call = self.cluster.request(machine, request.clone());
+            let mut answer = self.await_answer(call)?;
             // An anchor that forgets an attempt while its request lives must answer `UNKNOWN`, unless
             // the request has an ID by which it can be tried again.
             if is_hasty
                 && answer == Some(Answer::Unknown)
-                && self.cluster.forgotten_attempts > forgotten
+                && self.cluster.forgotten_calls.contains(&call)
                 && let Request::Write { idempotency_key: slot @ None, .. } = &mut request
             {
                 let id = self.unused_key(shard);
