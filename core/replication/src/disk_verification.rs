@@ -87,6 +87,8 @@ struct Response {
     /// lost since, by a crash, it had never accepted.
     last: Position,
     electable: bool,
+    /// Whether any of its answers to this round of questions has said so.
+    was_electable: bool,
     fit: bool,
     leads: bool,
     credibility: Credibility,
@@ -288,12 +290,14 @@ impl Recovery {
             return Vec::new();
         }
         let last = earlier.map_or(last, |earlier| earlier.last.min(last));
+        let was_electable = electable || earlier.is_some_and(|earlier| earlier.was_electable);
         let membership = membership.filter(|membership| quorum::is_well_formed(membership));
         let voters = membership.iter().flat_map(|named| quorum::voters(named)).collect();
         *slot = Some(Response {
             term,
             last,
             electable,
+            was_electable,
             fit: health == Health::Fit,
             leads: accepted.is_some(),
             credibility,
@@ -403,11 +407,19 @@ impl Recovery {
 
     /// The best log among the witnesses that could be elected instead.
     fn best_witnessed(&self, ctx: &Context) -> Option<Position> {
-        let counts = |response: &&Response| {
-            let is_reachable = ctx.age - response.heard_at <= ctx.tuning.restart_timeout;
-            response.electable && (is_reachable || !self.is_trusted)
+        // One that answered as a learner may since have taken the place of one that has been demoted.
+        let has_taken_over = |id: &ReplicaId, response: &Response| {
+            let names = |it: &Response| it.membership.as_ref().map(|it| it.voters.contains(id));
+            let mut demoted = self.responses().filter(|it| it.was_electable && !it.electable);
+            names(response) == Some(false) && demoted.any(|it| names(it) == Some(true))
         };
-        self.responses().filter(counts).map(|response| response.last).max()
+        let counted = self.witnesses.iter().filter_map(|(id, response)| {
+            let response = response.as_ref()?;
+            let is_reachable = ctx.age - response.heard_at <= ctx.tuning.restart_timeout;
+            let may_lead = response.electable || has_taken_over(id, response);
+            (may_lead && (is_reachable || !self.is_trusted)).then_some(response.last)
+        });
+        counted.max()
     }
 
     fn have_all_answered(&self, ctx: &Context, knows_voters: bool) -> bool {

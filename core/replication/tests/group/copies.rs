@@ -1564,3 +1564,33 @@ fn one_of_two_voters_catches_up_by_itself_on_a_disk_from_before_its_last_reboot(
     harness.restore(1, copy);
     harness.within(5000, |harness| harness.report(1).verified);
 }
+
+#[test]
+fn an_old_disk_does_not_forget_the_log_of_a_witness_that_is_demoted_while_it_claims() {
+    let mut harness = Harness::new();
+    let (copy, _) = original(&mut harness, 0);
+    harness.isolate(1);
+    harness.set_target(&[2], None);
+    harness.within(5000, |harness| harness.is_settled());
+    harness.group(2).defer_promotion(true);
+    harness.set_target(&[3], None);
+    harness.write(5);
+    harness.run(2000);
+
+    // The answer of node 1 to the second claim is late.
+    harness.restore(0, copy);
+    link_only(&mut harness, &[(0, 1), (0, 2), (0, 3), (2, 3)]);
+    let is_second = |it: &Message| matches!(it.body, Body::RecoveryRequest { claim: Some(2), .. });
+    harness.within(1000, |harness| harness.messages_on_the_way().any(is_second));
+    harness.cuts.extend([(1, 0), (2, 3)]);
+
+    // Node 3 answers before it hears of its promotion, and node 2 again after it has handed over.
+    harness.group(2).defer_promotion(false);
+    harness.run(100);
+    link_only(&mut harness, &[(0, 2), (2, 3)]);
+    harness.within(5000, |harness| harness.is_settled());
+    harness.run(200);
+    link_only(&mut harness, &[(0, 1), (0, 2)]);
+    harness.run(5000);
+    assert_eq!(harness.leader(), Some(3));
+}
