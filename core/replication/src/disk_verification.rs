@@ -68,6 +68,8 @@ pub(crate) struct Recovery {
     is_trusted: bool,
     /// The least that a witness must know of its own disk, for its answer to count.
     required: Credibility,
+    /// Another copy of this disk has taken part since, or a past that this one has lost.
+    is_superseded: bool,
     /// The incarnation that we ask for, once a first round has shown that enough replicas answer.
     /// So a copy that cannot reach them never shuts out its original.
     claim: Option<u64>,
@@ -85,6 +87,8 @@ struct Response {
     /// lost since, by a crash, it had never accepted.
     last: Position,
     electable: bool,
+    /// Whether any of its answers to this round of questions has said so.
+    was_electable: bool,
     fit: bool,
     leads: bool,
     credibility: Credibility,
@@ -190,6 +194,7 @@ impl Recovery {
             has_evidence,
             is_trusted,
             required: if is_in_doubt { Credibility::Current } else { Credibility::Unverified },
+            is_superseded: false,
             claim: None,
             is_fenced: false,
             silent: true,
@@ -207,6 +212,10 @@ impl Recovery {
     pub fn doubt(&mut self, ctx: &Context) {
         self.is_trusted &= ctx.tuning.is_separating;
         self.required = Credibility::Current;
+    }
+
+    pub fn note_superseded(&mut self) {
+        self.is_superseded = true;
     }
 
     /// Whether nothing has yet spoken for the disk.
@@ -281,12 +290,14 @@ impl Recovery {
             return Vec::new();
         }
         let last = earlier.map_or(last, |earlier| earlier.last.min(last));
+        let was_electable = electable || earlier.is_some_and(|earlier| earlier.was_electable);
         let membership = membership.filter(|membership| quorum::is_well_formed(membership));
         let voters = membership.iter().flat_map(|named| quorum::voters(named)).collect();
         *slot = Some(Response {
             term,
             last,
             electable,
+            was_electable,
             fit: health == Health::Fit,
             leads: accepted.is_some(),
             credibility,
@@ -403,11 +414,19 @@ impl Recovery {
 
     /// The best log among the witnesses that could be elected instead.
     fn best_witnessed(&self, ctx: &Context) -> Option<Position> {
-        let counts = |response: &&Response| {
-            let is_reachable = ctx.age - response.heard_at <= ctx.tuning.restart_timeout;
-            response.electable && (is_reachable || !self.is_trusted)
+        // One that answered as a learner may since have taken the place of one that has been demoted.
+        let has_taken_over = |id: &ReplicaId, response: &Response| {
+            let names = |it: &Response| it.membership.as_ref().map(|it| it.voters.contains(id));
+            let mut demoted = self.responses().filter(|it| it.was_electable && !it.electable);
+            names(response) == Some(false) && demoted.any(|it| names(it) == Some(true))
         };
-        self.responses().filter(counts).map(|response| response.last).max()
+        let counted = self.witnesses.iter().filter_map(|(id, response)| {
+            let response = response.as_ref()?;
+            let is_reachable = ctx.age - response.heard_at <= ctx.tuning.restart_timeout;
+            let may_lead = response.electable || has_taken_over(id, response);
+            (may_lead && (is_reachable || !self.is_trusted)).then_some(response.last)
+        });
+        counted.max()
     }
 
     fn have_all_answered(&self, ctx: &Context, knows_voters: bool) -> bool {
@@ -418,15 +437,23 @@ impl Recovery {
         let better = self.responses().filter(|witness| witness.last > ctx.last());
         let best_informed =
             better.max_by_key(|witness| (witness.last, witness.membership.is_some()));
-        let lists = [
-            knows_voters.then_some(&ctx.membership),
-            best_informed.map_or(Some(&ctx.membership), |witness| witness.membership.as_deref()),
-        ];
+        let latest = best_informed.map_or(Some(&ctx.membership), |it| it.membership.as_deref());
         // A sole voter may be from before its group grew. Nor can anyone refuse its original, which
-        // is a majority by itself. So only an operator can speak for it.
-        let mut voters = lists.into_iter().flatten().flat_map(quorum::voters);
-        lists.iter().all(|list| list.is_some_and(have_answered))
-            && voters.any(|id| id != ctx.replica)
+        // is a majority by itself. So only an operator can speak for it. That includes one whose group
+        // may have finished shrinking, or whose disk is from before its group began to grow.
+        let may_commit_alone = |latest: &Membership| {
+            latest.voters.iter().all(|&id| id == ctx.replica)
+                || latest.outgoing == [ctx.replica] && *latest != ctx.membership
+        };
+        // Our only fellow voter may be a leftover too. Our successor alone could have told it so.
+        let is_pair = |latest: &Membership| {
+            quorum::voters(latest).count() == 2
+                && quorum::voters(latest).any(|id| id == ctx.replica)
+        };
+        knows_voters
+            && have_answered(&ctx.membership)
+            && !(self.is_superseded && latest.is_some_and(is_pair))
+            && latest.is_some_and(|latest| have_answered(latest) && !may_commit_alone(latest))
     }
 
     /// A leader is known to be current only if a majority without us knows of no later term.

@@ -1461,3 +1461,166 @@ fn nor_does_it_beside_a_witness_that_has_yet_to_hear_of_the_joint_change() {
     assert_eq!(committed, now_committed, "it committed with the original");
     harness.within(10_000, |harness| harness.is_settled());
 }
+
+/// Node 0 comes back on a copy that lacks what it committed alone. It waits, and the right disk serves.
+fn copy_of_a_sole_voter_waits(mut harness: Harness, copy: Disk) {
+    let left_behind = (harness.nodes[0].disk.clone(), harness.nodes[0].evidence);
+    harness.nodes[0].disk = copy;
+    start_elsewhere(&mut harness, 0);
+    link_only(&mut harness, &[(0, 1), (0, 2), (1, 2)]);
+    harness.run(5000);
+    assert_eq!(harness.group(0).participation(), Participation::Waiting);
+
+    start_original(&mut harness, 0, left_behind);
+    harness.within(10_000, |harness| harness.is_settled());
+}
+
+#[test]
+fn voters_that_are_leaving_do_not_vouch_for_one_that_may_be_the_only_voter_already() {
+    let mut harness = Harness::new();
+    let (copy, _) = original(&mut harness, 0);
+    let before = harness.report(0).last_index;
+    harness.set_target(&[0], Some(0));
+
+    // Only node 0 learns that the end of the joint change is committed.
+    harness.within(1000, |harness| harness.report(1).last_index > before + 1);
+    harness.cuts.extend([(0, 1), (0, 2)]);
+    harness.write(5);
+    copy_of_a_sole_voter_waits(harness, copy);
+}
+
+#[test]
+fn nor_do_voters_that_are_joining_vouch_for_a_disk_from_when_it_was_the_only_voter() {
+    let mut harness = Harness::new();
+    harness.set_target(&[0], Some(0));
+    harness.within(5000, |harness| harness.is_settled());
+    harness.group(0).defer_promotion(true);
+    harness.set_target(&[0, 1, 2], Some(0));
+    harness.run(2000);
+    let (copy, _) = original(&mut harness, 0);
+
+    // A row that is synced together with the joint change is committed by node 0 alone.
+    let before = harness.report(0).last_index;
+    harness.nodes[0].disk.log_stalled = true;
+    harness.group(0).defer_promotion(false);
+    harness.within(1000, |harness| harness.report(1).last_index > before);
+    harness.run(4);
+    harness.append_delay_ms = 10_000;
+    let row = harness.propose(0).unwrap();
+    harness.step();
+    harness.nodes[0].disk.log_stalled = false;
+    let done: Vec<_> = (0..5).flat_map(|_| harness.nodes[0].disk.run()).collect();
+    done.into_iter().for_each(|done| harness.group(0).disk_done(replica(0), done));
+    harness.within(1000, |harness| !harness.report(1).membership.outgoing.is_empty());
+    assert!(harness.committed.contains(&row));
+    harness.append_delay_ms = 0;
+    copy_of_a_sole_voter_waits(harness, copy);
+}
+
+fn with_two_voters() -> Harness {
+    let mut harness = Harness::new();
+    harness.set_target(&[0, 1], None);
+    harness.within(5000, |harness| harness.is_settled());
+    harness.kill(2);
+    harness
+}
+
+#[test]
+fn the_originals_of_the_only_two_voters_make_no_majority_after_both_have_moved_in_turn() {
+    for has_rebooted in [false, true] {
+        let mut harness = with_two_voters();
+        let originals = [0, 1].map(|node| {
+            let left_behind = original(&mut harness, node);
+            start_elsewhere(&mut harness, node);
+            harness.within(3000, |harness| harness.report(node).verified);
+            (node, left_behind)
+        });
+        harness.write(5);
+        harness.lose_messages();
+        for (node, left_behind) in originals {
+            harness.sites[node] = harness.sites[2];
+            start_original(&mut harness, node, left_behind);
+        }
+        if has_rebooted {
+            harness.reboot(0);
+        }
+        for _ in 0..2 {
+            harness.run(5000);
+            assert_eq!(harness.group(0).participation(), Participation::Waiting);
+            harness.restart(0);
+        }
+    }
+}
+
+#[test]
+fn one_of_two_voters_that_was_only_rolled_back_still_catches_up_by_itself() {
+    let mut harness = with_two_voters();
+    let (copy, _) = original(&mut harness, 1);
+    harness.write(5);
+    harness.restart(0);
+    harness.nodes[1].evidence.is_rolled_back = true;
+    harness.restore(1, copy);
+    harness.within(5000, |harness| harness.is_settled() && harness.report(1).verified);
+}
+
+/// An expected failure: journal/bug-two-voters-leftovers.md says why.
+#[test]
+#[should_panic(expected = "a stale leader")]
+fn clones_of_the_only_two_voters_make_no_second_majority_with_each_others_originals() {
+    let mut harness = with_two_voters();
+    harness.write(5);
+    harness.run(200);
+    let first = clone_elsewhere(&mut harness, 0);
+    let copy = harness.nodes[1].disk.clone();
+    harness.within(3000, |harness| harness.report(0).verified);
+    harness.write(5);
+
+    harness.lose_messages();
+    harness.nodes[0] = first;
+    harness.nodes[1].disk = copy;
+    start_elsewhere(&mut harness, 1);
+    harness.confirm(0);
+    harness.run(1000);
+}
+
+/// An expected failure, for the same reason.
+#[test]
+#[should_panic(expected = "not within 5000 ms")]
+fn one_of_two_voters_catches_up_by_itself_on_a_disk_from_before_its_last_reboot() {
+    let mut harness = with_two_voters();
+    let (copy, _) = original(&mut harness, 1);
+    move_node(&mut harness, 1);
+    harness.restart(0);
+    harness.restore(1, copy);
+    harness.within(5000, |harness| harness.report(1).verified);
+}
+
+#[test]
+fn an_old_disk_does_not_forget_the_log_of_a_witness_that_is_demoted_while_it_claims() {
+    let mut harness = Harness::new();
+    let (copy, _) = original(&mut harness, 0);
+    harness.isolate(1);
+    harness.set_target(&[2], None);
+    harness.within(5000, |harness| harness.is_settled());
+    harness.group(2).defer_promotion(true);
+    harness.set_target(&[3], None);
+    harness.write(5);
+    harness.run(2000);
+
+    // The answer of node 1 to the second claim is late.
+    harness.restore(0, copy);
+    link_only(&mut harness, &[(0, 1), (0, 2), (0, 3), (2, 3)]);
+    let is_second = |it: &Message| matches!(it.body, Body::RecoveryRequest { claim: Some(2), .. });
+    harness.within(1000, |harness| harness.messages_on_the_way().any(is_second));
+    harness.cuts.extend([(1, 0), (2, 3)]);
+
+    // Node 3 answers before it hears of its promotion, and node 2 again after it has handed over.
+    harness.group(2).defer_promotion(false);
+    harness.run(100);
+    link_only(&mut harness, &[(0, 2), (2, 3)]);
+    harness.within(5000, |harness| harness.is_settled());
+    harness.run(200);
+    link_only(&mut harness, &[(0, 1), (0, 2)]);
+    harness.run(5000);
+    assert_eq!(harness.leader(), Some(3));
+}
