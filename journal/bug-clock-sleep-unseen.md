@@ -33,13 +33,15 @@ So one client's rate of such writes falls to about a seventh, and the 99th perce
 
 An only voter in a larger cluster always waits for a reading, which takes 4 ms in the simulator and sometimes 8. It refuses keys with a lifetime while it can reach no other node.
 
-**The wait of two seconds** in the table has since been fixed. The dead witness's last reading outvoted the fast clock until it was too old, so no new reading could bear the time out.
-That was a request's whole deadline, and one got `OVERLOADED` in seven such runs with eight clients.
-A node now [forgets a witness](../core/node/src/wall_clocks.rs) that is still silent when a clock that is ahead answers a question asked 250 ms later. If that clock is over 1.5 s ahead it allows a second, since the two that are left will be in dispute.
-This only brings forward what the reading's age would do, and fewer clocks leave the time more open, never less.
-The tests are `so_it_is_when_that_follower_had_the_only_other_right_clock` and `a_commit_is_dated_in_time_when_the_only_other_right_clock_dies`, and `a_suspension_is_seen_although_a_witness_is_forgotten_for_its_silence` guards the first fix.
-It was not measured on real nodes. The cost is that beside a clock that is far ahead, a pause of the right witness begins a dispute after one second, where it took two.
+**What is still open** is the wait of two seconds in the table. The dead witness's last reading outvotes the fast clock until it is too old, so no new reading can bear the time out.
+That is a request's whole deadline, and one got `OVERLOADED` in seven such runs with eight clients.
+`so_it_is_when_that_follower_had_the_only_other_right_clock` and `a_commit_is_dated_in_time_when_the_only_other_right_clock_dies` are the expected failures.
 
-**What is still open.** A write that *sets* a lifetime just after that death, while the dead witness still counts, gets `UNAVAILABLE` after two seconds if the other clock is over 250 ms fast. A retry succeeds.
-`a_lifetime_can_be_set_just_as_the_only_other_right_clock_dies` is the expected failure. The node sees exactly what it would if it had slept for that long, and the other clock were right.
+**A fix that was undone** forgot a witness that had been silent for 250 ms, or for a second beside a clock that was over 1.5 s ahead. But a witness that is slow looks dead until it answers, and without it the fast clock dates commits.
+In the simulator, with all three nodes running and one of them 350 ms late, a clock that was 0.4 s fast dated commits that much too late. A restore believes such dates, so `--until` would leave those commits out. Lifetimes count from the same time.
+A pause of 1.4 s let a clock that was an hour fast date commits, though those dates were marked as in doubt. Any shorter patience than a reading's age has such a case, and a wait is better than a wrong date.
+`a_fast_clock_dates_no_commit_while_the_third_node_is_only_slow_or_briefly_paused` fails with that fix.
+
+A write that *sets* a lifetime just after that death gets `UNAVAILABLE` after those two seconds, if the other clock is over 250 ms fast. A retry succeeds.
+`a_lifetime_can_be_set_just_as_the_only_other_right_clock_dies` is its expected failure. The node sees exactly what it would if it had slept for that long, and the other clock were right.
 To accept the write would then [cut the key's life short](bug-clock-stopped-expiry.md), and to refuse it sooner would turn away writes that a briefly paused witness would have confirmed. Only working the command out anew from the later time could serve it, and that was not built.

@@ -4,11 +4,7 @@
 //! which it shares a group, so a leader that has a majority soon has a second clock, and the other
 //! members too. It takes a few of each in turn, at a rate that is the same in a cluster of any size.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tallyport_model::{
     Address, Endpoint, Instant, Message, NodeId, Timestamp,
@@ -45,8 +41,6 @@ pub(crate) struct WallClocks {
     /// The witnesses that have answered since they were last asked out of turn, and when that was.
     answered: BTreeSet<NodeId>,
     last_extra_round: Instant,
-    /// When each witness was first asked since it last answered.
-    awaited: BTreeMap<NodeId, Instant>,
     last_round: Instant,
     next_round: Option<Instant>,
     /// Whether the workers have been told where their hybrid clocks start.
@@ -68,7 +62,6 @@ impl WallClocks {
             token_offset: seed,
             answered: BTreeSet::new(),
             last_extra_round: Instant(0),
-            awaited: BTreeMap::new(),
             last_round,
             next_round,
             has_started: false,
@@ -108,7 +101,6 @@ impl WallClocks {
         }
         (self.last_round, *due) = (now, now + interval);
         let mut asked: BTreeSet<_> = self.witnesses.fresh(own, now).collect();
-        asked.iter().for_each(|&node| _ = self.awaited.entry(node).or_insert(now));
         if asked.len() < WITNESSES_NEEDED {
             asked.extend(in_turn(&self.neighbours, &mut self.next_neighbour, NEIGHBOURS_PER_ROUND));
             asked.extend(in_turn(&self.strangers, &mut self.next_stranger, WITNESSES_NEEDED));
@@ -131,7 +123,6 @@ impl WallClocks {
         self.last_extra_round = now;
         let token = now.0.wrapping_add(self.token_offset);
         for node in self.witnesses.fresh(own, now).filter(|node| self.answered.remove(node)) {
-            self.awaited.entry(node).or_insert(now);
             send(node, wall_time::Message::Ask { token, askers: own.0 }, router);
         }
     }
@@ -169,14 +160,7 @@ impl WallClocks {
                     self.witnesses.forget(|it| {
                         it != from.node && address(it).is_none_or(|other| other == theirs)
                     });
-                    self.awaited.remove(&from.node);
-                    if let Some(patience) = self.witnesses.patience_after(&reading, own) {
-                        let is_overdue = |since: &Instant| asked - *since >= patience;
-                        self.witnesses.forget(|it| self.awaited.get(&it).is_some_and(is_overdue));
-                    }
                     self.witnesses.add(reading, own);
-                    self.awaited
-                        .retain(|&it, _| self.witnesses.fresh(own, now).any(|one| one == it));
                     self.answered.insert(from.node);
                     self.answered.retain(|&it| self.witnesses.fresh(own, now).any(|one| one == it));
                     self.publish(router);

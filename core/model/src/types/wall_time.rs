@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Instant, Mark, NodeId, Timestamp, step::UnixMillis, types::time::LEAST_SLEEP};
+use crate::{Instant, Mark, NodeId, Timestamp, step::UnixMillis};
 
 /// A node heeds the clocks of at most this many others.
 pub const MAX_WITNESSES: usize = 4;
@@ -24,8 +24,6 @@ pub const MAX_WITNESSES: usize = 4;
 pub const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// An older reading no longer counts. Nor does anything grow old over a longer pause.
 pub const MAX_AGE: Duration = Duration::from_secs(2);
-/// Requests wait this long for a silent witness, if the other clocks tell the time without it.
-const SHORT_PATIENCE: Duration = Duration::from_millis(250);
 /// A reading is carried forward by the monotonic clock, which may gain or lose this fraction.
 const DRIFT_DIVISOR: u32 = 10;
 /// A node may read its clocks this long before it reads its sockets.
@@ -169,16 +167,6 @@ impl Witnesses {
             self.readings.push(reading);
         }
         self.note_time(own, now);
-    }
-
-    /// If a new reading is ahead of the agreed time, this machine may have slept, and requests wait
-    /// for the witnesses that outvote it to answer again. Returns for how long they should. After that
-    /// a silent witness is best forgotten, which leaves the time open as far as this reading.
-    pub fn patience_after(&self, reading: &Reading, own: Timestamp) -> Option<Duration> {
-        let time = self.agree(own, reading.answered);
-        let would_agree = distance(own, reading.time) < DISPUTE - AGREEMENT;
-        let patience = if would_agree { SHORT_PATIENCE } else { MAX_ROUND_TRIP };
-        (reading.time > time.latest + LEAST_SLEEP).then_some(patience)
     }
 
     /// Drops the readings of these nodes' clocks.
