@@ -6,7 +6,7 @@ A node that was well again still counted as its copyset's one slow node, so a se
 
 **The cause.** Only a minority may be called slow, and a slow node judges nobody. Both rules also applied during the hold-down, which doubles with each relapse, up to 300 seconds.
 
-**The fix.** A node that no neighbour suspects any longer judges its neighbours during its hold-down. If it comes to suspect one, it ends the hold-down at once, and the other can then be found slow. For a neighbour that may be slow from its load, it does so [only once in ten minutes](bug-circling-leaders.md).
+**The fix.** A node that no neighbour suspects any longer judges its neighbours during its hold-down. If it comes to suspect one, it ends the hold-down at once, and the other can then be found slow. The neighbour may be slow from its load, so it does that [only a few times](bug-circling-leaders.md).
 
 **The test** is `a_node_that_is_well_again_ends_its_hold_down_when_another_becomes_slow`.
 

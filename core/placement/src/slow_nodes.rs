@@ -383,9 +383,6 @@ impl SlowNodeDetector {
     /// Brings this node's own state up to date, and announces any change in who is slow.
     fn update_slow_nodes(&mut self, now: Instant) {
         // Only a minority can be slow, so a node that is well again makes way for one that is not.
-        if self.watched().all(|peer| !peer.history.is_often_late()) {
-            self.slow_state.note_prompt_neighbours(now);
-        }
         let is_needed = self.slow_state.can_make_way(now) && self.watched().any(Peer::is_unheeded);
         if let Some(event) = self.slow_state.update(is_needed, now) {
             if !is_needed {

@@ -277,7 +277,7 @@ impl History {
     }
 
     /// Whether it has been late enough for a suspicion to go on.
-    pub fn is_often_late(&self) -> bool {
+    fn is_often_late(&self) -> bool {
         self.is_late(KEEP_SUSPECTING_AT)
     }
 

@@ -6,6 +6,7 @@ use tallyport_model::{
     Instant, NodeId, coverage,
     event::Event,
     health::{Cause, Slowness},
+    transport::TokenBucket,
 };
 
 use super::MESSAGE_TTL;
@@ -17,23 +18,24 @@ const FIRST_HOLD_DOWN: Duration = Duration::from_secs(3);
 const LONGEST_HOLD_DOWN: Duration = Duration::from_secs(300);
 /// The same kind of trouble within this time of a recovery is a relapse.
 const RELAPSE_INTERVAL: Duration = Duration::from_secs(60);
-/// A neighbour that becomes late this soon after a node was found slow may be so from the very load
-/// that it took over, which would go round the nodes as fast as it could be noticed.
-const TAKE_OVER_TIME: Duration = Duration::from_secs(10);
-/// So a node ends a hold-down early for such a neighbour only once in this time.
-const EARLY_END_INTERVAL: Duration = Duration::from_secs(600);
+/// Each hold-down that ends early is paid for from this. The neighbour may be slow from the very load
+/// that it took over, which would otherwise go round the nodes as fast as it could be noticed.
+const EARLY_ENDS: TokenBucket = TokenBucket::new(3, Duration::from_secs(600));
 
-#[derive(Default)]
 pub struct SlowState {
     /// The latest from each neighbour, and when it came.
     suspicion_reports: BTreeMap<NodeId, (Option<Slowness>, Instant)>,
     slow: Option<Episode>,
     /// The last episode that has ended, and when it did.
     recovered: Option<(Episode, Instant)>,
-    /// When a hold-down may next end early for a neighbour that may have taken over the load.
-    next_early_end: Instant,
-    /// When no neighbour was last often late.
-    neighbours_prompt: Instant,
+    early_ends: TokenBucket,
+}
+
+impl Default for SlowState {
+    fn default() -> SlowState {
+        let (suspicion_reports, slow, recovered) = Default::default();
+        SlowState { suspicion_reports, slow, recovered, early_ends: EARLY_ENDS }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -54,19 +56,11 @@ impl SlowState {
         self.suspicion_reports.insert(from, (suspicion, now));
     }
 
-    pub fn note_prompt_neighbours(&mut self, now: Instant) {
-        self.neighbours_prompt = now;
-    }
-
-    /// Whether the neighbours coped with the load that they took over, so that any lateness is new.
-    fn was_taken_over(&self, episode: Episode) -> bool {
-        self.neighbours_prompt >= episode.began + TAKE_OVER_TIME
-    }
-
     /// Whether it may end its hold-down now, for the sake of a neighbour that is slow.
     pub fn can_make_way(&self, now: Instant) -> bool {
-        let may_end = |episode| now >= self.next_early_end || self.was_taken_over(episode);
-        self.slow.is_some_and(may_end) && self.shared_suspicion().is_none()
+        self.slow.is_some()
+            && self.early_ends.ready_at() <= now
+            && self.shared_suspicion().is_none()
     }
 
     /// Returns the event if the node has become slow, or has recovered. A hold-down ends early if
@@ -87,8 +81,8 @@ impl SlowState {
             (None, slow) => {
                 let episode = slow.take_if(|it| is_needed || now - it.suspected >= it.hold_down)?;
                 self.recovered = Some((episode, now));
-                if is_needed && !self.was_taken_over(episode) {
-                    self.next_early_end = now + EARLY_END_INTERVAL;
+                if is_needed {
+                    self.early_ends.reserve(now);
                 }
                 Some(Event::NodeRecovered { lasted: now - episode.began })
             }

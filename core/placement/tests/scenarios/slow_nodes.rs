@@ -284,9 +284,7 @@ fn a_second_slow_node_is_found_in_time_however_slightly_and_whenever_it_is_late(
     }
 }
 
-/// An expected failure: journal/bug-circling-leaders.md says why.
 #[test]
-#[should_panic(expected = "it keeps its leaders")]
 fn a_node_that_twice_becomes_slow_just_as_it_takes_over_is_found_both_times() {
     let cluster = &mut Detectors::of(&Harness::formed(3));
     relapse(cluster);
@@ -298,6 +296,20 @@ fn a_node_that_twice_becomes_slow_just_as_it_takes_over_is_found_both_times() {
         successors_fault(cluster, Duration::ZERO, millis(100)).is_some(),
         "it keeps its leaders"
     );
+}
+
+/// An expected failure: journal/bug-circling-leaders.md says why.
+#[test]
+#[should_panic(expected = "it keeps its leaders in round 4")]
+fn a_node_makes_way_for_a_slow_neighbour_four_times_in_ten_minutes() {
+    let cluster = &mut Detectors::of(&Harness::formed(3));
+    for round in 1..=4 {
+        relapse(cluster);
+        let found = successors_fault(cluster, Duration::ZERO, millis(100));
+        assert!(found.is_some(), "it keeps its leaders in round {round}");
+        cluster.delays[1] = Duration::ZERO;
+        cluster.run(seconds(70));
+    }
 }
 
 #[test]
@@ -423,12 +435,15 @@ fn bursts_of_writes_do_not_excuse_a_disk_that_is_as_slow_between_them() {
 }
 
 /// A hot shard delays whichever node leads it, and moves on whenever that node is found slow.
-#[test]
-fn a_load_that_slows_each_of_its_leaders_moves_ever_more_rarely() {
+/// How often a shard moves in each five minutes, if it slows its leader whenever it `is_hot`. That is
+/// given the second, and for how many seconds the leader has led.
+fn moves_of_a_load(is_hot: impl Fn(usize, usize) -> bool) -> [usize; 4] {
     let mut cluster = Detectors::of(&Harness::formed(3));
-    let (mut leader, mut moves) = (0, [0; 4]);
+    let (mut leader, mut since, mut moves) = (0, 0, [0; 4]);
     for second in 0..1200 {
-        cluster.delays = (0..3).map(|node| millis(if node == leader { 100 } else { 0 })).collect();
+        let delay = if is_hot(second, second - since) { 100 } else { 0 };
+        cluster.delays =
+            (0..3).map(|node| millis(if node == leader { delay } else { 0 })).collect();
         cluster.run(seconds(1));
         let is_slow = |node: usize| {
             let changes = cluster.events.iter().filter(|(at, event)| {
@@ -439,7 +454,21 @@ fn a_load_that_slows_each_of_its_leaders_moves_ever_more_rarely() {
         if is_slow(leader) {
             leader = (1..3).map(|it| (leader + it) % 3).find(|&it| !is_slow(it)).unwrap_or(leader);
             moves[second / 300] += 1;
+            since = second;
         }
     }
+    moves
+}
+
+#[test]
+fn a_load_that_slows_each_of_its_leaders_moves_ever_more_rarely() {
+    let moves = moves_of_a_load(|_, _| true);
     assert!(moves[3] <= 5, "moves in each five minutes: {moves:?}");
+}
+
+#[test]
+fn so_does_a_load_that_comes_in_bursts_or_takes_a_while_to_slow_its_leader() {
+    for moves in [moves_of_a_load(|at, _| at % 12 < 5), moves_of_a_load(|_, led| led >= 12)] {
+        assert!(moves[3] <= 5, "moves in each five minutes: {moves:?}");
+    }
 }
