@@ -222,6 +222,21 @@ fn only_one_of_three_is_ever_slow_at_once() {
     assert_eq!((cluster.found_slow(), cluster.recoveries()), (vec![(0, Cause::Delay)], 0));
 }
 
+/// An expected failure: journal/bug-two-slow-of-three.md says why.
+#[test]
+#[should_panic(expected = "two are slow")]
+fn only_one_of_three_is_slow_although_the_delay_moves_quickly() {
+    let mut cluster = Detectors::of(&Harness::formed(3));
+    cluster.run(seconds(2));
+    for (delays, periods) in [([0, 600, 600], 7), ([0, 0, 600], 2), ([600, 0, 100], 24)] {
+        cluster.delays = delays.map(millis).into();
+        for _ in 0..periods {
+            cluster.run(millis(500));
+            assert!(cluster.found_slow().len() - cluster.recoveries() <= 1, "two are slow");
+        }
+    }
+}
+
 /// Node 0 has relapsed until its hold-down is long, and has then been well for so long when node 1
 /// becomes slow. Returns whether that is found within 5 seconds.
 fn is_second_slow_node_found(well_for: Duration) -> bool {
