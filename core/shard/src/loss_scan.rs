@@ -112,11 +112,12 @@ struct Intent {
 }
 
 /// A key or a receipt that an entry wrote, and its new version unless it was deleted.
-#[derive(Clone)]
 struct Written<'a> {
     space: Space,
     key: &'a [u8],
     version: Option<Timestamp>,
+    /// It has the timestamp of a commit that this shard anchored, and no mark gives it to an intent.
+    is_anchored: bool,
 }
 
 impl LogScan {
@@ -225,10 +226,12 @@ impl LogScan {
 
     /// Looks in the next entry of the log for transactions that involve a rebuilt shard.
     pub fn examine(&mut self, entry: &[u8], request: &AuditRequest) -> Result<(), Malformed> {
-        // The rows that are no intent's, and each resolved intent with its own.
+        // The rows that no mark gives to an intent, and each resolved intent with its own.
         let (mut written, mut resolved) = (Vec::new(), Vec::new());
         // How many of the first kind there were when the present resolution began, and the last ended.
         let (mut began, mut ended) = (None, 0);
+        // How many there were when each intent was last seen to stand. Those are not its own.
+        let mut stood = HashMap::default();
         for change in Changes::decode(entry) {
             let change = change?;
             let (row, value) = match change {
@@ -250,7 +253,9 @@ impl LogScan {
                 (RecordRow::Marks, Some(value)) if self.covers_from.is_none() => {
                     self.covers_from = Some(codec::decode::<Marks>(value)?.highest_commit);
                 }
+                (RecordRow::Emptied(attempt), Some(_)) => _ = stood.insert(attempt, written.len()),
                 (RecordRow::Intent(attempt), Some(value)) => {
+                    stood.insert(attempt, written.len());
                     self.follow_intent(
                         attempt,
                         self.decode_intent(value)?,
@@ -268,32 +273,31 @@ impl LogScan {
                     if let Some(intent) = self.logged_intents.get_mut(&attempt) {
                         intent.lifetime.ended = Some(self.later_writes.count());
                     }
-                    let own = match began.take() {
-                        Some(began) => written.split_off(began),
-                        // An older build left no mark, so these are only the rows that may be its own.
-                        None => written[ended..].to_vec(),
-                    };
-                    resolved.push((attempt, own));
+                    let marked = began.take().map(|began| written.split_off(began));
+                    // An older build left no mark, so only these rows may be its own.
+                    let unmarked = stood.get(&attempt).map_or(ended, |&it| ended.max(it));
+                    resolved.push((attempt, marked, unmarked..written.len()));
                     ended = written.len();
                 }
                 (RecordRow::Page(number), Some(value)) => {
                     self.examined_pages.insert(number);
-                    self.examine_records(value, &written, request)?;
+                    self.examine_records(value, &mut written, request)?;
                 }
                 // The page may be older than the log, and is then about to be lost to the audit.
                 (RecordRow::Page(number), None) => {
                     if !self.examined_pages.remove(&number)
                         && let Some(page) = self.txn_records.get(row).cloned()
                     {
-                        self.examine_records(&page, &[], request)?;
+                        self.examine_records(&page, &mut [], request)?;
                     }
                 }
                 _ => {}
             }
         }
-        for (attempt, own) in resolved {
+        for (attempt, marked, unmarked) in resolved {
             if let Some(intent) = self.logged_intents.remove(&attempt) {
-                self.examine_resolved(attempt, &intent, &own, request);
+                let own = marked.as_deref().unwrap_or_else(|| &written[unmarked]);
+                self.examine_resolved(attempt, &intent, own, request);
                 self.keep_if_denied(attempt, intent);
             }
         }
@@ -356,7 +360,7 @@ impl LogScan {
                 RecordRow::Page(number) => {
                     self.examine_copies(&value, request)?;
                     if !self.examined_pages.contains(&number) {
-                        self.examine_records(&value, &[], request)?;
+                        self.examine_records(&value, &mut [], request)?;
                     }
                 }
                 _ => {}
@@ -441,7 +445,9 @@ impl LogScan {
         written: &[Written],
         request: &AuditRequest,
     ) {
-        let applied = written.iter().any(|row| intent.writes(row));
+        let rows = || written.iter().filter(|row| intent.writes(row));
+        // A commit that this shard anchored may have written a counter or a hash that they shared.
+        let applied = rows().any(|row| !row.is_anchored || !intent.shares(row));
         match applied {
             true => self.note_applied(attempt, intent.first_start),
             false => _ = self.unapplied.insert(attempt),
@@ -452,7 +458,7 @@ impl LogScan {
         let is_broken = match anchor.attempts.get(&attempt) {
             None => applied && attempt.start_ts >= anchor.gc_threshold,
             // The survivor has an entry that was never committed, and a later leader disagreed.
-            Some(AttemptState::Committed) => !applied && intent.always_writes(),
+            Some(AttemptState::Committed) => rows().next().is_none() && intent.always_writes(),
             Some(_) => applied,
         };
         if is_broken {
@@ -501,17 +507,24 @@ impl LogScan {
     fn examine_records(
         &mut self,
         page: &[u8],
-        written: &[Written],
+        written: &mut [Written],
         request: &AuditRequest,
     ) -> Result<(), Malformed> {
         // No two commits that this shard anchors have the same timestamp.
-        let mut by_version: HashMap<_, Vec<&Written>> = HashMap::default();
-        written.iter().for_each(|it| by_version.entry(it.version).or_default().push(it));
+        // An unmarked add that resolves late repeats its counter's version, so only the first row counts.
+        let mut by_version: HashMap<_, Vec<usize>> = HashMap::default();
+        let mut seen = HashSet::default();
+        for (place, it) in written.iter().enumerate() {
+            if seen.insert((it.space == Space::Data, it.key, it.version)) {
+                by_version.entry(it.version).or_default().push(place);
+            }
+        }
         for (attempt, record) in decode_page(page)? {
             let Some(record @ Record { result: Ok(done), keeper: None, .. }) = &record else {
                 continue;
             };
             let own_rows = by_version.remove(&Some(done.at)).unwrap_or_default();
+            own_rows.iter().for_each(|&place| written[place].is_anchored = true);
             let first_start = record.first_start.unwrap_or(attempt.start_ts);
             self.note_applied(attempt, first_start);
             let (mut fate, mut rebuilt) = (None, Vec::new());
@@ -543,7 +556,8 @@ impl LogScan {
             }
             if fate.is_some() {
                 let own = |space| {
-                    own_rows.iter().filter(move |it| it.space == space).map(|it| show(it.key))
+                    let own = own_rows.iter().map(|&place| &written[place]);
+                    own.filter(move |it| it.space == space).map(|it| show(it.key))
                 };
                 let id = own(Space::Receipts).next();
                 let writes = abridge(own(Space::Data).map(|key| format!("WRITE {key}")));
@@ -648,6 +662,12 @@ impl Intent {
         }
     }
 
+    /// Whether another transaction could write this key while the intent was held.
+    fn shares(&self, written: &Written) -> bool {
+        let mut steps = self.steps.iter().filter(|step| *step.key == *written.key);
+        written.space == Space::Data && steps.all(|it| it.commutes() || it.op.field().is_some())
+    }
+
     /// Whether committing it is sure to leave a row in the log, as deleting a missing key does not.
     fn always_writes(&self) -> bool {
         let is_sure = |step: &Step| matches!(step.op, Op::Set { .. } | Op::Add { .. });
@@ -696,7 +716,7 @@ impl<'a> Written<'a> {
         let is_index = row.starts_with(row_keys::EXPIRIES) || row_keys::is_history(row);
         let (_, key) = row_keys::parse_head(row).ok().filter(|_| !is_index)?;
         let version = value.and_then(|mut value| codec::take(&mut value).ok());
-        Some(Written { space: Space::of(row), key, version })
+        Some(Written { space: Space::of(row), key, version, is_anchored: false })
     }
 }
 

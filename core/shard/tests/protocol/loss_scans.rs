@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 use tallyport_model::{
     GroupId,
     quorum_recovery::{AttemptState, Audit, AuditRequest, PartState, TxnOutcome},
+    rows::{Change, Changes},
 };
 use tallyport_shard::{Leader, LogScan};
 
@@ -737,4 +738,59 @@ fn an_aborted_write_is_denied_only_until_its_key_is_written() {
     let audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]);
     assert_eq!((states(&audit), unproved(&audit)), (vec![PartState::Aborted], vec![vec![1]]));
     rebuild(&mut harness, 'a');
+}
+
+/// Makes a shard's log what a build from before the marks of resolutions would have written.
+fn remove_marks(harness: &mut Harness, shard: char) {
+    let mark = [&[0, 1][..], &[0; 17]].concat();
+    let mut removed = 0;
+    for entry in &mut harness.shard(shard).log {
+        let mut older = Changes::default();
+        for change in Changes::decode(entry).map(Result::unwrap) {
+            match change {
+                Change::Delete { row } if *row == *mark => removed += 1,
+                change => older.push(change),
+            }
+        }
+        *entry = older.take();
+    }
+    assert!(removed > 0, "an intent has been resolved");
+}
+
+#[test]
+fn an_older_builds_aborted_intent_is_not_credited_with_anothers_write() {
+    // The other write comes before the intent, empties a hash under it, or shares its counter.
+    for (before, aborted, beside) in [
+        (Some("SET b 1"), "SET b 2", None),
+        (None, "SET b1.new 2", Some("DEL b1.old")),
+        (None, "ADD b 2", Some("ADD b 1")),
+    ] {
+        let mut harness = Harness::new();
+        assert_eq!(harness.run("SET b1.old 1"), "ok");
+        let survivor = Replica::of(&mut harness, 'a');
+        harness.delay(Release);
+        harness.shard('b').stalls.proposals = before.is_some();
+        before.map(|line| harness.send(line));
+        harness.send(&format!("SET a 2, {aborted}, IF c GE 11"));
+        harness.shard('b').stalls.proposals = true;
+        beside.map(|line| harness.send(line));
+        harness.allow(Release);
+        harness.shard('b').stalls.proposals = false;
+        harness.pass(100);
+        assert_eq!(harness.run("GET a"), "10");
+        remove_marks(&mut harness, 'b');
+        let audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]);
+        assert_eq!(states(&audit), [], "{aborted}");
+    }
+}
+
+#[test]
+fn an_older_builds_applied_intent_is_listed() {
+    let mut harness = Harness::new();
+    let survivor = Replica::of(&mut harness, 'a');
+    assert_eq!(harness.run(TRANSFER), "ok");
+    harness.pass(100);
+    remove_marks(&mut harness, 'b');
+    let audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]);
+    assert_eq!(states(&audit), [PartState::Applied]);
 }
