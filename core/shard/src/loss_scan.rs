@@ -13,7 +13,10 @@
 
 mod later_writes;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    hash::BuildHasher,
+};
 
 use tallyport_model::{
     Address, Blob, GroupId, HashMap, HashSet, Slot, Timestamp,
@@ -88,6 +91,8 @@ pub struct LogScan {
     unapplied: HashSet<Attempt>,
     /// The retries that have taken effect here, each under its transaction's first attempt.
     applied_retries: HashMap<Attempt, Attempt>,
+    /// The digests of the intents that have taken effect here.
+    applied_digests: HashSet<u64>,
     findings: BTreeMap<Attempt, Finding>,
     /// The intents among the findings that have not been applied.
     denied: Vec<(Attempt, Intent)>,
@@ -133,6 +138,7 @@ impl LogScan {
             logged_intents: BTreeMap::new(),
             unapplied: HashSet::default(),
             applied_retries: HashMap::default(),
+            applied_digests: HashSet::default(),
             findings: BTreeMap::new(),
             denied: Vec::new(),
             later_writes: LaterWrites::default(),
@@ -331,8 +337,11 @@ impl LogScan {
                 (other.incarnation, first_start) == (attempt.incarnation, intent.first_start)
                     && self.findings.contains_key(&other)
             };
+            // It may itself be the resend, of a transaction whose reply was lost.
+            let may_be_resend = self.applied_digests.contains(&self.digest(intent));
             let is_proved = |step: &Step| {
-                self.later_writes.rules_out_repeat(step, intent.lifetime)
+                !may_be_resend
+                    && self.later_writes.rules_out_repeat(step, intent.lifetime)
                     && open.get(&step.key).into_iter().flatten().all(is_shown)
             };
             let writes = intent.steps.iter().filter(|step| step.op.writes()).enumerate();
@@ -431,6 +440,12 @@ impl LogScan {
         }
     }
 
+    /// What every send of a transaction has in common on this shard: its writes, as they are listed.
+    fn digest(&self, intent: &Intent) -> u64 {
+        let writes = intent.steps.iter().filter(|step| step.op.writes());
+        self.applied_digests.hasher().hash_one(Vec::from_iter(writes.map(as_clause)))
+    }
+
     fn note_applied(&mut self, attempt: Attempt, first_start: Timestamp) {
         if first_start < attempt.start_ts {
             self.applied_retries.insert(Attempt { start_ts: first_start, ..attempt }, attempt);
@@ -449,7 +464,10 @@ impl LogScan {
         // A commit that this shard anchored may have written a counter or a hash that they shared.
         let applied = rows().any(|row| !row.is_anchored || !intent.shares(row));
         match applied {
-            true => self.note_applied(attempt, intent.first_start),
+            true => {
+                self.note_applied(attempt, intent.first_start);
+                self.applied_digests.insert(self.digest(intent));
+            }
             false => _ = self.unapplied.insert(attempt),
         }
         let Some(Some(anchor)) = request.rebuilt.get(&intent.anchor) else {

@@ -794,3 +794,36 @@ fn an_older_builds_applied_intent_is_listed() {
     let audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]);
     assert_eq!(states(&audit), [PartState::Applied]);
 }
+
+/// Commits a transaction, and resends it under its ID when its anchor has just been lost. Returns
+/// the anchor's survivor, which has the commit, and where the log of `b` stood before the resend.
+fn resend_to_a_lost_anchor(harness: &mut Harness) -> (Replica, usize) {
+    let line = "ID a7, ADD a -1, ADD b 1, SET b1 1";
+    assert_eq!(harness.run(line), "ok");
+    harness.pass(100);
+    assert_eq!(harness.run("GET b, GET b1"), "11 1");
+    let applied = Replica::of(harness, 'b').end;
+    let survivor = Replica::of(harness, 'a');
+    harness.prepare(line);
+    (survivor, applied)
+}
+
+/// `OUTCOME` says that it committed, so an operator would make those writes a second time.
+#[test]
+fn a_resends_write_is_not_denied_if_the_first_send_has_made_it() {
+    let mut harness = Harness::new();
+    let (survivor, _) = resend_to_a_lost_anchor(&mut harness);
+    let audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]);
+    assert_eq!((states(&audit), unproved(&audit)), (vec![PartState::Pending], vec![vec![0, 1]]));
+}
+
+/// An expected failure: journal/bug-recover-denies-first-send.md says why.
+#[test]
+#[should_panic(expected = "it is called not applied")]
+fn nor_if_the_log_has_lost_that_first_send() {
+    let mut harness = Harness::new();
+    let (survivor, applied) = resend_to_a_lost_anchor(&mut harness);
+    let trimmed = Replica { first: applied, ..Replica::of(&mut harness, 'b') };
+    let audit = trimmed.audit(&mut harness, &[survivor]);
+    assert_eq!(unproved(&audit), [[0, 1]], "it is called not applied");
+}
