@@ -12,7 +12,7 @@ and [a known one](bug-recover-known-retry.md) each found one more place to look 
 For an add that is from the intent's creation, and for any other write from its end. Without that proof the write is shown as `applied only if it was retried or resent`, and its transaction is in doubt. A retry that is found is still shown.
 
 **The tests** are `an_add_is_not_denied_if_the_log_may_have_lost_its_retry`, `an_open_intents_write_is_denied_only_while_nothing_else_can_have_made_it`, `an_aborted_write_is_denied_only_until_its_key_is_written` and `a_write_that_may_have_been_repeated_is_not_called_not_applied`. The mutant is `recover_unproved_denial`.
-The simulator takes the new state for a claim that a fresh key is present, so it cannot serve as a way out of that check.
+The simulator accepts the new state for a fresh key only beside a line that shows the retry. At first it took that state alone for a claim that the key is present, and so would have passed a hidden retry.
 
 **Wrong guesses.** None.
 

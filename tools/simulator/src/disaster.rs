@@ -409,8 +409,10 @@ impl Disaster<'_> {
             lines.retain(|&(is_abandoned, _, state)| !is_abandoned || state != PartState::Pending);
         }
         let states: Vec<_> = lines.into_iter().map(|(_, _, state)| state).collect();
-        let is_promised = states.iter().any(|&state| state != PartState::Aborted);
-        let is_true = states.is_empty() || is_promised == is_present;
+        // The key is fresh and nothing is resent, so only a retry can repeat its write. That must be shown.
+        let is_promised = !states.iter().copied().all(is_unapplied);
+        let is_needless_doubt = !is_present && states.contains(&PartState::MaybeRepeated);
+        let is_true = states.is_empty() || is_promised == is_present && !is_needless_doubt;
         ensure!(is_true, TrueReasons, "{key:?} is listed as {states:?}, and present: {is_present}");
 
         let shard = Slot::of(key).shard(self.run.cluster.setup.shards).0;
@@ -452,9 +454,7 @@ impl Disaster<'_> {
         let listed: Vec<_> = listed.filter(|it| names(it, trade)).collect();
         // An operator would do again what is listed as not applied.
         let states: Vec<_> = listed.iter().flat_map(|it| &it.parts).map(|it| it.state).collect();
-        let is_unapplied = |it| matches!(it, PartState::Aborted | PartState::MaybeRepeated);
-        let is_denied =
-            states.contains(&PartState::Aborted) && states.into_iter().all(is_unapplied);
+        let is_denied = !states.is_empty() && states.into_iter().all(is_unapplied);
         ensure!(!is_denied || !is_whole, TrueReasons, "{id:?} is listed as not applied, and is");
         let fates: Vec<_> = listed.iter().map(|it| it.fate).collect();
         let is_unaudited =
@@ -574,6 +574,10 @@ impl Disaster<'_> {
         let groups = self.run.cluster.map.iter().flat_map(|map| map.groups.values());
         groups.filter(|assignment| assignment.rebuild.is_some()).count()
     }
+}
+
+fn is_unapplied(state: PartState) -> bool {
+    matches!(state, PartState::Aborted | PartState::MaybeRepeated)
 }
 
 /// Whether the report's entry gives the trade's ID or one of its keys.
