@@ -316,6 +316,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [recover-abandoned-listing](bug-recover-abandoned-listing.md) | The simulator took an interrupted `tallyport recover` to have rebuilt a shard when it was the planner that had changed the map, and so called a true listing false. |
 | [recover-borrowed-write](bug-recover-borrowed-write.md) | `tallyport recover` could list an aborted transaction as half applied, and show a write as applied that was never made. |
 | [recover-dates](bug-recover-dates.md) | `tallyport recover` printed readings of the logical clock as if they were dates, and now says what they are and how far that clock is from the wall time. |
+| [recover-denies-first-send](bug-recover-denies-first-send.md) | `tallyport recover` could list a resend's writes as not applied although the first send had made them, and still can if the log does not show that send as an intent. |
 | [recover-denies-recorded-commit](bug-recover-denies-recorded-commit.md) | The listing of `tallyport recover` could disagree with a commit that an anchor had recorded, so an operator who followed it would have made writes twice, or not at all. |
 | [recover-diverged-successor](bug-recover-diverged-successor.md) | If the shard map had put a new replica on a node that kept a diverged replica of the same shard, `tallyport recover` waited without end for the new one to be read. |
 | [recover-forgetful-anchor](bug-recover-forgetful-anchor.md) | If a rebuilt anchor had forgotten a commit, `tallyport recover` aborted a survivor's part of it although the coordinator remembered it, and so left the transaction half applied. |
@@ -331,6 +332,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [recover-revived-deletion](bug-recover-revived-deletion.md) | If a survivor was a deposed leader that had logged a commit which its group refused, `tallyport recover` left it half applied and unlisted, unless a participant's part had a `SET`, an `ADD` or the ID. |
 | [recover-revived-refusal](bug-recover-revived-refusal.md) | If a survivor was a deposed leader that had refused an attempt which its successor committed, `tallyport recover` did not list that attempt's open intents, and they could go either way. |
 | [recover-same-timestamp](bug-recover-same-timestamp.md) | `tallyport recover` could show one transaction's writes under another, or leave out a half-applied one, if two shards had given them the same timestamp. |
+| [recover-unmarked-entries](bug-recover-unmarked-entries.md) | In entries from before the marks of resolutions, `tallyport recover` could again list an aborted transaction as half applied, and show a write as applied that was never made. |
 | [recover-survivors-retry](bug-recover-survivors-retry.md) | `tallyport recover` could list a survivor's write only as not applied although that survivor had applied a retry of it, so an operator would have made it twice. |
 | [recover-stalled-coordinator](bug-recover-stalled-coordinator.md) | A coordinator could have a write applied that `tallyport recover` had listed as not applied, or leave a transaction half applied that was not listed at all. |
 | [recover-stalled-disk](bug-recover-stalled-disk.md) | `tallyport recover` read only what disks had finished writing, so a write that was stalled took effect after a listing that left it out or denied it. |
