@@ -397,7 +397,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [unknown-on-shared-disks](bug-unknown-on-shared-disks.md) | Where several shards shared a saturated disk, some large writes got `UNKNOWN` or `UNAVAILABLE` although nothing had failed. |
 | [unrecorded-trust](bug-unrecorded-trust.md) | A trusted replica spoke under its new incarnation before it had recorded it, so after a crash it took that number for another copy's, and its messages now wait for the record. |
 | [unsent-withdrawal](bug-unsent-withdrawal.md) | A trade for a shard that was already lost blocked its keys on a healthy shard, if its coordinator paused past the deadline. |
-| [unusable-witness](bug-unusable-witness.md) | This bug is open: if the only node with writes that a trusted disk lacked returns with unusable files, they are deleted from the quarantine, and nothing says that writes were lost. |
+| [unusable-witness](bug-unusable-witness.md) | If the only node with writes that a trusted disk lacked returned with unusable files, they were deleted from the quarantine, so files are now compared with the forks first, and are set aside unless that clears them. |
 | [unweighed-requests](bug-unweighed-requests.md) | A coordinator counted only the bytes that a request would write, and now counts its guards, the members that it looks up and its memo too. |
 | [users-after-two-trusts](bug-users-after-two-trusts.md) | A lost table of users was taken only if it was lost at the last fork, so a leap of the edition now counts as no change to the users. |
 | [waiting-blocks](bug-waiting-blocks.md) | A block was charged only until its `EXEC`, and is now charged for what its session holds until the reply. |

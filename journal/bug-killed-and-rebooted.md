@@ -43,4 +43,4 @@ The script used to accept only the key or the word `DIVERGED`. It now also accep
 
 **The cost.** After a disk was rightly trusted, the node that was missing may report writes that were never acknowledged. That stops nothing, and `healthy` stays true. Its log waits for three more syncs for each such shard, and for room if the disk has none. The format between nodes is 15, since a node's report counts its files.
 
-**Its limits.** The writes are kept for an operator, and are not put back, since the cluster has gone on from another state. A transaction's part on another shard is in no file if it was prepared before that shard's fork and never applied. A node whose files are unusable cannot read its log, and [sets nothing aside](bug-unusable-witness.md).
+**Its limits.** The writes are kept for an operator, and are not put back, since the cluster has gone on from another state. A transaction's part on another shard is in no file if it was prepared before that shard's fork and never applied. A node whose files are unusable writes no text, and [keeps those files whole](bug-unusable-witness.md) instead.

@@ -358,6 +358,9 @@ impl DiskOp {
     }
 }
 
+/// The forks of every shard that has any.
+pub type ShardForks = BTreeMap<GroupId, Vec<Fork>>;
+
 /// One atomic, synced write to a replica's log. Its parts apply in the order of the fields.
 #[derive(Debug, Clone)]
 pub struct Append {
@@ -525,7 +528,8 @@ pub struct DiskUsage {
     pub shortfall: u64,
     /// The bytes that each shard's rows take.
     pub sizes: BTreeMap<GroupId, u64>,
-    /// How many files of writes that were [set aside](DiskOp::SetAside) wait for an operator.
+    /// How many files of writes that were [set aside](DiskOp::SetAside) wait for an operator. A whole
+    /// directory that is kept for its writes counts as one.
     pub set_aside_files: usize,
 }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tallyport_coordinator as coordinator;
 use tallyport_model::{
     Blob, ClusterId, Envelope, GroupId, NodeId, ReplicaId, Timestamp,
-    disk::{DiskEvent, DiskRequest, DiskUsage, Stop},
+    disk::{DiskEvent, DiskRequest, DiskUsage, ShardForks, Stop},
     event::Event,
     placement::{AdminAnswer, AdminRequest, LeaderStatus, Participation, ShardMap},
     request::{Answer, Request, Ticket},
@@ -154,8 +154,9 @@ pub enum Effect {
     Users(Arc<tallyport_model::users::Users>),
     /// For the log and the console. Each worker limits the rate of its events.
     Event(Event),
-    /// From worker 0: this cluster no longer needs the files that are in quarantine.
-    DeleteQuarantined(ClusterId),
+    /// From worker 0: this cluster no longer needs the files that are in quarantine,
+    /// unless they may hold writes that one of these forks left out.
+    DeleteQuarantined(ClusterId, ShardForks),
     /// A copy of an envelope that never left this worker, for an observer.
     Delivered(Envelope),
     /// Drop this, on another thread if there is one: freeing a whole cache takes a long time.

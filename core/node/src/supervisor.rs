@@ -248,8 +248,8 @@ impl Supervisor {
                     router.emit(Effect::Admin(ticket, answer));
                 }
                 placement::Effect::SetAside(request) => router.emit(Effect::Disk(request)),
-                placement::Effect::DeleteQuarantined(cluster) => {
-                    router.emit(Effect::DeleteQuarantined(cluster));
+                placement::Effect::DeleteQuarantined(cluster, forks) => {
+                    router.emit(Effect::DeleteQuarantined(cluster, forks));
                 }
                 placement::Effect::TrustDisk => router.tell_workers(SupervisorCommand::TrustDisk),
                 placement::Effect::Stop(why) => router.emit(Effect::Stop(why)),

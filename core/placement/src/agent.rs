@@ -463,7 +463,9 @@ impl Agent {
                 if from == self.out.me.id || self.redundancy.is_unusable() =>
             {
                 let is_full = self.heartbeater.disk_full;
-                let stop = self.redundancy.answered(cluster, redundancy, is_full, &mut self.out);
+                let map = self.local_map_store.published().map(|map| &**map);
+                let stop =
+                    self.redundancy.answered(cluster, redundancy, is_full, map, &mut self.out);
                 if let Some(why) = stop {
                     if let Some(map) = self.local_map_store.published().cloned() {
                         self.set_aside(&map);

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use tallyport_model::{
     Address, ClusterId, GroupId, NodeId, ReplicaId,
-    disk::{DiskRequest, Stop},
+    disk::{DiskRequest, ShardForks, Stop},
     event::Event,
     placement::{AdminAnswer, Message, Profile, ShardMap},
     request::Ticket,
@@ -91,8 +91,9 @@ pub enum Effect {
     Event(Event),
     /// Has the disk set aside some of a replica's entries, since the node is about to give up its files.
     SetAside(DiskRequest),
-    /// The files from this cluster that are in quarantine are no longer needed.
-    DeleteQuarantined(ClusterId),
+    /// The files from this cluster that are in quarantine are no longer needed,
+    /// unless they may hold writes that one of these forks left out.
+    DeleteQuarantined(ClusterId, ShardForks),
     /// An operator says that the disk is current, so its replicas need wait no longer.
     TrustDisk,
     /// Stops the node, for this reason.

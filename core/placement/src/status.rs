@@ -51,7 +51,14 @@ pub(crate) fn redundancy(map: &ShardMap, responses: &Responses, status: &Status)
     let summary = StatusSummary::take(responses.values().flatten().map(|(report, _)| report));
     // No files may go while some hold writes that their group has lost.
     let has_diverged = status.nodes.iter().any(|node| node.diverged_replicas > 0);
-    if has_diverged || !map.groups.keys().all(|&group| summary.has_sound_majority(group)) {
+    // Files are judged by the map's forks, so the map must first have all that the leaders know.
+    let lacks_fork = map.groups.range(..GroupId::MAP).any(|(&group, assignment)| {
+        summary.leader(group).is_some_and(|(_, led)| led.forks.last() > assignment.forks.last())
+    });
+    if has_diverged
+        || lacks_fork
+        || !map.groups.keys().all(|&group| summary.has_sound_majority(group))
+    {
         Redundancy::Minority
     } else if status.healthy {
         Redundancy::Full

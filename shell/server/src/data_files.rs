@@ -15,7 +15,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use tallyport_model::{
     ClusterId,
-    disk::{DiskCondition, DiskEvent, Recovered, Stop},
+    disk::{DiskCondition, DiskEvent, Recovered, ShardForks, Stop},
 };
 use tallyport_storage::{self as storage, Disk, OpenError, quarantine};
 
@@ -95,7 +95,7 @@ impl DataFiles {
                 for (_, set) in quarantine::list(&self.dir).with_context(context)? {
                     tracing::warn!(
                         "{} holds damaged or old files that were set aside; it is deleted once \
-                         their cluster is healthy without them, unless it has a file named DIVERGED",
+                         their cluster is healthy without them, unless it may hold writes that were lost",
                         set.display()
                     );
                 }
@@ -231,9 +231,10 @@ pub fn salvage(dir: &Path) -> Result<storage::Salvaged> {
 }
 
 /// Deletes on a thread of its own, since that may take long. What is left is tried at the next start.
-pub fn delete_quarantined(dir: &Path, cluster: ClusterId) {
-    let dir = dir.to_owned();
-    let delete = move || match quarantine::delete(&dir, cluster) {
+pub fn delete_quarantined(dir: &Path, cluster: ClusterId, forks: ShardForks) {
+    let mut config = storage::Config::new(dir, SALVAGE_MEMORY, 1);
+    config.describe = tallyport_node::describe_entry;
+    let delete = move || match quarantine::delete(&config, cluster, &forks) {
         Ok(sets) => sets.iter().for_each(|set| {
             tracing::info!("deleted {}, which the cluster no longer needs", set.display());
         }),

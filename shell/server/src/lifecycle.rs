@@ -210,8 +210,8 @@ fn supervise(shared: &Arc<Shared>, acceptor: &mut Acceptor) -> Option<Stop> {
                 let is_fatal = matches!(stop, Stop::Failed(_) | Stop::Foreign(_));
                 return if draining && !is_fatal { None } else { Some(stop) };
             }
-            Some(Notice::DeleteQuarantined(cluster)) => {
-                data_files::delete_quarantined(&shared.config.dir, cluster);
+            Some(Notice::DeleteQuarantined(cluster, forks)) => {
+                data_files::delete_quarantined(&shared.config.dir, cluster, forks);
             }
             Some(Notice::Event(event)) => shared.events.record(event),
             Some(Notice::Terminate | Notice::ClientsClosed) => {}

@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use tallyport_model::{
     ClusterId, Envelope, NodeId,
+    disk::ShardForks,
     event::Event,
     request::{Answer, Request, Ticket},
 };
@@ -67,8 +68,9 @@ pub enum Notice {
     Terminate,
     /// SIGINT: stop now.
     Interrupt,
-    /// This cluster no longer needs the files that are in quarantine.
-    DeleteQuarantined(ClusterId),
+    /// This cluster no longer needs the files that are in quarantine,
+    /// unless they may hold writes that one of these forks left out.
+    DeleteQuarantined(ClusterId, ShardForks),
     /// The core says that the node must stop, and why.
     Stop(Stop),
     /// A worker has closed all of its connections after [`Mail::CloseClients`].

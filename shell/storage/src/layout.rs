@@ -7,7 +7,7 @@
 //! UNUSED                    present until the first write: see `fresh_marker.rs`
 //! DIVERGED                  present once a replica holds writes that its group has lost
 //! quarantine/               earlier nodes' files: see `quarantine.rs`
-//! set-aside/                writes that a shard has lost, as text: see `set_aside.rs`
+//! set-aside/                writes that a shard has lost, as text or whole files: see `set_aside.rs`
 //! LOCK  BALLAST  log/  engine/
 //! ```
 //!

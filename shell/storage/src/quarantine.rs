@@ -2,25 +2,41 @@
 //!
 //! Each set is a whole data directory under `quarantine/`, named for the cluster that it belonged
 //! to. Only that cluster can say that it is no longer needed. A set in which a replica had diverged is
-//! never deleted, because it may hold the only copy of acknowledged writes.
+//! never deleted, because it may hold the only copy of acknowledged writes. Nor is one that may
+//! hold writes which a shard left out when it went on from a trusted disk: that is [set aside](crate::set_aside).
 
 use std::{
-    fs, io,
+    fs,
+    io::{self, Write},
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
-use tallyport_model::ClusterId;
+use tallyport_model::{
+    ClusterId, GroupId,
+    disk::{RecoveredReplica, ShardForks},
+};
 
 use crate::{
-    OpenError,
+    Config, OpenError,
+    config::Access,
+    directory::Directory,
+    engine::Engine,
     fs_util::{self, create_durably, if_found, random, sync_directory},
     layout::{self, BALLAST, CONTENTS},
+    log,
+    notifier::Notifier,
+    set_aside,
+    space::Space,
 };
 
 const QUARANTINE: &str = "quarantine";
 /// The extension of a set whose files are still being moved in.
 const MOVING: &str = "moving";
 const DIVERGED: &str = "DIVERGED";
+const LOST_WRITES: &str = "lost-writes.txt";
+/// Ends the name of a set that is being deleted, whose remains would otherwise be kept as unreadable.
+const CLEARED: &str = "-cleared";
 
 /// Marks the node's files as ones that must not be deleted. The mark is a file of its own, since
 /// it matters only when the log can no longer be read.
@@ -63,11 +79,100 @@ pub fn list(dir: &Path) -> io::Result<Vec<(ClusterId, PathBuf)>> {
     Ok(sets.into_iter().filter_map(with_cluster).collect())
 }
 
-/// Deletes the sets that belonged to `cluster`, and returns where they were.
-pub fn delete(dir: &Path, cluster: ClusterId) -> io::Result<Vec<PathBuf>> {
-    let may_go = |set: &Path| fs::exists(set.join(DIVERGED)).is_ok_and(|is_marked| !is_marked);
-    let sets = list(dir)?.into_iter().filter(|(owner, set)| *owner == cluster && may_go(set));
-    sets.map(|(_, set)| fs::remove_dir_all(&set).map(|()| set)).collect()
+/// Lists the sets in which a replica had diverged.
+pub(crate) fn list_diverged(dir: &Path) -> io::Result<Vec<PathBuf>> {
+    Ok(list(dir)?.into_iter().map(|(_, set)| set).filter(|set| has_diverged(set)).collect())
+}
+
+fn has_diverged(set: &Path) -> bool {
+    fs::exists(set.join(DIVERGED)).unwrap_or(true)
+}
+
+/// Deletes the sets that belonged to `cluster`, and returns where they were. One that may hold writes
+/// which its shards have lost is set aside for an operator instead.
+pub fn delete(config: &Config, cluster: ClusterId, forks: &ShardForks) -> io::Result<Vec<PathBuf>> {
+    let mut deleted = Vec::new();
+    for (owner, set) in list(&config.dir)? {
+        if owner != cluster || has_diverged(&set) {
+            continue;
+        }
+        let mut cleared = set.clone().into_os_string();
+        if !cleared.as_encoded_bytes().ends_with(CLEARED.as_bytes()) {
+            let files = Config { dir: set.clone(), ..config.clone() };
+            if may_hold_lost_writes(&files, forks).unwrap_or(!forks.is_empty()) {
+                set_aside::keep_directory(&config.dir, &set)?;
+                continue;
+            }
+            cleared.push(CLEARED);
+        }
+        // A full disk may have no room for the new name.
+        match fs::rename(&set, &cleared) {
+            Ok(()) => fs::remove_dir_all(cleared)?,
+            Err(_) => fs::remove_dir_all(&set)?,
+        }
+        deleted.push(set);
+    }
+    Ok(deleted)
+}
+
+/// Compares a set with the forks, or fails if its log cannot be shown to be whole. Such a log has the
+/// position of everything that the engine applied, so the engine need not open.
+fn may_hold_lost_writes(config: &Config, forks: &ShardForks) -> Result<bool, OpenError> {
+    let directory = Directory::open(&config.dir)?;
+    let notifier = Arc::new(Notifier::new(config, Box::new(|_, _| {})));
+    let space = Arc::new(Space::new(config, notifier.clone()));
+    let files = log::Files::new(config, space.clone(), notifier, Access::ReadOnly);
+    let (log, writer, _) = log::recover(config, &directory, files)?;
+    // Nothing else can read this log if the engine does not open. The files are kept if this fails.
+    let has_writes = write_out(config, &log, forks)?;
+    let engine = Engine::open(config, &directory, space, Access::ReadOnly);
+    let mut stored = match engine.and_then(|engine| Ok(engine.flushed()?)) {
+        Ok(stored) => stored,
+        // Without its watermark, a log that has lost its end looks whole.
+        Err(_) if directory.sync_seq() == 0 && !forks.is_empty() => return Ok(true),
+        Err(_) => Default::default(),
+    };
+    // The log may be older than the engine.
+    for (group, applied) in &stored {
+        if forks.get(group).into_iter().flatten().any(|fork| fork.leaves_out(applied.position)) {
+            return Ok(true);
+        }
+    }
+    for (&group, header) in writer.headers().range(..GroupId::MAP) {
+        let forks = forks.get(&group).map_or(&[][..], Vec::as_slice);
+        let last_index = header.entries.as_ref().map(|entries| *entries.end());
+        let (record, applied) = (header.record.clone(), stored.remove(&group));
+        let found = RecoveredReplica { group, record, last_index, applied };
+        // The replica may itself have gone on from a trusted disk, and its group not.
+        let is_unknown = |fork| !forks.contains(&fork);
+        if found.has_diverged_at(forks) || found.last_fork().is_some_and(is_unknown) {
+            return Ok(true);
+        }
+    }
+    Ok(has_writes)
+}
+
+/// Writes the entries that the forks leave out as text, in the set, and returns whether they hold any writes.
+fn write_out(config: &Config, log: &log::Log, forks: &ShardForks) -> Result<bool, OpenError> {
+    let mut file = None;
+    for (&group, forks) in forks {
+        for index in log.indexes_after(group, 0) {
+            let entry = log.fetch(group, index..=index, 0)?.pop();
+            let Some(entry) = entry.filter(|it| set_aside::is_left_out(it, forks)) else {
+                continue;
+            };
+            let mut text = String::new();
+            (config.describe)(&entry.body, &mut |line| text += &format!("{line}\n"));
+            if !text.is_empty() {
+                let file = match &mut file {
+                    Some(file) => file,
+                    none => none.insert(fs::File::create(config.dir.join(LOST_WRITES))?),
+                };
+                write!(file, "# entry {index} of shard {}\n{text}", group.0)?;
+            }
+        }
+    }
+    Ok(file.map(|file| file.sync_all()).transpose()?.is_some())
 }
 
 #[cfg(test)]
@@ -80,7 +185,9 @@ mod tests {
         mark_diverged(dir.path()).unwrap();
         let diverged = set_aside(dir.path(), cluster).unwrap();
         let ordinary = set_aside(dir.path(), cluster).unwrap();
-        assert_eq!(delete(dir.path(), cluster).unwrap(), [ordinary]);
+        let config = Config::new(dir.path(), 64 << 20, 1);
+        assert_eq!(delete(&config, cluster, &ShardForks::new()).unwrap(), [ordinary]);
         assert!(diverged.exists());
+        assert_eq!(set_aside::list(dir.path()).unwrap(), [diverged]);
     }
 }

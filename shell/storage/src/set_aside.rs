@@ -3,6 +3,7 @@
 //! A replica may not have heard that its last entries committed, so these may be the only copy of
 //! acknowledged writes. They are written as text, which needs no program to read. Only an operator deletes
 //! the files, and they stay in the directory when the node's other files move to the quarantine.
+//! Files in the quarantine that may hold such writes move to the same folder, as a whole data directory.
 
 use std::{
     fs::{self, File},
@@ -20,6 +21,7 @@ use crate::{
     Shared,
     error::DiskError,
     fs_util::{self, create_durably, sync_directory},
+    quarantine,
     space::Space,
 };
 
@@ -27,9 +29,32 @@ const FOLDER: &str = "set-aside";
 /// The file that is being written. It is outside the folder, where all is complete.
 const DRAFT: &str = "set-aside.draft";
 
-/// Lists the files that wait for an operator.
+/// Ends the name of a whole data directory in the folder.
+const DIRECTORY: &str = ".dir";
+
+/// Lists the files and the data directories that wait for an operator.
 pub fn list(dir: &Path) -> io::Result<Vec<PathBuf>> {
-    fs_util::list(&dir.join(FOLDER), |name| name.ends_with(".txt"))
+    let is_ours = |name: &str| name.ends_with(".txt") || name.ends_with(DIRECTORY);
+    Ok([fs_util::list(&dir.join(FOLDER), is_ours)?, quarantine::list_diverged(dir)?].concat())
+}
+
+/// Moves a set of files out of the quarantine, to where nothing deletes it.
+pub(crate) fn keep_directory(dir: &Path, set: &Path) -> io::Result<()> {
+    let folder = dir.join(FOLDER);
+    let name = set.file_name().unwrap_or_default().display();
+    let path = folder.join(format!("{name}{DIRECTORY}"));
+    create_durably(&folder)?;
+    fs::rename(set, &path)?;
+    tracing::error!(
+        "a disk has been trusted, and this node's earlier files may hold acknowledged writes that \
+         it lacked; they are SET ASIDE in {}; see \"Set aside\" in the runbook",
+        path.display()
+    );
+    sync_directory(&folder)
+}
+
+pub(crate) fn is_left_out(entry: &Entry, forks: &[Fork]) -> bool {
+    entry.kind == EntryKind::Rows && forks.iter().any(|fork| fork.leaves_out(entry.position))
 }
 
 /// Copies the entries after `commit` that one of the forks leaves out. They make no file if they hold no writes.
@@ -51,10 +76,8 @@ pub(crate) fn copy(
             }
             Err(error) => return Err(error),
         };
-        if let Some(Entry { position, kind: EntryKind::Rows, body }) = entry
-            && forks.iter().any(|fork| fork.leaves_out(position))
-        {
-            draft.add_entry(position, &body).map_err(failed)?;
+        if let Some(entry) = entry.filter(|entry| is_left_out(entry, forks)) {
+            draft.add_entry(entry.position, &entry.body).map_err(failed)?;
         }
     }
     draft.finish(group).map_err(failed)

@@ -693,7 +693,7 @@ impl Cluster {
                 self.events.push((self.now, index, event));
             }
             Effect::Dispose(_) | Effect::Slow(..) | Effect::Users(_) => {}
-            Effect::DeleteQuarantined(cluster) => {
+            Effect::DeleteQuarantined(cluster, _) => {
                 machine.disk.contents.quarantined.retain(|&other| other != cluster);
             }
             Effect::Stop(stop) => return self.stop(index, stop),

@@ -5,11 +5,12 @@
 //! aside, and the node rejoins as a new one. They are deleted once every group has all its replicas
 //! again, because making those copies reads, and so checks, what the others hold. If the rest of
 //! the copies cannot be made for want of the room that they take, a live majority has to be enough.
+//! Neither shows that the others hold what a trusted disk lacked, so the disk is also given the forks.
 
 use std::time::Duration;
 
 use tallyport_model::{
-    ClusterId, Instant, NodeId,
+    ClusterId, GroupId, Instant, NodeId,
     disk::{DiskCondition, Recovered},
     placement::{Message, Redundancy, Role, ShardMap},
 };
@@ -96,14 +97,20 @@ impl RedundancyCheck {
         cluster: ClusterId,
         redundancy: Redundancy,
         is_disk_full: bool,
+        map: Option<&ShardMap>,
         out: &mut Outbox,
     ) -> Option<Stop> {
         // Waiting for every replica would be waiting for ever, if the old files are in their way.
         let is_in_the_way = std::mem::take(&mut self.is_room_needed) || is_disk_full;
         let enough = if is_in_the_way { Redundancy::Majority } else { Redundancy::Full };
-        if redundancy >= enough && self.quarantined.contains(&cluster) {
+        if redundancy >= enough
+            && self.quarantined.contains(&cluster)
+            && let Some(map) = map
+        {
             self.quarantined.retain(|&other| other != cluster);
-            out.effects.push(Effect::DeleteQuarantined(cluster));
+            let shards = map.groups.range(..GroupId::MAP).filter(|(_, it)| !it.forks.is_empty());
+            let forks = shards.map(|(&group, it)| (group, it.forks.clone())).collect();
+            out.effects.push(Effect::DeleteQuarantined(cluster, forks));
         }
         (redundancy >= Redundancy::Majority && self.condition != DiskCondition::Sound)
             .then_some(Stop::Replaceable(cluster))

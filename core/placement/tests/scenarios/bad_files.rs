@@ -77,6 +77,23 @@ fn two_damaged_nodes_do_not_count_on_each_other() {
 }
 
 #[test]
+fn files_in_quarantine_are_judged_by_a_fork_that_the_map_has_yet_to_hear_of() {
+    use tallyport_model::disk::{Fork, Position};
+
+    let fork = Fork { last: Position { term: 1, index: 10 }, term: 1 << 20 };
+    let (mut harness, group) = (Harness::formed(3), GroupId(0));
+    harness.is_map_held = true;
+    harness.groups.get_mut(&group).unwrap().forks.push(fork);
+    let mut disk = harness.nodes[1].disk.clone();
+    disk.quarantined = vec![harness.cluster.unwrap()];
+    harness.restart_with(1, disk);
+    harness.run(seconds(10));
+    harness.is_map_held = false;
+    harness.run(seconds(10));
+    assert_eq!(harness.nodes[1].disk.judged_by, [(group, vec![fork])].into());
+}
+
+#[test]
 fn files_in_quarantine_stay_until_every_group_is_whole_or_the_disk_is_full() {
     for is_full in [false, true] {
         let mut harness = Harness::formed(3);

@@ -42,6 +42,8 @@ pub struct Disk {
     sync_seq: u64,
     pub condition: DiskCondition,
     pub quarantined: Vec<ClusterId>,
+    /// The forks that came with the last request to delete them.
+    pub judged_by: tallyport_model::disk::ShardForks,
     pub replicas: Vec<RecoveredReplica>,
 }
 
@@ -86,6 +88,8 @@ pub struct Harness {
     pub loss_percent: u8,
     /// Whether the disks are being written to.
     pub busy: bool,
+    /// Whether the planner's changes wait to be committed.
+    pub is_map_held: bool,
     pub nodes: Vec<Node>,
     pub groups: BTreeMap<GroupId, Group>,
     pub cluster: Option<ClusterId>,
@@ -112,6 +116,7 @@ impl Harness {
             tuning: Tuning { dead_timeout: seconds(20), ..Tuning::default() },
             loss_percent: 0,
             busy: true,
+            is_map_held: false,
             nodes: Vec::new(),
             groups: BTreeMap::new(),
             cluster: None,
@@ -178,9 +183,9 @@ impl Harness {
     }
 
     pub fn empty_disk(&mut self) -> Disk {
-        let (record, sync_seq, condition, quarantined, replicas) = Default::default();
+        let (record, sync_seq, condition, quarantined, judged_by, replicas) = Default::default();
         let id = NodeId::from_random(self.rng.u64(..));
-        Disk { id, record, sync_seq, condition, quarantined, replicas }
+        Disk { id, record, sync_seq, condition, quarantined, judged_by, replicas }
     }
 
     pub fn start(&mut self, index: usize) {
@@ -256,7 +261,8 @@ impl Harness {
                     assert!(self.answers.insert(ticket, answer).is_none())
                 }
                 Effect::SetAside(_) => {}
-                Effect::DeleteQuarantined(cluster) => {
+                Effect::DeleteQuarantined(cluster, forks) => {
+                    self.nodes[index].disk.judged_by = forks;
                     self.nodes[index].disk.quarantined.retain(|&other| other != cluster);
                 }
                 Effect::Stop(why) => {
@@ -394,6 +400,9 @@ impl Harness {
             agent.elected(rows.collect(), self.now).unwrap();
             (index, term, 0)
         });
+        if self.is_map_held {
+            return;
+        }
         let Some(batch) = agent.take_batch() else { return };
         for change in Changes::decode(&batch) {
             change.unwrap().apply(&mut self.rows);

@@ -459,7 +459,9 @@ impl Dispatcher {
             Effect::Users(users) => self.node.authenticator.update(&users),
             Effect::Dispose(garbage) => self.node.disposer.dispose(garbage),
             Effect::Event(event) => self.node.acceptor.send(Notice::Event(event)),
-            Effect::DeleteQuarantined(id) => self.node.acceptor.send(Notice::DeleteQuarantined(id)),
+            Effect::DeleteQuarantined(id, forks) => {
+                self.node.acceptor.send(Notice::DeleteQuarantined(id, forks))
+            }
             Effect::Delivered(_) => unreachable!("no echo was asked for"),
             Effect::Stop(stop) => self.node.acceptor.send(Notice::Stop(stop)),
         }

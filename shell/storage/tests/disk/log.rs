@@ -54,10 +54,53 @@ fn entries_that_a_fork_leaves_out_are_set_aside_before_the_same_write_destroys_t
     // The file outlasts the node's other files, and is reported until an operator takes it.
     let cluster = ClusterId(7);
     quarantine::set_aside(image.path(), cluster).unwrap();
-    quarantine::delete(image.path(), cluster).unwrap();
+    quarantine::delete(&Config::new(image.path(), 64 << 20, 1), cluster, &[].into()).unwrap();
     assert_eq!(Harness::open(image.path()).disk.space_usage().set_aside_files, 1);
     std::fs::remove_file(file).unwrap();
     assert_eq!(Harness::open(image.path()).disk.space_usage().set_aside_files, 0);
+}
+
+#[test]
+fn files_in_quarantine_are_deleted_only_if_they_hold_nothing_that_a_fork_left_out() {
+    for (missing, fork_at, is_kept) in [
+        (&["engine/MANIFEST"][..], Some(4), true),
+        (&["engine/MANIFEST"], Some(5), false),
+        (&["engine/MANIFEST", "./WITNESS"], Some(5), true),
+        (&[], Some(4), true),
+        (&[], Some(5), false),
+        (&["log/"], Some(5), true),
+        (&["log/"], None, false),
+    ] {
+        let (dir, cluster) = (scratch(), ClusterId(7));
+        let mut harness = Harness::open(dir.path());
+        harness.append(1, Discard::Nothing, (1..=5).map(|index| entry(1, index, 5)).collect());
+        drop(harness);
+        for (folder, prefix) in missing.iter().filter_map(|it| it.split_once('/')) {
+            for file in std::fs::read_dir(dir.path().join(folder)).unwrap().flatten() {
+                if file.file_name().to_str().unwrap().starts_with(prefix) {
+                    std::fs::remove_file(file.path()).unwrap();
+                }
+            }
+        }
+        let set = quarantine::set_aside(dir.path(), cluster).unwrap();
+        let fork = fork_at.map(|index| Fork { term: 1 << 20, last: Position { term: 1, index } });
+        let forks = fork.map(|fork| (GroupId(1), vec![fork])).into_iter().collect();
+        let mut config = Config::new(dir.path(), 64 << 20, 1);
+        config.describe = |_, add| add(format_args!("a write"));
+        quarantine::delete(&config, cluster, &forks).unwrap();
+        assert!(!set.exists() && quarantine::list(dir.path()).unwrap().is_empty());
+        let kept = set_aside::list(dir.path()).unwrap();
+        assert_eq!(kept.len(), usize::from(is_kept), "{missing:?}, {fork_at:?}");
+        let disk = Harness::open(dir.path()).disk;
+        assert_eq!(disk.space_usage().set_aside_files, kept.len());
+        if fork_at == Some(4) {
+            let text = std::fs::read_to_string(kept[0].join("lost-writes.txt")).unwrap();
+            assert_eq!(text, "# entry 5 of shard 1\na write\n");
+        }
+        if let ([], [kept]) = (missing, &kept[..]) {
+            assert_eq!(Harness::open(kept).fetch(1, 5, 5), [entry(1, 5, 5)]);
+        }
+    }
 }
 
 #[test]
