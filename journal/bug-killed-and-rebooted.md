@@ -41,6 +41,8 @@ Entries that hold only a shard's bookkeeping make no file. Nor do those of the s
 `entries_that_a_fork_leaves_out_are_set_aside_before_the_same_write_destroys_them` tests the real disk. The mutants are `set_aside_append`, `set_aside_snapshot`, `set_aside_first`, `set_aside_deletion` and `set_aside_forgotten`.
 The script used to accept only the key or the word `DIVERGED`. It now also accepts a file on the witness with that key and its value, if `status` names that node and is healthy, both before and after the witness restarts. The two scripts that share its code still require `DIVERGED`.
 
+**The alarm** was at first only a clause in the verdict, which no monitoring reads. The metric `set_aside_files` now counts the files, `diverged_replicas` does the same for `DIVERGED`, which had none either, and [both have an alert](../docs/monitoring.md#whether-writes-were-lost). The console no longer shows such a cluster as well. The script requires the metric on the witness, and on no other node.
+
 **The cost.** After a disk was rightly trusted, the node that was missing may report writes that were never acknowledged. That stops nothing, and `healthy` stays true. Its log waits for three more syncs for each such shard, and for room if the disk has none. The format between nodes is 15, since a node's report counts its files.
 
 **Its limits.** The writes are kept for an operator, and are not put back, since the cluster has gone on from another state. A transaction's part on another shard is in no file if it was prepared before that shard's fork and never applied. A node whose files are unusable writes no text, and [keeps those files whole](bug-unusable-witness.md) instead.

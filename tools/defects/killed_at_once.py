@@ -4,6 +4,7 @@ has it, and should say DIVERGED. It saves its commit index only up to 250 ms aft
 (core/replication/src/write.rs, save_commit), so it took the entry for an uncommitted one and let it
 be overwritten, although C knew that its disk was old (journal/bug-killed-at-once.md)."""
 
+import re
 import shutil
 import signal
 import time
@@ -14,8 +15,20 @@ from rig import CONTROL, eventually, failed, judge, require
 A, B, C = 0, 1, 2
 
 
+def unmonitored(cluster, status):
+    """Complains unless the alert of docs/monitoring.md fires for A alone, and so does its check of status."""
+    counts = []
+    for node in (A, B, C):
+        found = re.search(r"set_aside_files:(\d+)", str(cluster.client(node)("INFO")))
+        counts.append(int(found[1]) if found else None)
+    if not counts[A] or counts[B] != 0 or counts[C] != 0:
+        return f"the metric set_aside_files is {counts}"
+    if not any(node["set_aside_files"] for node in status["nodes"]):
+        return "status counts no files"
+
+
 def check_set_aside(cluster, verdict):
-    """A's files give the key and its value, status names A, and both outlast a restart of A."""
+    """A's files give the key and its value, status names A, its metric counts them, and all outlast a restart of A."""
 
     def problem():
         status = cluster.status(B)
@@ -25,6 +38,7 @@ def check_set_aside(cluster, verdict):
         named = status.get("verdict", "").partition("SET ASIDE")[2]
         if cluster.address(A) not in named or not status.get("healthy"):
             return f"status says {status.get('verdict')!r}"
+        return unmonitored(cluster, status)
 
     require(not (seen := problem()), seen)
     cluster.stop(A)

@@ -4,6 +4,7 @@ cluster was healthy (journal/bug-unusable-witness.md)."""
 
 import time
 
+from killed_at_once import unmonitored
 from power_cut_bad_disk import Machines
 from rig import CONTROL, eventually, judge, require
 from set_aside_fails import A, B, lose_a_write, lost
@@ -16,6 +17,7 @@ def unkept(cluster):
         return f"the last acknowledged key is not set aside, and status says {status.get('verdict')!r}"
     if cluster.address(A) not in status.get("verdict", "").partition("SET ASIDE")[2] or not status.get("healthy"):
         return f"status says {status.get('verdict')!r}"
+    return unmonitored(cluster, status)
 
 
 def check():

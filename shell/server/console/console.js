@@ -48,7 +48,8 @@ function showStatus({ status }) {
   const margin = status.tolerates
     ? `Can lose any ${plural(status.tolerates, "node")}`
     : "One more failure could stop a shard";
-  const tone = word === "HEALTHY" ? "good" : serves ? "warn" : "bad";
+  const hasLost = word === "DIVERGED" || status.nodes.some((node) => node.set_aside_files);
+  const tone = hasLost ? "bad" : word === "HEALTHY" ? "good" : serves ? "warn" : "bad";
   showVerdict(tone, word[0] + word.slice(1).toLowerCase(), sentence, serves ? margin : "");
   $("cluster").textContent = status.cluster ? `cluster ${status.cluster}` : "";
 }

@@ -117,6 +117,8 @@ pub struct Usage {
     pub free_bytes: u64,
     /// How many times the log has been synced since the directory was made.
     pub syncs: u64,
+    /// How many files and directories are [set aside](set_aside::list) for an operator.
+    pub set_aside_files: u64,
 }
 
 /// The state that all of the disk's threads share.
@@ -374,6 +376,7 @@ impl Disk {
             memory_bytes: engine.memory(),
             free_bytes: space.free(),
             syncs: directory.sync_seq(),
+            set_aside_files: self.shared.set_aside_files.load(Relaxed) as u64,
         }
     }
 }

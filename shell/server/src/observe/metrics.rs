@@ -6,7 +6,7 @@
 use std::{sync::Mutex, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use tallyport_model::{Blob, GroupId, HashMap, Instant};
+use tallyport_model::{Blob, GroupId, HashMap, Instant, placement::Participation};
 use tallyport_node::{Counters, Latency, Report, ShardCounters, Worker};
 
 use crate::lifecycle::LEADER_SEARCH_TIMEOUT;
@@ -28,6 +28,7 @@ pub struct WorkerMetrics {
     pub in_flight: u64,
     pub replicas: u64,
     pub leaderless: u64,
+    pub diverged: u64,
     pub leaders: u64,
     /// Of the groups that it leads, those with a voter that is missing or behind.
     pub lagging: u64,
@@ -102,6 +103,7 @@ impl MetricsPublisher {
         for replica in &report.replicas {
             latest.replicas += 1;
             latest.leaderless += u64::from(!replica.knows_leader);
+            latest.diverged += u64::from(replica.participation == Participation::Diverged);
             if let Some(leading) = &replica.leading {
                 let mut voters = leading.membership.voters.iter();
                 latest.leaders += 1;
