@@ -254,8 +254,8 @@ pub enum DiskRequest {
 pub enum DiskOp {
     /// Log. Answered by [`DiskCompletion::Appended`].
     Append(Append),
-    /// Log, in order with its writes: copies each durable entry that follows the record's commit index, and
-    /// that one of these forks [leaves out](Fork::leaves_out), to where only an operator deletes it. Not
+    /// Log, in order with its writes: copies each durable entry, committed or not, that one of these forks
+    /// [leaves out](Fork::leaves_out), to where only an operator deletes it. Not
     /// answered. The copy is durable before any later write is, and a node that stops finishes it first.
     SetAside(Vec<Fork>),
     /// Reads entries `first..=last`, all of which were reported as appended. It may stop once it

@@ -57,16 +57,27 @@ pub(crate) fn is_left_out(entry: &Entry, forks: &[Fork]) -> bool {
     entry.kind == EntryKind::Rows && forks.iter().any(|fork| fork.leaves_out(entry.position))
 }
 
-/// Copies the entries after `commit` that one of the forks leaves out. They make no file if they hold no writes.
+/// Copies the entries that one of the forks leaves out. Uncommitted ones make no file if they hold no writes.
 pub(crate) fn copy(
     shared: &Shared,
     group: GroupId,
-    commit: u64,
+    committed: Position,
     forks: &[Fork],
 ) -> Result<(), DiskError> {
     let failed = |error| DiskError::Failed(format!("cannot set writes aside: {error}"));
     let mut draft = Draft { shared, file: None };
-    for index in shared.log.indexes_after(group, commit) {
+    // A replica with such commits would stop as diverged, but one that is damaged no longer runs.
+    let lost_at =
+        forks.iter().filter(|fork| fork.leaves_out(committed)).map(|it| it.last.index).min();
+    if let Some(last) = lost_at {
+        let line = format_args!(
+            "# the shard lost committed entries after {last} and through {}; any that had been \
+             trimmed from the log are not here",
+            committed.index
+        );
+        draft.add(line).map_err(failed)?;
+    }
+    for index in shared.log.indexes_after(group, lost_at.map_or(committed.index, |_| 0)) {
         let entry = match shared.log.fetch(group, index..=index, 0) {
             Ok(mut entries) => entries.pop(),
             Err(DiskError::Damaged(detail)) => {

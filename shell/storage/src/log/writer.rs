@@ -166,7 +166,7 @@ impl Writer {
                 // What is staged has yet to change the log, and has been acknowledged to nobody.
                 if let Job::SetAside(group, forks) = &job {
                     if let Some(header) = self.headers.get(group) {
-                        set_aside::copy(shared, *group, header.record.commit, forks)?;
+                        set_aside::copy(shared, *group, header.record.committed(), forks)?;
                     }
                     shared.owed_copies.fetch_sub(1, Relaxed);
                 }

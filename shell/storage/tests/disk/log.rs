@@ -104,6 +104,23 @@ fn files_in_quarantine_are_deleted_only_if_they_hold_nothing_that_a_fork_left_ou
 }
 
 #[test]
+fn commits_that_a_fork_leaves_out_are_set_aside_too() {
+    let dir = scratch();
+    let mut harness = Harness::open(dir.path());
+    let terms = vec![Position { term: 1, index: 1 }];
+    let record = Some(ReplicaRecord { commit: 5, terms, ..record(1) });
+    let entries = (1..=5).map(|index| entry(1, index, 5)).collect();
+    harness.ask(1, DiskOp::Append(Append { write: 1, discard: Discard::Nothing, record, entries }));
+    let fork = Fork { term: 1 << 20, last: Position { term: 1, index: 4 } };
+    harness.tell(1, DiskOp::SetAside(vec![fork]));
+    harness.tell(1, DiskOp::Drop);
+    drop(harness);
+    let [file] = &set_aside::list(dir.path()).unwrap()[..] else { panic!("nothing was kept") };
+    let text = std::fs::read_to_string(file).unwrap();
+    assert!(text.ends_with("not here\n# entry 5 of term 1\n<1.5>\n"), "{text}");
+}
+
+#[test]
 fn a_log_opens_again_after_a_turn_that_only_set_entries_aside() {
     let dir = scratch();
     let mut harness = Harness::open(dir.path());
