@@ -254,8 +254,8 @@ pub enum DiskRequest {
 pub enum DiskOp {
     /// Log. Answered by [`DiskCompletion::Appended`].
     Append(Append),
-    /// Log, in order with its writes: copies each durable entry that follows the record's commit index, and
-    /// that one of these forks [leaves out](Fork::leaves_out), to where only an operator deletes it. Not
+    /// Log, in order with its writes: copies each durable entry, committed or not, that one of these forks
+    /// [leaves out](Fork::leaves_out), to where only an operator deletes it. Not
     /// answered. The copy is durable before any later write is, and a node that stops finishes it first.
     SetAside(Vec<Fork>),
     /// Reads entries `first..=last`, all of which were reported as appended. It may stop once it
@@ -357,6 +357,9 @@ impl DiskOp {
         (group != GroupId::MAP && !forks.is_empty()).then(|| DiskOp::SetAside(forks.to_vec()))
     }
 }
+
+/// The forks of every shard that has any.
+pub type ShardForks = BTreeMap<GroupId, Vec<Fork>>;
 
 /// One atomic, synced write to a replica's log. Its parts apply in the order of the fields.
 #[derive(Debug, Clone)]
@@ -525,7 +528,8 @@ pub struct DiskUsage {
     pub shortfall: u64,
     /// The bytes that each shard's rows take.
     pub sizes: BTreeMap<GroupId, u64>,
-    /// How many files of writes that were [set aside](DiskOp::SetAside) wait for an operator.
+    /// How many files of writes that were [set aside](DiskOp::SetAside) wait for an operator. A whole
+    /// directory that is kept for its writes counts as one.
     pub set_aside_files: usize,
 }
 
