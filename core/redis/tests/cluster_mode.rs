@@ -234,6 +234,41 @@ fn no_moved_follows_a_write_that_a_read_before_it_would_see_if_sent_again() {
 }
 
 #[test]
+fn nor_does_one_follow_a_write_behind_a_read_that_was_refused() {
+    let mut connection = Connection::new(true);
+    let started = connection.start("TXN {foo}0 DEL foo; GET foo");
+    connection.wait(3000);
+    assert!(connection.finish(started).contains("-OVERLOADED"));
+    assert_eq!(connection.moved("TXN {foo}1 DEL foo", 30), []);
+}
+
+#[test]
+fn nor_if_that_read_was_refused_because_its_connection_was_overloaded() {
+    for (lines, moved) in
+        [("", &[8][..]), ("GET foo\r\n", &[]), ("MULTI\r\nGET foo\r\nEXEC\r\n", &[])]
+    {
+        let (mut connection, mut started) = (Connection::new(true), Vec::new());
+        connection.is_cut_off = false;
+        // Four blocks arrive for each that is answered.
+        for number in 0..600 {
+            let last = if number == 599 { lines } else { "" };
+            let input = format!("MULTI\r\nTXID {number}\r\nMSET k{number} 1\r\nEXEC\r\n{last}");
+            connection.now = connection.now + Duration::from_millis(1);
+            connection.session.receive(input.as_bytes(), connection.now);
+            started.extend(connection.poll());
+            if number % 4 == 3 {
+                let (id, request) = started.remove(0);
+                connection.session.respond(id, Response::Answer(answer(request)));
+            }
+        }
+        let replies = connection.finish(started);
+        assert!(replies.contains("-OVERLOADED") && !replies.contains("$-1"), "{lines}");
+        connection.is_cut_off = true;
+        assert_eq!(connection.moved("TXN {foo}1 DEL foo", 9), moved, "after {lines}");
+    }
+}
+
+#[test]
 fn no_moved_follows_a_change_to_the_cluster_that_its_client_might_repeat() {
     let moment = Moment { now: Instant(0), wall: Timestamp(1), agreed: Some([0; 2]), serial: 0 };
     for change in ["RETENTION 60", "HISTORY DISABLE", "ACL DELUSER ann"] {

@@ -39,11 +39,12 @@ impl Session {
                 Ok(call) if self.is_too_late_for(&call, now) => {
                     self.respond(CallId(id), Response::Refused(OVERLOADED.into()));
                 }
-                Ok(Call::Request(_)) if self.has_waited_too_long(id, now) => {
+                Ok(call @ Call::Request(_)) if self.has_waited_too_long(id, now) => {
+                    self.redirects.note_call(&call, self.client.is_unordered);
                     self.respond(CallId(id), Response::Answer(Answer::Overloaded));
                 }
                 Ok(call) => {
-                    self.redirects.note_start(&call, self.client.is_unordered);
+                    self.redirects.note_call(&call, self.client.is_unordered);
                     let Call::Request(request) = call else { return Some((CallId(id), call)) };
                     // With no input left, a lone request is all that there is to do.
                     self.needs_poll = self.is_pipelining()

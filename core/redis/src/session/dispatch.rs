@@ -57,6 +57,9 @@ impl Session {
                 {
                     // This is only a cheaper way to the refusal in `enqueue_current`.
                     self.overload.note_offered(true);
+                    if command.is_ok_and(|it| matches!(it.run, Run::Read(_))) {
+                        self.redirects.note_read(client.is_unordered);
+                    }
                     client.replies.fixed_error(OVERLOADED);
                 } else if let Err(error) = command.and_then(|command| run(client, command, words)) {
                     refuse(client, &words[0], error);
@@ -96,7 +99,9 @@ impl Session {
             let is_refused = self.overload.refuses(self.pipeline.len());
             self.overload.note_offered(is_refused);
             if is_refused {
-                client.call = None;
+                if let Some(call) = client.call.take() {
+                    self.redirects.note_call(&call, client.is_unordered);
+                }
                 let awaited = client.awaited.take().expect("it was matched above");
                 if let Err(error) = client.resume(awaited, Response::Answer(Answer::Overloaded)) {
                     client.replies.error(error);

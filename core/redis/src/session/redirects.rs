@@ -72,7 +72,7 @@ pub struct Redirects {
     pub is_read_fresh: bool,
     /// The worst that the connection has started.
     started: Writes,
-    /// Whether it has started a read that must not see its later writes.
+    /// Whether it has sent a read that must not see its later writes.
     has_ordered_read: bool,
     /// The slot that the node has been asked about. No command runs until it answers.
     pub asked: Option<Slot>,
@@ -190,8 +190,8 @@ impl Session {
 }
 
 impl Redirects {
-    /// Notes a call that is about to start.
-    pub fn note_start(&mut self, call: &Call, is_unordered: bool) {
+    /// Notes a call that is about to start, or is refused for overload. A client may send either again.
+    pub fn note_call(&mut self, call: &Call, is_unordered: bool) {
         let writes = match call {
             _ if must_be_fresh(call) => Writes::WithoutId,
             Call::Request(request) => Writes::of(request),
@@ -201,6 +201,12 @@ impl Redirects {
             Writes::WithId if self.has_ordered_read => Writes::BehindRead,
             writes => writes,
         });
-        self.has_ordered_read |= writes == Writes::Nothing && !is_unordered;
+        if writes == Writes::Nothing {
+            self.note_read(is_unordered);
+        }
+    }
+
+    pub fn note_read(&mut self, is_unordered: bool) {
+        self.has_ordered_read |= !is_unordered;
     }
 }
