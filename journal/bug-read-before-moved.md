@@ -13,5 +13,5 @@ A `TXN` was answered `MOVED` although a read and then a write had run before it,
 
 **Wrong guesses.** Such a pipeline usually has other errors too, for which many clients would not resend it. But a node cannot know which client it has.
 
-**The cost.** A stock cluster client that reads and trades on one connection gets `UNAVAILABLE` from a node that is cut off, until it refreshes its map or connects again. That was already so if it wrote without IDs.
+**The cost.** A stock cluster client that reads and trades on one connection gets `UNAVAILABLE` from a node that is cut off, until it refreshes its map or connects again. That was already so if it wrote without IDs. Three of four stock clients [never do so by default](bug-stuck-on-cut-off-node.md).
 `CLIENT UNORDERED ON` keeps its redirects. No format changed.

@@ -268,6 +268,21 @@ fn nor_if_that_read_was_refused_because_its_connection_was_overloaded() {
     }
 }
 
+/// An expected failure: see journal/bug-stuck-on-cut-off-node.md.
+#[test]
+#[should_panic(expected = "it is never sent away")]
+fn expected_failure_a_client_that_reads_and_trades_is_sent_away_from_a_node_that_is_cut_off() {
+    let mut connection = Connection::new(true);
+    connection.is_cut_off = false;
+    connection.send("GET foo");
+    connection.send("TXN {foo}1 DEL foo");
+    connection.is_cut_off = true;
+    let is_sent_away = |_| {
+        connection.send("TXN {foo}2 DEL foo").contains("MOVED") || connection.session.is_finished()
+    };
+    assert!((0..60).any(is_sent_away), "it is never sent away");
+}
+
 #[test]
 fn no_moved_follows_a_change_to_the_cluster_that_its_client_might_repeat() {
     let moment = Moment { now: Instant(0), wall: Timestamp(1), agreed: Some([0; 2]), serial: 0 };
