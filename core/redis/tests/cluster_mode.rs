@@ -268,19 +268,79 @@ fn nor_if_that_read_was_refused_because_its_connection_was_overloaded() {
     }
 }
 
-/// An expected failure: see journal/bug-stuck-on-cut-off-node.md.
+impl Connection {
+    /// One that has read and traded, and whose node has since been cut off.
+    fn of_trader() -> Connection {
+        let mut connection = Connection::new(true);
+        connection.is_cut_off = false;
+        connection.send("GET foo");
+        connection.send("TXN {foo}1 DEL foo");
+        connection.is_cut_off = true;
+        connection
+    }
+
+    /// Sends a line, gives any request this answer, and says whether the reply was `MOVED`.
+    fn is_moved(&mut self, line: &str, answer: Answer) -> bool {
+        for (id, _) in self.start(line) {
+            self.session.respond(id, Response::Answer(answer.clone()));
+        }
+        let rest = self.poll();
+        self.finish(rest).contains("MOVED")
+    }
+}
+
 #[test]
-#[should_panic(expected = "it is never sent away")]
-fn expected_failure_a_client_that_reads_and_trades_is_sent_away_from_a_node_that_is_cut_off() {
+fn a_client_that_reads_and_trades_is_sent_away_from_a_node_that_is_cut_off_when_it_resends() {
+    for callers in [1, 5, 60] {
+        let mut connection = Connection::of_trader();
+        let line = |number| format!("TXN {{foo}}x{} DEL foo", number % callers);
+        let moved = (0..100).find(|&it| connection.is_moved(&line(it), Answer::Unavailable));
+        assert_eq!(moved, Some(callers.max(7)));
+    }
+}
+
+#[test]
+fn but_not_by_commands_that_one_pipeline_may_hold() {
+    let lines: [fn(usize) -> String; 3] = [
+        |number| format!("TXN {{foo}}x{number} DEL foo"),
+        |number| format!("TXN {{foo}}x DEL foo{number}"),
+        |_| "PEEK {foo}1".into(),
+    ];
+    for line in lines {
+        let mut connection = Connection::of_trader();
+        assert!((0..30).all(|it| !connection.is_moved(&line(it), Answer::Unavailable)));
+    }
+}
+
+#[test]
+fn nor_if_anything_since_the_first_send_may_have_had_an_effect() {
+    let resent = "TXN {foo}2 DEL a";
+    for between in [None, Some(Answer::Unknown), Some(answer(Request::Outages))] {
+        let mut connection = Connection::of_trader();
+        for _ in 0..7 {
+            assert!(!connection.is_moved(resent, Answer::Unavailable));
+        }
+        let mut started = connection.start("GET b; TXN {foo}3 DEL c");
+        if let Some(answer) = between {
+            for (id, request) in started.drain(..) {
+                let is_write = matches!(request, Request::Write { .. });
+                let answer = if is_write { answer.clone() } else { Answer::Unavailable };
+                connection.session.respond(id, Response::Answer(answer));
+            }
+        }
+        started.extend(connection.start(resent));
+        assert!(!connection.finish(started).contains("MOVED"));
+    }
+}
+
+#[test]
+fn no_moved_follows_a_write_that_is_still_waiting_behind_a_read() {
     let mut connection = Connection::new(true);
-    connection.is_cut_off = false;
-    connection.send("GET foo");
-    connection.send("TXN {foo}1 DEL foo");
-    connection.is_cut_off = true;
-    let is_sent_away = |_| {
-        connection.send("TXN {foo}2 DEL foo").contains("MOVED") || connection.session.is_finished()
-    };
-    assert!((0..60).any(is_sent_away), "it is never sent away");
+    assert_eq!(connection.moved("PEEK foo", 7), []);
+    let mut started = connection.start("GET a; TXN {foo}1 DEL a");
+    assert_eq!(started.len(), 1);
+    started.extend(connection.start("TXN {foo}2 DEL b"));
+    assert!(!connection.finish(started).contains("MOVED"));
 }
 
 #[test]

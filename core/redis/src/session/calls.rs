@@ -191,6 +191,7 @@ impl Session {
         };
         // An operator's command is answered even if it has waited in vain for other nodes.
         let is_success = !has_failed && !matches!(response, Response::Admin(_));
+        self.redirects.note_response(&response);
         let is_input_held = has_failed && !self.wants_input();
         let is_queued = matches!(id.0, Caller::Batch | Caller::Queued(_));
         let unqueued_failures = usize::from(!is_queued && lacks_shard(&response));

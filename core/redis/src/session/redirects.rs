@@ -12,12 +12,20 @@
 //! connection closed. A client would take a command that got no reply for lost, and might send that
 //! again first.
 //!
+//! No pipeline holds the same `TXN` twice, so one that is resent shows that a pipeline has begun since
+//! its first send. If nothing has had any effect since then, no read of that pipeline can see a write
+//! that was behind it. That is how a connection which reads and trades is sent away.
+//!
 //! Only a read or a command with an ID is redirected, and only if it arrived by itself and depends on
 //! no block, `WATCH` or snapshot.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
-use tallyport_model::{Instant, Slot, Threshold, coverage, placement::Redirect, request::Request};
+use tallyport_model::{
+    Instant, Slot, Threshold, coverage,
+    placement::Redirect,
+    request::{Answer, Request},
+};
 
 use super::{Session, calls::must_be_fresh};
 use crate::{
@@ -27,7 +35,8 @@ use crate::{
         command::{Keys, Run},
         table::TABLE,
     },
-    resp::Frame,
+    plan::Fingerprint,
+    resp::{Frame, is},
 };
 
 /// The node is asked about at most one of a connection's commands in this time.
@@ -35,6 +44,8 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 /// `MOVED` goes to this many-th sample in a row that finds the node cut off. If every node seems so,
 /// a client is therefore not sent round in circles.
 const THRESHOLD: Threshold = Threshold::new(8, 1);
+/// How many refused transactions a connection remembers.
+const MAX_REFUSED: usize = 64;
 
 /// A connection is closed this long after its `MOVED` has been sent.
 const LINGER: Duration = Duration::from_secs(2);
@@ -74,6 +85,8 @@ pub struct Redirects {
     started: Writes,
     /// Whether it has sent a read that must not see its later writes.
     has_ordered_read: bool,
+    /// Digests of the latest `TXN`s that found the node cut off, since any request last had an effect.
+    refused: VecDeque<u64>,
     /// The slot that the node has been asked about. No command runs until it answers.
     pub asked: Option<Slot>,
     next_sample: Instant,
@@ -146,7 +159,8 @@ impl Session {
         self.redirects.cut_off += 1;
         // More input may have arrived since the node was asked.
         let Some((_, allowed)) = self.redirectable() else { return };
-        if self.pipeline.unstarted().any(|request| Writes::of(request) > allowed)
+        if self.has_write_behind_read() && !self.begins_anew()
+            || self.pipeline.unstarted().any(|request| Writes::of(request) > allowed)
             || self.redirects.cut_off < THRESHOLD.get()
         {
             return;
@@ -167,6 +181,33 @@ impl Session {
         }
     }
 
+    /// Whether a write follows an ordered read, counting those that have yet to start.
+    fn has_write_behind_read(&self) -> bool {
+        let mut has_read = self.redirects.has_ordered_read;
+        self.redirects.started == Writes::BehindRead
+            || self.pipeline.unstarted().any(|request| {
+                let is_read = Writes::of(request) == Writes::Nothing;
+                has_read |= is_read && !self.client.is_unordered;
+                has_read && !is_read
+            })
+    }
+
+    /// Whether the next command is a resent `TXN`, and nothing since its first send can have had an effect.
+    fn begins_anew(&mut self) -> bool {
+        let Some(Frame::Command(words)) = self.parser.peek() else { return false };
+        if !is(&words[0], "txn") {
+            return false;
+        }
+        let (mut digest, refused) = (Fingerprint::default(), &mut self.redirects.refused);
+        (0..words.len()).for_each(|place| digest.add(&words[place]));
+        if refused.contains(&digest.0) {
+            return self.pipeline.is_empty();
+        }
+        refused.truncate(MAX_REFUSED - 1);
+        refused.push_front(digest.0);
+        false
+    }
+
     /// The next command's slot if it may be redirected, and the worst writes that are safe before it.
     fn redirectable(&mut self) -> Option<(Slot, Writes)> {
         let client = &self.client;
@@ -181,7 +222,7 @@ impl Session {
         let is_read =
             matches!(command.run, Run::Read(_)) && matches!(command.keys, Keys::First | Keys::All);
         let allowed =
-            if is_read && !client.is_unordered { Writes::Nothing } else { Writes::WithId };
+            if is_read && !client.is_unordered { Writes::Nothing } else { Writes::BehindRead };
         let is_movable = is_read && !client.is_read_only || command.starts_with_id();
         let is_safe = self.redirects.started <= allowed;
         let slot = (is_movable && is_safe).then(|| Slot::of(&words[1]))?;
@@ -203,6 +244,15 @@ impl Redirects {
         });
         if writes == Writes::Nothing {
             self.note_read(is_unordered);
+        }
+    }
+
+    /// Notes a response. Any answer but a refusal may be that of a write which has taken effect.
+    pub fn note_response(&mut self, response: &Response) {
+        use Answer::{Outages, Overloaded, Unavailable};
+        if matches!(response, Response::Answer(it) if !matches!(it, Unavailable | Overloaded | Outages(_)))
+        {
+            self.refused.clear();
         }
     }
 
