@@ -6,12 +6,13 @@ A `TXN` was answered `MOVED` although a read and then a write had run before it,
 
 **The cause.** For this very reason, no read was redirected after a write. But a command with an ID was, and its pipeline may begin with a read just as well.
 
-**The fix.** A connection on which any write has followed a read is never redirected, unless it was `UNORDERED` at that read.
+**The fix.** A connection on which any write has followed a read is not redirected, unless it was `UNORDERED` at that read, or [resends a `TXN`](bug-stuck-on-cut-off-node.md).
+At first this missed a write that was still waiting for the read. `no_moved_follows_a_write_that_is_still_waiting_behind_a_read` shows that.
 
 **The test.** `no_moved_follows_a_write_that_a_read_before_it_would_see_if_sent_again`.
 `moved_waits_for_the_replies_before_it` expected a redirect after that very sequence, so its first six commands are now `TXN`s and not `GET`s.
 
 **Wrong guesses.** Such a pipeline usually has other errors too, for which many clients would not resend it. But a node cannot know which client it has.
 
-**The cost.** A stock cluster client that reads and trades on one connection gets `UNAVAILABLE` from a node that is cut off, until it refreshes its map or connects again. That was already so if it wrote without IDs. Three of four stock clients [never do so by default](bug-stuck-on-cut-off-node.md).
+**The cost.** A stock cluster client that reads and trades on one connection gets `UNAVAILABLE` from a node that is cut off, until it resends a `TXN`, refreshes its map or connects again. If it wrote without IDs, only the last two help, as before.
 `CLIENT UNORDERED ON` keeps its redirects. No format changed.

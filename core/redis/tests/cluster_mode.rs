@@ -449,3 +449,23 @@ fn no_write_follows_a_moved_that_would_repeat_or_reorder_it() {
         }
     }
 }
+
+/// An expected failure: see journal/bug-stuck-on-cut-off-node.md.
+#[test]
+#[should_panic(expected = "its first read may be sent again")]
+fn expected_failure_a_pipeline_that_holds_one_txn_twice_is_not_redirected() {
+    // All of this connection's commands are one pipeline, which the network has cut.
+    let mut connection = Connection::of_trader();
+    let is_moved = (0..9).any(|_| connection.is_moved("TXN {foo}2 DEL a", Answer::Unavailable));
+    assert!(!is_moved, "its first read may be sent again");
+}
+
+/// An expected failure: see journal/bug-stuck-on-cut-off-node.md.
+#[test]
+#[should_panic(expected = "it is never sent away")]
+fn expected_failure_a_client_that_has_written_without_an_id_is_sent_away() {
+    let mut connection = Connection::new(true);
+    connection.send("MSET foo 1");
+    let is_moved = (0..60).any(|_| connection.is_moved("GET foo", Answer::Unavailable));
+    assert!(is_moved, "it is never sent away");
+}
