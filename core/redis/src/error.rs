@@ -28,6 +28,11 @@ pub const STALE: &str = "OVERLOADED this request may have waited while the node 
 pub const REDIRECTED: &str = "UNAVAILABLE this node is cut off, and has redirected an earlier command; this request had no effect, so send it again later";
 const OUT_OF_MEMORY: &str = "OVERLOADED too many large requests are under way; this one had no effect, so back off and send it again";
 
+/// Whether an error line tells the client to send its command again.
+pub fn is_not_final(line: &str) -> bool {
+    ["OVERLOADED", "UNAVAILABLE", "UNKNOWN"].iter().any(|code| line.starts_with(code))
+}
+
 impl Error {
     pub fn into_text(self) -> Cow<'static, str> {
         match self {

@@ -244,10 +244,14 @@ fn nor_does_one_follow_a_write_behind_a_read_that_was_refused() {
 
 #[test]
 fn nor_if_that_read_was_refused_because_its_connection_was_overloaded() {
-    for (lines, moved) in
-        [("", &[8][..]), ("GET foo\r\n", &[]), ("MULTI\r\nGET foo\r\nEXEC\r\n", &[])]
-    {
+    for (before, lines, moved) in [
+        ("CLIENT UNORDERED ON", "", &[8][..]),
+        ("PING", "", &[]),
+        ("PING", "GET foo\r\n", &[]),
+        ("PING", "MULTI\r\nGET foo\r\nEXEC\r\n", &[]),
+    ] {
         let (mut connection, mut started) = (Connection::new(true), Vec::new());
+        connection.send(before);
         connection.is_cut_off = false;
         // Four blocks arrive for each that is answered.
         for number in 0..600 {
@@ -341,6 +345,49 @@ fn no_moved_follows_a_write_that_is_still_waiting_behind_a_read() {
     assert_eq!(started.len(), 1);
     started.extend(connection.start("TXN {foo}2 DEL b"));
     assert!(!connection.finish(started).contains("MOVED"));
+}
+
+#[test]
+fn no_moved_follows_a_write_that_has_overtaken_one_that_failed() {
+    for failure in [Answer::Unavailable, Answer::Overloaded, Answer::Unknown, Answer::DiskFull] {
+        for second in [None, Some(Answer::Unknown), Some(answer(Request::Outages))] {
+            let mut connection = Connection::new(true);
+            assert_eq!(connection.moved("TXN {foo}0 DEL b", 6), []);
+            // If these were sent again, the first would run after the second.
+            let (id, _) = connection.start("TXN {foo}1 SET a 1; TXN {foo}2 SET a 2").remove(0);
+            connection.session.respond(id, Response::Answer(failure.clone()));
+            let mut started = connection.poll();
+            if let Some(answer) = second.clone() {
+                connection.session.respond(started.remove(0).0, Response::Answer(answer));
+            }
+            started.extend(connection.start("TXN {foo}3 DEL c"));
+            started.extend(connection.start("TXN {foo}4 DEL d"));
+            let replies = connection.finish(started);
+            assert!(!replies.contains("MOVED"), "{failure:?}, {second:?}: {replies}");
+        }
+    }
+}
+
+#[test]
+fn nor_one_that_has_overtaken_a_read_which_was_refused_for_want_of_memory() {
+    let mut connection = Connection::new(true);
+    connection.session.limit_block_growth(0);
+    connection.send("MULTI; GET foo");
+    for _ in 0..2000 {
+        connection.send(&format!("GET {}", "a".repeat(1000)));
+    }
+    assert!(connection.send("EXEC").starts_with("-OVERLOADED"));
+    connection.is_cut_off = false;
+    connection.send("TXN {foo}1 DEL foo");
+    connection.is_cut_off = true;
+    assert_eq!(connection.moved("TXN {foo}2 DEL b", 30), []);
+}
+
+#[test]
+fn but_one_follows_writes_that_were_all_refused() {
+    let mut connection = Connection::new(true);
+    let line = |number| format!("TXN {{foo}}{number} DEL foo");
+    assert_eq!((0..9).find(|&it| connection.is_moved(&line(it), Answer::Unavailable)), Some(7));
 }
 
 #[test]

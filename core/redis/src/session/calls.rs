@@ -14,7 +14,7 @@ use crate::{
     api::{Call, CallId, Caller, Moment, Response},
     client::{Awaited, read_modify_write::ReadModifyWrite},
     commands::async_requests,
-    error::{REDIRECTED, STALE},
+    error::{REDIRECTED, STALE, is_not_final},
     limits::{BUFFER_BYTES, BULK_LOAD_DEPTH, MAX_CALL_WAIT, MAX_EDIT_WAIT, PROMPT_RUN},
     reply::outcome::OVERLOADED,
 };
@@ -183,14 +183,13 @@ impl Session {
         use Answer::{Overloaded, Unavailable, Unknown};
         let has_failed = match &response {
             Response::Answer(answer) => matches!(answer, Overloaded | Unavailable | Unknown),
-            Response::Refused(line) => {
-                ["OVERLOADED", "UNAVAILABLE", "UNKNOWN"].iter().any(|code| line.starts_with(code))
-            }
+            Response::Refused(line) => is_not_final(line),
             Response::Location(location) => location.as_ref().is_none_or(|it| it.leader.is_none()),
             _ => false,
         };
         // An operator's command is answered even if it has waited in vain for other nodes.
         let is_success = !has_failed && !matches!(response, Response::Admin(_));
+        self.note_failures();
         self.redirects.note_response(&response);
         let is_input_held = has_failed && !self.wants_input();
         let is_queued = matches!(id.0, Caller::Batch | Caller::Queued(_));

@@ -30,6 +30,7 @@ const COMPILED_AHEAD: [&str; 7] = ["txn", "outcome", "peek", "multi", "txid", "e
 impl Session {
     /// Runs or queues the next command, unless it has not arrived or must wait for earlier ones.
     pub(super) fn run_next(&mut self) -> Option<()> {
+        self.note_failures();
         let (client, is_behind_others) = (&mut self.client, !self.pipeline.is_empty());
         let (frame, unsent) = (self.parser.peek()?, client.replies.unsent().len());
         let is_async = match frame {
@@ -57,9 +58,6 @@ impl Session {
                 {
                     // This is only a cheaper way to the refusal in `enqueue_current`.
                     self.overload.note_offered(true);
-                    if command.is_ok_and(|it| matches!(it.run, Run::Read(_))) {
-                        self.redirects.note_read(client.is_unordered);
-                    }
                     client.replies.fixed_error(OVERLOADED);
                 } else if let Err(error) = command.and_then(|command| run(client, command, words)) {
                     refuse(client, &words[0], error);

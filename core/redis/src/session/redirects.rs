@@ -12,6 +12,9 @@
 //! connection closed. A client would take a command that got no reply for lost, and might send that
 //! again first.
 //!
+//! A command that has failed runs afresh if it is sent again, whatever it is. So a write that may have
+//! taken effect behind one counts as a write that follows a read.
+//!
 //! No pipeline holds the same `TXN` twice, so one that is resent shows that a pipeline has begun since
 //! its first send. If nothing has had any effect since then, no read of that pipeline can see a write
 //! that was behind it. That is how a connection which reads and trades is sent away.
@@ -59,7 +62,7 @@ enum Writes {
     Nothing,
     /// A read before it, if sent again, would see it.
     WithId,
-    /// It has an ID, and there is such a read.
+    /// It has an ID, and there is such a read, or it may have overtaken a command that failed.
     BehindRead,
     /// It could also be repeated.
     WithoutId,
@@ -85,6 +88,8 @@ pub struct Redirects {
     started: Writes,
     /// Whether it has sent a read that must not see its later writes.
     has_ordered_read: bool,
+    /// Whether an ordered command has got an error that is not final.
+    has_failed: bool,
     /// Digests of the latest `TXN`s that found the node cut off, since any request last had an effect.
     refused: VecDeque<u64>,
     /// The slot that the node has been asked about. No command runs until it answers.
@@ -181,10 +186,17 @@ impl Session {
         }
     }
 
-    /// Whether a write follows an ordered read, counting those that have yet to start.
+    /// Notes the errors that have been written. Call it before `CLIENT UNORDERED` can next change.
+    pub(super) fn note_failures(&mut self) {
+        let has_failure = std::mem::take(&mut self.client.replies.has_failure);
+        self.redirects.has_failed |= has_failure && !self.client.is_unordered;
+    }
+
+    /// Whether a write follows an ordered read or a failure, counting those that are unanswered.
     fn has_write_behind_read(&self) -> bool {
         let mut has_read = self.redirects.has_ordered_read;
         self.redirects.started == Writes::BehindRead
+            || self.redirects.may_overtake() && !self.pipeline.is_empty()
             || self.pipeline.unstarted().any(|request| {
                 let is_read = Writes::of(request) == Writes::Nothing;
                 has_read |= is_read && !self.client.is_unordered;
@@ -242,9 +254,7 @@ impl Redirects {
             Writes::WithId if self.has_ordered_read => Writes::BehindRead,
             writes => writes,
         });
-        if writes == Writes::Nothing {
-            self.note_read(is_unordered);
-        }
+        self.has_ordered_read |= writes == Writes::Nothing && !is_unordered;
     }
 
     /// Notes a response. Any answer but a refusal may be that of a write which has taken effect.
@@ -253,10 +263,14 @@ impl Redirects {
         if matches!(response, Response::Answer(it) if !matches!(it, Unavailable | Overloaded | Outages(_)))
         {
             self.refused.clear();
+            if self.may_overtake() {
+                self.started = Writes::BehindRead;
+            }
         }
     }
 
-    pub fn note_read(&mut self, is_unordered: bool) {
-        self.has_ordered_read |= !is_unordered;
+    /// Whether a write that takes effect from now on may be behind a command that has failed.
+    fn may_overtake(&self) -> bool {
+        self.has_failed && self.started == Writes::WithId
     }
 }
