@@ -303,6 +303,16 @@ fn a_client_that_reads_and_trades_is_sent_away_from_a_node_that_is_cut_off_when_
     }
 }
 
+/// An expected failure: see journal/bug-stuck-on-cut-off-node.md.
+#[test]
+#[should_panic(expected = "it is never sent away")]
+fn expected_failure_a_trader_that_resends_only_a_read_is_sent_away_from_a_node_that_is_cut_off() {
+    let mut connection = Connection::of_trader();
+    let is_sent_away =
+        |_| connection.is_moved("GET foo", Answer::Unavailable) || connection.session.is_finished();
+    assert!((0..60).any(is_sent_away), "it is never sent away");
+}
+
 #[test]
 fn but_not_by_commands_that_one_pipeline_may_hold() {
     let lines: [fn(usize) -> String; 3] = [
