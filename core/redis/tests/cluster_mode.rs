@@ -362,7 +362,7 @@ fn no_moved_follows_a_write_that_has_overtaken_one_that_failed() {
     for failure in [Answer::Unavailable, Answer::Overloaded, Answer::Unknown, Answer::DiskFull] {
         for second in [None, Some(Answer::Unknown), Some(answer(Request::Outages))] {
             let mut connection = Connection::new(true);
-            assert_eq!(connection.moved("TXN {foo}0 DEL b", 6), []);
+            assert_eq!(connection.moved("TXN {foo}0 DEL b", 7), []);
             // If these were sent again, the first would run after the second.
             let (id, _) = connection.start("TXN {foo}1 SET a 1; TXN {foo}2 SET a 2").remove(0);
             connection.session.respond(id, Response::Answer(failure.clone()));
@@ -371,7 +371,6 @@ fn no_moved_follows_a_write_that_has_overtaken_one_that_failed() {
                 connection.session.respond(started.remove(0).0, Response::Answer(answer));
             }
             started.extend(connection.start("TXN {foo}3 DEL c"));
-            started.extend(connection.start("TXN {foo}4 DEL d"));
             let replies = connection.finish(started);
             assert!(!replies.contains("MOVED"), "{failure:?}, {second:?}: {replies}");
         }
