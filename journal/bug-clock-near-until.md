@@ -12,6 +12,6 @@ Two clocks that were up to two seconds apart counted as agreed, so a restore bel
 
 **Wrong guesses.** None.
 
-**What remains.** While only two clocks run, a date can still be up to half a second late. No reading of another clock is exact, so some such margin is needed.
+**What remains.** No reading of another clock is exact, so some margin is needed. It has since been [narrowed to 150 ms](bug-clock-cut-until.md).
 
 **The cost.** A restore refuses the times at which only two clocks ran and were from half a second to two seconds apart.

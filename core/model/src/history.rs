@@ -30,7 +30,7 @@ pub struct ChangeRecord {
     pub part: Transaction,
     /// Where the other records are. The anchor names the participants, and they name the anchor.
     pub peers: Vec<Slot>,
-    /// Clocks did not agree, so the part's time may be too late.
+    /// The time was not known precisely, so the part's time may be too late.
     pub is_time_in_doubt: bool,
     /// Which of the part's keys were hashes or sets, and were deleted or replaced as a whole.
     pub emptied: Vec<u32>,

@@ -227,10 +227,16 @@ impl Clock {
         self.lone_doubt.is_some_and(|(_, waited)| waited > MAX_ROUND_TRIP)
     }
 
-    /// Whether the wall time is known well enough for a date to be believed.
+    /// Whether the wall time is known well enough for a search of history, which has a wide margin.
     #[inline]
     pub fn is_time_sure(&self) -> bool {
         self.agreed_wall(self.now).is_narrow() && !self.is_doubt_unanswered()
+    }
+
+    /// Whether it is known well enough for a restore to believe a date, which has no margin.
+    #[inline]
+    pub fn is_time_precise(&self) -> bool {
+        self.agreed_wall(self.now).is_precise() && !self.is_doubt_unanswered()
     }
 
     /// What this node knows of the other nodes' wall clocks.

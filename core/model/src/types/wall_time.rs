@@ -30,6 +30,9 @@ const DRIFT_DIVISOR: u32 = 10;
 const SLACK: Duration = Duration::from_millis(10);
 /// Clocks that are no further apart than this agree.
 pub(crate) const AGREEMENT: Duration = Duration::from_millis(500);
+/// A date that may be later than the truth by more than this ends no restore. A node whose own clock
+/// is wrong knows the time to within 120 ms and a round trip, just before it reads the others again.
+const DATE_MARGIN: Duration = Duration::from_millis(150);
 /// Clocks that are further apart than this do not say what time it is.
 pub const DISPUTE: Duration = Duration::from_secs(2);
 
@@ -75,9 +78,14 @@ impl Interval {
         distance(self.earliest, self.latest)
     }
 
-    /// Whether its latest end is near enough to the truth for a restore to end by it.
+    /// Whether the clocks agree.
     pub fn is_narrow(self) -> bool {
         self.earliest > Timestamp(0) && self.width() <= AGREEMENT
+    }
+
+    /// Whether its latest end is near enough to the truth for a restore to end by it.
+    pub(crate) fn is_precise(self) -> bool {
+        self.earliest > Timestamp(0) && self.width() <= DATE_MARGIN
     }
 
     /// The two ends in milliseconds, unless they are too far apart to say what time it is.

@@ -1,11 +1,14 @@
 //! Nothing is deleted, refused for good or left out on the word of one node's wall clock.
 
-use std::{slice::from_ref, time::Duration};
+use std::{collections::BTreeMap, slice::from_ref, time::Duration};
 
 use tallyport_model::{
-    Blob, GroupId,
-    control::{ControlRequest, Retention},
-    history::{HistoryAnswer, HistoryRequest, Partition, Start},
+    Blob, GroupId, Timestamp,
+    backup::changes_request,
+    control::{ControlRequest, ControlResponse, Retention},
+    history::{
+        ChangeRecord, HistoryAnswer, HistoryRequest, Partition, Position, QueryResult, Start,
+    },
     request::{Answer, IdempotencyKey, Outcome, Request},
     step::{Lifetime, Op, Output, ReadOp, Test, UnixMillis, WriteOp},
 };
@@ -873,5 +876,140 @@ fn a_fast_clock_dates_no_commit_while_the_third_node_is_only_slow_or_briefly_pau
             let lateness = drill.lateness_of_dates(seconds(4));
             assert!(lateness < 100, "{lateness} ms late: {fast:?}, {is_paused}, {length:?}");
         }
+    }
+}
+
+/// A commit, as its client and a backup see it.
+struct DatedCommit {
+    sent: UnixMillis,
+    acknowledged: UnixMillis,
+    /// It is `None` if a restore would not believe it.
+    date: Option<UnixMillis>,
+}
+
+impl Drill {
+    fn with_fast_clock(machine: usize, fast: Duration) -> Drill {
+        let mut drill = Drill::with_history();
+        drill.run.cluster.setup.skew = seconds(1).max(fast);
+        drill.run.cluster.machines[machine].process.as_mut().unwrap().wall_error = fast;
+        drill.pass(seconds(5));
+        drill
+    }
+
+    /// Cuts the first node off, and goes on until just before that ends.
+    fn cut_leader_off(&mut self, lag: Duration, length: Duration) {
+        self.await_reading();
+        self.pass(lag);
+        self.run.cut(length, |from, to| from == 0 || to == 0);
+        self.pass(length - millis(50));
+    }
+
+    fn hybrid_time(&mut self) -> Timestamp {
+        match self.run.call(0, read(from_ref(&self.key))).unwrap() {
+            Some(Answer::Snapshot { at, .. }) => at,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// Brings a fault about, and then sends the first node 300 writes in 1.2 seconds.
+    fn commits_after(&mut self, fault: impl FnOnce(&mut Drill)) -> Vec<DatedCommit> {
+        let shard = tallyport_model::Slot::of(&self.key).shard(SHARDS);
+        let mut after = Position::end_of(self.hybrid_time());
+        fault(self);
+        let (mut waiting, mut commits) = (Vec::new(), BTreeMap::new());
+        for step in 0..4000 {
+            let now = self.now();
+            if step < 1200 && step % 4 == 0 {
+                let key = self.run.unused_key(shard);
+                waiting.push((self.run.cluster.request(0, write(from_ref(&key))), key, now));
+            }
+            waiting.retain(|&(call, ref key, sent)| {
+                let answer = self.run.cluster.history.calls[call].answer();
+                if let Some(Answer::Final(Outcome::Committed { .. })) = answer {
+                    let commit = DatedCommit { sent, acknowledged: now, date: None };
+                    commits.insert(key.clone(), commit);
+                }
+                answer.is_none()
+            });
+            self.pass(millis(1));
+        }
+        assert_eq!(commits.len(), 300);
+        self.run.cluster.network.impairments.clear();
+        let last = self.hybrid_time();
+        while after < Position::end_of(last) {
+            let control = changes_request(after, last, Default::default());
+            let answer = self.run.call(0, Request::Control { shard: Some(shard), control });
+            let Ok(Some(Answer::Control(responses))) = answer else { panic!("{answer:?}") };
+            let [ControlResponse::History(report)] = &responses[..] else { panic!("no report") };
+            let QueryResult::Records { records, through } = &report.result else { panic!("a gap") };
+            for ChangeRecord { part, .. } in records.iter().filter(|it| !it.is_time_in_doubt) {
+                commits.entry(part.keys[0].key.clone()).and_modify(|it| it.date = Some(part.time));
+            }
+            after = *through;
+        }
+        commits.into_values().collect()
+    }
+}
+
+/// A restore to a time between a commit's acknowledgement and its date leaves that commit out.
+fn worst_believed_lateness(commits: &[DatedCommit]) -> i64 {
+    commits.iter().filter_map(|it| Some(it.date? - it.acknowledged)).max().unwrap_or(0)
+}
+
+/// The next leader's reading of the first node grows too old, which leaves it two clocks.
+#[test]
+fn a_restore_believes_no_date_that_a_fast_clock_gave_after_a_leader_was_cut_off() {
+    for (machine, fast) in (0..3).flat_map(|it| [250, 400, 1400].map(|fast| (it, fast))) {
+        for (lag, length) in [(0, 1600), (250, 1800), (250, 1900), (0, 2500)] {
+            let mut drill = Drill::with_fast_clock(machine, millis(fast));
+            let commits = drill.commits_after(|it| it.cut_leader_off(millis(lag), millis(length)));
+            let lateness = worst_believed_lateness(&commits);
+            assert!(lateness <= 150, "{lateness} ms late: {machine}, {fast}, {lag}, {length}");
+            assert!(commits.iter().any(|it| it.date.is_some()), "dates are believed again");
+        }
+    }
+}
+
+/// The slow link makes one reading inexact, and the leader's own clock cannot narrow it.
+#[test]
+fn nor_one_that_a_leader_with_a_fast_clock_took_from_a_slow_answer() {
+    let mut drill = Drill::with_fast_clock(0, seconds(3600));
+    let commits = drill.commits_after(|drill| {
+        drill.run.cluster.network.impairments.insert((0, 2), Impairment::Delay(millis(250)));
+    });
+    let lateness = worst_believed_lateness(&commits);
+    assert!(lateness <= 150, "{lateness} ms late");
+}
+
+#[test]
+fn every_date_is_believed_while_one_wrong_clock_is_outvoted_or_two_right_ones_run() {
+    for (machine, fast) in [(0, 400), (0, 3_600_000), (1, 400), (1, 3_600_000)] {
+        let commits = Drill::with_fast_clock(machine, millis(fast)).commits_after(|_| {});
+        assert!(commits.iter().all(|it| it.date.is_some()), "{machine}, {fast}");
+    }
+    let commits = Drill::with_fast_clock(1, millis(50)).commits_after(|drill| {
+        drill.run.cluster.crash(2);
+        drill.pass(seconds(3));
+    });
+    assert!(commits.iter().all(|it| it.date.is_some()));
+}
+
+#[test]
+fn a_cut_beside_a_fast_clock_hides_nothing_from_a_feed_and_deletes_no_key_early() {
+    for (machine, fast) in (0..3).flat_map(|it| [400, 3_600_000].map(|fast| (it, fast))) {
+        let mut drill = Drill::with_fast_clock(machine, millis(fast));
+        let commits = drill.commits_after(|it| it.cut_leader_off(millis(250), millis(1800)));
+        for since in commits.iter().step_by(30).map(|it| it.sent) {
+            let later = commits.iter().filter(|it| it.sent >= since).count();
+            assert!(drill.feed(Start::Since(since)) >= later, "{machine}, {fast}");
+        }
+
+        let mut drill = Drill::with_fast_clock(machine, millis(fast));
+        drill.await_reading();
+        let expires = drill.now() + 3000;
+        drill.set_until(expires);
+        drill.cut_leader_off(millis(250), millis(1800));
+        drill.pass(millis((expires - 20 - drill.now()) as u64));
+        assert!(drill.stores_an_expiring_key(), "{machine}, {fast}");
     }
 }
