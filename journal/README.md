@@ -346,6 +346,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [refused-block-id](bug-refused-block-id.md) | A block with a malformed or forbidden `WATCH`, or with an overlong key in some commands, stored an abort under its ID, so the corrected block could never run under it. |
 | [refused-read-before-moved](bug-refused-read-before-moved.md) | A read that its session had refused for overload did not count as a read before a write, so a `MOVED` could follow the two. |
 | [refused-watch-reads-as-final](bug-refused-watch-reads-as-final.md) | `EXEC` answered `EXECABORT` after a `WATCH` that had only been refused as `UNAVAILABLE` or `OVERLOADED`, and now treats it as any other `WATCH` that failed. |
+| [refused-write-before-moved](bug-refused-write-before-moved.md) | A plain write that was refused before it was compiled, or any command that was dropped for want of memory, did not keep a `MOVED` from following. |
 | [removed-members](bug-removed-members.md) | Each listing passed over all the members that its request had removed, which counted for nothing, and they now count as its effort. |
 | [replies-to-copies](bug-replies-to-copies.md) | The clients' memory was checked only when a turn ended, and it is now also checked as large replies are written. |
 | [resent-after-hang-up](bug-resent-after-hang-up.md) | A node that hung up on a long pipeline after a standstill made its client send the whole of it again, with the writes that had committed. |

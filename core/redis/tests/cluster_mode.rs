@@ -244,9 +244,12 @@ fn nor_does_one_follow_a_write_behind_a_read_that_was_refused() {
 
 #[test]
 fn nor_if_that_read_was_refused_because_its_connection_was_overloaded() {
-    for (lines, moved) in
-        [("", &[8][..]), ("GET foo\r\n", &[]), ("MULTI\r\nGET foo\r\nEXEC\r\n", &[])]
-    {
+    for (lines, moved) in [
+        ("", &[8][..]),
+        ("GET foo\r\n", &[]),
+        ("SET foo 1\r\n", &[]),
+        ("MULTI\r\nGET foo\r\nEXEC\r\n", &[]),
+    ] {
         let (mut connection, mut started) = (Connection::new(true), Vec::new());
         connection.is_cut_off = false;
         // Four blocks arrive for each that is answered.
@@ -281,6 +284,21 @@ fn expected_failure_a_client_that_reads_and_trades_is_sent_away_from_a_node_that
         connection.send("TXN {foo}2 DEL foo").contains("MOVED") || connection.session.is_finished()
     };
     assert!((0..60).any(is_sent_away), "it is never sent away");
+}
+
+#[test]
+fn no_moved_follows_a_large_command_that_was_refused_for_want_of_memory() {
+    for (before, after) in [("", ""), ("MULTI\r\n", "EXEC\r\n")] {
+        let mut connection = Connection::new(true);
+        let begun = format!("{before}*3\r\n$9\r\nSISMEMBER\r\n$3\r\nfoo\r\n$500000\r\n");
+        connection.session.receive(begun.as_bytes(), connection.now);
+        assert!(connection.poll().is_empty() && connection.session.shed_large_command());
+        let rest = format!("{}\r\n{after}", "x".repeat(500_000));
+        connection.session.receive(rest.as_bytes(), connection.now);
+        let started = connection.poll();
+        assert!(connection.finish(started).contains("-OVERLOADED"));
+        assert_eq!(connection.moved("TXN {foo}1 DEL foo", 9), [], "after {before}");
+    }
 }
 
 #[test]

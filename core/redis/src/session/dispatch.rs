@@ -40,6 +40,12 @@ impl Session {
         if client.async_requests.holds_back(is_async) {
             return None;
         }
+        // What is dropped for want of memory may have been anything, and may be sent again.
+        if client.block.lacked_memory
+            || matches!(frame, Frame::Oversized { limit: Limit::Memory, .. })
+        {
+            self.redirects.note_write_without_id();
+        }
         let mut bytes = client.block.memory();
         match frame {
             Frame::Command(words) => {
@@ -57,8 +63,10 @@ impl Session {
                 {
                     // This is only a cheaper way to the refusal in `enqueue_current`.
                     self.overload.note_offered(true);
-                    if command.is_ok_and(|it| matches!(it.run, Run::Read(_))) {
-                        self.redirects.note_read(client.is_unordered);
+                    match command.map(|it| &it.run) {
+                        Ok(Run::Read(_)) => self.redirects.note_read(client.is_unordered),
+                        Ok(Run::Write(_)) => self.redirects.note_write_without_id(),
+                        _ => {}
                     }
                     client.replies.fixed_error(OVERLOADED);
                 } else if let Err(error) = command.and_then(|command| run(client, command, words)) {

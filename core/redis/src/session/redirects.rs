@@ -190,7 +190,7 @@ impl Session {
 }
 
 impl Redirects {
-    /// Notes a call that is about to start, or is refused for overload. A client may send either again.
+    /// Notes a call that is about to start, or is refused. A client may send either again.
     pub fn note_call(&mut self, call: &Call, is_unordered: bool) {
         let writes = match call {
             _ if must_be_fresh(call) => Writes::WithoutId,
@@ -204,6 +204,10 @@ impl Redirects {
         if writes == Writes::Nothing {
             self.note_read(is_unordered);
         }
+    }
+
+    pub fn note_write_without_id(&mut self) {
+        self.started = Writes::WithoutId;
     }
 
     pub fn note_read(&mut self, is_unordered: bool) {
