@@ -142,6 +142,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [clock-backup-period](bug-clock-backup-period.md) | The time from which a backup can be restored was fixed at its first checkpoint, and came from the slowest leader. |
 | [clock-behind-and-slow](bug-clock-behind-and-slow.md) | A node with a wrong wall clock that had just lost its witnesses could start a lifetime, or date a commit, up to a fifth of a second early. |
 | [clock-counter-leap](bug-clock-counter-leap.md) | A node believed its own wall clock if that had kept time with its monotonic clock, although one counter drives them both. |
+| [clock-cut-until](bug-clock-cut-until.md) | A restore believed dates that were up to half a second late, which one fast clock could give although all three nodes ran. |
 | [clock-dispute-since](bug-clock-dispute-since.md) | The start of history kept the date of a fast clock, and a leader now brings it back as soon as clocks agree. |
 | [clock-erases-history](bug-clock-erases-history.md) | A page that was dated far ahead counted as old once the hybrid clock had leapt, and is now kept for a whole period from when that is noticed. |
 | [clock-expiry](bug-clock-expiry.md) | A fast leader expired keys early and a slow node gave them too short a life, and both now go by a majority of clocks. |
@@ -345,6 +346,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [refused-block-id](bug-refused-block-id.md) | A block with a malformed or forbidden `WATCH`, or with an overlong key in some commands, stored an abort under its ID, so the corrected block could never run under it. |
 | [refused-read-before-moved](bug-refused-read-before-moved.md) | A read that its session had refused for overload did not count as a read before a write, so a `MOVED` could follow the two. |
 | [refused-watch-reads-as-final](bug-refused-watch-reads-as-final.md) | `EXEC` answered `EXECABORT` after a `WATCH` that had only been refused as `UNAVAILABLE` or `OVERLOADED`, and now treats it as any other `WATCH` that failed. |
+| [refused-write-before-moved](bug-refused-write-before-moved.md) | A plain write that was refused before it was compiled, or any command that was dropped for want of memory, did not keep a `MOVED` from following. |
 | [removed-members](bug-removed-members.md) | Each listing passed over all the members that its request had removed, which counted for nothing, and they now count as its effort. |
 | [replies-to-copies](bug-replies-to-copies.md) | The clients' memory was checked only when a turn ended, and it is now also checked as large replies are written. |
 | [resent-after-hang-up](bug-resent-after-hang-up.md) | A node that hung up on a long pipeline after a standstill made its client send the whole of it again, with the writes that had committed. |

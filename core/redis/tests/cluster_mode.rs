@@ -249,6 +249,8 @@ fn nor_if_that_read_was_refused_because_its_connection_was_overloaded() {
         ("PING", "", &[]),
         ("PING", "GET foo\r\n", &[]),
         ("PING", "MULTI\r\nGET foo\r\nEXEC\r\n", &[]),
+        ("PING", "SET foo 1\r\n", &[]),
+        ("CLIENT UNORDERED ON", "SET foo 1\r\n", &[]),
     ] {
         let (mut connection, mut started) = (Connection::new(true), Vec::new());
         connection.send(before);
@@ -397,6 +399,21 @@ fn but_one_follows_writes_that_were_all_refused() {
     let mut connection = Connection::new(true);
     let line = |number| format!("TXN {{foo}}{number} DEL foo");
     assert_eq!((0..9).find(|&it| connection.is_moved(&line(it), Answer::Unavailable)), Some(7));
+}
+
+#[test]
+fn no_moved_follows_a_large_command_that_was_refused_for_want_of_memory() {
+    for (before, after) in [("", ""), ("MULTI\r\n", "EXEC\r\n")] {
+        let mut connection = Connection::new(true);
+        let begun = format!("{before}*3\r\n$9\r\nSISMEMBER\r\n$3\r\nfoo\r\n$500000\r\n");
+        connection.session.receive(begun.as_bytes(), connection.now);
+        assert!(connection.poll().is_empty() && connection.session.shed_large_command());
+        let rest = format!("{}\r\n{after}", "x".repeat(500_000));
+        connection.session.receive(rest.as_bytes(), connection.now);
+        let started = connection.poll();
+        assert!(connection.finish(started).contains("-OVERLOADED"));
+        assert_eq!(connection.moved("TXN {foo}1 DEL foo", 9), [], "after {before}");
+    }
 }
 
 #[test]

@@ -243,7 +243,7 @@ impl Session {
 }
 
 impl Redirects {
-    /// Notes a call that is about to start, or is refused for overload. A client may send either again.
+    /// Notes a call that is about to start, or is refused. A client may send either again.
     pub fn note_call(&mut self, call: &Call, is_unordered: bool) {
         let writes = match call {
             _ if must_be_fresh(call) => Writes::WithoutId,
@@ -267,6 +267,10 @@ impl Redirects {
                 self.started = Writes::BehindRead;
             }
         }
+    }
+
+    pub fn note_write_without_id(&mut self) {
+        self.started = Writes::WithoutId;
     }
 
     /// Whether a write that takes effect from now on may be behind a command that has failed.
