@@ -9,7 +9,7 @@ Seventeen seeds failed through faults of the simulator and not of the system, an
 | 317700866, 325200155, 328500631, 331200919, 323700727 | Snapshots in chunks of 100 bytes, and a backup's changes in pages of 600, were still making progress after the minute that a cluster has to recover. | Only such a seed may go on, only while it waits for health or for a checkpoint, only until five seconds after its last new piece, and for two minutes at most. A snapshot that starts over is not new, unless its group has a new leader, as in 328500631. |
 | 311700143 | An image was kept of a machine whose node lived on elsewhere, so one fault destroyed a disk and cloned a second node. | That image goes when the machine is wiped. |
 | disaster 420402459 | The planner began a repair, and `recover` rightly asked to be run again. | It is run again once, but only if a group that it would rebuild has changed since the plan was made, and nothing was rebuilt. |
-| 740027099 | Three copies of one large request with an ID were each counted against the memory for requests, though the later two had joined the first and dropped their values. | A copy is let off only if an earlier one is still unanswered there, and no more are than the coordinators say have joined. |
+| 740027099 | Three copies of one large request with an ID were each counted against the memory for requests, though the later two had joined the first and dropped their values. | A copy is let off only if its coordinator names that very call as joined. |
 | 510007004 | The model started a lifetime at a session's question about outages, which carries no command. | It starts at the request that carries the command. |
 | 510010883 | History was turned on while a restore's last request was under way, and was taken to be whole from then on. | The restore ends when that request is answered, and not when it is sent. |
 | 992, 550000416, 550003374, 550007387, 570000675 | The only node of a cluster had just restarted with an earlier clock, and keys were held to the time of its last process. | A clock that has just stopped counts only for other machines, which may have read it. |

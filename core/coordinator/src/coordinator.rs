@@ -475,9 +475,9 @@ impl Coordinator {
         self.calls.len() + self.joined
     }
 
-    /// How many of those were sent again and share the call of an earlier copy, so that they hold no steps.
-    pub fn joined_copies(&self) -> usize {
-        self.joined
+    /// Those that were sent again and share the call of an earlier copy, so that they hold no steps.
+    pub fn joined_copies(&self) -> impl Iterator<Item = Ticket> {
+        self.calls.iter().flat_map(|(_, call)| &call.copies).map(|&(ticket, _)| ticket)
     }
 
     /// The keys that shards have lately called hot, hottest first, with their requests a second.

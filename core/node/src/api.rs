@@ -191,8 +191,6 @@ pub struct Report {
     pub draining: bool,
     /// How many requests its coordinator has yet to answer.
     pub requests_in_flight: usize,
-    /// How many of those were sent again, and only await the answer to an earlier copy.
-    pub joined_copies: usize,
     /// The hottest first, each with its exclusive requests a second across the cluster.
     pub hot_keys: Vec<(Blob, u32)>,
     /// The running replicas, in order of group.

@@ -13,6 +13,7 @@ use tallyport_model::{
     health::PacketCount,
     placement::{self, Redirect, Topology},
     protocol::{ToCoordinator, ToShard},
+    request::Ticket,
     wall_time::Interval,
 };
 
@@ -317,6 +318,11 @@ impl Worker {
         self.replica_set.verify(self.ctx.router.now())
     }
 
+    /// The requests that were sent again, and only await the answer to an earlier copy. It is for checks.
+    pub fn joined_copies(&self) -> impl Iterator<Item = Ticket> {
+        self.ctx.coordinator_host.coordinator.joined_copies()
+    }
+
     /// The worker's state, for metrics and for checks.
     pub fn report(&self) -> Report {
         let WorkerContext { router, coordinator_host, .. } = &self.ctx;
@@ -331,7 +337,6 @@ impl Worker {
             draining: coordinator_host.is_draining(),
             requests_in_flight: coordinator_host.coordinator.in_flight()
                 + coordinator_host.lifetime_check.len(),
-            joined_copies: coordinator_host.coordinator.joined_copies(),
             hot_keys: coordinator_host.coordinator.hot_keys(router.now()),
             replicas: self.replica_set.iter().map(|replica| replica.state(router.now())).collect(),
         }

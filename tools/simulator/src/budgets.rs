@@ -100,18 +100,12 @@ impl Cluster {
     }
 
     fn check_requests(&self, index: usize, process: &Process) -> Verdict {
-        // A copy that has joined an earlier one holds no values. No more are let off than have joined.
-        let mut joined: usize =
-            process.threads.iter().map(|it| it.worker.report().joined_copies).sum();
-        let (mut sizes, mut ids) = (Vec::new(), BTreeSet::new());
-        let calls = process.calls.keys().map(|&call| &self.history.calls[call]);
-        for call in calls.filter(|call| value_bytes(call) >= LARGE_REQUEST) {
-            let id = call.idempotency_key().map(|key| (&key.id, key.fingerprint));
-            match id.is_some_and(|id| !ids.insert(id)) && joined > 0 {
-                true => joined -= 1,
-                false => sizes.push(value_bytes(call)),
-            }
-        }
+        // A copy that has joined an earlier one holds no values.
+        let joined = process.threads.iter().flat_map(|it| it.worker.joined_copies());
+        let joined: BTreeSet<_> = joined.map(|ticket| ticket.0 as usize).collect();
+        let calls = process.calls.keys().filter(|call| !joined.contains(call));
+        let sizes = calls.map(|&call| value_bytes(&self.history.calls[call]));
+        let sizes: Vec<_> = sizes.filter(|&bytes| bytes >= LARGE_REQUEST).collect();
         // A worker may always take one request, however large.
         let budget = self.setup.tuning.coordinator.max_request_bytes;
         let most = sizes.iter().fold(budget, |most, &size| most.max(size)) * process.threads.len();

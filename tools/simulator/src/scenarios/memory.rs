@@ -77,6 +77,29 @@ fn copies_of_a_large_request_that_share_its_call_count_once_against_the_budget()
 }
 
 #[test]
+fn a_small_request_that_joins_excuses_no_large_copy_that_has_not() {
+    let mut run = cluster_with(3, |setup| {
+        (setup.workers, setup.tuning.coordinator.max_request_bytes) = ([2, 2], 5 * VALUE_BYTES / 2)
+    });
+    let key = run.unused_key(GroupId(0));
+    run.cut(seconds(5), |from, to| from != to);
+    let (large, small) = (VALUE_BYTES, 1);
+    for (worker, id, length) in
+        [(0, "a", large), (1, "a", large), (0, "b", large), (0, "c", small), (0, "c", small)]
+    {
+        let id = IdempotencyKey { id: id.into(), fingerprint: 1, memo: Default::default() };
+        let steps = vec![set(&key, None, Blob::new(&vec![0; length]))];
+        run.cluster.request_of(0, worker, Request::Write { steps, idempotency_key: Some(id) });
+    }
+    run.pass(millis(20)).unwrap();
+    // The workers now hold three large requests, and are judged as if they might hold two.
+    run.cluster.setup.tuning.coordinator.max_request_bytes = VALUE_BYTES;
+    assert!(
+        (0..20).any(|_| run.pass(millis(1)).and_then(|()| run.cluster.check_budgets()).is_err())
+    );
+}
+
+#[test]
 fn a_follower_that_was_paused_catches_up_within_its_budget_and_its_leaders() {
     let mut run = cluster();
     let until = run.cluster.now + seconds(3);
