@@ -317,7 +317,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [recover-abandoned-listing](bug-recover-abandoned-listing.md) | The simulator took an interrupted `tallyport recover` to have rebuilt a shard when it was the planner that had changed the map, and so called a true listing false. |
 | [recover-borrowed-write](bug-recover-borrowed-write.md) | `tallyport recover` could list an aborted transaction as half applied, and show a write as applied that was never made. |
 | [recover-dates](bug-recover-dates.md) | `tallyport recover` printed readings of the logical clock as if they were dates, and now says what they are and how far that clock is from the wall time. |
-| [recover-denies-first-send](bug-recover-denies-first-send.md) | `tallyport recover` could list a resend's writes as not applied although the first send had made them, and still can if the log does not show that send as an intent. |
+| [recover-denies-first-send](bug-recover-denies-first-send.md) | `tallyport recover` could list a resend's writes as not applied although the first send had made them. |
 | [recover-denies-recorded-commit](bug-recover-denies-recorded-commit.md) | The listing of `tallyport recover` could disagree with a commit that an anchor had recorded, so an operator who followed it would have made writes twice, or not at all. |
 | [recover-diverged-successor](bug-recover-diverged-successor.md) | If the shard map had put a new replica on a node that kept a diverged replica of the same shard, `tallyport recover` waited without end for the new one to be read. |
 | [recover-forgetful-anchor](bug-recover-forgetful-anchor.md) | If a rebuilt anchor had forgotten a commit, `tallyport recover` aborted a survivor's part of it although the coordinator remembered it, and so left the transaction half applied. |

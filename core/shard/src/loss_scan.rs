@@ -337,10 +337,10 @@ impl LogScan {
                 (other.incarnation, first_start) == (attempt.incarnation, intent.first_start)
                     && self.findings.contains_key(&other)
             };
-            // It may itself be the resend, of a transaction whose reply was lost.
-            let may_be_resend = self.applied_digests.contains(&self.digest(intent));
+            // The log may show a first send. That it shows none proves nothing.
+            let has_twin = self.applied_digests.contains(&self.digest(intent));
             let is_proved = |step: &Step| {
-                !may_be_resend
+                !has_twin
                     && self.later_writes.rules_out_repeat(step, intent.lifetime)
                     && open.get(&step.key).into_iter().flatten().all(is_shown)
             };
@@ -696,6 +696,8 @@ impl Intent {
         Finding {
             first_start: Some(self.first_start),
             id: self.id.as_deref().map(show),
+            // Only the ID's own shard has looked for a receipt. Another cannot even tell if there is an ID.
+            may_be_resend: self.id.is_none(),
             writes: abridge(self.steps.iter().filter(|step| step.op.writes()).map(as_clause)),
             ..bare_finding(attempt, rebuilt, state)
         }
@@ -724,6 +726,7 @@ fn bare_finding(attempt: Attempt, rebuilt: Vec<GroupId>, state: PartState) -> Fi
         id: None,
         writes: Vec::new(),
         maybe_repeated: BTreeSet::new(),
+        may_be_resend: false,
         state,
     }
 }

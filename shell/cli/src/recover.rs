@@ -242,6 +242,7 @@ fn describe_transaction(transaction: &AffectedTxn, out: &mut impl Write) -> io::
             PartState::Pending => "applied by the recovery",
             PartState::Aborted => "not applied",
             PartState::MaybeRepeated => "applied only if it was retried or resent",
+            PartState::MaybeSentBefore => "applied only if it was also sent earlier",
         };
         let writes = if part.writes.is_empty() { "-".into() } else { part.writes.join("; ") };
         writeln!(out, "      {state} on shard {}: {writes}", part.shard)?;

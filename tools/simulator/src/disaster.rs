@@ -577,7 +577,7 @@ impl Disaster<'_> {
 }
 
 fn is_unapplied(state: PartState) -> bool {
-    matches!(state, PartState::Aborted | PartState::MaybeRepeated)
+    matches!(state, PartState::Aborted | PartState::MaybeRepeated | PartState::MaybeSentBefore)
 }
 
 /// Whether the report's entry gives the trade's ID or one of its keys.

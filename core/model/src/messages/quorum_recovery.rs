@@ -153,6 +153,8 @@ pub struct Finding {
     pub writes: Vec<String>,
     /// The places of those that a retry or a resend may have made, if this attempt has not.
     pub maybe_repeated: BTreeSet<usize>,
+    /// This shard cannot prove that no earlier send of the same ID has made those writes.
+    pub may_be_resend: bool,
     /// What has become of this shard's writes.
     pub state: PartState,
 }
@@ -169,6 +171,8 @@ pub enum PartState {
     Aborted,
     /// This attempt will never apply them, but a retry or a resend may have. Only a report says this.
     MaybeRepeated,
+    /// Neither this attempt nor a later one applies them, but an earlier send may have. Only a report says this.
+    MaybeSentBefore,
 }
 
 /// What a recovery does to a transaction. Where shards differ, the later variant is the truth.

@@ -122,11 +122,12 @@ fn describe_attempt(
 
 /// A write is called not applied only if its shard has proved that nothing else has made it.
 fn describe_part(GroupId(shard): GroupId, finding: &Finding, is_committed: bool) -> Vec<TxnPart> {
-    let Finding { state, writes, maybe_repeated, .. } = finding;
+    let Finding { state, writes, maybe_repeated, may_be_resend, .. } = finding;
     if *state == PartState::Applied || *state == PartState::Pending && is_committed {
         return vec![TxnPart { shard, state: *state, writes: writes.clone() }];
     }
-    let mut parts = [PartState::Aborted, PartState::MaybeRepeated].map(|state| TxnPart {
+    let unrepeated = if *may_be_resend { PartState::MaybeSentBefore } else { PartState::Aborted };
+    let mut parts = [unrepeated, PartState::MaybeRepeated].map(|state| TxnPart {
         shard,
         state,
         writes: Vec::new(),
@@ -158,6 +159,7 @@ mod tests {
             id: None,
             writes: vec!["ADD k 1".into()],
             maybe_repeated: BTreeSet::new(),
+            may_be_resend: false,
             state,
         };
         let findings = vec![
@@ -181,6 +183,7 @@ mod tests {
             id: None,
             writes: vec!["ADD k 1".into()],
             maybe_repeated: BTreeSet::new(),
+            may_be_resend: false,
             state,
         };
         for fate in [TxnOutcome::HalfApplied, TxnOutcome::Completed] {
@@ -209,6 +212,7 @@ mod tests {
                 id: None,
                 writes: vec!["ADD k 1".into(), "SET j 1".into()],
                 maybe_repeated: [0].into(),
+                may_be_resend: false,
                 state: PartState::Pending,
             };
             let audits = [(GroupId(1), Audit { findings: vec![finding], ..Audit::default() })];
@@ -226,6 +230,28 @@ mod tests {
     }
 
     #[test]
+    fn a_write_that_may_have_been_sent_before_is_not_called_not_applied_and_keeps_its_fate() {
+        for fate in [TxnOutcome::InDoubt, TxnOutcome::HalfApplied] {
+            let finding = Finding {
+                attempt: Attempt::default(),
+                first_start: None,
+                is_committed: false,
+                fate: Some(fate),
+                rebuilt: vec![GroupId(0)],
+                id: None,
+                writes: vec!["ADD k 1".into()],
+                maybe_repeated: BTreeSet::new(),
+                may_be_resend: true,
+                state: PartState::Aborted,
+            };
+            let audits = [(GroupId(1), Audit { findings: vec![finding], ..Audit::default() })];
+            let listed = merge_findings(&audits.into(), &BTreeSet::new()).remove(0);
+            let states = Vec::from_iter(listed.parts.iter().map(|it| it.state));
+            assert_eq!((listed.fate, states), (fate, vec![PartState::MaybeSentBefore]));
+        }
+    }
+
+    #[test]
     fn a_survivors_applied_retry_is_listed_if_and_only_if_its_open_intent_is() {
         let finding = |start, state| Finding {
             attempt: Attempt { start_ts: Timestamp(start), incarnation: 1 },
@@ -236,6 +262,7 @@ mod tests {
             id: None,
             writes: vec!["ADD k 1".into()],
             maybe_repeated: BTreeSet::new(),
+            may_be_resend: false,
             state,
         };
         let (open, retry) = (finding(1, PartState::Pending), finding(2, PartState::Applied));
@@ -263,6 +290,7 @@ mod tests {
                 id: None,
                 writes: vec!["ADD k 1".into()],
                 maybe_repeated: BTreeSet::new(),
+                may_be_resend: false,
                 state,
             };
             Audit { findings: vec![finding], ..Audit::default() }
@@ -288,6 +316,7 @@ mod tests {
             id: None,
             writes: vec!["ADD b 1".into()],
             maybe_repeated: BTreeSet::new(),
+            may_be_resend: false,
             state: PartState::Pending,
         };
         let audits = [

@@ -315,6 +315,7 @@ fn an_intent_that_a_copy_of_its_record_commits_between_two_audits_is_not_listed_
         id: None,
         writes: vec!["ADD k 1".into()],
         maybe_repeated: BTreeSet::new(),
+        may_be_resend: false,
         state,
     };
     let coordinator = Address { node: NodeId(5), endpoint: Endpoint::Coordinator(0) };
@@ -360,6 +361,7 @@ fn a_survivors_intent_is_applied_and_listed_so_if_only_its_coordinator_remembers
         id: None,
         writes: Vec::new(),
         maybe_repeated: BTreeSet::new(),
+        may_be_resend: false,
         state: PartState::Pending,
     };
     let open = Finding { fate: None, writes: vec!["ADD k 1".into()], ..forgotten.clone() };

@@ -817,13 +817,57 @@ fn a_resends_write_is_not_denied_if_the_first_send_has_made_it() {
     assert_eq!((states(&audit), unproved(&audit)), (vec![PartState::Pending], vec![vec![0, 1]]));
 }
 
-/// An expected failure: journal/bug-recover-denies-first-send.md says why.
+/// The writes that a report calls not applied, if their attempts have not committed.
+fn denied(audit: &Audit) -> Vec<&str> {
+    let findings = audit.findings.iter().filter(|it| it.state != PartState::Applied);
+    let writes = findings.filter(|it| !it.may_be_resend).flat_map(|it| {
+        it.writes.iter().enumerate().filter(|(place, _)| !it.maybe_repeated.contains(place))
+    });
+    writes.map(|(_, write)| write.as_str()).collect()
+}
+
 #[test]
-#[should_panic(expected = "it is called not applied")]
 fn nor_if_the_log_has_lost_that_first_send() {
     let mut harness = Harness::new();
     let (survivor, applied) = resend_to_a_lost_anchor(&mut harness);
     let trimmed = Replica { first: applied, ..Replica::of(&mut harness, 'b') };
     let audit = trimmed.audit(&mut harness, &[survivor]);
-    assert_eq!(unproved(&audit), [[0, 1]], "it is called not applied");
+    assert_eq!((states(&audit), denied(&audit)), (vec![PartState::Pending], vec![]));
+}
+
+/// An anchor logs no steps. The first send is anchored on a hot key, of which the resend's coordinator knows nothing.
+#[test]
+fn nor_if_this_shard_anchored_that_first_send() {
+    let mut harness = Harness::new();
+    (0..50).for_each(|_| assert_eq!(harness.run("SET a2 1, SET b 1"), "ok"));
+    let (line, prepares) =
+        ("ID a7, ADD a -1, SET b 2, ADD b1 1", harness.report('b').counters.prepares);
+    assert_eq!(harness.run(line), "ok");
+    assert_eq!(harness.report('b').counters.prepares, prepares, "it is the anchor");
+    harness.pass(100);
+    harness.kill_coordinator();
+    let survivor = Replica::of(&mut harness, 'a');
+    harness.prepare(line);
+    let audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]);
+    assert_eq!((states(&audit), denied(&audit)), (vec![PartState::Pending], vec![]));
+}
+
+/// The ID's own shard prepares no resend of a commit, so it needs no log to rule one out.
+#[test]
+fn a_write_is_denied_by_the_shard_that_found_no_receipt() {
+    let mut harness = Harness::new();
+    let line = "ID b7, ADD a -1, ADD b 1, SET b1 1";
+    let survivor = Replica::of(&mut harness, 'a');
+    let trade = harness.prepare(line);
+    let audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]);
+    assert_eq!(denied(&audit).len(), 2);
+
+    assert_eq!(harness.decide(&trade), "ok");
+    harness.pass(100);
+    let (survivor, applied) = (Replica::of(&mut harness, 'a'), Replica::of(&mut harness, 'b').end);
+    harness.delay(Release);
+    harness.shard('a').cut_off();
+    harness.send(line);
+    let trimmed = Replica { first: applied, ..Replica::of(&mut harness, 'b') };
+    assert_eq!(states(&trimmed.audit(&mut harness, &[survivor])), []);
 }
