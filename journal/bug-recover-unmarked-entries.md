@@ -12,4 +12,8 @@ In entries from before the marks of resolutions, `tallyport recover` could again
 
 **Wrong guesses.** The mark was suspected of harming the log's other readers. But the engine folds all of a checkpoint's marks into one deletion, a transferee and the files of entries that are set aside pass over it, and it is counted in an entry's size.
 
-**The cost.** None. An older build's entries are read exactly as that build read them, so two commits that have one timestamp can still be mixed up there. Those entries do not say more.
+**Two commits with one timestamp** cannot be told apart in such an entry, and a half-applied add was then left out in silence. The listing now says `there may be more` for that shard. The test is `an_audit_is_incomplete_if_an_older_builds_entry_may_hide_an_applied_add`.
+
+**What is open.** A listed commit can still be shown with a write of that other commit. Those entries do not say more. The expected failure is `an_older_builds_commit_is_not_credited_with_the_writes_of_another_that_has_its_timestamp`.
+
+**The cost.** The listing may call itself incomplete when it is not, until those entries are trimmed.

@@ -473,6 +473,8 @@ impl LogScan {
         let Some(Some(anchor)) = request.rebuilt.get(&intent.anchor) else {
             return self.examine_retry(attempt, intent, applied);
         };
+        // In an older build's entry, that row may be the intent's after all, if they have one timestamp.
+        self.audit.is_cut_short |= !applied && rows().next().is_some();
         let is_broken = match anchor.attempts.get(&attempt) {
             None => applied && attempt.start_ts >= anchor.gc_threshold,
             // The survivor has an entry that was never committed, and a later leader disagreed.

@@ -107,7 +107,8 @@ pub struct Audit {
     pub commits: Vec<(GroupId, Attempt, Commit)>,
     /// The log no longer holds what happened before this. It is zero if the log is whole.
     pub covers_from: Timestamp,
-    /// The shard could not commit what it had begun, so its log may yet show more.
+    /// The shard could not commit what it had begun, so its log may yet show more. Or an older build's
+    /// entry does not say whether an intent was applied.
     pub is_cut_short: bool,
     /// The findings that are open intents with no surviving record, each with its coordinator.
     pub in_doubt: Vec<(Attempt, Address)>,

@@ -232,7 +232,10 @@ impl Replica {
                 InspectionResult::Survivor(self.survivor(LogState { last, ..log }, Some(summary)))
             }),
             Inspection::Audit(request) => scan.finish(is_whole_log, &request).map(|audit| {
-                InspectionResult::Audit(Audit { is_cut_short: !is_complete, ..audit })
+                InspectionResult::Audit(Audit {
+                    is_cut_short: audit.is_cut_short || !is_complete,
+                    ..audit
+                })
             }),
         };
         if let Ok(result) = result {

@@ -871,3 +871,25 @@ fn a_write_is_denied_by_the_shard_that_found_no_receipt() {
     let trimmed = Replica { first: applied, ..Replica::of(&mut harness, 'b') };
     assert_eq!(states(&trimmed.audit(&mut harness, &[survivor])), []);
 }
+
+#[test]
+fn an_audit_is_incomplete_if_an_older_builds_entry_may_hide_an_applied_add() {
+    let mut harness = Harness::new();
+    let survivor = Replica::of(&mut harness, 'a');
+    commit_at_one_timestamp(&mut harness, "SET b1 1, SET b3 1, SET c1 1", TRANSFER);
+    assert!(!Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]).is_cut_short);
+    remove_marks(&mut harness, 'b');
+    assert!(Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]).is_cut_short);
+}
+
+/// An expected failure: journal/bug-recover-unmarked-entries.md says why.
+#[test]
+#[should_panic(expected = "it is shown with another's write")]
+fn an_older_builds_commit_is_not_credited_with_the_writes_of_another_that_has_its_timestamp() {
+    let mut harness = Harness::new();
+    let survivor = Replica::of(&mut harness, 'c');
+    commit_at_one_timestamp(&mut harness, "SET b1 1, SET b3 1, SET c1 1", "SET a2 2, SET b2 2");
+    remove_marks(&mut harness, 'b');
+    let audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]);
+    assert_eq!(audit.findings[0].writes.len(), 2, "it is shown with another's write");
+}
