@@ -107,7 +107,8 @@ pub struct Audit {
     pub commits: Vec<(GroupId, Attempt, Commit)>,
     /// The log no longer holds what happened before this. It is zero if the log is whole.
     pub covers_from: Timestamp,
-    /// The shard could not commit what it had begun, so its log may yet show more.
+    /// The shard could not commit what it had begun, so its log may yet show more. Or an older build's
+    /// entry does not say whether an intent was applied.
     pub is_cut_short: bool,
     /// The findings that are open intents with no surviving record, each with its coordinator.
     pub in_doubt: Vec<(Attempt, Address)>,
@@ -153,6 +154,8 @@ pub struct Finding {
     pub writes: Vec<String>,
     /// The places of those that a retry or a resend may have made, if this attempt has not.
     pub maybe_repeated: BTreeSet<usize>,
+    /// This shard cannot prove that no earlier send of the same ID has made those writes.
+    pub may_be_resend: bool,
     /// What has become of this shard's writes.
     pub state: PartState,
 }
@@ -169,6 +172,8 @@ pub enum PartState {
     Aborted,
     /// This attempt will never apply them, but a retry or a resend may have. Only a report says this.
     MaybeRepeated,
+    /// Neither this attempt nor a later one applies them, but an earlier send may have. Only a report says this.
+    MaybeSentBefore,
 }
 
 /// What a recovery does to a transaction. Where shards differ, the later variant is the truth.
