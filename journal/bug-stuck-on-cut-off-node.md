@@ -26,4 +26,4 @@ The first replaces an expected failure in which the node that was cut off went o
 A node sees the same bytes from a client that waits for each reply as from one whose pipeline the network has cut into single commands. So no rule sends every such client away and is safe for every pipeline. These two cases are open, and each has an expected failure in [`cluster_mode.rs`](../core/redis/tests/cluster_mode.rs).
 
 - A pipeline that does hold the identical `TXN` twice can be redirected at the second. If it began with a read and another write, and its client sends all of it again, that read sees that write.
-- A client that has [written without an ID](bug-moved-pipeline.md), or that reads and trades but never resends, is not sent away. It must refresh its map periodically.
+- A client that has [written without an ID](bug-moved-pipeline.md), or that reads and trades but resends no `TXN`, is not sent away. Nor is one that keeps getting `UNKNOWN`, or that goes strictly in turn through more than 64 transactions. It must refresh its map periodically.

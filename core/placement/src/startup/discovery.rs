@@ -1,12 +1,12 @@
 //! Peer discovery. A node sends `Hello` to its `--join` peers until it has a map, and again if it
-//! loses the planner.
+//! loses the planner. It then greets the nodes of the map's group too, as far as it knows them.
 //!
 //! There is no gossip. A node without a map remembers who has sent it `Hello`, and `init` follows
 //! those addresses to find every node.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tallyport_model::{Instant, NodeId, placement::Message};
+use tallyport_model::{GroupId, Instant, NodeId, placement::Message};
 
 use crate::{local_map_store::Record, outbox::Outbox};
 
@@ -59,6 +59,15 @@ impl Discovery {
         let initiator = record.claim.iter().map(|claim| &claim.initiator);
         for address in self.join.iter().chain(initiator.filter(|at| !self.join.contains(at))) {
             out.send_to_address(address, hello.clone());
+        }
+        // They ignore its reports unless they lead, and the one that leads may be unknown to it.
+        if let Some(map) = &record.map {
+            let others = map.nodes_of(GroupId::MAP).into_iter().filter_map(|it| map.profile(it));
+            for other in others.filter(|it| !self.join.contains(&it.peer)) {
+                if other.id != out.me.id {
+                    out.send(other.id, hello.clone());
+                }
+            }
         }
         if let Some(inviter) = self.inviter {
             out.send(inviter, hello);

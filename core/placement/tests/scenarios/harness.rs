@@ -86,6 +86,8 @@ pub struct Harness {
     pub rng: Rng,
     pub tuning: Tuning,
     pub loss_percent: u8,
+    /// Two nodes whose messages to each other are all lost.
+    pub broken_link: Option<[usize; 2]>,
     /// Whether the disks are being written to.
     pub busy: bool,
     /// Whether the planner's changes wait to be committed.
@@ -115,6 +117,7 @@ impl Harness {
             rng: Rng::with_seed(seed),
             tuning: Tuning { dead_timeout: seconds(20), ..Tuning::default() },
             loss_percent: 0,
+            broken_link: None,
             busy: true,
             is_map_held: false,
             nodes: Vec::new(),
@@ -282,6 +285,7 @@ impl Harness {
         if !matches!(message, Message::Founded(_) | Message::Map(_)) {
             self.sent[from].1 += codec::encode(&message).len();
         }
+        let to = to.filter(|&to| ![[from, to], [to, from]].map(Some).contains(&self.broken_link));
         if let Some(to) = to.filter(|_| self.rng.u8(..100) >= self.loss_percent) {
             let is_late = self.rng.u8(..100) < self.loss_percent;
             let arrives = self.steps + self.rng.u64(1..=if is_late { 200 } else { 2 });

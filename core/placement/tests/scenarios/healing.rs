@@ -431,3 +431,23 @@ fn a_decommissioned_node_with_a_diverged_replica_does_not_say_that_its_files_may
     agent.tick(now + seconds(2));
     assert!(agent.effects().any(|it| matches!(it, Effect::Stop(Stop::Diverged(_)))));
 }
+
+#[test]
+fn a_node_that_reaches_neither_the_planner_nor_its_join_peers_gets_the_map() {
+    let mut harness = Harness::formed(3);
+    harness.kill(2);
+    (0..3).for_each(|_| harness.add());
+    harness.run(seconds(120));
+    // Every node joins through the first. The only other that the absent node knows of must not lead.
+    harness.kill(0);
+    harness.run(seconds(120));
+    harness.kill(1);
+    harness.run(seconds(10));
+    harness.start(1);
+    let planner = harness.leader_of(GroupId::MAP).filter(|&it| it > 2).expect("a newcomer leads");
+    harness.broken_link = Some([2, planner]);
+    harness.start(2);
+    harness.run(seconds(5));
+    let map = &harness.nodes[2].view.as_ref().unwrap().map;
+    assert_eq!(map.members.len(), harness.map().members.len(), "it has the new members");
+}
