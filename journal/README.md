@@ -191,7 +191,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [deleted-admin-recovers](bug-deleted-admin-recovers.md) | This bug is open: a node that missed an admin's deletion, and can reach no node that knows of it, lets that admin run `recover` or `trust-disk`. |
 | [deleted-admin-returns](bug-deleted-admin-returns.md) | An edit of the users was applied to the newest table without asking whether its sender was still an admin there, so a revocation could be undone for good. |
 | [deleted-admin-trusts](bug-deleted-admin-trusts.md) | A node that had not yet heard of an admin's deletion carried out that admin's `trust-disk` at once, even beside nodes that knew. |
-| [demoted-witness](bug-demoted-witness.md) | A witness that was demoted during a claim stopped counting while its successor's answer was still a learner's, so an old disk could elect an old log, and that successor now counts. |
+| [demoted-witness](bug-demoted-witness.md) | A witness that was demoted stopped counting although its successor had not answered as a voter, so an old disk could elect an old log, and a witness now counts for any disk that has missed its change of voters. |
 | [dropped-while-waiting](bug-dropped-while-waiting.md) | A leader with too many messages waiting dropped the rest without a word, so a write could end in `UNKNOWN` although no node or link had failed. |
 | [early-deletion](bug-early-deletion.md) | This lead is ruled out: files in quarantine go early only when a majority of every shard holds all that they held. |
 | [effect-before-cause](bug-effect-before-cause.md) | A new leader now waits for its clock to reach its predecessor's read-timestamp bound, where it used to leap there. |

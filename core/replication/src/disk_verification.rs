@@ -87,8 +87,6 @@ struct Response {
     /// lost since, by a crash, it had never accepted.
     last: Position,
     electable: bool,
-    /// Whether any of its answers to this round of questions has said so.
-    was_electable: bool,
     fit: bool,
     leads: bool,
     credibility: Credibility,
@@ -290,14 +288,12 @@ impl Recovery {
             return Vec::new();
         }
         let last = earlier.map_or(last, |earlier| earlier.last.min(last));
-        let was_electable = electable || earlier.is_some_and(|earlier| earlier.was_electable);
         let membership = membership.filter(|membership| quorum::is_well_formed(membership));
         let voters = membership.iter().flat_map(|named| quorum::voters(named)).collect();
         *slot = Some(Response {
             term,
             last,
             electable,
-            was_electable,
             fit: health == Health::Fit,
             leads: accepted.is_some(),
             credibility,
@@ -412,21 +408,21 @@ impl Recovery {
         !self.silent && has_leader && self.responses().all(|witness| last >= witness.last)
     }
 
-    /// The best log among the witnesses that could be elected instead.
+    /// The best log among the witnesses that could be elected instead, or whose successors could.
     fn best_witnessed(&self, ctx: &Context) -> Option<Position> {
-        // One that answered as a learner may since have taken the place of one that has been demoted.
-        let has_taken_over = |id: &ReplicaId, response: &Response| {
-            let names = |it: &Response| it.membership.as_ref().map(|it| it.voters.contains(id));
-            let mut demoted = self.responses().filter(|it| it.was_electable && !it.electable);
-            names(response) == Some(false) && demoted.any(|it| names(it) == Some(true))
+        // A witness that has finished a change of voters which we have not begun may have handed over to
+        // replicas that we cannot reach, or that answered before they had its log. Those who made that
+        // change need no vote of ours, so it does no harm if nobody can match this log.
+        let has_moved_on = |response: &Response| {
+            let Membership { voters, outgoing, .. } = &ctx.membership;
+            let theirs = response.membership.as_ref().filter(|it| it.outgoing.is_empty());
+            !self.is_trusted && theirs.is_some_and(|it| ![voters, outgoing].contains(&&it.voters))
         };
-        let counted = self.witnesses.iter().filter_map(|(id, response)| {
-            let response = response.as_ref()?;
+        let counts = |response: &&Response| {
             let is_reachable = ctx.age - response.heard_at <= ctx.tuning.restart_timeout;
-            let may_lead = response.electable || has_taken_over(id, response);
-            (may_lead && (is_reachable || !self.is_trusted)).then_some(response.last)
-        });
-        counted.max()
+            response.electable && (is_reachable || !self.is_trusted) || has_moved_on(response)
+        };
+        self.responses().filter(counts).map(|response| response.last).max()
     }
 
     fn have_all_answered(&self, ctx: &Context, knows_voters: bool) -> bool {

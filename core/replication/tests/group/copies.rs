@@ -1624,3 +1624,21 @@ fn an_old_disk_does_not_forget_the_log_of_a_witness_that_is_demoted_while_it_cla
     harness.run(5000);
     assert_eq!(harness.leader(), Some(3));
 }
+
+#[test]
+fn nor_does_it_if_that_witness_hands_over_later_to_one_that_it_cannot_reach() {
+    let mut harness = Harness::new();
+    let (copy, _) = original(&mut harness, 0);
+    harness.isolate(1);
+    harness.set_target(&[2], None);
+    harness.within(5000, |harness| harness.is_settled());
+    harness.write(5);
+
+    harness.restore(0, copy);
+    link_only(&mut harness, &[(0, 1), (0, 2), (2, 3)]);
+    harness.within(3000, |harness| !harness.report(0).silent);
+    harness.set_target(&[3], None);
+    harness.within(5000, |harness| harness.is_settled());
+    harness.run(5000);
+    assert_eq!(harness.leader(), Some(3));
+}
