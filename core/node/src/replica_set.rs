@@ -4,6 +4,8 @@
 //! *touched* when it gets input or its timer falls due, and a turn costs nothing for the others.
 
 mod log_budget;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,8 +18,8 @@ use tallyport_model::{
     consistency::Consistency,
     coverage,
     disk::{
-        DiskCondition, DiskOp, DiskRequest, DiskUsage, Evidence, Fingerprint, Recovered,
-        RecoveredReplica, Site,
+        DiskCondition, DiskOp, DiskRequest, DiskUsage, Evidence, Fingerprint, Fork, Position,
+        Recovered, RecoveredReplica, Site, Stop,
     },
     replication, verify,
 };
@@ -37,7 +39,7 @@ pub(crate) struct ReplicaSet {
     recovered: BTreeMap<GroupId, RecoveredReplica>,
     /// The replicas that are stopped until the process restarts. Their data stays until a view no
     /// longer lists them.
-    damaged: BTreeMap<GroupId, ReplicaId>,
+    damaged: BTreeMap<GroupId, DamagedReplica>,
     /// The replicas that this turn visits, each once.
     touched: Vec<GroupId>,
     /// Each slot's `timer`, in the order in which they fall due.
@@ -54,6 +56,13 @@ pub(crate) struct ReplicaSet {
     pub log_budget: LogBudget,
     /// See [`Worker::take_engine_lag`](crate::Worker::take_engine_lag).
     pub engine_lags: bool,
+}
+
+/// What a replica held when it was stopped as damaged.
+struct DamagedReplica {
+    id: ReplicaId,
+    committed: Position,
+    last_fork: Option<Fork>,
 }
 
 /// A running replica, with the scheduler's state for it.
@@ -199,10 +208,18 @@ impl ReplicaSet {
             if assignments.get(&group).is_none_or(|wanted| wanted.replica != replica) {
                 self.stop(group, ctx);
                 self.recovered.remove(&group);
-                self.damaged.remove(&group);
+                let ask = |work| Effect::Disk(DiskRequest::Replica { group, replica, work });
                 let forks = view.map.groups.get(&group).map_or(&[][..], |it| &it.forks);
-                for work in DiskOp::set_aside(group, forks).into_iter().chain([DiskOp::Drop]) {
-                    ctx.router.emit(Effect::Disk(DiskRequest::Replica { group, replica, work }));
+                if let Some(work) = DiskOp::set_aside(group, forks) {
+                    ctx.router.emit(ask(work));
+                }
+                if self.is_damaged_with_lost_commits(group, view) {
+                    // Its rows may be their only copy. The next start finds it diverged, and keeps it.
+                    let reason = format!("a damaged replica holds commits that {group:?} has lost");
+                    ctx.router.emit(Effect::Stop(Stop::Damaged(reason)));
+                } else {
+                    self.damaged.remove(&group);
+                    ctx.router.emit(ask(DiskOp::Drop));
                 }
             }
         }
@@ -251,6 +268,14 @@ impl ReplicaSet {
         }
     }
 
+    fn is_damaged_with_lost_commits(&self, group: GroupId, view: &PlacementView) -> bool {
+        let assignment = view.map.groups.get(&group).filter(|_| group != GroupId::MAP);
+        self.damaged.get(&group).zip(assignment).is_some_and(|(damaged, assignment)| {
+            let forks = assignment.forks_for(damaged.id, damaged.last_fork);
+            forks.iter().any(|fork| fork.leaves_out(damaged.committed))
+        })
+    }
+
     fn diverged(&self) -> Vec<ReplicaAssignment> {
         let running = self.running.iter().filter(|(_, slot)| slot.replica.is_diverged());
         let running = running.map(|(&group, slot)| (group, slot.replica.id()));
@@ -264,7 +289,7 @@ impl ReplicaSet {
     fn on_disk(&self) -> Vec<(GroupId, ReplicaId)> {
         let running = self.running.iter().map(|(&group, slot)| (group, slot.replica.id()));
         let recovered = self.recovered.iter().map(|(&group, found)| (group, found.record.replica));
-        let damaged = self.damaged.iter().map(|(&group, &replica)| (group, replica));
+        let damaged = self.damaged.iter().map(|(&group, damaged)| (group, damaged.id));
         running.chain(recovered).chain(damaged).collect()
     }
 
@@ -312,11 +337,14 @@ impl ReplicaSet {
         Some(id)
     }
 
-    /// Stops a replica whose data is damaged, and asks for another in its place.
+    /// Stops a replica whose data is damaged, and asks for another in its place. One that has diverged
+    /// has stopped already, and must not be replaced.
     pub fn stop_damaged(&mut self, group: GroupId, ctx: &mut WorkerContext) {
+        let Some(running) = self.get(group).filter(|it| !it.is_diverged()) else { return };
+        let (committed, last_fork) = (running.raft.last_committed(), running.raft.last_fork());
         if let Some(replica) = self.stop(group, ctx) {
             coverage::reached("a damaged replica was stopped");
-            self.damaged.insert(group, replica);
+            self.damaged.insert(group, DamagedReplica { id: replica, committed, last_fork });
             ctx.router.tell_supervisor(WorkerReport::Lost(group, replica));
         }
     }

@@ -231,6 +231,11 @@ impl Group {
         self.forks().pop().filter(|_| self.ctx.membership.contains(self.ctx.replica))
     }
 
+    /// The position of the last entry that this replica knows to be committed.
+    pub fn last_committed(&self) -> Position {
+        self.ctx.position(self.committed())
+    }
+
     /// Stops as diverged, if at one of these forks the group left out an entry that we have committed.
     pub fn check_forks(&mut self, forks: &[Fork]) {
         if !self.disk_status.is_stopped() && divergence::is_left_out(&self.ctx, forks) {
