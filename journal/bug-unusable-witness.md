@@ -12,8 +12,8 @@ If the only node with writes that a trusted disk lacked returned with unusable f
 |---|---|
 | Its log is whole, and no fork leaves out a commit or a write in it. | It is deleted, even if its engine does not open. |
 | A fork leaves one out, or it went on from a trusted disk and its shard did not. | It moves to `set-aside/`, which `status` reports. |
-| Its log cannot be shown to be whole, and some shard has a fork. | The same. |
-| Its log cannot be shown to be whole, and no shard has a fork. | It is deleted, as before. |
+| Its log cannot be shown to be whole, and some shard has a fork, or the set has a file named `FORKED`. | The same. |
+| Its log cannot be shown to be whole, and neither is so. | It is deleted, as before. |
 
 The map hears of a fork a moment after the shard's leader, so no files are given up or deleted while a leader reports a fork that the map lacks. A set is renamed before it is deleted, so that a crash does not leave remains that would be kept as unreadable.
 Writes that a whole log holds are also written as text in the set, since nothing else could read them without an engine. A set that is marked `DIVERGED` stays in the quarantine as before, and `status` now reports it too.
@@ -23,4 +23,7 @@ The script used to accept files that were merely still in the quarantine. It now
 
 **The cost.** Each set's log is read once before it is deleted. In a cluster that has ever had a fork, however long ago, a node with a damaged log keeps its old files until an operator takes them. If its new replicas do not fit beside them, their repair waits for that too. No format changes.
 
-**Its limits.** The alarm comes when the files would have been deleted, and not while the cluster is still being repaired. If the only record of a trust is in a log that cannot be read, the cluster looks like one that never had a trust.
+**Its limits.** The alarm comes when the files would have been deleted, and not while the cluster is still being repaired. A log that an earlier build wrote has no mark until this build has written to it.
+
+**A trust that only the set knows of.** If the only record of a trust was in a log that could not be read, the cluster looked like one that never had a trust, and the set was deleted. The disk now makes an empty file named `FORKED` before it writes a shard's record that shows a fork, and that file moves with the set.
+If there is no room for it, each later write tries again. It costs two syncs in a run of such a node. The test is `unreadable_files_are_kept_if_they_went_on_from_a_trusted_disk_unknown_to_the_cluster`, and the mutant is `quarantine_forked`.

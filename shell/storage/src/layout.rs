@@ -6,6 +6,7 @@
 //! WITNESS                   how far the log and the engine have synced: see `watermarks.rs`
 //! UNUSED                    present until the first write: see `fresh_marker.rs`
 //! DIVERGED                  present once a replica holds writes that its group has lost
+//! FORKED                    present once a shard here has gone on from a trusted disk
 //! quarantine/               earlier nodes' files: see `quarantine.rs`
 //! set-aside/                writes that a shard has lost, as text or whole files: see `set_aside.rs`
 //! LOCK  BALLAST  log/  engine/

@@ -34,6 +34,7 @@ const QUARANTINE: &str = "quarantine";
 /// The extension of a set whose files are still being moved in.
 const MOVING: &str = "moving";
 const DIVERGED: &str = "DIVERGED";
+const FORKED: &str = "FORKED";
 const LOST_WRITES: &str = "lost-writes.txt";
 /// Ends the name of a set that is being deleted, whose remains would otherwise be kept as unreadable.
 const CLEARED: &str = "-cleared";
@@ -42,6 +43,13 @@ const CLEARED: &str = "-cleared";
 /// it matters only when the log can no longer be read.
 pub(crate) fn mark_diverged(dir: &Path) -> io::Result<()> {
     fs_util::write_durably(&dir.join(DIVERGED), &[])?;
+    sync_directory(dir)
+}
+
+/// Marks the node's files as ones in which a shard has gone on from a trusted disk. The cluster may
+/// never have heard of that, and the log that shows it may become unreadable.
+pub(crate) fn mark_forked(dir: &Path) -> io::Result<()> {
+    fs_util::write_durably(&dir.join(FORKED), &[])?;
     sync_directory(dir)
 }
 
@@ -58,7 +66,7 @@ pub fn set_aside(dir: &Path, cluster: ClusterId) -> Result<PathBuf, OpenError> {
 
 pub(crate) fn finish_moves(dir: &Path) -> io::Result<()> {
     for set in fs_util::list(&dir.join(QUARANTINE), |name| name.ends_with(MOVING))? {
-        for name in CONTENTS.into_iter().chain([DIVERGED]) {
+        for name in CONTENTS.into_iter().chain([DIVERGED, FORKED]) {
             if_found(fs::rename(dir.join(name), set.join(name)))?;
         }
         sync_directory(&set)?;
@@ -88,6 +96,10 @@ fn has_diverged(set: &Path) -> bool {
     fs::exists(set.join(DIVERGED)).unwrap_or(true)
 }
 
+fn is_any_fork_known(set: &Path, forks: &ShardForks) -> bool {
+    !forks.is_empty() || fs::exists(set.join(FORKED)).unwrap_or(true)
+}
+
 /// Deletes the sets that belonged to `cluster`, and returns where they were. One that may hold writes
 /// which its shards have lost is set aside for an operator instead.
 pub fn delete(config: &Config, cluster: ClusterId, forks: &ShardForks) -> io::Result<Vec<PathBuf>> {
@@ -99,7 +111,7 @@ pub fn delete(config: &Config, cluster: ClusterId, forks: &ShardForks) -> io::Re
         let mut cleared = set.clone().into_os_string();
         if !cleared.as_encoded_bytes().ends_with(CLEARED.as_bytes()) {
             let files = Config { dir: set.clone(), ..config.clone() };
-            if may_hold_lost_writes(&files, forks).unwrap_or(!forks.is_empty()) {
+            if may_hold_lost_writes(&files, forks).unwrap_or(is_any_fork_known(&set, forks)) {
                 set_aside::keep_directory(&config.dir, &set)?;
                 continue;
             }
@@ -129,7 +141,9 @@ fn may_hold_lost_writes(config: &Config, forks: &ShardForks) -> Result<bool, Ope
     let mut stored = match engine.and_then(|engine| Ok(engine.flushed()?)) {
         Ok(stored) => stored,
         // Without its watermark, a log that has lost its end looks whole.
-        Err(_) if directory.sync_seq() == 0 && !forks.is_empty() => return Ok(true),
+        Err(_) if directory.sync_seq() == 0 && is_any_fork_known(&config.dir, forks) => {
+            return Ok(true);
+        }
         Err(_) => Default::default(),
     };
     // The log may be older than the engine.

@@ -13,7 +13,7 @@ use crossbeam_channel::Sender;
 use raft_engine::{Command, LogBatch};
 use tallyport_model::{
     GroupId, HashMap, codec,
-    disk::{Append, Discard, DiskCompletion, DiskEvent, Fork},
+    disk::{Append, Discard, DiskCompletion, DiskEvent, Fork, ReplicaRecord},
 };
 
 use super::{Header, Log, NODE, RECORD, SPARE_RECORD, Stored, Trailer, digest};
@@ -55,10 +55,19 @@ pub(crate) struct Writer {
     period_ends: VecDeque<Vec<(Requester, u64)>>,
     /// A replica has diverged, and the directory may not yet say so.
     must_mark_diverged: bool,
+    /// Whether a shard's record has shown a fork, and whether the directory says so.
+    has_forked: bool,
+    is_marked_forked: bool,
     /// The node's record, without which nothing could be salvaged. So a spare copy goes into the
     /// write after the one that saves it, and into each trim period.
     node: Option<Bytes>,
     is_spare_due: bool,
+}
+
+/// Whether this is the record of a shard that has gone on from a trusted disk, or is about to.
+fn shows_fork(group: GroupId, record: &ReplicaRecord) -> bool {
+    let mut logged = record.terms.windows(2).filter_map(|it| Fork::between(it[0].term, it[1]));
+    group != GroupId::MAP && (logged.next().is_some() || !record.verification.forks.is_empty())
 }
 
 impl Writer {
@@ -74,6 +83,8 @@ impl Writer {
             written_this_period: 0,
             period_ends: VecDeque::new(),
             must_mark_diverged: false,
+            has_forked: false,
+            is_marked_forked: false,
             node: None,
             is_spare_due: false,
         }
@@ -97,6 +108,7 @@ impl Writer {
             self.batch.add_command(group.0.into(), Command::Compact { index: through + 1 });
         }
         self.must_mark_diverged |= header.record.verification.is_diverged;
+        self.has_forked |= shows_fork(group, &header.record);
         self.headers.insert(group, header);
     }
 
@@ -185,6 +197,9 @@ impl Writer {
             // If this fails, the next write tries again.
             self.must_mark_diverged = quarantine::mark_diverged(&shared.config.dir).is_err();
         }
+        if self.has_forked && !self.is_marked_forked {
+            self.is_marked_forked = quarantine::mark_forked(&shared.config.dir).is_ok();
+        }
         let began = Instant::now();
         self.commit(&shared.log, &shared.notifier)?;
         self.was_last_write_slow = began.elapsed() >= SLOW_WRITE;
@@ -236,6 +251,7 @@ impl Writer {
                 header.trimmed = 0;
             }
             self.must_mark_diverged |= record.verification.is_diverged;
+            self.has_forked |= shows_fork(group, &record);
             header.record = record;
         }
         match append.discard {

@@ -104,6 +104,32 @@ fn files_in_quarantine_are_deleted_only_if_they_hold_nothing_that_a_fork_left_ou
 }
 
 #[test]
+fn unreadable_files_are_kept_if_they_went_on_from_a_trusted_disk_unknown_to_the_cluster() {
+    let (fork, ordinary) = (1 << 20, 2);
+    for (group, term, is_kept) in
+        [(1, fork, true), (1, ordinary, false), (GroupId::MAP.0, fork, false)]
+    {
+        let (dir, cluster) = (scratch(), ClusterId(7));
+        let mut harness = Harness::open(dir.path());
+        let terms = vec![Position { term: 1, index: 1 }, Position { term, index: 2 }];
+        let record = Some(ReplicaRecord { commit: 2, terms, ..record(term) });
+        let entries = vec![entry(1, 1, 5), entry(term, 2, 5)];
+        let append = Append { write: 1, discard: Discard::Nothing, record, entries };
+        harness.ask(group, DiskOp::Append(append));
+        drop(harness);
+        std::fs::remove_dir_all(dir.path().join("log")).unwrap();
+        let config = Config::new(dir.path(), 64 << 20, 1);
+        // The files of the node that comes next have no such past.
+        for _ in 0..2 {
+            let set = quarantine::set_aside(dir.path(), cluster).unwrap();
+            quarantine::delete(&config, cluster, &[].into()).unwrap();
+            assert!(!set.exists());
+            assert_eq!(set_aside::list(dir.path()).unwrap().len(), usize::from(is_kept));
+        }
+    }
+}
+
+#[test]
 fn commits_that_a_fork_leaves_out_are_set_aside_too() {
     let dir = scratch();
     let mut harness = Harness::open(dir.path());
