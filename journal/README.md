@@ -187,6 +187,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [damaged-source](bug-damaged-source.md) | With one node `WAITING` and one `DAMAGED`, adding nodes and decommissioning stopped the shards that the damaged node led, and `decommission` never returned. |
 | [damaged-while-refilled](bug-damaged-while-refilled.md) | A node whose new disk was damaged while it was being filled waited for a majority that its own unfinished learners denied it, so every shard stayed at two copies. |
 | [damaged-witness](bug-damaged-witness.md) | A replica that had stopped as damaged was deleted with the commits that a fork had left out, and those are now set aside, and the replica is kept as diverged. |
+| [decommissioned-quarantine](bug-decommissioned-quarantine.md) | A decommissioned node said that its directory could be deleted although files in its quarantine had not been compared with the forks, and it now names them instead. |
 | [deep-pipelines](bug-deep-pipelines.md) | This bug is open: a connection that gets fewer than 256 commits in two seconds has its whole pipeline refused, although its commands are succeeding. |
 | [deleted-admin-recovers](bug-deleted-admin-recovers.md) | This bug is open: a node that missed an admin's deletion, and can reach no node that knows of it, lets that admin run `recover` or `trust-disk`. |
 | [deleted-admin-returns](bug-deleted-admin-returns.md) | An edit of the users was applied to the newest table without asking whether its sender was still an admin there, so a revocation could be undone for good. |

@@ -30,6 +30,8 @@ const REPLACEMENT_TTL: Duration = Duration::from_secs(600);
 const SALVAGE_MEMORY: usize = 64 << 20;
 const HOLDS_LOST_WRITES: &str = "holds writes that were SET ASIDE, and may have been acknowledged; \
     see \"Set aside\" in the runbook";
+const IS_UNCLEARED: &str = "holds earlier files that their cluster has not cleared, and that may have \
+    writes which a trusted disk lacked; see \"Set aside\" in the runbook";
 const KNOWN_TO_BE_OLD: &str = "the cluster has seen a later state of this disk, or replaced it";
 
 /// What this process has found out about the data directory, across restarts of the node.
@@ -125,11 +127,10 @@ impl DataFiles {
         match stop {
             Stop::Drained => return Ok(false),
             Stop::Removed => {
-                if let Some(file) = storage::set_aside::list(&self.dir)?.first() {
-                    tracing::warn!("decommissioned, but {} {HOLDS_LOST_WRITES}", file.display());
-                    return Ok(false);
+                match reason_to_keep(&self.dir)? {
+                    Some(reason) => tracing::warn!("decommissioned, but {reason}"),
+                    None => tracing::info!("decommissioned; {dir} may be deleted"),
                 }
-                tracing::info!("decommissioned; {dir} may be deleted");
                 return Ok(false);
             }
             Stop::DeclaredLost => bail!(
@@ -212,6 +213,16 @@ impl DataFiles {
         (self.condition, self.is_old, self.cluster) = Default::default();
         Ok(())
     }
+}
+
+/// Why the directory of a decommissioned node may still be needed, if it may.
+fn reason_to_keep(dir: &Path) -> Result<Option<String>> {
+    // The quarantine is listed first, since a set may be moving from there to what is set aside.
+    let uncleared = quarantine::list(dir)?.pop();
+    if let Some(file) = storage::set_aside::list(dir)?.first() {
+        return Ok(Some(format!("{} {HOLDS_LOST_WRITES}", file.display())));
+    }
+    Ok(uncleared.map(|(_, set)| format!("{} {IS_UNCLEARED}", set.display())))
 }
 
 /// Turns a stop that leads to the loss of the files into a failure, if the writes that were to be set aside
@@ -323,6 +334,22 @@ mod tests {
             drop(disk);
             _ = fs::remove_dir_all(dir);
         }
+    }
+
+    #[test]
+    fn a_decommissioned_directory_is_needed_while_it_has_files_in_quarantine() {
+        let dir = std::env::temp_dir().join(format!("tallyport-left-{}", std::process::id()));
+        _ = fs::remove_dir_all(&dir);
+        fs::create_dir_all(&dir).unwrap();
+        let set = quarantine::set_aside(&dir, ClusterId(7)).unwrap();
+        assert_eq!(
+            reason_to_keep(&dir).unwrap(),
+            Some(format!("{} {IS_UNCLEARED}", set.display()))
+        );
+        let config = storage::Config::new(&dir, SALVAGE_MEMORY, 1);
+        quarantine::delete(&config, ClusterId(7), &ShardForks::new()).unwrap();
+        assert_eq!(reason_to_keep(&dir).unwrap(), None);
+        _ = fs::remove_dir_all(dir);
     }
 
     #[test]
