@@ -36,6 +36,12 @@ fn a_power_cut_needs_every_node_back_and_a_restart_does_not() {
     nodes.write(1, "again");
 }
 
+fn diverged_replicas(nodes: &Nodes, node: usize) -> Option<u64> {
+    let info = Session::open(&nodes.host(node)).try_send("INFO")?;
+    let (_, rest) = info.split_once("diverged_replicas:")?;
+    rest.split(|it: char| !it.is_ascii_digit()).next()?.parse().ok()
+}
+
 #[test]
 fn a_rolled_back_disk_waits_and_if_it_is_trusted_the_lost_writes_are_kept() {
     let mut nodes = Nodes::form(3, "before");
@@ -62,6 +68,8 @@ fn a_rolled_back_disk_waits_and_if_it_is_trusted_the_lost_writes_are_kept() {
             status["verdict"].as_str().unwrap().starts_with("DIVERGED")
                 && status["healthy"] == false
         });
+        eventually("the metric", || (diverged_replicas(&nodes, 0)? > 0).then_some(()));
+        assert_eq!(eventually("the metric", || diverged_replicas(&nodes, 1)), 0);
         assert!(!nodes.dir(0).join("quarantine").exists());
         nodes.stop(&[0], Signal::TERM);
         assert!(nodes.dir(0).join("DIVERGED").exists());
