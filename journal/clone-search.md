@@ -1,6 +1,6 @@
 # Searching for lost commits among clones
 
-**Conclusion.** A random search on one Raft group now finds nine of the ten faults in claims that were put back for it, each within 36,000 stories. It finds nothing in two million stories on the present code.
+**Conclusion.** A random search on one Raft group now finds nine of the ten faults in claims that were put back for it, each within 36,000 stories. It once found nothing in two million stories, but seed 3 later showed [one more bug](bug-joint-change-ends-unaware.md).
 
 Every hostile reading of [incarnations](old-disks.md#incarnations) had found another lost commit, each by hand. The simulator missed them, since they take five or six faults, each at just the right moment of a change of members.
 

@@ -14,7 +14,9 @@
 //! use, announces the numbers to each other member until that one has recorded them.
 //!
 //! A member that joins later learns the numbers with its snapshot, and with each change of
-//! membership, so it knows them before its vote counts.
+//! membership, so it knows them before its vote counts. The end of a joint change may be in its log
+//! from before a claim that it did not witness. So the numbers also go with all news of a commit, and
+//! are recorded before a change of membership is applied.
 
 use std::collections::BTreeMap;
 
@@ -77,7 +79,7 @@ impl Incarnations {
         self.known(own).max(self.own).saturating_add(1)
     }
 
-    /// The numbers that go with a message. Of ordinary traffic, only acceptances carry any.
+    /// The numbers that go with a message.
     pub fn to_send_with(
         &self,
         ctx: &Context,
@@ -104,13 +106,28 @@ impl Incarnations {
             | Body::Announce { .. } => true,
             _ => false,
         };
-        let mut known = is_needed.then(|| Box::new(self.highest.clone()))?;
+        // These have a commit index, which may tell a voter that was no witness that a joint change has ended.
+        let is_commit_only = !is_needed
+            && !self.highest.0.is_empty()
+            && matches!(
+                body,
+                Body::Append { .. }
+                    | Body::Heartbeat { .. }
+                    | Body::RequestVote { .. }
+                    | Body::VoteResponse { .. }
+            );
+        let mut known = (is_needed || is_commit_only).then(|| Box::new(self.highest.clone()))?;
         // A witness that heard of our claim in this way would take it for another's, and refuse it.
         known.0.retain(|&replica, &mut number| replica != ctx.replica || number <= self.own);
         // So it would another's, and these messages name no grants and may go on for as long as a claim
         // does. The number below a claim still shuts out all that were shut out before. Below a second
         // claim, which alone counts, it is the first, and so shuts out the original.
-        if matches!(body, Body::Announce { .. } | Body::Superseded | Body::AppendAccepted { .. }) {
+        if is_commit_only
+            || matches!(
+                body,
+                Body::Announce { .. } | Body::Superseded | Body::AppendAccepted { .. }
+            )
+        {
             for claimant in self.granted_to.keys().filter(|&&claimant| claimant != receiver) {
                 known.0.entry(*claimant).and_modify(|number| *number -= 1);
             }

@@ -37,6 +37,8 @@ pub(crate) struct LogWriter {
     is_record_stale: bool,
     /// The last write that carried the record.
     record_write: WriteId,
+    /// The write that carries, or will carry, the latest incarnation number that was heard of.
+    numbers_write: WriteId,
     /// No message at all leaves before this write is durable.
     barrier: WriteId,
     /// The commit index last written.
@@ -78,6 +80,16 @@ impl LogWriter {
     /// Makes the next write carry the replica's record, because its [`DiskVerification`] has changed.
     pub fn mark_record_stale(&mut self) {
         self.is_record_stale = true;
+    }
+
+    /// Does the same for a new incarnation number.
+    pub fn note_new_number(&mut self) {
+        self.is_record_stale = true;
+        self.numbers_write = WriteId(self.latest.0 + 1);
+    }
+
+    pub fn are_numbers_durable(&self) -> bool {
+        self.numbers_write < self.pending.front().map_or(WriteId(self.latest.0 + 1), |it| it.id)
     }
 
     /// Makes sure of a write if the commit index has risen since the last. A replica that is killed

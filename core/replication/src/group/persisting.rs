@@ -5,7 +5,7 @@ use std::mem;
 use raft::ProgressState;
 use tallyport_model::{
     ReplicaId, coverage,
-    disk::{Discard, DiskVerification, Entry},
+    disk::{Discard, DiskVerification, Entry, EntryKind},
     replication::{Body, Health},
 };
 
@@ -65,7 +65,9 @@ impl Group {
 
     pub(super) fn apply(&mut self) {
         let backlog_limit = self.memory_limit.backlog_limit(&self.ctx);
-        while let Some((index, change)) = self.applier.apply_next(&self.ctx, backlog_limit) {
+        while !self.must_record_numbers_first()
+            && let Some((index, change)) = self.applier.apply_next(&self.ctx, backlog_limit)
+        {
             if let Some(body) = change {
                 self.change_membership(&body);
             }
@@ -78,6 +80,14 @@ impl Group {
         {
             leadership.become_ready(&mut self.ctx, Effect::ElectedAfterWarmUp(warm_up.take()));
         }
+    }
+
+    /// The engine could keep the end of a joint change through a crash that loses a number. We might then
+    /// make a majority with an original, and with none of the witnesses of its clone's claim.
+    fn must_record_numbers_first(&self) -> bool {
+        let next = || self.ctx.log().entry(self.applier.applied()?.index + 1);
+        !self.writer.are_numbers_durable()
+            && next().is_some_and(|entry| entry.kind == EntryKind::Membership)
     }
 
     fn change_membership(&mut self, body: &[u8]) {

@@ -339,7 +339,7 @@ impl Group {
         if !self.incarnations.raise(&self.ctx, replica, number) {
             return false;
         }
-        self.writer.mark_record_stale();
+        self.writer.note_new_number();
         // Our word for a leader confirms its reads, and must not go to one that has been superseded.
         if replica != self.ctx.replica
             && (self.leader() == Some(replica) || self.is_counting_on(replica))

@@ -1642,3 +1642,74 @@ fn nor_does_it_if_that_witness_hands_over_later_to_one_that_it_cannot_reach() {
     harness.run(5000);
     assert_eq!(harness.leader(), Some(3));
 }
+
+/// Node 3 is elected in a joint change that nodes 1 and 2 do not know to be committed. A clone of node 0
+/// then claims from those two alone. Returns the original, with node 3 paused.
+fn clone_beside_an_unasked_leader(harness: &mut Harness) -> Node {
+    harness.group(0).defer_promotion(true);
+    harness.set_target(&[0, 2, 3], None);
+    harness.run(2000);
+    harness.isolate(1);
+    let before = harness.report(2).last_index;
+    harness.group(0).defer_promotion(false);
+    harness.within(1000, |harness| harness.report(2).last_index > before);
+    let copy = harness.nodes[0].disk.clone();
+    harness.cuts.insert((0, 2));
+    harness.run(50);
+    link_only(harness, &[(0, 3), (1, 3)]);
+    harness.within(5000, |harness| harness.report(3).leader == Some(replica(3)));
+    link_only(harness, &[]);
+    harness.run(10);
+    harness.nodes[3].paused = true;
+
+    let first = std::mem::take(&mut harness.nodes[0]);
+    harness.restore(0, copy);
+    link_only(harness, &[(0, 1), (0, 2)]);
+    harness.within(1000, |harness| !harness.report(0).silent);
+    first
+}
+
+#[test]
+fn a_voter_that_witnessed_no_claim_records_it_before_it_ends_a_joint_change() {
+    let mut harness = Harness::new();
+    let first = clone_beside_an_unasked_leader(&mut harness);
+
+    // The others commit for it, and its rows reach the disk while its record does not.
+    link_only(&mut harness, &[(0, 3), (2, 3)]);
+    (harness.nodes[3].paused, harness.nodes[3].disk.log_stalled) = (false, true);
+    harness.run(100);
+    harness.propose(3);
+    harness.run(100);
+    harness.trim(3);
+    harness.lose_messages();
+    harness.nodes[3].disk.log_stalled = false;
+    harness.restart(3);
+
+    harness.nodes[0] = first;
+    link_only(&mut harness, &[(0, 3)]);
+    harness.run(5000);
+    assert_eq!(harness.report(3).leader, None);
+}
+
+#[test]
+fn and_it_hears_of_that_claim_from_whoever_tells_it_that_the_change_has_ended() {
+    let mut harness = Harness::new();
+    let first = clone_beside_an_unasked_leader(&mut harness);
+
+    // Node 2 takes the end of the change from node 3, and commits it with the clone.
+    link_only(&mut harness, &[(2, 3)]);
+    harness.nodes[3].paused = false;
+    let before = harness.report(2).last_index;
+    harness.within(1000, |harness| harness.report(2).last_index > before);
+    link_only(&mut harness, &[(0, 2)]);
+    harness.within(5000, |harness| harness.report(2).leader == Some(replica(2)));
+    link_only(&mut harness, &[(0, 2), (2, 3)]);
+    harness.within(1000, |harness| harness.report(3).committed > before);
+    link_only(&mut harness, &[(0, 2)]);
+    harness.write(5);
+
+    harness.nodes[0] = first;
+    link_only(&mut harness, &[(0, 3)]);
+    harness.run(5000);
+    assert_eq!(harness.report(3).leader, None);
+}
