@@ -1713,3 +1713,17 @@ fn and_it_hears_of_that_claim_from_whoever_tells_it_that_the_change_has_ended() 
     harness.run(5000);
     assert_eq!(harness.report(3).leader, None);
 }
+
+/// An expected failure: journal/bug-sole-voter-in-change.md says why.
+#[test]
+#[should_panic(expected = "not within 5000 ms")]
+fn a_voter_that_is_about_to_be_the_only_one_serves_again_after_a_reboot() {
+    let mut harness = Harness::new();
+    harness.set_target(&[0], Some(0));
+    harness.within(1000, |harness| !harness.report(0).membership.outgoing.is_empty());
+    harness.isolate(0);
+    harness.run(500);
+    harness.reboot(0);
+    harness.cuts.clear();
+    harness.within(5000, |harness| harness.is_settled());
+}
