@@ -169,7 +169,10 @@ impl Group {
             self.writer.mark_record_stale();
         }
         // Once the rows are installed even a restart discards the log, so none is fetched before this is durable.
-        if self.ctx.last_index() > self.committed() && divergence::set_aside(&mut self.ctx, forks) {
+        // Nor may their membership outlast a crash that loses the incarnation numbers which came with it.
+        if self.ctx.last_index() > self.committed() && divergence::set_aside(&mut self.ctx, forks)
+            || !self.writer.are_numbers_durable()
+        {
             self.write(Discard::Nothing);
             self.writer.hold_messages();
         }

@@ -2,7 +2,7 @@
 
 use tallyport_model::{
     ClusterId,
-    disk::{Evidence, Fingerprint, Position, Site},
+    disk::{Evidence, Fingerprint, LogPressure, Position, Site},
     placement::{DiskDoubt, Participation},
     protocol::LeaderAck,
     replication::{Body, Health, Message},
@@ -1712,6 +1712,30 @@ fn and_it_hears_of_that_claim_from_whoever_tells_it_that_the_change_has_ended() 
     link_only(&mut harness, &[(0, 3)]);
     harness.run(5000);
     assert_eq!(harness.report(3).leader, None);
+}
+
+#[test]
+fn nor_does_a_snapshot_bring_a_new_membership_before_its_numbers_are_recorded() {
+    let mut harness = Harness::new();
+    harness.isolate(1);
+    harness.write(50);
+    harness.run(2000);
+    harness.nodes[0].disk.log_pressure = LogPressure::Critical;
+    harness.trim(0);
+    harness.run(100);
+    harness.cuts.clear();
+    let is_offer = |it: &&Message| matches!(it.body, Body::SnapshotOffer { .. });
+    harness.within(5000, |harness| harness.messages_on_the_way().any(|it| is_offer(&it)));
+    let mut offer = harness.messages_on_the_way().find(is_offer).unwrap().clone();
+    harness.lose_messages();
+
+    offer.known.get_or_insert_default().0.insert(replica(4), 2);
+    harness.nodes[1].disk.log_stalled = true;
+    harness.group(1).receive(offer.from.node(), offer);
+    harness.run(200);
+    assert_eq!(harness.chunks_sent, 0);
+    harness.nodes[1].disk.log_stalled = false;
+    harness.within(5000, |harness| harness.is_settled());
 }
 
 /// An expected failure: journal/bug-sole-voter-in-change.md says why.
