@@ -187,12 +187,13 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [damaged-last-write](bug-damaged-last-write.md) | This lead is ruled out: storage does take such damage for a tear after a power cut, but the replica then has no evidence, and waits for the peer that holds the commit. |
 | [damaged-source](bug-damaged-source.md) | With one node `WAITING` and one `DAMAGED`, adding nodes and decommissioning stopped the shards that the damaged node led, and `decommission` never returned. |
 | [damaged-while-refilled](bug-damaged-while-refilled.md) | A node whose new disk was damaged while it was being filled waited for a majority that its own unfinished learners denied it, so every shard stayed at two copies. |
-| [damaged-witness](bug-damaged-witness.md) | A replica that had stopped as damaged was deleted with the commits that a fork had left out, and those are now set aside too. |
+| [damaged-witness](bug-damaged-witness.md) | A replica that had stopped as damaged was deleted with the commits that a fork had left out, and those are now set aside, and the replica is kept as diverged. |
+| [decommissioned-quarantine](bug-decommissioned-quarantine.md) | A decommissioned node said that its directory could be deleted although files in its quarantine had not been compared with the forks, and it now names them instead. |
 | [deep-pipelines](bug-deep-pipelines.md) | This bug is open: a connection that gets fewer than 256 commits in two seconds has its whole pipeline refused, although its commands are succeeding. |
 | [deleted-admin-recovers](bug-deleted-admin-recovers.md) | This bug is open: a node that missed an admin's deletion, and can reach no node that knows of it, lets that admin run `recover` or `trust-disk`. |
 | [deleted-admin-returns](bug-deleted-admin-returns.md) | An edit of the users was applied to the newest table without asking whether its sender was still an admin there, so a revocation could be undone for good. |
 | [deleted-admin-trusts](bug-deleted-admin-trusts.md) | A node that had not yet heard of an admin's deletion carried out that admin's `trust-disk` at once, even beside nodes that knew. |
-| [demoted-witness](bug-demoted-witness.md) | A witness that was demoted during a claim stopped counting while its successor's answer was still a learner's, so an old disk could elect an old log, and that successor now counts. |
+| [demoted-witness](bug-demoted-witness.md) | A witness that was demoted stopped counting although its successor had not answered as a voter, so an old disk could elect an old log, and a witness now counts for any disk that has missed its change of voters. |
 | [dropped-while-waiting](bug-dropped-while-waiting.md) | A leader with too many messages waiting dropped the rest without a word, so a write could end in `UNKNOWN` although no node or link had failed. |
 | [early-deletion](bug-early-deletion.md) | This lead is ruled out: files in quarantine go early only when a majority of every shard holds all that they held. |
 | [effect-before-cause](bug-effect-before-cause.md) | A new leader now waits for its clock to reach its predecessor's read-timestamp bound, where it used to leap there. |
@@ -228,6 +229,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [history-long-names](bug-history-long-names.md) | Pages were bounded by the size of their records, and are now bounded by the length of their lines too. |
 | [history-memory](bug-history-memory.md) | A coordinator now learns the size of a transaction's old values before it fetches them. |
 | [idle-users](bug-idle-users.md) | Only the limit on open files bounded a user's idle connections, and `--memory` now limits their number too. |
+| [joint-change-ends-unaware](bug-joint-change-ends-unaware.md) | A voter that had witnessed no claim could end a joint change without recording the clone's number, and then elect an old log with the original, so the numbers now go with all news of a commit, and are recorded first. |
 | [key-history-no-ops](bug-key-history-no-ops.md) | A page of a key's history now ends after a bounded number of fruitless reads, and a run of writes that change nothing is skipped in one step. |
 | [keys-memory](bug-keys-memory.md) | A long key scan now takes room among the large reads, and ends when its names would fill a reply. |
 | [killed-and-rebooted](bug-killed-and-rebooted.md) | After `trust-disk` on an old copy whose machine had rebooted, the last commits were overwritten with no `DIVERGED`, so a copy of the files now counts as a disk that may be old, and after a rollback in place the witness sets those writes aside. |

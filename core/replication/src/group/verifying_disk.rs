@@ -231,6 +231,11 @@ impl Group {
         self.forks().pop().filter(|_| self.ctx.membership.contains(self.ctx.replica))
     }
 
+    /// The position of the last entry that this replica knows to be committed.
+    pub fn last_committed(&self) -> Position {
+        self.ctx.position(self.committed())
+    }
+
     /// Stops as diverged, if at one of these forks the group left out an entry that we have committed.
     pub fn check_forks(&mut self, forks: &[Fork]) {
         if !self.disk_status.is_stopped() && divergence::is_left_out(&self.ctx, forks) {
@@ -334,7 +339,7 @@ impl Group {
         if !self.incarnations.raise(&self.ctx, replica, number) {
             return false;
         }
-        self.writer.mark_record_stale();
+        self.writer.note_new_number();
         // Our word for a leader confirms its reads, and must not go to one that has been superseded.
         if replica != self.ctx.replica
             && (self.leader() == Some(replica) || self.is_counting_on(replica))

@@ -2,7 +2,7 @@
 
 use tallyport_model::{
     ClusterId,
-    disk::{Evidence, Fingerprint, Position, Site},
+    disk::{Evidence, Fingerprint, LogPressure, Position, Site},
     placement::{DiskDoubt, Participation},
     protocol::LeaderAck,
     replication::{Body, Health, Message},
@@ -1623,4 +1623,131 @@ fn an_old_disk_does_not_forget_the_log_of_a_witness_that_is_demoted_while_it_cla
     link_only(&mut harness, &[(0, 1), (0, 2)]);
     harness.run(5000);
     assert_eq!(harness.leader(), Some(3));
+}
+
+#[test]
+fn nor_does_it_if_that_witness_hands_over_later_to_one_that_it_cannot_reach() {
+    let mut harness = Harness::new();
+    let (copy, _) = original(&mut harness, 0);
+    harness.isolate(1);
+    harness.set_target(&[2], None);
+    harness.within(5000, |harness| harness.is_settled());
+    harness.write(5);
+
+    harness.restore(0, copy);
+    link_only(&mut harness, &[(0, 1), (0, 2), (2, 3)]);
+    harness.within(3000, |harness| !harness.report(0).silent);
+    harness.set_target(&[3], None);
+    harness.within(5000, |harness| harness.is_settled());
+    harness.run(5000);
+    assert_eq!(harness.leader(), Some(3));
+}
+
+/// Node 3 is elected in a joint change that nodes 1 and 2 do not know to be committed. A clone of node 0
+/// then claims from those two alone. Returns the original, with node 3 paused.
+fn clone_beside_an_unasked_leader(harness: &mut Harness) -> Node {
+    harness.group(0).defer_promotion(true);
+    harness.set_target(&[0, 2, 3], None);
+    harness.run(2000);
+    harness.isolate(1);
+    let before = harness.report(2).last_index;
+    harness.group(0).defer_promotion(false);
+    harness.within(1000, |harness| harness.report(2).last_index > before);
+    let copy = harness.nodes[0].disk.clone();
+    harness.cuts.insert((0, 2));
+    harness.run(50);
+    link_only(harness, &[(0, 3), (1, 3)]);
+    harness.within(5000, |harness| harness.report(3).leader == Some(replica(3)));
+    link_only(harness, &[]);
+    harness.run(10);
+    harness.nodes[3].paused = true;
+
+    let first = std::mem::take(&mut harness.nodes[0]);
+    harness.restore(0, copy);
+    link_only(harness, &[(0, 1), (0, 2)]);
+    harness.within(1000, |harness| !harness.report(0).silent);
+    first
+}
+
+#[test]
+fn a_voter_that_witnessed_no_claim_records_it_before_it_ends_a_joint_change() {
+    let mut harness = Harness::new();
+    let first = clone_beside_an_unasked_leader(&mut harness);
+
+    // The others commit for it, and its rows reach the disk while its record does not.
+    link_only(&mut harness, &[(0, 3), (2, 3)]);
+    (harness.nodes[3].paused, harness.nodes[3].disk.log_stalled) = (false, true);
+    harness.run(100);
+    harness.propose(3);
+    harness.run(100);
+    harness.trim(3);
+    harness.lose_messages();
+    harness.nodes[3].disk.log_stalled = false;
+    harness.restart(3);
+
+    harness.nodes[0] = first;
+    link_only(&mut harness, &[(0, 3)]);
+    harness.run(5000);
+    assert_eq!(harness.report(3).leader, None);
+}
+
+#[test]
+fn and_it_hears_of_that_claim_from_whoever_tells_it_that_the_change_has_ended() {
+    let mut harness = Harness::new();
+    let first = clone_beside_an_unasked_leader(&mut harness);
+
+    // Node 2 takes the end of the change from node 3, and commits it with the clone.
+    link_only(&mut harness, &[(2, 3)]);
+    harness.nodes[3].paused = false;
+    let before = harness.report(2).last_index;
+    harness.within(1000, |harness| harness.report(2).last_index > before);
+    link_only(&mut harness, &[(0, 2)]);
+    harness.within(5000, |harness| harness.report(2).leader == Some(replica(2)));
+    link_only(&mut harness, &[(0, 2), (2, 3)]);
+    harness.within(1000, |harness| harness.report(3).committed > before);
+    link_only(&mut harness, &[(0, 2)]);
+    harness.write(5);
+
+    harness.nodes[0] = first;
+    link_only(&mut harness, &[(0, 3)]);
+    harness.run(5000);
+    assert_eq!(harness.report(3).leader, None);
+}
+
+#[test]
+fn nor_does_a_snapshot_bring_a_new_membership_before_its_numbers_are_recorded() {
+    let mut harness = Harness::new();
+    harness.isolate(1);
+    harness.write(50);
+    harness.run(2000);
+    harness.nodes[0].disk.log_pressure = LogPressure::Critical;
+    harness.trim(0);
+    harness.run(100);
+    harness.cuts.clear();
+    let is_offer = |it: &&Message| matches!(it.body, Body::SnapshotOffer { .. });
+    harness.within(5000, |harness| harness.messages_on_the_way().any(|it| is_offer(&it)));
+    let mut offer = harness.messages_on_the_way().find(is_offer).unwrap().clone();
+    harness.lose_messages();
+
+    offer.known.get_or_insert_default().0.insert(replica(4), 2);
+    harness.nodes[1].disk.log_stalled = true;
+    harness.group(1).receive(offer.from.node(), offer);
+    harness.run(200);
+    assert_eq!(harness.chunks_sent, 0);
+    harness.nodes[1].disk.log_stalled = false;
+    harness.within(5000, |harness| harness.is_settled());
+}
+
+/// An expected failure: journal/bug-sole-voter-in-change.md says why.
+#[test]
+#[should_panic(expected = "not within 5000 ms")]
+fn a_voter_that_is_about_to_be_the_only_one_serves_again_after_a_reboot() {
+    let mut harness = Harness::new();
+    harness.set_target(&[0], Some(0));
+    harness.within(1000, |harness| !harness.report(0).membership.outgoing.is_empty());
+    harness.isolate(0);
+    harness.run(500);
+    harness.reboot(0);
+    harness.cuts.clear();
+    harness.within(5000, |harness| harness.is_settled());
 }
