@@ -251,6 +251,7 @@ fn nor_if_that_read_was_refused_because_its_connection_was_overloaded() {
         ("PING", "MULTI\r\nGET foo\r\nEXEC\r\n", &[]),
         ("PING", "SET foo 1\r\n", &[]),
         ("CLIENT UNORDERED ON", "SET foo 1\r\n", &[]),
+        ("CLIENT UNORDERED ON", "MULTI\r\nSET foo 1\r\nEXEC\r\n", &[]),
     ] {
         let (mut connection, mut started) = (Connection::new(true), Vec::new());
         connection.send(before);
@@ -271,6 +272,44 @@ fn nor_if_that_read_was_refused_because_its_connection_was_overloaded() {
         assert!(replies.contains("-OVERLOADED") && !replies.contains("$-1"), "{lines}");
         connection.is_cut_off = true;
         assert_eq!(connection.moved("TXN {foo}1 DEL foo", 9), moved, "after {lines}");
+    }
+}
+
+/// A refused block stops a redirect by itself, so here no block is refused.
+#[test]
+fn nor_if_that_read_is_the_only_command_that_was_refused() {
+    let is_refused = |&count: &usize| Connection::flooded("PING", count, "").1.contains("-OVER");
+    let count = (1..600).find(is_refused).expect("the flood overloads it") - 1;
+    let mut control = Connection::flooded("PING", count, "").0;
+    assert_eq!(control.moved("TXN {foo}1 DEL foo", 9), [8]);
+    for lines in ["GET foo\r\n", "MULTI\r\nGET foo\r\nEXEC\r\n"] {
+        let (mut connection, replies) = Connection::flooded("PING", count, lines);
+        assert!(replies.matches("-OVERLOADED").count() == 1 && !replies.contains("$-1"), "{lines}");
+        assert_eq!(connection.moved("TXN {foo}1 DEL foo", 9), [], "after {lines}");
+    }
+}
+
+impl Connection {
+    /// One that has sent so many blocks and then these lines, and its replies. Its node is then cut off.
+    fn flooded(before: &str, blocks: usize, lines: &str) -> (Connection, String) {
+        let (mut connection, mut started) = (Connection::new(true), Vec::new());
+        connection.send(before);
+        connection.is_cut_off = false;
+        // Four blocks arrive for each that is answered.
+        for number in 0..=blocks {
+            let block = format!("MULTI\r\nTXID {number}\r\nMSET k{number} 1\r\nEXEC\r\n");
+            let input = if number == blocks { lines } else { &block };
+            connection.now = connection.now + Duration::from_millis(1);
+            connection.session.receive(input.as_bytes(), connection.now);
+            started.extend(connection.poll());
+            if number % 4 == 3 {
+                let (id, request) = started.remove(0);
+                connection.session.respond(id, Response::Answer(answer(request)));
+            }
+        }
+        let replies = connection.finish(started);
+        connection.is_cut_off = true;
+        (connection, replies)
     }
 }
 

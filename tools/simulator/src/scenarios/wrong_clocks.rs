@@ -995,6 +995,23 @@ fn every_date_is_believed_while_one_wrong_clock_is_outvoted_or_two_right_ones_ru
 }
 
 #[test]
+fn and_while_all_clocks_are_right_though_the_leaders_links_are_slow() {
+    for (is_third_down, is_outward) in [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let commits = Drill::with_fast_clock(1, millis(5)).commits_after(|drill| {
+            if is_third_down {
+                drill.run.cluster.crash(2);
+                drill.pass(seconds(3));
+            }
+            for link in [1, 2].map(|other| if is_outward { (0, other) } else { (other, 0) }) {
+                drill.run.cluster.network.impairments.insert(link, Impairment::Delay(millis(100)));
+            }
+        });
+        assert!(commits.iter().all(|it| it.date.is_some()), "{is_third_down}, {is_outward}");
+    }
+}
+
+#[test]
 fn a_cut_beside_a_fast_clock_hides_nothing_from_a_feed_and_deletes_no_key_early() {
     for (machine, fast) in (0..3).flat_map(|it| [400, 3_600_000].map(|fast| (it, fast))) {
         let mut drill = Drill::with_fast_clock(machine, millis(fast));
