@@ -7,9 +7,9 @@ A client that resends its whole pipeline never reports that error. Its `SET` the
 
 **The cause.** [The fix for refused reads](bug-refused-read-before-moved.md) noted only reads on the cheap way to a refusal, and nothing that was dropped for want of memory.
 
-**The fix.** Both now count as writes without IDs, since nobody knows what a dropped command was. A call is also noted before any of the reasons to refuse it are looked at, so one that is refused as stale counts too.
+**The fix.** Both now count as writes without IDs, since nobody knows what a dropped command was. At first a call that is refused as stale counted too. That failed `nothing_is_withheld_from_a_client_that_has_been_redirected`, and was undone, since such a refusal [already stops a redirect](bug-moved-after-failure.md) once a later write may take effect.
 
-**The tests** are the `SET` in `nor_if_that_read_was_refused_because_its_connection_was_overloaded`, and `no_moved_follows_a_large_command_that_was_refused_for_want_of_memory`. Both fail without the fix. The stale call has no test of its own.
+**The tests** are the `SET` in `nor_if_that_read_was_refused_because_its_connection_was_overloaded`, and `no_moved_follows_a_large_command_that_was_refused_for_want_of_memory`. Both fail without the fix. `no_moved_follows_a_write_that_has_overtaken_one_that_was_refused_as_stale` covers the stale call.
 
 **Wrong guesses.** None.
 

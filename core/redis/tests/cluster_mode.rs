@@ -581,3 +581,13 @@ fn expected_failure_a_client_that_has_written_without_an_id_is_sent_away() {
     let is_moved = (0..60).any(|_| connection.is_moved("GET foo", Answer::Unavailable));
     assert!(is_moved, "it is never sent away");
 }
+
+#[test]
+fn no_moved_follows_a_write_that_has_overtaken_one_that_was_refused_as_stale() {
+    let mut connection = Connection::new(true);
+    connection.session.receive(b"SET foo 1\r\n", connection.now);
+    connection.session.mark_input_stale(connection.now);
+    let started = connection.poll();
+    assert!(connection.finish(started).starts_with("-OVERLOADED"));
+    assert_eq!(connection.moved("TXN {foo}1 DEL foo", 30), []);
+}

@@ -28,11 +28,7 @@ impl Session {
         while let Some((id, call)) = self.next_call(now) {
             // An `ASYNC` command was authorized as it was compiled, and the pipeline acts for no user.
             let is_authorized = matches!(id, Caller::Async(_) | Caller::Clock | Caller::Redirects);
-            let call = if is_authorized { Ok(call) } else { self.client.authorize(call) };
-            if let Ok(call) = &call {
-                self.redirects.note_call(call, self.client.is_unordered);
-            }
-            match call {
+            match if is_authorized { Ok(call) } else { self.client.authorize(call) } {
                 Ok(call) if self.is_redirected() && is_work(&call) => {
                     self.respond(CallId(id), Response::Refused(REDIRECTED.into()));
                 }
@@ -43,10 +39,12 @@ impl Session {
                 Ok(call) if self.is_too_late_for(&call, now) => {
                     self.respond(CallId(id), Response::Refused(OVERLOADED.into()));
                 }
-                Ok(Call::Request(_)) if self.has_waited_too_long(id, now) => {
+                Ok(call @ Call::Request(_)) if self.has_waited_too_long(id, now) => {
+                    self.redirects.note_call(&call, self.client.is_unordered);
                     self.respond(CallId(id), Response::Answer(Answer::Overloaded));
                 }
                 Ok(call) => {
+                    self.redirects.note_call(&call, self.client.is_unordered);
                     let Call::Request(request) = call else { return Some((CallId(id), call)) };
                     // With no input left, a lone request is all that there is to do.
                     self.needs_poll = self.is_pipelining()
