@@ -1030,3 +1030,59 @@ fn a_cut_beside_a_fast_clock_hides_nothing_from_a_feed_and_deletes_no_key_early(
         assert!(drill.stores_an_expiring_key(), "{machine}, {fast}");
     }
 }
+
+impl Drill {
+    /// Writes these keys through a node, and suspends the first node as soon as that is acknowledged.
+    /// Returns by how much the latest date that a restore would believe follows the acknowledgement.
+    fn lateness_after_sleep(&mut self, machine: usize, keys: &[Blob], asleep: Duration) -> i64 {
+        let after = Position::end_of(self.hybrid_time());
+        let call = self.run.cluster.request(machine, write(keys));
+        while self.run.cluster.history.calls[call].answer().is_none() {
+            self.pass(Duration::from_micros(10));
+        }
+        let answer = self.run.cluster.history.calls[call].answer();
+        assert!(matches!(answer, Some(Answer::Final(Outcome::Committed { .. }))), "{answer:?}");
+        let (acknowledged, now) = (self.now(), self.run.cluster.now);
+        self.run.cluster.machines[0].process.as_mut().unwrap().suspend(now, asleep);
+        self.pass(asleep + seconds(3));
+
+        let (last, mut dates) = (self.hybrid_time(), Vec::new());
+        for shard in keys.iter().map(|key| tallyport_model::Slot::of(key).shard(SHARDS)) {
+            let control = changes_request(after, last, Default::default());
+            let answer = self.run.call(0, Request::Control { shard: Some(shard), control });
+            let Ok(Some(Answer::Control(responses))) = answer else { panic!("{answer:?}") };
+            let [ControlResponse::History(report)] = &responses[..] else { panic!("no report") };
+            let QueryResult::Records { records, .. } = &report.result else { panic!("a gap") };
+            assert!(!records.is_empty());
+            dates.extend(records.iter().filter(|it| !it.is_time_in_doubt).map(|it| it.part.time));
+        }
+        dates.into_iter().max().expect("the anchor's date is believed") - acknowledged
+    }
+}
+
+/// Its monotonic clock stands still between the Prepare and the Resolve, and its wall clock does not.
+/// It goes on leading if the sleep is short, or if the third node is down.
+#[test]
+fn a_participant_that_was_suspended_dates_no_commit_after_its_acknowledgement() {
+    let mut late = Vec::new();
+    for (asleep, is_third_down) in [(300, false), (700, false), (6000, true)] {
+        for (machine, rotation) in (0..3).flat_map(|it| [(it, 0), (it, 1)]) {
+            let mut drill = Drill::with_history();
+            let leaders = drill.run.cluster.leaders();
+            let other = (0..SHARDS).map(GroupId).max_by_key(|it| leaders[it].0).unwrap();
+            if is_third_down {
+                let third = 3 - leaders[&other].0;
+                if third == machine {
+                    continue;
+                }
+                drill.run.cluster.crash(third);
+                drill.pass(seconds(3));
+            }
+            let mut keys = [drill.run.unused_key(other), drill.key.clone()];
+            keys.rotate_left(rotation);
+            let lateness = drill.lateness_after_sleep(machine, &keys, millis(asleep));
+            late.extend((lateness > 0).then_some(lateness));
+        }
+    }
+    assert!(late.is_empty(), "commits were dated {late:?} ms late");
+}
