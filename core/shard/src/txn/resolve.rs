@@ -15,7 +15,7 @@ use tallyport_model::{
     coverage,
     protocol::{Attempt, CheckStatus, Commit, Refusal, Status, ToCoordinator, ToShard, TxnMeta},
     rows::Change,
-    step::{Op, Step, Test},
+    step::{Op, Step, Test, UnixMillis},
 };
 
 use super::{
@@ -54,6 +54,8 @@ pub struct Intent {
     /// Its transaction's ID, if that belongs on another participant.
     far_id: Option<Blob>,
     pub arrived: Instant,
+    /// A wall time that had come when it was logged, or zero if it was inherited.
+    logged_at: UnixMillis,
     /// The batch that its `Prepared` waits for, or none if it was inherited.
     pub logged_in: BatchId,
     /// The latest commit that took the last field from a hash while this held another of its fields.
@@ -151,7 +153,8 @@ impl Leader {
         // If the time ran from the grant, each Prepare that a dead coordinator had left in a lock's
         // queue would hold the lock for that long in turn.
         let suspect_at = arrived + self.tuning.coordinator_timeout;
-        self.hold(new, clock.now(), batch).suspect_at = suspect_at;
+        let intent = self.hold(new, clock.now(), batch);
+        (intent.suspect_at, intent.logged_at) = (suspect_at, clock.wall_earliest());
         let intent = &self.intents[&attempt];
         let id = intent.plan.receipt.map(|id| &self.cache[id].name);
         self.outbox.create(&row_keys::intent(attempt), &intent.row(id));
@@ -211,6 +214,7 @@ impl Leader {
             coordinator,
             far_id,
             arrived,
+            logged_at: 0,
             logged_in,
             emptied: None,
             suspect_at,
@@ -289,9 +293,9 @@ impl Leader {
             (&intent.plan, Stamp { at: commit.at, now: clock.now(), certain_after });
         let evaluation = plan.replay(&self.cache);
         // The timestamp cannot date the commit, since the hybrid clock may have leapt or stood still
-        // since. Nor is it known when an inherited intent was prepared.
-        let prepared_at =
-            Some(if intent.holder.is_inherited { 0 } else { clock.wall_when(intent.arrived) });
+        // since. Counting back is too late if this machine has slept, and the time that was noted is
+        // too late if its clocks had just leapt, so the earlier of those is taken.
+        let prepared_at = Some(intent.logged_at.min(clock.wall_when(intent.arrived)));
         let origin = Origin { attempt, peers: &[intent.anchor], prepared_at };
         self.apply_writes(origin, plan, evaluation, &intent.requests, stamp, clock);
         self.locks.note_resolved(&intent.requests);
