@@ -120,6 +120,18 @@ def test_undo_does_not_wind_back_serial_numbers(own_cluster):
     assert client.insist("HGET", "drop", "sold") == "2"
 
 
+def test_nor_one_that_the_feed_shows_with_its_old_and_new_values(own_cluster):
+    client = with_history(own_cluster)
+    client.run(Transaction("open").hset("drop", "price", 10))
+    client.run(Transaction("claim").require("drop", "exists").hadd("drop", "sold", 1).hget("drop", "sold"))
+    client.run(Transaction("ticket").require("tickets", "!=", 9).add("tickets", 1).get("tickets"))
+    client.run(Transaction("next").require("tickets", "==", 1).add("tickets", 1).get("tickets"))
+    assert undo(own_cluster, "claim", "ticket", "next").count("it may have given out a serial number") == 3
+    assert (client.insist("HGET", "drop", "sold"), client.insist("GET", "tickets")) == ("1", "2")
+    client.run(Transaction("loot").hset("inv:ann", "sword", "+3").set("wallet:ann", 5).get("wallet:ann"))
+    assert undo(own_cluster, "loot", "open") == "loot: reversed\nopen: reversed\n"
+
+
 def test_undo_does_not_make_an_expiring_hash_or_an_expired_key_last_for_ever(own_cluster):
     client = with_history(own_cluster)
     client.run(Transaction("start").hset("rented", "horse", 1).hset("lent", "a", 1).hset("lent", "b", 1).add("wallet:t", 100))
