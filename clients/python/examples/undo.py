@@ -11,6 +11,7 @@ What it cannot reverse exactly, it refuses. Set BALANCES and MAY_BE_NEGATIVE to 
 
 import base64
 import json
+import re
 import sys
 from fnmatch import fnmatchcase
 
@@ -102,9 +103,17 @@ def check_expiries(client, original):
                 raise Irreversible("it changed a key that has had an expiry time since")
 
 
+def may_be_add(change):
+    """An add has a `before` and an `after` instead if its transaction did more with the key, such as test that it exists."""
+    if "add" in change:
+        return True
+    values = ("0" if change["before"] is None else change["before"], change["after"])
+    return values[0] != values[1] and all(isinstance(it, str) and re.fullmatch(r"-?[0-9]+", it) for it in values)
+
+
 def check_serials(client, original):
     """Winding back a counter whose value was given out would give that serial number out again."""
-    counters = [change["key"] for change in original["changes"] if "add" in change and not matches(change["key"], BALANCES)]
+    counters = [change["key"] for change in original["changes"] if may_be_add(change) and not matches(change["key"], BALANCES)]
     if not counters:
         return
     outcome = client.peek(decode(original["id"])) if original["id"] is not None else None
