@@ -1738,6 +1738,33 @@ fn nor_does_a_snapshot_bring_a_new_membership_before_its_numbers_are_recorded() 
     harness.within(5000, |harness| harness.is_settled());
 }
 
+#[test]
+fn a_witness_that_gives_up_its_rows_while_it_replays_does_not_name_old_voters() {
+    let mut harness = Harness::new();
+    harness.write(2000);
+    let (copy, _) = original(&mut harness, 0);
+    harness.isolate(2);
+    harness.set_target(&[0, 1, 3], None);
+    harness.within(5000, |harness| harness.is_settled());
+    harness.run(500);
+
+    // Node 1 starts again, and is offered a snapshot before it has replayed that change.
+    harness.kill(1);
+    harness.write(50);
+    harness.run(2000);
+    harness.nodes[0].disk.log_pressure = LogPressure::Critical;
+    harness.trim(0);
+    harness.run(100);
+    harness.restart(1);
+    harness.within(1000, |harness| harness.report(1).health == Health::Empty);
+
+    harness.restore(0, copy);
+    link_only(&mut harness, &[(0, 1), (0, 2), (1, 2)]);
+    harness.run(5000);
+    assert_eq!(harness.leader(), None);
+    assert_eq!(harness.group(0).participation(), Participation::Waiting);
+}
+
 /// An expected failure: journal/bug-sole-voter-in-change.md says why.
 #[test]
 #[should_panic(expected = "not within 5000 ms")]
