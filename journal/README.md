@@ -434,5 +434,6 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [waiting-blocks](bug-waiting-blocks.md) | A block was charged only until its `EXEC`, and is now charged for what its session holds until the reply. |
 | [waiting-edits](bug-waiting-edits.md) | A large `ACL` or `TALLYPORT` command was not charged while it waited, and now takes its turn like any other large command. |
 | [watched-block-twice](bug-watched-block-twice.md) | The Python client reported the lost reply to a watched block as a conflict, so a block that had committed was run again. |
+| [witness-without-rows](bug-witness-without-rows.md) | A follower that began a snapshot before it had replayed a change of voters went on naming the old ones, so an old disk could elect an old log, and it now takes the snapshot's membership at once. |
 | [wound-thrashing](bug-wound-thrashing.md) | Transactions on several hot keys aborted each other with no deadlock, so after a stall the cluster served fewer than it was offered and never recovered. |
 | [write-after-moved](bug-write-after-moved.md) | A connection that had been answered `MOVED` had its next write refused with `OVERLOADED`, although nothing was wrong with the cluster. |

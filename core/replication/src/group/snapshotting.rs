@@ -177,6 +177,9 @@ impl Group {
             self.writer.hold_messages();
         }
         self.applier = Applier::new(None);
+        // Ours may lack changes that will now never be applied, and a witness must not name old voters.
+        // A restart would find this one too.
+        self.ctx.membership = applied.membership.clone();
         self.snapshot_receiver.begin(&mut self.ctx, leader, term, applied);
         self.fetch_chunk_if_due();
     }
