@@ -1,6 +1,8 @@
 //! Who spends a full disk's reserve, and how a replica that was left behind comes back.
 
-use crate::harness::Harness;
+use tallyport_model::replication::{Body, Message};
+
+use crate::{disk::Disk, harness::Harness};
 
 #[test]
 fn a_full_follower_follows_only_while_its_reserve_is_spare() {
@@ -127,4 +129,38 @@ fn a_full_follower_that_has_given_up_its_rows_is_filled_from_its_spare_reserve()
         harness.within(15_000, |harness| harness.has_everything(2));
         harness.write(5);
     }
+}
+
+/// Node 2 is offered a smaller snapshot. The offer arrives only once it has helped to commit a row that
+/// node 1 lacks, and then node 0 dies. Also returns an earlier copy of the disk of node 0.
+fn late_offer() -> (Harness, Disk) {
+    let mut harness = leave_behind(100);
+    let copy = harness.nodes[0].disk.clone();
+    let is_offer = |it: &&Message| matches!(it.body, Body::SnapshotOffer { .. });
+    harness.within(15_000, |harness| harness.messages_on_the_way().any(|it| is_offer(&it)));
+    let offer = harness.messages_on_the_way().find(is_offer).unwrap().clone();
+    harness.isolate(1);
+    harness.group(2).set_spare_reserve(true);
+    harness.write(1);
+
+    harness.group(2).set_spare_reserve(false);
+    harness.group(2).receive(offer.from.node(), offer);
+    harness.kill(0);
+    harness.lose_messages();
+    harness.cuts.clear();
+    harness.group(2).set_disk_full(false);
+    (harness, copy)
+}
+
+#[test]
+fn a_full_follower_keeps_its_rows_if_its_log_is_ahead_of_the_snapshot() {
+    let (mut harness, _) = late_offer();
+    harness.write(1);
+}
+
+#[test]
+fn nor_can_an_old_disk_then_elect_a_leader_without_it() {
+    let (mut harness, copy) = late_offer();
+    harness.restore(0, copy);
+    harness.within(5000, |harness| harness.is_settled());
 }
