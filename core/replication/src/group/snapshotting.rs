@@ -137,7 +137,9 @@ impl Group {
         let frees_space = self.disk_space.would_gain_from(bytes);
         let can_follow =
             self.committed() >= log_start.index || self.ctx.position(log_start.index) == log_start;
-        let prefers_snapshot = frees_space && !self.disk_space.has_spare_reserve;
+        // Entries beyond the snapshot may be on no other follower, and without rows we could not lead.
+        let is_behind = self.ctx.last() <= applied.position;
+        let prefers_snapshot = frees_space && !self.disk_space.has_spare_reserve && is_behind;
         if can_follow && self.applier.has_rows() && !prefers_snapshot {
             return self.step_append(leader, term, log_start, Vec::new(), 0);
         }
