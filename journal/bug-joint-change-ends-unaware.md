@@ -12,6 +12,7 @@ As a leader it heard of it in an acceptance, but its log was stalled, and after 
 
 **The tests** are `a_voter_that_witnessed_no_claim_records_it_before_it_ends_a_joint_change` and `and_it_hears_of_that_claim_from_whoever_tells_it_that_the_change_has_ended` in [`copies.rs`](../core/replication/tests/group/copies.rs). The mutants are `numbers_before_change` and `commit_without_numbers`.
 The rule for snapshots was found by argument, so its test shows only that the fetch waits. That is `nor_does_a_snapshot_bring_a_new_membership_before_its_numbers_are_recorded`, with the mutant `numbers_before_snapshot`.
+The first fix left out the answer that calls a snapshot outdated, which has a commit index too. No story is known in which that loses a commit, so `a_follower_that_calls_a_snapshot_outdated_sends_the_numbers_with_its_commit` shows only that it now has them.
 
 **The wrong guess** was argued, and not built. A claimant could ask every learner too, but a dead learner would then stop a shard whose voters had all come back.
 

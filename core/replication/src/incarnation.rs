@@ -15,8 +15,9 @@
 //!
 //! A member that joins later learns the numbers with its snapshot, and with each change of
 //! membership, so it knows them before its vote counts. The end of a joint change may be in its log
-//! from before a claim that it did not witness. So the numbers also go with all news of a commit, and
-//! are recorded before a change of membership is applied.
+//! from before a claim that it did not witness. So every message that has a commit index also has
+//! the numbers that its sender knows, or the one below a claim that is under way. They are recorded
+//! before a change of membership is applied.
 
 use std::collections::BTreeMap;
 
@@ -115,6 +116,7 @@ impl Incarnations {
                     | Body::Heartbeat { .. }
                     | Body::RequestVote { .. }
                     | Body::VoteResponse { .. }
+                    | Body::SnapshotOutdated { .. }
             );
         let mut known = (is_needed || is_commit_only).then(|| Box::new(self.highest.clone()))?;
         // A witness that heard of our claim in this way would take it for another's, and refuse it.

@@ -2,7 +2,7 @@
 
 use tallyport_model::{
     ClusterId,
-    disk::{Evidence, Fingerprint, LogPressure, Position, Site},
+    disk::{Applied, Evidence, Fingerprint, LogPressure, Position, Site},
     placement::{DiskDoubt, Participation},
     protocol::LeaderAck,
     replication::{Body, Health, Message},
@@ -1736,6 +1736,28 @@ fn nor_does_a_snapshot_bring_a_new_membership_before_its_numbers_are_recorded() 
     assert_eq!(harness.chunks_sent, 0);
     harness.nodes[1].disk.log_stalled = false;
     harness.within(5000, |harness| harness.is_settled());
+}
+
+#[test]
+fn a_follower_that_calls_a_snapshot_outdated_sends_the_numbers_with_its_commit() {
+    let mut harness = Harness::new();
+    move_node(&mut harness, 2);
+    harness.write(5);
+    harness.run(2000);
+    harness.nodes[1].disk.log_pressure = LogPressure::Critical;
+    harness.trim(1);
+    harness.run(100);
+
+    let (term, membership) = (harness.report(1).term, harness.report(1).membership);
+    let position = Position { term, index: 2 };
+    let applied = Box::new(Applied { replica: replica(0), position, membership });
+    let log_start = Position { term, index: 1000 };
+    let offer = Body::SnapshotOffer { applied, log_start, bytes: None, forks: [].into() };
+    let offer = Message::new(replica(0), replica(1), term, Health::Fit, offer);
+    harness.group(1).receive(offer.from.node(), offer);
+    let mut sent = harness.sent_once_written(1).into_iter();
+    let answer = sent.find(|it| matches!(it.body, Body::SnapshotOutdated { .. })).unwrap();
+    assert!(answer.known.is_some_and(|known| known.0.contains_key(&replica(2))));
 }
 
 #[test]
