@@ -48,3 +48,4 @@ The last rule [may no longer be needed](bug-two-of-five-wait.md), now that votes
 Groups of one and two voters were searched once, with a changed target, and showed [one more bug](bug-two-voters-leftovers.md). An only voter that crashes before its own vote is durable may win that term again, which is harmless but fails the check.
 
 Otherwise it has no `trust-disk`, no group of one or two voters, no full disks, and no two disks that are rolled back in place. It runs no shard map, so a replica that has left its group runs on.
+Its logs are short, and it missed [a witness that begins a snapshot while it replays](bug-witness-without-rows.md).
