@@ -412,7 +412,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [trusted-twice](bug-trusted-twice.md) | No design can tell which of two such histories is the later, but whichever gives way is now kept and reported as `DIVERGED`. |
 | [two-majorities](bug-two-majorities.md) | This bug is open: if a shard has moved since its trusted disks were copied, the other history can serve it again without the writes that were acknowledged after `trust-disk`, and no design can prevent that. |
 | [two-of-five-wait](bug-two-of-five-wait.md) | Among five voters, one that had moved and one that had rebooted each waited for ever for a credible answer from the other, so beyond a leader's majority any grant now counts. |
-| [two-slow-of-three](bug-two-slow-of-three.md) | Delays that move between nodes within seconds can get two of three called slow, until a hold-down ends. |
+| [two-slow-of-three](bug-two-slow-of-three.md) | Delays that move between nodes within seconds got two of three called slow until a hold-down ended, and now do so only until the two hear of each other. |
 | [two-voters-leftovers](bug-two-voters-leftovers.md) | In a group of two voters, the leftovers of two moves vouched for each other, so a superseded disk now waits there, but two clones that each meet the other's original are still open. |
 | [unanswered-racers](bug-unanswered-racers.md) | With 240 coordinators, a surge of races for hot keys fell to a hundredth of its rate of final answers; that livelock is fixed, but its seed still fails for its latency. |
 | [unavailable-beside-giants](bug-unavailable-beside-giants.md) | Beside huge `HSET`s, requests got `UNAVAILABLE` and `UNKNOWN` with no fault, and on starved cores some still do. |

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use fastrand::Rng;
 use tallyport_model::{
     GroupId, Instant, NodeId,
     event::Event,
@@ -230,9 +231,28 @@ fn only_one_of_three_is_slow_although_the_delay_moves_quickly() {
     cluster.run(seconds(2));
     for (delays, periods) in [([0, 600, 600], 7), ([0, 0, 600], 2), ([600, 0, 100], 24)] {
         cluster.delays = delays.map(millis).into();
-        for _ in 0..periods {
-            cluster.run(millis(500));
+        for _ in 0..500 * periods {
+            cluster.run(millis(1));
             assert!(cluster.found_slow().len() - cluster.recoveries() <= 1, "two are slow");
+        }
+    }
+}
+
+#[test]
+fn more_than_a_minority_are_slow_only_until_they_hear_of_each_other() {
+    for nodes in [3, 5] {
+        let (mut cluster, mut rng) = (Detectors::of(&Harness::formed(nodes)), Rng::with_seed(0));
+        let mut minority_at = cluster.now;
+        for _ in 0..200 {
+            cluster.delays.fill_with(|| millis([0, 0, 100, 600][rng.usize(..4)]));
+            for _ in 0..10 * rng.u32(1..10) {
+                cluster.run(millis(50));
+                if cluster.found_slow().len() - cluster.recoveries() <= nodes / 2 {
+                    minority_at = cluster.now;
+                }
+                // A report waits for up to a period, and is then delayed like any message.
+                assert!(cluster.now - minority_at <= millis(1500), "too many of {nodes} are slow");
+            }
         }
     }
 }
