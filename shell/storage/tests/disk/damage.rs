@@ -127,6 +127,22 @@ fn no_flipped_bit_in_the_log_goes_unnoticed() {
 }
 
 #[test]
+fn an_alignment_in_the_header_of_a_log_file_is_damage() {
+    let original = closed_after(2);
+    for (queue, at) in ["raftlog", "rewrite"].into_iter().flat_map(|it| [(it, 62), (it, 68)]) {
+        let dir = scratch();
+        copy(original.path(), dir.path()).unwrap();
+        let path = files(dir.path(), queue).pop().unwrap();
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[at] ^= 0x80;
+        // A file has zeros at its end while it is being written.
+        bytes.extend([0; 100]);
+        fs::write(path, bytes).unwrap();
+        assert_damaged(dir.path());
+    }
+}
+
+#[test]
 fn a_bad_last_write_in_an_earlier_file_is_damage() {
     let dir = scratch();
     let mut harness = Harness::open(dir.path());
@@ -221,6 +237,16 @@ fn a_stray_file_whose_name_is_not_text_is_named_in_the_refusal() {
     fs::write(&stray, "").unwrap();
     assert!(refusal(dir.path()).to_string().contains("notes"));
     fs::remove_file(stray).unwrap();
+    assert_whole(Harness::open(dir.path()));
+}
+
+#[test]
+fn so_is_one_with_a_character_across_the_end_of_a_files_number() {
+    let dir = with_a_flushed_row();
+    let stray = dir.path().join("log").join("notes-for-a-caf\u{e9}.txt");
+    fs::write(&stray, "").unwrap();
+    assert!(refusal(dir.path()).to_string().contains("notes"));
+    fs::rename(stray, dir.path().join("log").join("caf\u{e9}")).unwrap();
     assert_whole(Harness::open(dir.path()));
 }
 
