@@ -213,6 +213,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [feed-slow-queue](bug-feed-slow-queue.md) | If a page took over 0.6 seconds to fetch, each of several consumers got its turn too late, so a large page that has missed a deadline is now fetched in pieces that are kept for the next request. |
 | [fenced-auction](bug-fenced-auction.md) | Recipes that named their ID after the event could never be tried again once `OUTCOME` had fenced it. |
 | [first-password-returns](bug-first-password-returns.md) | A node with an empty disk let the first admin password queue edits of the users, and committed those that were still queued when it joined. |
+| [flipped-log-header](bug-flipped-log-header.md) | Eight bytes of a log file's header have no checksum, and one flipped bit there made the node abort or use gigabytes at every start, but now counts as damage. |
 | [flood-of-checks](bug-flood-of-checks.md) | In a long surge of races among 240 coordinators, checks of queued guards took all of a worker's time, so that hardly anything committed and a reply missed the 3 seconds. |
 | [forged-restore](bug-forged-restore.md) | An admin could fill an empty cluster with a hash whose counts were false, and a shard now checks all that it was given before it serves. |
 | [forgotten-commit](bug-forgotten-commit.md) | An acknowledged trade blocked its keys on a healthy anchor, if that shard changed leaders just as a participant lost its majority. |

@@ -2,9 +2,14 @@
 //!
 //! A file that has lost whole writes at its end, or that comes from another copy of the directory,
 //! fails no checksum. raft-engine would panic at the gap in the entries, or else keep entries that
-//! a missing write had replaced.
+//! a missing write had replaced. Nor does it check a file's name or header before it acts on them.
 
-use std::{collections::BTreeMap, fs, io, path::Path};
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{self, Read},
+    path::Path,
+};
 
 use super::{
     NODE, Trailer,
@@ -14,6 +19,11 @@ use crate::{OpenError, fs_util};
 
 /// A file's first write begins within this many bytes, after raft-engine's header.
 const MAX_HEADER_BYTES: usize = 80;
+/// That header is raft-engine's magic and its version, and then eight bytes of alignment.
+const HEADER_START: &[u8] =
+    b"RAFT-LOG-FILE-HEADER-9986AB3E47F320B394C8E84916EB0ED5\0\0\0\0\0\0\0\x02";
+/// raft-engine cuts so many bytes off every name, to read a file's number.
+const NUMBER_BYTES: usize = 16;
 
 /// How far the writes so far have got.
 #[derive(Default)]
@@ -26,10 +36,18 @@ struct Ends {
 pub(super) fn check(path: &Path, secret: &[u8]) -> Result<(), OpenError> {
     // raft-engine panics at such a name too.
     for file in fs::read_dir(path).map_err(fs_util::at(path))? {
-        if let Err(name) = file?.file_name().into_string() {
+        let name = file?.file_name();
+        if !name.to_str().is_some_and(|it| it.is_char_boundary(it.len().min(NUMBER_BYTES))) {
             let advice =
                 format!("{name:?} is no file of the log; move it out of {}", path.display());
             return Err(io::Error::other(advice).into());
+        }
+    }
+    for file in
+        fs_util::list(path, |name| name.ends_with(".raftlog") || name.ends_with(".rewrite"))?
+    {
+        if has_alignment(&file).map_err(fs_util::at(&file))? {
+            return Err(OpenError::Damaged(format!("{} has a bad header", file.display())));
         }
     }
 
@@ -52,6 +70,13 @@ pub(super) fn check(path: &Path, secret: &[u8]) -> Result<(), OpenError> {
         }
     }
     Ok(())
+}
+
+/// No file is written with an alignment, and it has no checksum. raft-engine would allocate that many bytes.
+fn has_alignment(file: &Path) -> io::Result<bool> {
+    let mut header = Vec::new();
+    File::open(file)?.take(HEADER_START.len() as u64 + 8).read_to_end(&mut header)?;
+    Ok(header.strip_prefix(HEADER_START).is_some_and(|it| it.iter().any(|&byte| byte != 0)))
 }
 
 impl Ends {
