@@ -214,6 +214,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [feed-slow-queue](bug-feed-slow-queue.md) | If a page took over 0.6 seconds to fetch, each of several consumers got its turn too late, so a large page that has missed a deadline is now fetched in pieces that are kept for the next request. |
 | [fenced-auction](bug-fenced-auction.md) | Recipes that named their ID after the event could never be tried again once `OUTCOME` had fenced it. |
 | [first-password-returns](bug-first-password-returns.md) | A node with an empty disk let the first admin password queue edits of the users, and committed those that were still queued when it joined. |
+| [flipped-log-header](bug-flipped-log-header.md) | Eight bytes of a log file's header have no checksum, and one flipped bit there made the node abort or use gigabytes at every start, but now counts as damage. |
 | [flood-of-checks](bug-flood-of-checks.md) | In a long surge of races among 240 coordinators, checks of queued guards took all of a worker's time, so that hardly anything committed and a reply missed the 3 seconds. |
 | [forged-restore](bug-forged-restore.md) | An admin could fill an empty cluster with a hash whose counts were false, and a shard now checks all that it was given before it serves. |
 | [forgotten-commit](bug-forgotten-commit.md) | An acknowledged trade blocked its keys on a healthy anchor, if that shard changed leaders just as a participant lost its majority. |
@@ -263,6 +264,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [listing-drops-voters](bug-listing-drops-voters.md) | A recovery imposes its map on the holders of a lost one, even for a listing, and they deleted every replica that it did not know, so they now keep those as diverged. |
 | [log-queue-gaps](bug-log-queue-gaps.md) | The [fix for bulk loads](bug-unknown-in-bulk-load.md) let small writes shut out larger ones, did not see the bytes of fields and members, and took a wait for a lock for a slow disk. |
 | [long-hostage](bug-long-hostage.md) | A long or backlogged pipeline of plain writes shared transactions across shards, so a lost shard could block its keys on healthy ones. |
+| [long-keys-in-rows](bug-long-keys-in-rows.md) | This bug is open: every row of a hash or set repeats its key, so small requests on keys of kilobytes can make many shards log tens of megabytes at once, far beyond `--memory`. |
 | [long-members](bug-long-members.md) | A draw's effort was the number of names that it copied or passed over, and a long name now counts as several. |
 | [long-user-names](bug-long-user-names.md) | A session kept a user's name of any length while its password waited to be hashed, and a name that no user can have is now refused at once. |
 | [loose-beside-tied](bug-loose-beside-tied.md) | `HISTORY KEY` went on waiting for a batch that had dropped its key and kept others, and got `OVERLOADED`. |
