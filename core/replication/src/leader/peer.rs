@@ -25,7 +25,7 @@ pub(crate) struct Peer {
     pub progressed_at: Instant,
     /// How long its log was at the last heartbeat.
     matched: u64,
-    /// The fewest entries that it has lacked since it came back or took a snapshot, and when.
+    /// The fewest entries that it has lacked since it fell behind, came back or took a snapshot, and when.
     least_lag: (u64, Instant),
     /// The latest ReadIndex round that it has answered.
     pub(super) acked_round: u64,
@@ -81,7 +81,7 @@ impl Peer {
 
     /// Notes how many entries the follower lacks.
     pub fn note_lag(&mut self, lag: u64, age: Instant) {
-        if self.snapshot.is_open() || !self.is_responsive {
+        if self.snapshot.is_open() || !self.is_responsive || self.caught_up {
             self.least_lag = (u64::MAX, age);
         } else if lag < self.least_lag.0 {
             self.least_lag = (lag, age);

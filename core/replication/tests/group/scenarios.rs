@@ -244,6 +244,22 @@ fn a_large_log_is_not_kept_for_a_follower_that_is_losing_ground() {
 }
 
 #[test]
+fn but_it_is_kept_for_one_that_has_only_just_fallen_behind() {
+    let mut harness = Harness::new();
+    harness.write(1);
+    harness.run(10_000);
+    harness.nodes[0].disk.log_pressure = LogPressure::High;
+    harness.nodes[2].disk.log_stalled = true;
+    let needed = harness.report(2).last_index + 1;
+    for _ in 0..5 {
+        harness.write(1);
+        harness.run(100);
+        harness.trim(0);
+    }
+    assert!(harness.report(0).first_index <= needed);
+}
+
+#[test]
 fn the_log_is_kept_for_a_slow_snapshot() {
     let mut harness = harness_in_mid_snapshot();
     coverage::take();
