@@ -254,7 +254,18 @@ impl Run {
             leaders.get(&it.group).is_none_or(|(_, led)| led.membership.contains(it.replica))
         };
         let waiting = replicas_on(machine).filter(|it| it.participation == Participation::Waiting);
-        let mut waiting = waiting.filter(is_member).peekable();
+        // A learner waits for as long as its group's only voter does, and is no reason to hold back.
+        let follows_waiting_voter = |it: &ReplicaState| {
+            let rows = self.cluster.machines[machine].disk.rows(it.group);
+            rows.and_then(|rows| rows.applied.as_ref()).is_some_and(|applied| {
+                witnesses.iter().any(|voter| {
+                    (voter.group, voter.participation) == (it.group, Participation::Waiting)
+                        && voter.replica != it.replica
+                        && applied.membership.voters == [voter.replica]
+                })
+            })
+        };
+        let mut waiting = waiting.filter(|it| is_member(it) && !follows_waiting_voter(it)).peekable();
         waiting.peek().is_some()
             && waiting.all(|ReplicaState { group, replica, .. }| {
                 let rows = self.cluster.machines[machine].disk.rows(group);
