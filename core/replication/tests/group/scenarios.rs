@@ -260,6 +260,23 @@ fn but_it_is_kept_for_one_that_has_only_just_fallen_behind() {
 }
 
 #[test]
+fn nor_does_a_large_log_grow_for_a_follower_that_keeps_catching_up_and_stalling() {
+    for stall in [2, 20, 60] {
+        let mut harness = Harness::new();
+        harness.nodes[0].disk.log_pressure = LogPressure::High;
+        for round in 0..300 {
+            harness.nodes[2].disk.log_stalled = round % (stall + 5) < stall;
+            harness.write(1);
+            harness.run(100);
+            harness.trim(0);
+            let report = harness.report(0);
+            // This is four seconds of writes.
+            assert!(report.last_index < report.first_index + 40, "{stall} {round}: {report:?}");
+        }
+    }
+}
+
+#[test]
 fn the_log_is_kept_for_a_slow_snapshot() {
     let mut harness = harness_in_mid_snapshot();
     coverage::take();
