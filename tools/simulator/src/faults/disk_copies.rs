@@ -255,17 +255,22 @@ impl Run {
         };
         let waiting = replicas_on(machine).filter(|it| it.participation == Participation::Waiting);
         // A learner waits for as long as its group's only voter does, and is no reason to hold back.
+        // The voter's own disk must say that it is the only one, since the learner's may be out of date.
         let follows_waiting_voter = |it: &ReplicaState| {
-            let rows = self.cluster.machines[machine].disk.rows(it.group);
-            rows.and_then(|rows| rows.applied.as_ref()).is_some_and(|applied| {
-                witnesses.iter().any(|voter| {
-                    (voter.group, voter.participation) == (it.group, Participation::Waiting)
-                        && voter.replica != it.replica
-                        && applied.membership.voters == [voter.replica]
+            let voters_on = |machine: usize| {
+                let rows = self.cluster.machines[machine].disk.rows(it.group);
+                Some(&rows?.applied.as_ref()?.membership.voters)
+            };
+            let Some(&[voter]) = voters_on(machine).map(Vec::as_slice) else { return false };
+            voter != it.replica
+                && witnesses.iter().any(|other| {
+                    (other.group, other.replica, other.participation)
+                        == (it.group, voter, Participation::Waiting)
                 })
-            })
+                && voters_on(self.cluster.home(voter.node())) == voters_on(machine)
         };
-        let mut waiting = waiting.filter(|it| is_member(it) && !follows_waiting_voter(it)).peekable();
+        let mut waiting =
+            waiting.filter(|it| is_member(it) && !follows_waiting_voter(it)).peekable();
         waiting.peek().is_some()
             && waiting.all(|ReplicaState { group, replica, .. }| {
                 let rows = self.cluster.machines[machine].disk.rows(group);

@@ -1,6 +1,9 @@
 //! Moves that meet nodes whose maps are old.
 
-use tallyport_model::{GroupId, disk::DiskEvent};
+use tallyport_model::{
+    GroupId,
+    disk::{DiskEvent, Membership},
+};
 
 use super::cluster_with;
 use crate::{
@@ -88,6 +91,41 @@ fn a_damaged_node_that_a_majority_needs_is_not_the_source_of_a_copy() {
 
     run.inject(Fault::Join, 0);
     run.leaving = Some(unusable);
+    run.recover().unwrap();
+    run.commit_on_every_shard().unwrap();
+}
+
+#[test]
+fn two_nodes_recover_from_a_power_cut_while_each_has_a_learner_of_a_shard_of_the_other() {
+    let mut run = cluster_with(1, |setup| {
+        let placement = &mut setup.tuning.placement;
+        (placement.repairs_per_node, placement.rebalance_delay) = (1, millis(500));
+    });
+    run.inject(Fault::Join, 0);
+    let leads_a_learner = |run: &Run, machine| {
+        run.cluster.leaders().range(..GroupId::MAP).any(|(group, (at, leading))| {
+            let is_deferred = run.cluster.map.as_ref().unwrap().groups[group].defers_promotion;
+            let Membership { voters, outgoing, learners, .. } = &leading.membership;
+            *at == machine
+                && is_deferred
+                && (voters.len(), outgoing.len(), learners.len()) == (1, 0, 1)
+                && leading.caught_up.contains(&learners[0])
+        })
+    };
+    let is_crossed = |run: &Run| leads_a_learner(run, 0) && leads_a_learner(run, 1);
+    for _ in 0..1000 {
+        if !is_crossed(&run) {
+            run.pass(millis(20)).unwrap();
+        }
+    }
+    assert!(is_crossed(&run));
+    // The planner is held still, and the learners fall behind, so that they too will wait.
+    run.cluster.network.blocked =
+        [Kind::Placement, Kind::Replication].iter().flat_map(|&it| [(0, it), (1, it)]).collect();
+    run.commit_on_every_shard().unwrap();
+    run.pass(seconds(1)).unwrap();
+    run.cluster.network.blocked.clear();
+    run.inject(Fault::Blackout, 0);
     run.recover().unwrap();
     run.commit_on_every_shard().unwrap();
 }
