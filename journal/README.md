@@ -180,6 +180,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [counting-block](bug-counting-block.md) | `DBSIZE` and `RANDOMKEY` added steps to a block that no limit counted, and they are now held to the same limits as `KEYS`. |
 | [crash-after-recover](bug-crash-after-recover.md) | One crash after `tallyport recover` could leave the shard map's new group with no members, so that no node could join and every shard stayed at one copy. |
 | [crash-after-refounding](bug-crash-after-refounding.md) | One crash after `tallyport recover` could leave a group that it had founded anew with no members, so that it never had a leader again and a second recovery deleted its log. |
+| [crossed-sole-voters](bug-crossed-sole-voters.md) | After a power cut in a growing cluster, the simulator's operator left two sole voters waiting for good, and `status` blamed a missing replica although none was missing. |
 | [crowded-backlog](bug-crowded-backlog.md) | In a crowd, a resumed node came back to an abandoned pipeline too late to know that its end was stale, and ran it. |
 | [crowded-cursor](bug-crowded-cursor.md) | This bug is open: a writer can crowd one cursor so that `SCAN`, `HSCAN` or `SSCAN` gets an error there. |
 | [crowded-scans](bug-crowded-scans.md) | A scan now returns no more keys from one cursor than it has taken room for. |

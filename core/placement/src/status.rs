@@ -200,7 +200,7 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
         status.verdict +=
             &format!("; the shard map's group commits nothing ({})", cause.describe());
     }
-    note_disks(responses, &mut status);
+    note_disks(map, responses, &mut status);
     Overview { status, console_metrics, shards }
 }
 
@@ -214,7 +214,7 @@ fn count_replicas(response: &Option<(NodeReport, Bytes)>, participation: Partici
 }
 
 /// Names the disks that only an operator, or a missing node, can bring back into use.
-fn note_disks(responses: &Responses, status: &mut Status) {
+fn note_disks(map: &ShardMap, responses: &Responses, status: &mut Status) {
     // A disk that is known to be old or damaged is the last that an operator should trust.
     let doubt = |report: &NodeReport| report.replicas.iter().filter_map(|it| it.doubt).max();
     let mut reports: Vec<_> = responses.values().flatten().map(|(report, _)| report).collect();
@@ -236,8 +236,24 @@ fn note_disks(responses: &Responses, status: &mut Status) {
             count => format!(", as do replicas on {count} other nodes"),
         };
         let members = status.nodes.iter().filter(|node| node.role != Role::Lost);
+        // A shard's only voter waits for nobody, and its learners wait with it.
+        let replicas = reports.iter().flat_map(|report| &report.replicas);
+        let stuck = replicas.filter(|it| it.participation == Participation::Waiting);
+        let stuck: HashSet<_> =
+            stuck.filter(|it| it.doubt.is_none()).map(|it| (it.group, it.replica)).collect();
+        let all_wait = |group: GroupId| {
+            let assignment = map.groups.get(&group);
+            assignment.is_some_and(|it| it.replicas().all(|id| stuck.contains(&(group, id))))
+        };
+        let mut own =
+            report.replicas.iter().filter(|it| it.participation == Participation::Waiting);
         let (awaited, remedy) = match members.count() {
             1 => ("an operator", "if no other node of this cluster exists,"),
+            _ if own.all(|it| all_wait(it.group)) => (
+                "an operator",
+                "no replica of their shards is down, so if the nodes reach each other and no other \
+                 node of this cluster exists,",
+            ),
             _ => ("a missing replica", "bring it back, or"),
         };
         let command = format!("run `tallyport trust-disk --host {addr}`");

@@ -106,6 +106,22 @@ fn a_disk_that_is_known_to_be_old_is_the_last_that_status_names_and_is_then_call
 }
 
 #[test]
+fn status_blames_no_missing_replica_while_all_of_them_answer_and_wait() {
+    let mut harness = Harness::formed(3);
+    (0..3).for_each(|node| harness.nodes[node].standing = (Participation::Waiting, None));
+    harness.run(seconds(1));
+    let verdict = harness.status().verdict;
+    assert!(
+        verdict.contains("wait for an operator") && verdict.contains("trust-disk"),
+        "{verdict}"
+    );
+
+    harness.kill(2);
+    harness.run(seconds(1));
+    assert!(harness.status().verdict.contains("wait for a missing replica"));
+}
+
+#[test]
 fn status_says_to_erase_what_a_move_left_behind_even_if_it_names_a_node_that_kept_its_address() {
     let mut harness = Harness::formed(3);
     harness.nodes[1].standing = (Participation::Waiting, Some(DiskDoubt::Moved));
