@@ -241,6 +241,8 @@ impl Replica {
         let now = ctx.router.now();
         // An election comes first, so that a new leader has its target before it moves any replica.
         self.route_raft_effects(ctx);
+        let leader = self.leader_state.leader();
+        self.raft.postpone_transfer(leader.is_some_and(shard::Leader::is_timing_an_anchor));
         self.raft.turn(now);
         self.route_raft_effects(ctx);
 

@@ -40,6 +40,8 @@ pub(crate) struct LeaderTransfer {
     has_resigned: bool,
     /// It declines for good, because its node's disk is damaged.
     is_disk_damaged: bool,
+    /// The owner asks that a leader which is well does not hand over yet.
+    is_postponed: bool,
 
     /// The replica that placement wants as the leader.
     preferred: Option<ReplicaId>,
@@ -76,6 +78,10 @@ impl LeaderTransfer {
 
     pub fn note_disk_damage(&mut self) {
         self.is_disk_damaged = true;
+    }
+
+    pub fn postpone(&mut self, is_postponed: bool) {
+        self.is_postponed = is_postponed;
     }
 
     pub fn declines_to_lead(&self, ctx: &Context) -> bool {
@@ -175,6 +181,11 @@ impl LeaderTransfer {
         if since_attempt <= 5 * ctx.heartbeat_interval()
             || ctx.raft.has_pending_conf() && !self.declines_to_lead(ctx)
         {
+            return None;
+        }
+        let is_unwell =
+            self.declines_to_lead(ctx) || node.is_disk_full || node.slow_nodes.hosts(ctx.replica);
+        if self.is_postponed && !is_unwell {
             return None;
         }
         let mut eligible = leadership.followers(ctx).map(|(peer, _)| peer).filter(|peer| {

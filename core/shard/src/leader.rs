@@ -89,6 +89,8 @@ pub struct Leader {
     pub(crate) receipt_allowance: crate::limits::full_disk::ReceiptAllowance,
     /// Set during [`Leader::refuse_as_busy`].
     pub(crate) is_shedding: bool,
+    /// At the last sweep, an inherited intent had yet to lose patience with its anchor.
+    pub(crate) is_patient: bool,
     pub(crate) counters: Counters,
     /// The standby's last entry. Inside, batches are counted on from it, and outside from 1.
     inherited: u64,
@@ -159,6 +161,7 @@ impl Leader {
             disk_is_full: false,
             receipt_allowance: Default::default(),
             is_shedding: false,
+            is_patient: false,
             counters: Counters::default(),
             next_sweep: now,
             batch_due: None,

@@ -7,6 +7,7 @@ mod expiries;
 mod forks;
 mod full_disks;
 mod links;
+mod loose_keys;
 mod memory;
 mod moves;
 mod recoveries;

@@ -100,6 +100,11 @@ impl Group {
         self.transfer.note_disk_damage();
     }
 
+    /// Puts off a transfer that only placement wants. A leader that resigns or is unwell still hands over.
+    pub fn postpone_transfer(&mut self, is_postponed: bool) {
+        self.transfer.postpone(is_postponed);
+    }
+
     pub(super) fn transfer_if_due(&mut self) {
         let Some(leadership) = &self.leadership else { return };
         let node =

@@ -105,3 +105,25 @@ fn a_leader_whose_log_stalls_with_no_entry_to_write_hands_over_in_the_end() {
     harness.nodes[0].disk.log_stalled = true;
     harness.within(5000, |harness| harness.leader().is_some_and(|leader| leader != 0));
 }
+
+#[test]
+fn only_a_leader_that_is_well_postpones_a_transfer() {
+    let endings: [fn(&mut Harness); 4] = [
+        |harness| harness.group(0).postpone_transfer(false),
+        |harness| harness.group(0).resign(),
+        |harness| harness.group(0).set_disk_full(true),
+        |harness| harness.group(0).note_disk_damage(),
+    ];
+    for target in [[0, 1, 2], [1, 2, 3]] {
+        for ending in endings {
+            let mut harness = Harness::new();
+            harness.group(0).postpone_transfer(true);
+            harness.set_target(&target, Some(1));
+            harness.run(5000);
+            harness.write(1);
+            assert_eq!(harness.leader(), Some(0));
+            ending(&mut harness);
+            harness.within(500, |harness| harness.leader().is_some_and(|leader| leader != 0));
+        }
+    }
+}

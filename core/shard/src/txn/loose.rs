@@ -52,6 +52,14 @@ impl Patience {
 }
 
 impl Leader {
+    /// Whether it is giving the anchor of an inherited intent with loose keys its time to answer. A
+    /// successor would start that time again, and a request cannot wait it out twice. No leader inherits
+    /// more intents later, so this ends within two seconds in which its log works.
+    pub fn is_timing_an_anchor(&self) -> bool {
+        // A leader without intents may not sweep.
+        self.is_patient && !self.intents.is_empty()
+    }
+
     /// Drops the steps on an intent's loose keys. What is left is an ordinary intent.
     pub(crate) fn drop_loose_keys(&mut self, attempt: Attempt) {
         let mut intent = self.intents.remove(&attempt).expect("its anchor is silent");

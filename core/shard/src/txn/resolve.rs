@@ -530,13 +530,14 @@ impl Leader {
     pub(crate) fn sweep_intents(&mut self, clock: &Clock) {
         let now = clock.now();
         let (mut overdue, mut awaited, mut stranded) = (Vec::new(), Vec::new(), Vec::new());
+        self.is_patient = false;
         for (&attempt, intent) in &mut self.intents {
             let may_drop = intent.tied.is_some() && intent.commit.is_none();
-            if may_drop
+            let has_given_up = may_drop
                 && intent.pushed.is_some()
-                && intent.patience.has_run_out(now, &self.tuning, &mut self.outbox)
-                && (intent.is_awaited || intent.is_queued_for(&self.locks))
-            {
+                && intent.patience.has_run_out(now, &self.tuning, &mut self.outbox);
+            self.is_patient |= may_drop && !has_given_up && intent.holder.is_inherited;
+            if has_given_up && (intent.is_awaited || intent.is_queued_for(&self.locks)) {
                 stranded.push(attempt);
                 continue;
             }
