@@ -254,7 +254,23 @@ impl Run {
             leaders.get(&it.group).is_none_or(|(_, led)| led.membership.contains(it.replica))
         };
         let waiting = replicas_on(machine).filter(|it| it.participation == Participation::Waiting);
-        let mut waiting = waiting.filter(is_member).peekable();
+        // A learner waits for as long as its group's only voter does, and is no reason to hold back.
+        // The voter's own disk must say that it is the only one, since the learner's may be out of date.
+        let follows_waiting_voter = |it: &ReplicaState| {
+            let voters_on = |machine: usize| {
+                let rows = self.cluster.machines[machine].disk.rows(it.group);
+                Some(&rows?.applied.as_ref()?.membership.voters)
+            };
+            let Some(&[voter]) = voters_on(machine).map(Vec::as_slice) else { return false };
+            voter != it.replica
+                && witnesses.iter().any(|other| {
+                    (other.group, other.replica, other.participation)
+                        == (it.group, voter, Participation::Waiting)
+                })
+                && voters_on(self.cluster.home(voter.node())) == voters_on(machine)
+        };
+        let mut waiting =
+            waiting.filter(|it| is_member(it) && !follows_waiting_voter(it)).peekable();
         waiting.peek().is_some()
             && waiting.all(|ReplicaState { group, replica, .. }| {
                 let rows = self.cluster.machines[machine].disk.rows(group);
