@@ -10,4 +10,4 @@ A `MOVED` could follow a write that had taken effect behind a failed command, so
 
 **The tests** are `no_moved_follows_a_write_that_has_overtaken_one_that_failed` and `nor_one_that_has_overtaken_a_read_which_was_refused_for_want_of_memory`.
 
-**The cost.** Keys are not compared. An ordered connection that only writes, and has once gone on after such an error, now leaves a node that is cut off only when it resends a `TXN`, as [one that also reads](bug-stuck-on-cut-off-node.md) does.
+**The cost.** Keys are not compared. An ordered connection that only writes, and has once gone on after such an error, now leaves a node that is cut off only when it refreshes its map or connects again, as [one that also reads](bug-stuck-on-cut-off-node.md) does.

@@ -6,7 +6,7 @@ A `TXN` was answered `MOVED` although a read and then a write had run before it,
 
 **The cause.** For this very reason, no read was redirected after a write. But a command with an ID was, and its pipeline may begin with a read just as well.
 
-**The fix.** A connection on which any write has followed a read is not redirected, unless it was `UNORDERED` at that read, or [resends a `TXN`](bug-stuck-on-cut-off-node.md).
+**The fix.** A connection on which any write has followed a read is not redirected, unless it was `UNORDERED` at that read.
 At first this missed a write that was still waiting for the read. `no_moved_follows_a_write_that_is_still_waiting_behind_a_read` shows that.
 
 **The test.** `no_moved_follows_a_write_that_a_read_before_it_would_see_if_sent_again`.
@@ -14,5 +14,5 @@ At first this missed a write that was still waiting for the read. `no_moved_foll
 
 **Wrong guesses.** Such a pipeline usually has other errors too, for which many clients would not resend it. But a node cannot know which client it has.
 
-**The cost.** A stock cluster client that reads and trades on one connection gets `UNAVAILABLE` from a node that is cut off, until it resends a `TXN`, refreshes its map or connects again. If it wrote without IDs, only the last two help, as before.
+**The cost.** A stock cluster client that reads and trades on one connection gets `UNAVAILABLE` from a node that is cut off, [until it refreshes its map or connects again](bug-stuck-on-cut-off-node.md), as one that wrote without IDs did before.
 `CLIENT UNORDERED ON` keeps its redirects. No format changed.

@@ -1,29 +1,32 @@
-# A stock cluster client stayed with a node that was cut off
+# A stock cluster client stays with a node that is cut off
 
-A fix for redirects kept a stock cluster client that reads and trades from ever leaving a node that was cut off from its peers, so a `TXN` that is resent may now be redirected.
+This bug is open, and is the price of a right answer: a stock cluster client that reads and trades is never redirected, so it stays with a node that is cut off until it refreshes its map.
 
 **How it showed.** A firewall cut one of three nodes off from the others, while the [stock programs](../clients/stock/README.md) alternated `TXN` and `GET`. These are the seconds until all of a program's callers were trading again, with default settings:
 
 | | redis-py | ioredis | Lettuce | go-redis |
 |---|---|---|---|---|
-| before [that fix](bug-read-before-moved.md), one run | 3.1 | 4.6 | 2.8 | 3.2 |
-| with it, one run | **not in 70** | **not in 70** | **not in 70** | 5.3 |
-| now, two runs | 3.0 and 3.3 | 2.8 and 3.6 | 3.2 and 3.3 | 2.9 and 3.0 |
+| before [the fix for reads](bug-read-before-moved.md), one run | 3.1 | 4.6 | 2.8 | 3.2 |
+| with it, whose rule holds now, one run | **not in 70** | **not in 70** | **not in 70** | 5.3 |
+| with the attempt below, two runs | 3.0 and 3.3 | 2.8 and 3.6 | 3.2 and 3.3 | 2.9 and 3.0 |
 
-**The cause.** They take no `UNAVAILABLE` as a reason to fetch a map, and a connection on which a write had followed a read could never be answered `MOVED`, since a node cannot tell where a pipeline ends.
+**The cause.** They take no `UNAVAILABLE` as a reason to fetch a map, and a connection on which a write has followed a read is never answered `MOVED`, since a node cannot tell where a pipeline ends.
 
-**The fix.** A `TXN` that comes a second time, word for word, shows that a pipeline has begun since its first send. It may be redirected if every request since then was refused, and none is under way. Sending that pipeline again then changes no answer.
+**The attempt, which was undone.** A `TXN` that came a second time, word for word, was taken to begin a new pipeline, and could be redirected. But one pipeline may hold the identical `TXN` twice. If it began with a read and another write, and its client sent all of it again, that read saw that write.
+The mechanism is gone, and `a_pipeline_that_holds_one_txn_twice_is_not_redirected` fails with it.
 
-**The tests** are `a_client_that_reads_and_trades_is_sent_away_from_a_node_that_is_cut_off_when_it_resends` and the two that follow it. The mutants are `resend_after_effect` and `resend_beside_request`.
-The first replaces an expected failure in which the node that was cut off went on committing, which such a node cannot do.
+**Why no design keeps both.** One client sends `GET a`, a `TXN` that writes `a`, and then any commands, and waits for each reply. Another sends the same as one pipeline, which the network delivers at the same moments. The node sees the same bytes at the same times, so it must answer both alike.
+It cannot have held the write back, since it was not yet cut off. To send the first client away it has only these means, and the second may answer each by sending its whole pipeline again:
 
-**The wrong guesses.** Closing the connection also makes some clients resend a whole pipeline. A repeated ID alone is not enough, since a pipeline may hold a `TXN` and its `OUTCOME`, and a client may resend a whole pipeline on the same connection.
+- `MOVED`.
+- `CLUSTERDOWN`, `TRYAGAIN`, `LOADING` or `READONLY`, which [the interface](../docs/interface.md) forbids for that reason.
+- Closing the connection, or falling silent until the client does.
 
-**The cost.** A connection remembers up to 64 digests while its node is cut off. No format changed.
+The second `GET a` then carries nothing that tells it from a new read, which must see the acknowledged write. A push message would repeat nothing, but a client that speaks RESP2 cannot be sent one.
 
-## What is left
+**What avoids it.** go-redis and the three packages refresh their maps by default. Set `slotsRefreshInterval` in ioredis and `enablePeriodicRefresh` in Lettuce, and call `nodes_manager.initialize()` from a timer in redis-py. The stock programs do so when `REFRESH_SECONDS` is set.
+A connection that begins with `CLIENT UNORDERED ON`, and whose writes all have IDs, is still redirected, as `a_trader_whose_connection_is_unordered_is_sent_away` shows.
 
-A node sees the same bytes from a client that waits for each reply as from one whose pipeline the network has cut into single commands. So no rule sends every such client away and is safe for every pipeline. These two cases are open, and each has an expected failure in [`cluster_mode.rs`](../core/redis/tests/cluster_mode.rs).
+**The expected failures** are in [`cluster_mode.rs`](../core/redis/tests/cluster_mode.rs): a trader that resends a `TXN`, one that resends a read, and a client that has [written without an ID](bug-moved-pipeline.md).
 
-- A pipeline that does hold the identical `TXN` twice can be redirected at the second. If it began with a read and another write, and its client sends all of it again, that read sees that write.
-- A client that has [written without an ID](bug-moved-pipeline.md), or that reads and trades but resends no `TXN`, is not sent away. Nor is one that keeps getting `UNKNOWN`, or that goes strictly in turn through more than 64 transactions. It must refresh its map periodically.
+**The cost** is the middle row of the table. Such a client gets `UNAVAILABLE` for the slots that it sends to that node, until the cut ends. No format changed.

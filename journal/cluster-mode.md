@@ -19,7 +19,7 @@ With them, redis-py and ioredis were trading again 0.3 to 0.7 s after a kill, wh
 
 The first version had a hole, found by asking what a client sees in each fault. A node that is cut off from its peers but not from its clients answers `UNAVAILABLE`, which no stock client takes as a reason to fetch a map.
 Redis says `CLUSTERDOWN`, which makes go-redis resend whole pipelines. So a preferred leader whose shard has been silent for 2 seconds now names the next replica, and redirects to it.
-With a firewall between one node and its two peers, every stock client was trading again after 3.0 to 4.0 s in two runs, but for ioredis once after 8.2 s. That now [holds only for clients that resend](bug-stuck-on-cut-off-node.md).
+With a firewall between one node and its two peers, every stock client was trading again after 3.0 to 4.0 s in two runs, but for ioredis once after 8.2 s. That now [holds only for clients that may be redirected](bug-stuck-on-cut-off-node.md).
 The node cannot tell being cut off from the others having lost power. In that case the shard is unavailable anyway, and its clients wait for a dead node where they would have been refused at once.
 
 Writing the reply is the only cost. The first version formatted a node's entry for each of its replicas. Copying entries that are formatted once was four times as fast, in the `quick` profile:

@@ -334,13 +334,25 @@ impl Connection {
     }
 }
 
+/// An expected failure: see journal/bug-stuck-on-cut-off-node.md.
 #[test]
-fn a_client_that_reads_and_trades_is_sent_away_from_a_node_that_is_cut_off_when_it_resends() {
-    for callers in [1, 5, 60] {
-        let mut connection = Connection::of_trader();
-        let line = |number| format!("TXN {{foo}}x{} DEL foo", number % callers);
-        let moved = (0..100).find(|&it| connection.is_moved(&line(it), Answer::Unavailable));
-        assert_eq!(moved, Some(callers.max(7)));
+#[should_panic(expected = "it is never sent away")]
+fn expected_failure_a_trader_that_resends_a_txn_is_sent_away_from_a_node_that_is_cut_off() {
+    let mut connection = Connection::of_trader();
+    let is_moved = (0..100).any(|_| connection.is_moved("TXN {foo}x DEL foo", Answer::Unavailable));
+    assert!(is_moved, "it is never sent away");
+}
+
+#[test]
+fn a_trader_whose_connection_is_unordered_is_sent_away() {
+    for line in ["TXN {foo}2 DEL foo", "GET foo"] {
+        let mut connection = Connection::new(true);
+        connection.is_cut_off = false;
+        for before in ["CLIENT UNORDERED ON", "GET foo", "TXN {foo}1 DEL foo"] {
+            connection.send(before);
+        }
+        connection.is_cut_off = true;
+        assert_eq!((0..9).find(|_| connection.is_moved(line, Answer::Unavailable)), Some(7));
     }
 }
 
@@ -355,7 +367,7 @@ fn expected_failure_a_trader_that_resends_only_a_read_is_sent_away_from_a_node_t
 }
 
 #[test]
-fn but_not_by_commands_that_one_pipeline_may_hold() {
+fn a_trader_is_not_sent_away_by_commands_that_one_pipeline_may_hold() {
     let lines: [fn(usize) -> String; 3] = [
         |number| format!("TXN {{foo}}x{number} DEL foo"),
         |number| format!("TXN {{foo}}x DEL foo{number}"),
@@ -562,10 +574,8 @@ fn no_write_follows_a_moved_that_would_repeat_or_reorder_it() {
     }
 }
 
-/// An expected failure: see journal/bug-stuck-on-cut-off-node.md.
 #[test]
-#[should_panic(expected = "its first read may be sent again")]
-fn expected_failure_a_pipeline_that_holds_one_txn_twice_is_not_redirected() {
+fn a_pipeline_that_holds_one_txn_twice_is_not_redirected() {
     // All of this connection's commands are one pipeline, which the network has cut.
     let mut connection = Connection::of_trader();
     let is_moved = (0..9).any(|_| connection.is_moved("TXN {foo}2 DEL a", Answer::Unavailable));

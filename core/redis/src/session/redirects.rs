@@ -15,14 +15,10 @@
 //! A command that has failed runs afresh if it is sent again, whatever it is. So a write that may have
 //! taken effect behind one counts as a write that follows a read.
 //!
-//! No pipeline holds the same `TXN` twice, so one that is resent shows that a pipeline has begun since
-//! its first send. If nothing has had any effect since then, no read of that pipeline can see a write
-//! that was behind it. That is how a connection which reads and trades is sent away.
-//!
 //! Only a read or a command with an ID is redirected, and only if it arrived by itself and depends on
 //! no block, `WATCH` or snapshot.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use tallyport_model::{
     Instant, Slot, Threshold, coverage,
@@ -38,8 +34,7 @@ use crate::{
         command::{Keys, Run},
         table::TABLE,
     },
-    plan::Fingerprint,
-    resp::{Frame, is},
+    resp::Frame,
 };
 
 /// The node is asked about at most one of a connection's commands in this time.
@@ -47,8 +42,6 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 /// `MOVED` goes to this many-th sample in a row that finds the node cut off. If every node seems so,
 /// a client is therefore not sent round in circles.
 const THRESHOLD: Threshold = Threshold::new(8, 1);
-/// How many refused transactions a connection remembers.
-const MAX_REFUSED: usize = 64;
 
 /// A connection is closed this long after its `MOVED` has been sent.
 const LINGER: Duration = Duration::from_secs(2);
@@ -90,8 +83,6 @@ pub struct Redirects {
     has_ordered_read: bool,
     /// Whether an ordered command has got an error that is not final.
     has_failed: bool,
-    /// Digests of the latest `TXN`s that found the node cut off, since any request last had an effect.
-    refused: VecDeque<u64>,
     /// The slot that the node has been asked about. No command runs until it answers.
     pub asked: Option<Slot>,
     next_sample: Instant,
@@ -164,7 +155,7 @@ impl Session {
         self.redirects.cut_off += 1;
         // More input may have arrived since the node was asked.
         let Some((_, allowed)) = self.redirectable() else { return };
-        if self.has_write_behind_read() && !self.begins_anew()
+        if self.has_write_behind_read()
             || self.pipeline.unstarted().any(|request| Writes::of(request) > allowed)
             || self.redirects.cut_off < THRESHOLD.get()
         {
@@ -202,22 +193,6 @@ impl Session {
                 has_read |= is_read && !self.client.is_unordered;
                 has_read && !is_read
             })
-    }
-
-    /// Whether the next command is a resent `TXN`, and nothing since its first send can have had an effect.
-    fn begins_anew(&mut self) -> bool {
-        let Some(Frame::Command(words)) = self.parser.peek() else { return false };
-        if !is(&words[0], "txn") {
-            return false;
-        }
-        let (mut digest, refused) = (Fingerprint::default(), &mut self.redirects.refused);
-        (0..words.len()).for_each(|place| digest.add(&words[place]));
-        if refused.contains(&digest.0) {
-            return self.pipeline.is_empty();
-        }
-        refused.truncate(MAX_REFUSED - 1);
-        refused.push_front(digest.0);
-        false
     }
 
     /// The next command's slot if it may be redirected, and the worst writes that are safe before it.
@@ -261,11 +236,9 @@ impl Redirects {
     pub fn note_response(&mut self, response: &Response) {
         use Answer::{Outages, Overloaded, Unavailable};
         if matches!(response, Response::Answer(it) if !matches!(it, Unavailable | Overloaded | Outages(_)))
+            && self.may_overtake()
         {
-            self.refused.clear();
-            if self.may_overtake() {
-                self.started = Writes::BehindRead;
-            }
+            self.started = Writes::BehindRead;
         }
     }
 
