@@ -123,6 +123,8 @@ struct Written<'a> {
     version: Option<Timestamp>,
     /// It has the timestamp of a commit that this shard anchored, and no mark gives it to an intent.
     is_anchored: bool,
+    /// It may be that of an intent which an older build resolved without a mark.
+    is_disputed: bool,
 }
 
 impl LogScan {
@@ -282,6 +284,12 @@ impl LogScan {
                     let marked = began.take().map(|began| written.split_off(began));
                     // An older build left no mark, so only these rows may be its own.
                     let unmarked = stood.get(&attempt).map_or(ended, |&it| ended.max(it));
+                    if marked.is_none() {
+                        let intent = self.logged_intents.get(&attempt);
+                        for row in &mut written[unmarked..] {
+                            row.is_disputed = intent.is_none_or(|it| it.writes(row));
+                        }
+                    }
                     resolved.push((attempt, marked, unmarked..written.len()));
                     ended = written.len();
                 }
@@ -474,7 +482,8 @@ impl LogScan {
             return self.examine_retry(attempt, intent, applied);
         };
         // In an older build's entry, that row may be the intent's after all, if they have one timestamp.
-        self.audit.is_cut_short |= !applied && rows().next().is_some();
+        let is_unsure = !applied && rows().next().is_some();
+        self.audit.is_cut_short |= is_unsure;
         let is_broken = match anchor.attempts.get(&attempt) {
             None => applied && attempt.start_ts >= anchor.gc_threshold,
             // The survivor has an entry that was never committed, and a later leader disagreed.
@@ -487,7 +496,7 @@ impl LogScan {
             let is_revived = applied && may_revive(anchor, intent.first_start, attempt);
             let fate = if is_revived { TxnOutcome::InDoubt } else { TxnOutcome::HalfApplied };
             self.report(Finding { fate: Some(fate), ..finding });
-        } else if !applied && anchor.unsure_commits.contains(&attempt) {
+        } else if !applied && anchor.unsure_commits.contains(&attempt) && !is_unsure {
             // It may have been aborted, or may have committed and found nothing to write.
             let finding = intent.describe(attempt, vec![intent.anchor], PartState::Aborted);
             if !finding.writes.is_empty() {
@@ -577,10 +586,10 @@ impl LogScan {
             if fate.is_some() {
                 let own = |space| {
                     let own = own_rows.iter().map(|&place| &written[place]);
-                    own.filter(move |it| it.space == space).map(|it| show(it.key))
+                    own.filter(move |it| it.space == space)
                 };
-                let id = own(Space::Receipts).next();
-                let writes = abridge(own(Space::Data).map(|key| format!("WRITE {key}")));
+                let id = own(Space::Receipts).find(|it| !it.is_disputed).map(|it| show(it.key));
+                let writes = abridge(own(Space::Data).map(Written::describe));
                 let finding = bare_finding(attempt, rebuilt, PartState::Applied);
                 let is_unsure = is_revived || is_dropped && fate != Some(TxnOutcome::HalfApplied);
                 let fate = if is_unsure { Some(TxnOutcome::InDoubt) } else { fate };
@@ -739,7 +748,18 @@ impl<'a> Written<'a> {
         let is_index = row.starts_with(row_keys::EXPIRIES) || row_keys::is_history(row);
         let (_, key) = row_keys::parse_head(row).ok().filter(|_| !is_index)?;
         let version = value.and_then(|mut value| codec::take(&mut value).ok());
-        Some(Written { space: Space::of(row), key, version, is_anchored: false })
+        Some(Written {
+            space: Space::of(row),
+            key,
+            version,
+            is_anchored: false,
+            is_disputed: false,
+        })
+    }
+
+    /// In words, as a write of the commit whose timestamp it has.
+    fn describe(&self) -> String {
+        format!("{}WRITE {}", if self.is_disputed { "perhaps " } else { "" }, show(self.key))
     }
 }
 

@@ -882,14 +882,48 @@ fn an_audit_is_incomplete_if_an_older_builds_entry_may_hide_an_applied_add() {
     assert!(Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]).is_cut_short);
 }
 
-/// An expected failure: journal/bug-recover-unmarked-entries.md says why.
 #[test]
-#[should_panic(expected = "it is shown with another's write")]
 fn an_older_builds_commit_is_not_credited_with_the_writes_of_another_that_has_its_timestamp() {
     let mut harness = Harness::new();
     let survivor = Replica::of(&mut harness, 'c');
     commit_at_one_timestamp(&mut harness, "SET b1 1, SET b3 1, SET c1 1", "SET a2 2, SET b2 2");
     remove_marks(&mut harness, 'b');
     let audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]);
-    assert_eq!(audit.findings[0].writes.len(), 2, "it is shown with another's write");
+    let mut writes = audit.findings[0].writes.clone();
+    writes.sort();
+    assert_eq!(writes, ["WRITE {50}b1", "WRITE {50}b3", "perhaps WRITE {50}b2"]);
+}
+
+#[test]
+fn nor_with_its_id_even_if_the_log_has_lost_that_intent() {
+    for is_lost in [false, true] {
+        let mut harness = Harness::new();
+        let survivor = Replica::of(&mut harness, 'c');
+        let other = "ID b7, SET a2 2, SET b2 2";
+        commit_at_one_timestamp(&mut harness, "SET b1 1, SET b3 1, SET c1 1", other);
+        remove_marks(&mut harness, 'b');
+        if is_lost {
+            // As when the log begins after the intent was made, and the engine has deleted it.
+            let log = &mut harness.shard('b').log;
+            let has = |entry: &[u8], word: &[u8]| entry.windows(word.len()).any(|it| it == word);
+            let prepared = log.iter().position(|entry| has(entry, b"}b7")).unwrap();
+            log[prepared] = Changes::default().take();
+        }
+        let audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]);
+        let finding = &audit.findings[0];
+        assert_eq!(finding.id, None);
+        let sure = finding.writes.iter().filter(|it| !it.starts_with("perhaps "));
+        assert_eq!(sure.count(), if is_lost { 0 } else { 2 }, "{finding:?}");
+    }
+}
+
+#[test]
+fn an_older_builds_add_is_not_denied_if_it_may_have_been_applied() {
+    let mut harness = Harness::new();
+    let committed = Replica::of(&mut harness, 'a').end;
+    commit_at_one_timestamp(&mut harness, "SET b1 1, SET b3 1, SET c1 1", TRANSFER);
+    let survivor = Replica { committed, ..Replica::of(&mut harness, 'a') };
+    remove_marks(&mut harness, 'b');
+    let audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]);
+    assert_eq!((states(&audit), audit.is_cut_short), (vec![], true));
 }
