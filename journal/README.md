@@ -159,7 +159,9 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [clock-since](bug-clock-since.md) | History began at a date from one node's clock, which never fell, and now begins at the agreed time. |
 | [clock-since-gap](bug-clock-since-gap.md) | The search for `--since` was sent past rightly dated commits by pages that a slow clock had dated, and no page is now dated earlier than it was written. |
 | [clock-sleep-unseen](bug-clock-sleep-unseen.md) | The hybrid clock did not always show a leader that it had slept, so each message now carries its sender's wall clock. |
+| [clock-slow-answer-until](bug-clock-slow-answer-until.md) | A restore believed a date that was 399 ms late, because one slow answer seemed to confirm a fast clock which a prompt answer contradicted. |
 | [clock-slow-outlives](bug-clock-slow-outlives.md) | While only two clocks ran and differed, a key was served until the earlier said that its time had come, and it is now refused once either does. |
+| [clock-small-error-until](bug-clock-small-error-until.md) | This bug is open: a clock that is wrong by less than a reading can show misdates commits by that much, so a restore may leave out one that was acknowledged just before its time. |
 | [clock-small-leap](bug-clock-small-leap.md) | A node deleted by readings of other clocks that its own counter had carried forward, and now deletes only by what those clocks have shown. |
 | [clock-spell-restart](bug-clock-spell-restart.md) | A leader logged a position that the hybrid clock could fall below again, and its successor now starts above that position. |
 | [clock-stopped-expiry](bug-clock-stopped-expiry.md) | A write that sets an expiry now waits until another node has confirmed the time, and is refused if its lifetime counts from too early. |

@@ -19,7 +19,7 @@ A date was [in doubt](bug-clock-near-until.md) only if the bounds on the time we
 
 **Wrong guesses.** Waiting for the third clock would stop a shard whose third node is down for good. Narrowing what counts as agreement everywhere would also refuse more keys with lifetimes, which need no such thing.
 
-**What remains.** A date that is believed can still be up to 150 ms late. A node whose own clock is wrong knows the time only to within 120 ms and a round trip just before it reads the others again, so a smaller margin would refuse times whenever one leader had a wrong clock.
+**What remains.** A date that is believed can [still be up to 150 ms late](bug-clock-small-error-until.md). A node whose own clock is wrong knows the time only to within 120 ms and a round trip just before it reads the others again, so a smaller margin would refuse times whenever one leader had a wrong clock.
 
 **The cost.** A restore refuses the times at which a leader read only two clocks, and they were from about 0.1 to 0.5 s apart. It also refuses some or all of the times at which a leader's own clock was wrong, and its round trips took more than about 25 ms.
 No request waits longer, and no format changed. Records that were written before the fix keep their marks.

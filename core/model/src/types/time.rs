@@ -236,7 +236,10 @@ impl Clock {
     /// Whether it is known well enough for a restore to believe a date, which has no margin.
     #[inline]
     pub fn is_time_precise(&self) -> bool {
-        self.agreed_wall(self.now).is_precise() && !self.is_doubt_unanswered()
+        let (own, told) = self.own_wall;
+        self.agreed_wall(self.now).is_precise()
+            && !self.is_doubt_unanswered()
+            && !self.witnesses.dispute_date(self.agreed_wall.latest, own, told)
     }
 
     /// What this node knows of the other nodes' wall clocks.

@@ -78,6 +78,10 @@ impl Interval {
         distance(self.earliest, self.latest)
     }
 
+    fn contains(self, time: Timestamp) -> bool {
+        (self.earliest..=self.latest).contains(&time)
+    }
+
     /// Whether the clocks agree.
     pub fn is_narrow(self) -> bool {
         self.earliest > Timestamp(0) && self.width() <= AGREEMENT
@@ -120,16 +124,22 @@ impl Reading {
         now - self.answered <= MAX_AGE && jump <= AGREEMENT
     }
 
-    /// What that clock shows now. If it may show the same as our `own`, it is taken to.
-    fn carried_to(&self, now: Instant, own: Timestamp) -> Interval {
+    /// Bounds on what that clock shows now, when our `own` shows this.
+    fn bounds(&self, now: Instant, own: Timestamp) -> Interval {
         let (least, most) = (now - self.answered, now - self.asked);
         let by_own = Duration::from_nanos(own.0.saturating_sub(self.own_when_asked.0));
         let earliest = self.time + (least - least / DRIFT_DIVISOR);
         let earliest = Timestamp(earliest.0.saturating_sub(SLACK.as_nanos() as u64).max(1));
         let latest = self.time + (by_own.max(most + most / DRIFT_DIVISOR) + SLACK);
-        match (earliest..=latest).contains(&own) {
+        Interval { reached: self.time, earliest, latest }
+    }
+
+    /// What that clock shows now. If it may show the same as our `own`, it is taken to.
+    fn carried_to(&self, now: Instant, own: Timestamp) -> Interval {
+        let bounds = self.bounds(now, own);
+        match bounds.contains(own) {
             true => Interval { reached: self.time, ..Interval::exactly(own) },
-            false => Interval { reached: self.time, earliest, latest },
+            false => bounds,
         }
     }
 }
@@ -210,6 +220,21 @@ impl Witnesses {
         })
     }
 
+    /// Whether some reading contradicts this node's `own` clock, and no majority shows that this date is
+    /// near the truth. A slow answer leaves room for a wrong clock, so it cannot speak for that one.
+    pub(crate) fn dispute_date(&self, date: Timestamp, own: Timestamp, now: Instant) -> bool {
+        let others = self.counted(own, now).map(|it| it.bounds(now, own));
+        let clocks = others.chain([Interval::exactly(own)]);
+        let (mut count, mut not_behind, mut not_ahead, mut is_contradicted) = (0, 0, 0, false);
+        for clock in clocks {
+            count += 1;
+            not_behind += usize::from(date <= clock.earliest + DATE_MARGIN);
+            not_ahead += usize::from(clock.latest <= date + DATE_MARGIN);
+            is_contradicted |= !clock.contains(own);
+        }
+        is_contradicted && not_behind.min(not_ahead) <= count / 2
+    }
+
     /// The earliest time that another clock has shown since this moment.
     pub(crate) fn least_shown_after(&self, mark: Mark) -> Option<Timestamp> {
         let is_later = |it: &&Reading| it.stamp > mark.stamp && it.asked > mark.asked_after;
@@ -220,9 +245,13 @@ impl Witnesses {
         self.readings.iter().map(|it| it.stamp).max().unwrap_or_default()
     }
 
+    fn counted(&self, own: Timestamp, now: Instant) -> impl Iterator<Item = &Reading> {
+        self.readings.iter().filter(move |it| !self.is_alone && it.is_fresh(now, own))
+    }
+
     fn clocks(&self, own: Timestamp, now: Instant) -> impl Iterator<Item = Interval> {
-        let fresh = self.readings.iter().filter(move |it| !self.is_alone && it.is_fresh(now, own));
-        [Interval::exactly(own)].into_iter().chain(fresh.map(move |it| it.carried_to(now, own)))
+        let others = self.counted(own, now).map(move |it| it.carried_to(now, own));
+        [Interval::exactly(own)].into_iter().chain(others)
     }
 
     /// From the time that a majority of the clocks have reached, to the one that a majority have not
@@ -335,6 +364,30 @@ mod tests {
         let (passed, counted) = (Duration::from_millis(1000), Duration::from_millis(920));
         let interval = witnesses.agree(time(TRUE - YEAR) + counted, after(0) + counted);
         assert!(interval.if_agreed().is_some() && interval.latest >= time(TRUE) + passed);
+    }
+
+    #[test]
+    fn a_slow_answer_does_not_side_with_a_wrong_clock_against_a_prompt_one() {
+        let millis = Duration::from_millis;
+        let (now, truth) = (after(0) + millis(400), time(TRUE) + millis(400));
+        // This node's clock is 300 ms fast and its question was slow, or the reverse for both.
+        for (own, shown) in [(700, truth), (100, time(TRUE))] {
+            let (own, mut witnesses) = (time(TRUE) + millis(own), Witnesses::default());
+            let reading = |node, time, asked: Instant| {
+                let own_when_asked = Timestamp(own.0 - (now - asked).as_nanos() as u64);
+                let node = NodeId(node);
+                Reading { node, time, stamp: time, asked, own_when_asked, answered: now }
+            };
+            let is_believed = |witnesses: &Witnesses| {
+                let agreed = witnesses.agree(own, now);
+                agreed.is_precise() && !witnesses.dispute_date(agreed.latest, own, now)
+            };
+            witnesses.add(reading(1, truth, now), own);
+            witnesses.add(reading(2, shown, after(0)), own);
+            assert!(!is_believed(&witnesses));
+            witnesses.add(reading(2, truth, now), own);
+            assert!(is_believed(&witnesses));
+        }
     }
 
     #[test]

@@ -981,6 +981,31 @@ fn nor_one_that_a_leader_with_a_fast_clock_took_from_a_slow_answer() {
     assert!(lateness <= 150, "{lateness} ms late");
 }
 
+/// The inexact reading leaves room for the leader's own clock, which the exact one contradicts.
+#[test]
+fn nor_one_from_a_fast_clock_that_only_a_slow_answer_seems_to_confirm() {
+    for (fast, lag) in [250, 400].into_iter().flat_map(|it| [0, 200, 400].map(|lag| (it, lag))) {
+        let mut drill = Drill::with_fast_clock(0, millis(fast));
+        let commits = drill.commits_after(|drill| {
+            drill.await_reading();
+            drill.pass(millis(lag));
+            drill.run.cluster.network.impairments.insert((0, 2), Impairment::Delay(millis(fast)));
+        });
+        let lateness = worst_believed_lateness(&commits);
+        assert!(lateness <= 150, "{lateness} ms late: {fast}, {lag}");
+        assert!(commits.iter().any(|it| it.date.is_some()), "dates are believed again");
+    }
+}
+
+/// An expected failure: see journal/bug-clock-small-error-until.md.
+#[test]
+#[should_panic(expected = "it is dated after its acknowledgement")]
+fn expected_failure_a_restore_believes_no_date_from_a_clock_that_is_a_little_fast() {
+    let commits = Drill::with_fast_clock(0, millis(40)).commits_after(|_| {});
+    let lateness = worst_believed_lateness(&commits);
+    assert!(lateness <= 0, "it is dated after its acknowledgement, by {lateness} ms");
+}
+
 #[test]
 fn every_date_is_believed_while_one_wrong_clock_is_outvoted_or_two_right_ones_run() {
     for (machine, fast) in [(0, 400), (0, 3_600_000), (1, 400), (1, 3_600_000)] {
