@@ -1787,6 +1787,41 @@ fn a_witness_that_gives_up_its_rows_while_it_replays_does_not_name_old_voters() 
     assert_eq!(harness.group(0).participation(), Participation::Waiting);
 }
 
+#[test]
+fn an_old_disk_that_has_only_begun_a_snapshot_still_counts_a_demoted_witness() {
+    let mut harness = with_learner_for(1);
+    let copy = harness.nodes[0].disk.clone();
+
+    // Nodes 0 and 2 alone make node 3 a voter, and commit more. Node 1 is left behind.
+    link_only(&mut harness, &[(0, 2)]);
+    harness.group(0).defer_promotion(false);
+    harness.run(1000);
+    assert_eq!(harness.report(2).membership.voters, [0, 2, 3].map(replica));
+    harness.write(5);
+
+    // Node 3 answers the old disk before it has any of that.
+    harness.restore(0, copy);
+    link_only(&mut harness, &[(0, 1), (0, 2), (0, 3)]);
+    harness.within(3000, |harness| !harness.report(0).silent);
+
+    // Node 2 hands over, and node 3 offers a snapshot that has the new voters.
+    link_only(&mut harness, &[(2, 3), (2, 4), (3, 4)]);
+    (0..NODES).for_each(|node| harness.group(node).defer_promotion(false));
+    harness.set_target(&[0, 3, 4], Some(3));
+    harness.run(5000);
+    harness.write(5);
+    harness.run(2000);
+    harness.nodes[3].disk.log_pressure = LogPressure::Critical;
+    harness.trim(3);
+    harness.run(100);
+    link_only(&mut harness, &[(0, 3), (3, 4)]);
+    harness.within(1000, |harness| harness.report(0).health == Health::Empty);
+
+    link_only(&mut harness, &[(0, 1), (0, 2), (3, 4)]);
+    harness.run(10_000);
+    assert_eq!(harness.leader(), Some(3));
+}
+
 /// An expected failure: journal/bug-sole-voter-in-change.md says why.
 #[test]
 #[should_panic(expected = "not within 5000 ms")]
