@@ -29,7 +29,7 @@ pub(crate) struct Context {
     /// Time as counted in ticks, so that a pause of this process times nothing out.
     pub age: Instant,
     pub raft: Raft<Log>,
-    /// The membership as of the last applied entry.
+    /// The membership as of the last applied entry, or of the snapshot for which the rows were given up.
     pub membership: Membership,
 }
 
@@ -73,6 +73,14 @@ impl Context {
     /// Every member except this replica.
     pub fn other_members(&self) -> impl Iterator<Item = ReplicaId> {
         quorum::others(&self.membership, self.replica)
+    }
+
+    /// The voters and the outgoing ones, as raft-rs has them. Unlike `membership`, these take no
+    /// account of a snapshot until it is installed, and the log has caught up with it.
+    pub fn logged_voters(&self) -> [Vec<ReplicaId>; 2] {
+        let state = self.raft.prs().conf().to_conf_state();
+        [state.voters, state.voters_outgoing]
+            .map(|ids| quorum::sorted(ids.into_iter().map(ReplicaId)))
     }
 
     /// Whether this replica and those that `agree` are a quorum.

@@ -414,9 +414,8 @@ impl Recovery {
         // replicas that we cannot reach, or that answered before they had its log. Those who made that
         // change need no vote of ours, so it does no harm if nobody can match this log.
         let has_moved_on = |response: &Response| {
-            let Membership { voters, outgoing, .. } = &ctx.membership;
             let theirs = response.membership.as_ref().filter(|it| it.outgoing.is_empty());
-            !self.is_trusted && theirs.is_some_and(|it| ![voters, outgoing].contains(&&it.voters))
+            !self.is_trusted && theirs.is_some_and(|it| !ctx.logged_voters().contains(&it.voters))
         };
         let counts = |response: &&Response| {
             let is_reachable = ctx.age - response.heard_at <= ctx.tuning.restart_timeout;
