@@ -2,7 +2,10 @@
 
 use tallyport_model::replication::{Body, Message};
 
-use crate::{disk::Disk, harness::Harness};
+use crate::{
+    disk::Disk,
+    harness::{Harness, replica},
+};
 
 #[test]
 fn a_full_follower_follows_only_while_its_reserve_is_spare() {
@@ -163,4 +166,39 @@ fn nor_can_an_old_disk_then_elect_a_leader_without_it() {
     let (mut harness, copy) = late_offer();
     harness.restore(0, copy);
     harness.within(5000, |harness| harness.is_settled());
+}
+
+#[test]
+fn a_full_voter_that_gave_up_its_rows_as_a_learner_is_filled_from_its_spare_reserve() {
+    let mut harness = Harness::new();
+    harness.group(0).defer_promotion(true);
+    harness.set_target(&[0, 1, 3], None);
+    harness.write(50);
+    harness.within(2000, |harness| harness.has_everything(3));
+    harness.group(3).set_stored_bytes(1000);
+    harness.group(3).set_disk_full(true);
+    harness.group(3).set_shortfall(100);
+    harness.group(0).set_stored_bytes(500);
+    harness.write(5);
+    let is_offer = |it: &&Message| matches!(it.body, Body::SnapshotOffer { .. });
+    harness.within(15_000, |harness| harness.messages_on_the_way().any(|it| is_offer(&it)));
+    let offer = harness.messages_on_the_way().find(is_offer).unwrap().clone();
+
+    // It catches up and is promoted before the offer arrives, but has no room to log its promotion.
+    harness.group(3).set_spare_reserve(true);
+    harness.within(2000, |harness| harness.report(0).caught_up.contains(&replica(3)));
+    harness.group(3).set_spare_reserve(false);
+    harness.group(0).defer_promotion(false);
+    harness.group(3).receive(offer.from.node(), offer);
+    harness.nodes[3].paused = true;
+    harness.run(1000);
+    assert_eq!(harness.report(0).membership.voters, [0, 1, 3].map(replica));
+
+    harness.group(3).set_stored_bytes(0);
+    harness.group(3).set_spare_reserve(true);
+    harness.nodes[3].paused = false;
+    harness.run(15_000);
+    harness.kill(1);
+    harness.within(15_000, |harness| harness.has_everything(3));
+    harness.write(5);
 }
