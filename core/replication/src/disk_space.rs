@@ -9,7 +9,7 @@
 //! The copy may use the spare part of the reserve and no more, so the replica keeps its rows unless
 //! the exchange would leave the disk with that much. With them it can still make up a majority.
 
-use tallyport_model::{ReplicaId, replication::Health};
+use tallyport_model::{ReplicaId, disk::Membership, replication::Health};
 
 use crate::{
     context::Context,
@@ -41,9 +41,10 @@ impl DiskSpace {
     }
 
     /// Whether this replica has the space to fetch a snapshot's rows. A learner gets none of the
-    /// reserve, since the planner can put it elsewhere.
-    pub fn has_room_for_rows(&self, ctx: &Context) -> bool {
-        let is_voter = quorum::voters(&ctx.membership).any(|voter| voter == ctx.replica);
+    /// reserve, since the planner can put it elsewhere. The `membership` is that snapshot's, since a replica
+    /// without rows has no other way to hear of its promotion.
+    pub fn has_room_for_rows(&self, ctx: &Context, membership: &Membership) -> bool {
+        let is_voter = quorum::voters(membership).any(|voter| voter == ctx.replica);
         !self.is_full || self.has_spare_reserve && is_voter
     }
 

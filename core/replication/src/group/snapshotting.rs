@@ -159,7 +159,8 @@ impl Group {
                 Body::SnapshotOutdated { commit: self.ctx.position(self.committed()) },
             );
         }
-        let may_go_on = !self.applier.has_rows() && self.disk_space.has_room_for_rows(&self.ctx);
+        let may_go_on = !self.applier.has_rows()
+            && self.disk_space.has_room_for_rows(&self.ctx, &applied.membership);
         if self.disk_space.is_full && !frees_space && !may_go_on {
             return coverage::reached("replication: no room for a snapshot");
         }
@@ -187,7 +188,7 @@ impl Group {
     }
 
     pub(super) fn fetch_chunk_if_due(&mut self) {
-        let has_space = self.disk_space.has_room_for_rows(&self.ctx);
+        let has_space = self.disk_space.has_room_for_rows(&self.ctx, &self.ctx.membership);
         if let Some((source, fetch)) = self.snapshot_receiver.poll(&self.ctx, has_space) {
             self.send(source, fetch);
         }
