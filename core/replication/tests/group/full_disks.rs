@@ -202,3 +202,12 @@ fn a_full_voter_that_gave_up_its_rows_as_a_learner_is_filled_from_its_spare_rese
     harness.within(15_000, |harness| harness.has_everything(3));
     harness.write(5);
 }
+
+#[test]
+fn a_full_follower_is_needed_while_the_other_has_no_rows() {
+    let mut harness = leave_behind(100);
+    harness.within(15_000, |harness| harness.nodes[2].disk.engine.rows.is_empty());
+    harness.group(1).set_disk_full(true);
+    harness.write(5);
+    assert!(harness.group(0).is_full());
+}
