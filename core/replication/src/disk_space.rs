@@ -61,8 +61,12 @@ impl DiskSpace {
 /// Whether a quorum cannot do without a follower whose disk is full.
 pub(crate) fn needs_full_follower(ctx: &Context, leadership: &Leadership) -> bool {
     let is_full = |peer: &Peer| peer.health == Health::Full;
-    let is_useless =
-        |peer: &Peer| is_full(peer) || ctx.age - peer.heard_at > ctx.min_election_timeout();
+    // One without rows answers, but takes no entries.
+    let is_useless = |peer: &Peer| {
+        is_full(peer)
+            || peer.health == Health::Empty
+            || ctx.age - peer.heard_at > ctx.min_election_timeout()
+    };
     leadership.peers.iter().any(|peer| is_full(peer) && peer.is_responsive)
         && !quorum::is_quorum(&ctx.membership, |id| !leadership.peer(id).is_some_and(is_useless))
 }
