@@ -224,6 +224,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [forgotten-fork](bug-forgotten-fork.md) | A group forgot all but its last 32 forks, so a witness that stayed away for longer kept nothing, and the oldest fork that is remembered now stands for the earlier ones too. |
 | [fork-from-older-copy](bug-fork-from-older-copy.md) | Forks were ordered by their places in the log, so a lost map that knew of an earlier `trust-disk` could still delete writes that were acknowledged after a later one, and they are now ordered by term. |
 | [free-memory-kept](bug-free-memory-kept.md) | Both allocators keep large blocks that are freed until another thread gives them back, so a small node passed its bound while that thread did not run, and the threads that load large rows now do it too. |
+| [full-beside-empty](bug-full-beside-empty.md) | A leader counted on a follower that had no rows, so its full follower declined every entry and even deletes waited, and it now counts such a follower as missing. |
 | [full-follower-ahead](bug-full-follower-ahead.md) | A late offer of a smaller snapshot made a full follower delete its rows although its log had since become the best of the followers', so it now keeps them if its log goes beyond the snapshot. |
 | [full-follower-wiped](bug-full-follower-wiped.md) | A follower on a full disk gave up its rows for a smaller snapshot and then had no room to fetch it, so its shard stopped when one more node failed. |
 | [guard-crowd](bug-guard-crowd.md) | In a long queue for memory, the newest request now gets every other turn. |
@@ -320,6 +321,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [power-cut-new-fingerprint](bug-power-cut-new-fingerprint.md) | This bug is open, and is the price of a worse one's fix: if machines draw a new ID at each boot, or their file system numbers its inodes anew at each mount and has no times of birth, every reboot counts as a move. |
 | [preferred-leftover](bug-preferred-leftover.md) | A rebooted disk that a peer told of its later incarnation kept the trust that the flag had given it at its start, and lost acknowledged writes, so that news now withdraws the trust. |
 | [preferred-old-disk](bug-preferred-old-disk.md) | With `--prefer-availability`, a node that had found its disk rolled back voted after half a second, so the flag no longer covers a disk that is known to be old. |
+| [promoted-without-rows](bug-promoted-without-rows.md) | A full learner that gave up its rows just as it was promoted refused every later snapshot as a learner must, and it now goes by the membership that comes with the offer. |
 | [proved-old-witness](bug-proved-old-witness.md) | A node that a leader had proved old answered as if it had merely rebooted, so a second old disk took part on its word; the proof now counts as a known rollback. |
 | [quit-after-pause](bug-quit-after-pause.md) | A node that had stood still kept the last byte of its replies, and the connection, for good if the client had sent `QUIT` and closed its sending side. |
 | [read-before-moved](bug-read-before-moved.md) | A `TXN` was answered `MOVED` although a read and then a write had run before it, so a client that resends whole pipelines got a read that saw the later write. |
@@ -393,6 +395,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [slow-command-starves](bug-slow-command-starves.md) | This bug is open: a command that needs over half a second from its read to its commit gets `OVERLOADED` from a healthy shard, if its source is written all the time. |
 | [slow-disk-bursts](bug-slow-disk-bursts.md) | A node with a slow disk could keep its leaders for over five seconds, because each large write made its disk look busy and not slow. |
 | [small-requests-wait](bug-small-requests-wait.md) | Each worker could keep 16,384 small requests waiting however little memory it had, and that number now follows its memory. |
+| [snapshot-hides-witness](bug-snapshot-hides-witness.md) | An old disk that had taken a snapshot's membership but not yet its rows stopped counting a demoted witness and could elect an old log, so it now compares witnesses with the voters that its own log has reached. |
 | [snapshot-writes](bug-snapshot-writes.md) | Inside a snapshot, a write that reads first was answered from the old moment if it found nothing to do there, so `FLUSHALL` could say `OK` and delete nothing. |
 | [sole-voter-in-change](bug-sole-voter-in-change.md) | An old disk of a voter that could commit alone was believed during a joint change, and lost commits, so it now waits as any only voter does. |
 | [spinning-expiry](bug-spinning-expiry.md) | A worker could spin while a snapshot was beginning, if an overdue key's lock had a full queue. |

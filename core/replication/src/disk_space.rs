@@ -9,7 +9,7 @@
 //! The copy may use the spare part of the reserve and no more, so the replica keeps its rows unless
 //! the exchange would leave the disk with that much. With them it can still make up a majority.
 
-use tallyport_model::{ReplicaId, replication::Health};
+use tallyport_model::{ReplicaId, disk::Membership, replication::Health};
 
 use crate::{
     context::Context,
@@ -41,9 +41,10 @@ impl DiskSpace {
     }
 
     /// Whether this replica has the space to fetch a snapshot's rows. A learner gets none of the
-    /// reserve, since the planner can put it elsewhere.
-    pub fn has_room_for_rows(&self, ctx: &Context) -> bool {
-        let is_voter = quorum::voters(&ctx.membership).any(|voter| voter == ctx.replica);
+    /// reserve, since the planner can put it elsewhere. The `membership` is that snapshot's, since a replica
+    /// without rows has no other way to hear of its promotion.
+    pub fn has_room_for_rows(&self, ctx: &Context, membership: &Membership) -> bool {
+        let is_voter = quorum::voters(membership).any(|voter| voter == ctx.replica);
         !self.is_full || self.has_spare_reserve && is_voter
     }
 
@@ -60,8 +61,12 @@ impl DiskSpace {
 /// Whether a quorum cannot do without a follower whose disk is full.
 pub(crate) fn needs_full_follower(ctx: &Context, leadership: &Leadership) -> bool {
     let is_full = |peer: &Peer| peer.health == Health::Full;
-    let is_useless =
-        |peer: &Peer| is_full(peer) || ctx.age - peer.heard_at > ctx.min_election_timeout();
+    // One without rows answers, but takes no entries.
+    let is_useless = |peer: &Peer| {
+        is_full(peer)
+            || peer.health == Health::Empty
+            || ctx.age - peer.heard_at > ctx.min_election_timeout()
+    };
     leadership.peers.iter().any(|peer| is_full(peer) && peer.is_responsive)
         && !quorum::is_quorum(&ctx.membership, |id| !leadership.peer(id).is_some_and(is_useless))
 }
