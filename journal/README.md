@@ -130,6 +130,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [backup-never-ends](bug-backup-never-ends.md) | Deleting a large hash lost every pin that was being made on its shard, so such a write now waits a moment for them. |
 | [backup-older-disks](bug-backup-older-disks.md) | A backup went on after every node went back to older disks, so each checkpoint now waits until every shard has confirmed the seals that came with its data. |
 | [backup-run-twice](bug-backup-run-twice.md) | The slower of two runs wrote its unfinished manifest over the finished one, which compare-and-swap now prevents in directories too. |
+| [backup-slow-link](bug-backup-slow-link.md) | A backup failed every time if a page could not cross a link between nodes within a deadline, so it now asks for pieces once its requests fail. |
 | [block-behind-moved](bug-block-behind-moved.md) | A redirected connection was closed in the middle of a `MULTI` block, and the half that its client sent again ran by itself. |
 | [block-memory](bug-block-memory.md) | The steps of a command now share its key, and a block that outgrows the clients' memory is refused. |
 | [blocked-last-words](bug-blocked-last-words.md) | The error with which a node ends was written straight to standard error, and waited for ever on a full pipe. |

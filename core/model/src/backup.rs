@@ -14,11 +14,12 @@
 //! A restore [rolls each page forward](RollForward) from its own timestamp to one position in the
 //! feed. That position is the same for every shard, so every transaction is whole or absent.
 
+mod fetch;
 mod roll_forward;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::roll_forward::RollForward;
+pub use self::{fetch::PageFetch, roll_forward::RollForward};
 use crate::{
     Blob, GroupId, Slot, Threshold, Timestamp,
     control::{ControlRequest, Page},

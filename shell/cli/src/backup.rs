@@ -13,6 +13,7 @@ mod create;
 mod format;
 mod jobs;
 mod legacy;
+mod pace;
 mod replay;
 mod restore;
 mod store;

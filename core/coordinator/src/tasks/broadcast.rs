@@ -17,7 +17,7 @@ use tallyport_model::{
     Clock, GroupId, Instant,
     control::{ControlRequest, ControlResponse, Pin, PinId},
     coverage,
-    history::{HistoryRequest, QueryResult, Selection, ShardQuery},
+    history::{HistoryRequest, QueryResult, ShardQuery},
     protocol::{RequestId, ToCoordinator, ToShard},
     request::Answer,
     step::{Output, Reason, Step},
@@ -93,12 +93,9 @@ impl Broadcast {
 
     /// A partial backup took its timestamp from the shards that it includes, and the others are down.
     fn vouch_for(&self, control: ControlRequest, shards: u16) -> Broadcast {
-        let excluded = match &control {
-            ControlRequest::History(ShardQuery::Scan {
-                selection: Selection::Through(_, excluded),
-                ..
-            }) => excluded.shards.iter().copied().collect(),
-            _ => BTreeSet::new(),
+        let excluded = match control.backup_scan() {
+            Some((.., excluded)) => excluded.shards.iter().copied().collect(),
+            None => BTreeSet::new(),
         };
         let purpose = Purpose::Vouch(control, self.awaited.keys().copied().collect());
         Broadcast::new(purpose, all(shards).filter(|shard| !excluded.contains(shard)))
@@ -314,7 +311,7 @@ impl Broadcast {
             // A shard turns a request away at once, however slowly pages are coming.
             if !self.responses.values().any(|it| matches!(it, ControlResponse::Full)) {
                 self.note_delay(context, now);
-            } else if matches!(self.purpose, Purpose::Relay(ControlRequest::History(_))) {
+            } else if matches!(&self.purpose, Purpose::Relay(it) if it.backup_scan().is_some()) {
                 // A backup takes any response to a request for changes for a page.
                 return Some(Progress::Done(Answer::Overloaded));
             }
@@ -336,6 +333,8 @@ impl Broadcast {
             // A backup only reads. The pins and leases that it leaves behind lapse by themselves.
             Purpose::Relay(
                 ControlRequest::Export(_)
+                | ControlRequest::ExportPiece(..)
+                | ControlRequest::HistoryPiece(..)
                 | ControlRequest::Lease(_)
                 | ControlRequest::History(ShardQuery::Scan { .. }),
             ) => false,

@@ -11,6 +11,7 @@ use super::{Position, QueryResult};
 use crate::{
     Blob,
     codec::{self, Malformed},
+    control::{ControlResponse, Page},
 };
 
 /// Which bytes of a scan's encoded result are wanted.
@@ -24,7 +25,7 @@ pub struct PieceRequest {
     pub length: u32,
 }
 
-/// Some bytes of a scan's encoded result.
+/// Some bytes of a scan's encoded result, or of a page's encoded entries.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Piece {
     /// The length and the digest of all of the bytes.
@@ -48,14 +49,32 @@ impl PieceRequest {
         let (through, mut all) = (std::mem::take(through), Vec::with_capacity(size));
         codec::encode_into(&result, &mut all);
         drop(result);
+        QueryResult::Piece(self.of(&all, through))
+    }
+
+    /// The answer to this request, given the whole page of a snapshot.
+    pub fn cut_page(self, mut page: Page) -> ControlResponse {
+        if codec::encoded_size(&page.entries) <= self.whole_up_to as usize {
+            return ControlResponse::Page(page);
+        }
+        let all = codec::encode(&std::mem::take(&mut page.entries));
+        ControlResponse::PagePiece(Box::new(page), self.of(&all, Position::default()))
+    }
+
+    fn of(self, all: &[u8], through: Position) -> Box<Piece> {
         let rest = all.get(self.from as usize..).unwrap_or_default();
         let bytes = Blob::new(&rest[..rest.len().min(self.length as usize)]);
-        let whole = (all.len() as u32, xxh3_128(&all));
-        QueryResult::Piece(Box::new(Piece { whole, from: self.from, bytes, through }))
+        let whole = (all.len() as u32, xxh3_128(all));
+        Box::new(Piece { whole, from: self.from, bytes, through })
     }
 }
 
 impl Piece {
+    /// Whether no bytes come after it.
+    pub fn is_last(&self) -> bool {
+        self.from as usize + self.bytes.len() >= self.whole.0 as usize
+    }
+
     /// The result from which this piece was cut, given all of its bytes.
     pub fn join(&self, all: &[u8]) -> Result<QueryResult, Malformed> {
         let mut result = codec::decode(all)?;

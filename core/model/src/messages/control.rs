@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Blob, Slot, Timestamp,
-    backup::{Export, Lease, LeaseGrant},
-    history::{Epoch, PieceRequest, Position, Selection, ShardQuery, ShardReport},
+    backup::{ExcludedShards, Export, Lease, LeaseGrant},
+    history::{Epoch, Piece, PieceRequest, Position, Selection, ShardQuery, ShardReport},
     key_scan::{MAX_NAME_BYTES, Scope},
     rows::{MAX_ENTRY_BYTES, Range},
     step::{MAX_VALUE_BYTES, Output, Step, UnixMillis},
@@ -75,21 +75,33 @@ pub enum ControlRequest {
     Lease(Lease),
     /// A question about the shard's change log.
     History(ShardQuery),
-    /// A scan for a reader of history, whose result is wanted in pieces if it is large.
+    /// A scan of the change log, whose result is wanted in pieces if it is large.
     HistoryPiece(ShardQuery, PieceRequest),
+    /// As `Export`, but the entries are wanted in pieces if they are large.
+    ExportPiece(Export, PieceRequest),
 }
 
 impl ControlRequest {
     /// The timestamp to which a shard raises its clock for this request, or else zero. Any other
     /// timestamp in a request is only compared.
     pub fn raises_clock_to(&self) -> Timestamp {
-        match self {
-            ControlRequest::FixPin(pin) => pin.at,
-            ControlRequest::History(ShardQuery::Scan {
-                selection: Selection::Through(last, _),
-                ..
-            }) => *last,
+        match (self, self.backup_scan()) {
+            (ControlRequest::FixPin(pin), _) => pin.at,
+            (_, Some((_, last, _))) => last,
             _ => Timestamp(0),
+        }
+    }
+
+    /// If it asks for a backup's changes, whole or in pieces: after and up to where, and without which shards.
+    pub fn backup_scan(&self) -> Option<(Position, Timestamp, &ExcludedShards)> {
+        let (ControlRequest::History(query) | ControlRequest::HistoryPiece(query, _)) = self else {
+            return None;
+        };
+        match query {
+            ShardQuery::Scan { after, selection: Selection::Through(last, excluded), .. } => {
+                Some((*after, *last, excluded))
+            }
+            _ => None,
         }
     }
 
@@ -98,17 +110,11 @@ impl ControlRequest {
     /// A page of changes exceeds its budget only for a record at the very next position. A shard ends
     /// the page before such a record within a timestamp, and other pages at the end of one if it can.
     pub fn backup_page_mib(&self) -> Option<usize> {
-        match self {
-            ControlRequest::Export(_) => Some(Range::MAX_BYTES >> 20),
-            ControlRequest::History(ShardQuery::Scan {
-                after,
-                selection: Selection::Through(..),
-                ..
-            }) => {
-                Some(if *after == Position::end_of(after.at) { 1 } else { MAX_ENTRY_BYTES >> 20 })
-            }
-            _ => None,
+        if matches!(self, ControlRequest::Export(_) | ControlRequest::ExportPiece(..)) {
+            return Some(Range::MAX_BYTES >> 20);
         }
+        let (after, ..) = self.backup_scan()?;
+        Some(if after == Position::end_of(after.at) { 1 } else { MAX_ENTRY_BYTES >> 20 })
     }
 }
 
@@ -180,6 +186,8 @@ pub enum ControlResponse {
     Checking,
     /// No backup has such entries, or they do not fit together.
     Invalid,
+    /// The answer to an `ExportPiece`: the page without its entries, and a piece of those.
+    PagePiece(Box<Page>, Box<Piece>),
 }
 
 /// A part of one shard's contents at a pinned snapshot.

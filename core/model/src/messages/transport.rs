@@ -248,7 +248,7 @@ impl Envelope {
     /// Whether it carries a page of a shard's contents for a backup.
     pub fn is_exported_page(&self) -> bool {
         matches!(&self.message, Message::Coordinator(ToCoordinator::Control { response, .. })
-            if matches!(**response, ControlResponse::Page(_)))
+            if matches!(**response, ControlResponse::Page(_) | ControlResponse::PagePiece(..)))
     }
 
     /// A hash of everything but the sender's clocks, which a message shares with its resends.

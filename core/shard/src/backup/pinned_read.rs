@@ -11,7 +11,7 @@ use tallyport_model::{
     Blob, Threshold, Timestamp,
     codec::{self, Malformed},
     control::{Content, ControlResponse, Entry, Page, Pin},
-    history::Epoch,
+    history::{Epoch, PieceRequest},
     rows::{Query, Range, Row},
     step::Step,
 };
@@ -50,8 +50,8 @@ struct PinnedRead {
 
 enum Task {
     Steps(Box<StepsRead>),
-    /// The next page of a backup comes from these rows, and has this seal.
-    Export(Range, Epoch),
+    /// The next page of a backup comes from these rows, and has this seal. Only a piece may be wanted.
+    Export(Range, Epoch, Option<PieceRequest>),
 }
 
 struct StepsRead {
@@ -90,7 +90,7 @@ impl PinnedReads {
         &mut self,
         caller: Caller,
         pin: Pin,
-        bookmark: Blob,
+        (bookmark, piece): (Blob, Option<PieceRequest>),
         seal: Epoch,
         pins: &mut Pins,
         outbox: &mut Outbox,
@@ -109,7 +109,7 @@ impl PinnedReads {
             let load = Effect::LoadView { view, load: LoadId(LoadFor::Export(index)), query };
             pins.loads_await = outbox.open_batch();
             outbox.send_after(pins.loads_await, load);
-            self.waiting.insert(PinnedRead { caller, pin, task: Task::Export(range, seal) });
+            self.waiting.insert(PinnedRead { caller, pin, task: Task::Export(range, seal, piece) });
         }
     }
 
@@ -208,7 +208,7 @@ impl PinnedReads {
         Ok(None)
     }
 
-    /// Takes the rows for a [`LoadFor::Export`]. The pin is released with the last page.
+    /// Takes the rows for a [`LoadFor::Export`]. The pin is released with the end of the last page.
     pub fn export_loaded(
         &mut self,
         index: u32,
@@ -216,17 +216,21 @@ impl PinnedReads {
         pins: &mut Pins,
         ctx: &mut Context,
     ) -> Result<(), Malformed> {
-        let PinnedRead { caller, pin, task: Task::Export(range, seal) } =
+        let PinnedRead { caller, pin, task: Task::Export(range, seal, piece) } =
             self.waiting.remove(index as usize)
         else {
             unreachable!("only an export asks for a page")
         };
         let page =
             pins.frozen(pin).map(|frozen| frozen.page(pin.at, seal, &range, rows)).transpose()?;
-        if page.as_ref().is_some_and(|page| page.next.is_none()) {
+        let is_last = page.as_ref().is_some_and(|page| page.next.is_none());
+        let response = match (page, piece) {
+            (Some(page), Some(piece)) => piece.cut_page(page),
+            (page, _) => page.map_or(ControlResponse::Lost, ControlResponse::Page),
+        };
+        if is_last && !matches!(&response, ControlResponse::PagePiece(_, it) if !it.is_last()) {
             pins.release(pin.id, ctx);
         }
-        let response = page.map_or(ControlResponse::Lost, ControlResponse::Page);
         ctx.outbox.send(caller.reply(response));
         Ok(())
     }

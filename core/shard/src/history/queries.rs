@@ -293,10 +293,7 @@ impl Leader {
         let result = match reader {
             Reader::Scan(scan) => {
                 self.history.queries.gaps.note(&scan);
-                match scan.piece {
-                    Some(piece) => piece.cut(scan.finish()?),
-                    None => scan.finish()?,
-                }
+                scan.finish()?
             }
             Reader::Seek(seek) => seek.finish(),
             Reader::Key(walk) => walk.finish(),

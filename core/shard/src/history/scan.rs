@@ -119,6 +119,13 @@ impl Scan {
     }
 
     pub fn finish(self) -> Result<QueryResult, Malformed> {
+        match self.piece {
+            Some(piece) => Ok(piece.cut(self.into_whole()?)),
+            None => self.into_whole(),
+        }
+    }
+
+    fn into_whole(self) -> Result<QueryResult, Malformed> {
         let within = self.found.iter().filter(|(position, ..)| *position <= self.through);
         let bytes: usize = within.clone().filter_map(|(.., size)| *size).sum();
         let mut records: Vec<ChangeRecord> =

@@ -7,7 +7,7 @@ use tallyport_model::{
     backup::Export,
     codec::Malformed,
     control::{ControlRequest, ControlResponse, Pin, PinId},
-    history::{Selection, ShardQuery},
+    history::{PieceRequest, ShardQuery},
     key_scan::Scope,
     protocol::Attempt,
     rows::Row,
@@ -49,7 +49,9 @@ impl Leader {
         let has_stored_inherited = self.has_stored_inherited();
         let ctx = context!(self);
         match control {
-            ControlRequest::OpenPin(_) | ControlRequest::Export(_)
+            ControlRequest::OpenPin(_)
+            | ControlRequest::Export(_)
+            | ControlRequest::ExportPiece(..)
                 if self.restoration.shuts_shard(clock.now()) =>
             {
                 ctx.outbox.send(caller.reply(ControlResponse::Occupied));
@@ -79,7 +81,10 @@ impl Leader {
             ControlRequest::KeyScan(pin, scope) => {
                 self.scans.scan_pinned(caller, pin, scope, &self.pins, ctx.outbox)
             }
-            ControlRequest::Export(export) => self.export(caller, export, clock),
+            ControlRequest::Export(export) => self.export(caller, export, None, clock),
+            ControlRequest::ExportPiece(export, piece) => {
+                self.export(caller, export, Some(piece), clock)
+            }
             ControlRequest::Lease(lease) => self.lease_history(caller, lease, clock),
             ControlRequest::Restore(backup, phase) => {
                 let target = RestoreTarget {
@@ -96,13 +101,9 @@ impl Leader {
                 }
             }
             ControlRequest::History(query) => self.query_history(caller, query, None, clock),
-            ControlRequest::HistoryPiece(
-                query @ ShardQuery::Scan {
-                    selection: Selection::Partition(_) | Selection::Only(_),
-                    ..
-                },
-                piece,
-            ) => self.query_history(caller, query, Some(piece), clock),
+            ControlRequest::HistoryPiece(query @ ShardQuery::Scan { .. }, piece) => {
+                self.query_history(caller, query, Some(piece), clock)
+            }
             ControlRequest::HistoryPiece(..) => {
                 ctx.outbox.send(caller.reply(ControlResponse::Invalid))
             }
@@ -113,14 +114,27 @@ impl Leader {
     }
 
     /// Serves a page from the backup's pin, or else makes that pin.
-    fn export(&mut self, caller: Caller, export: Export, clock: &mut Clock) {
+    fn export(
+        &mut self,
+        caller: Caller,
+        export: Export,
+        piece: Option<PieceRequest>,
+        clock: &mut Clock,
+    ) {
         let Export { backup, bookmark, excluded } = export;
         let id = PinId::of_backup(backup);
         let pin = self.pins.find(id).unwrap_or(Pin { id, at: clock.reading() });
         if self.pins.frozen(pin).is_some() {
             self.pins.renew(id, clock.now());
             let seal = self.seal_epoch(clock);
-            self.pinned_reads.export(caller, pin, bookmark, seal, &mut self.pins, &mut self.outbox);
+            self.pinned_reads.export(
+                caller,
+                pin,
+                (bookmark, piece),
+                seal,
+                &mut self.pins,
+                &mut self.outbox,
+            );
         } else if self.pins.open(caller, id, clock, context!(self)) {
             self.pass_over_intents(&excluded, pin.at);
             self.fix_pin(caller, pin, |anchor| !excluded.contains(anchor), clock);

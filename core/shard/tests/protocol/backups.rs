@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use tallyport_model::{
     Blob, ClusterId, GroupId, Timestamp,
-    backup::{ExcludedShards, Export, Lease, LogGap, RollForward, ShardCopy, changes_request},
+    backup::{
+        ExcludedShards, Export, Lease, LogGap, PageFetch, RollForward, ShardCopy, changes_request,
+    },
     control::{Content, ControlRequest, ControlResponse, Page, Pin, PinId},
     history::{Epoch, HistoryRequest, Position, QueryResult, Seals, Transaction},
     request::{Answer, Request},
@@ -694,29 +696,80 @@ fn a_request_for_changes_is_refused_while_an_intent_is_stalled_and_later_has_its
     assert!(matches!(report.result, QueryResult::Records { records, .. } if records.len() == 1));
 }
 
-/// An expected failure: journal/bug-pages-never-in-time.md says why.
-#[test]
-#[should_panic(expected = "no page came")]
-fn a_page_that_takes_longer_than_a_deadline_to_cross_its_link_is_copied() {
-    let mut harness = Harness::new();
-    let after = Position::end_of(lease(&mut harness).start);
-    assert_eq!(harness.run(&format!("SET b1 {}", "v".repeat(200_000))), "ok");
-    let scan = request(changes_request(after, harness.last_commit(), ExcludedShards::default()));
-    let is_copied = (0..15).any(|_| {
-        lease(&mut harness);
+/// Asks as `tallyport backup` does once a page has failed, over a link of 50,000 bytes a second.
+/// `meanwhile` is given the number of each try.
+fn fetch_over_slow_link(
+    harness: &mut Harness,
+    control: ControlRequest,
+    mut meanwhile: impl FnMut(&mut Harness, usize),
+) -> ControlResponse {
+    let mut fetch = PageFetch::new(control);
+    let page = (0..15).find_map(|number| {
+        lease(harness);
+        meanwhile(harness, number);
         harness.delay(Page);
-        let ticket = harness.submit(scan.clone());
+        let ticket = harness.submit(request(fetch.request(Some(32 << 10))));
         while !harness.is_answered(ticket) {
             let pages = harness.intercept(Page);
             harness.delay(Page);
-            // The link carries 50,000 bytes a second.
             harness.pass(1 + pages.first().map_or(0, |page| page.size() as u64 / 50));
             harness.deliver(&pages);
         }
         harness.intercept(Page);
-        harness.answer(ticket).contains("Records")
+        let Answer::Control(mut responses) = harness.wait_for_answer(ticket) else { return None };
+        fetch.add(responses.remove(0)).unwrap().filter(|it| *it != ControlResponse::Done)
     });
-    assert!(is_copied, "no page came");
+    page.expect("no page came")
+}
+
+#[test]
+fn a_page_that_takes_longer_than_a_deadline_to_cross_its_link_is_copied() {
+    let mut harness = Harness::new();
+    let copy = lease(&mut harness);
+    let after = Position::end_of(copy.start);
+    assert_eq!(harness.run(&format!("SET b1 {}", "v".repeat(200_000))), "ok");
+    let scan = changes_request(after, harness.last_commit(), ExcludedShards::default());
+    let responses =
+        [ask(&mut harness, scan.clone()), fetch_over_slow_link(&mut harness, scan, |_, _| ())];
+    let [whole, joined] = responses.map(|response| {
+        let ControlResponse::History(report) = response else { panic!("no changes") };
+        assert!(!report.epochs.is_empty(), "it has its seal");
+        copy.changes_in(*report, after).unwrap()
+    });
+    assert!(whole.0.len() == 1 && joined == whole);
+}
+
+#[test]
+fn a_page_in_pieces_is_all_of_one_snapshot_although_its_leader_changes() {
+    let mut harness = Harness::new();
+    lease(&mut harness);
+    let write = |harness: &mut Harness, text: &str| {
+        assert_eq!(harness.run(&format!("SET b1 {}", text.repeat(200_000))), "ok");
+    };
+    write(&mut harness, "u");
+    let (bookmark, excluded) = Default::default();
+    let export = ControlRequest::Export(Export { backup: 1, bookmark, excluded });
+    let response = fetch_over_slow_link(&mut harness, export.clone(), |harness, number| {
+        if number == 3 {
+            write(harness, "v");
+            harness.fail_over('b');
+        }
+    });
+    let (ControlResponse::Page(joined), ControlResponse::Page(whole)) =
+        (response, ask(&mut harness, export))
+    else {
+        panic!("no page")
+    };
+    assert!(joined.at >= harness.last_commit() && !whole.entries.is_empty());
+    assert!((joined.at, joined.entries, joined.next) == (whole.at, whole.entries, whole.next));
+}
+
+#[test]
+fn a_piece_of_a_backups_changes_cannot_take_a_clock_forward() {
+    let mut harness = Harness::new();
+    let after = Position::end_of(lease(&mut harness).start);
+    let scan = changes_request(after, Timestamp(1 << 60), ExcludedShards::default());
+    assert_eq!(ask(&mut harness, PageFetch::new(scan).request(Some(100))), ControlResponse::Lost);
 }
 
 #[test]

@@ -127,6 +127,11 @@ impl Letter {
             {
                 Kind::Page
             }
+            Message::Coordinator(ToCoordinator::Control { response, .. })
+                if matches!(**response, ControlResponse::PagePiece(..)) =>
+            {
+                Kind::Page
+            }
             _ => Kind::Other,
         }
     }

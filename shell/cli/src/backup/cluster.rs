@@ -9,12 +9,15 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tallyport_client::{Client, Credentials, Error, redis};
 use tallyport_model::{
-    GroupId, codec,
+    GroupId,
+    backup::PageFetch,
+    codec,
     control::{ControlRequest, ControlResponse},
     placement::Status,
     step::MAX_VALUE_BYTES,
 };
 
+use super::pace::Pace;
 use crate::{admin::Admin, options::Host};
 
 /// How long one shard or a bucket may fail to answer, unless the command runs until it is stopped.
@@ -32,6 +35,7 @@ pub struct Cluster {
     idle_clients: Mutex<Vec<Client>>,
     /// When any job last had an answer.
     answered_at: Mutex<Instant>,
+    pace: Mutex<Pace>,
     /// Whether to wait out an outage of any length.
     pub waits_for_ever: bool,
     /// Once this is set, no request is sent after that time.
@@ -51,6 +55,7 @@ impl Cluster {
             credentials: host.credentials.load()?,
             idle_clients: Mutex::default(),
             answered_at: Mutex::new(Instant::now()),
+            pace: Mutex::default(),
             waits_for_ever: false,
             stop_at: OnceLock::new(),
         };
@@ -77,13 +82,60 @@ impl Cluster {
 
     /// Sends a request to one shard, until it responds. Every such request is idempotent.
     pub fn send(&self, shard: usize, control: ControlRequest) -> Result<ControlResponse> {
-        let responses = self.send_until_answered(Some(GroupId(shard as u16)), &control)?;
-        responses.into_iter().next().with_context(|| format!("there is no shard {shard}"))
+        let command = self.command(Some(GroupId(shard as u16)), &control);
+        response_of(shard, self.send_until_answered(|_| command.clone())?)
+    }
+
+    /// As [`Cluster::send`], for a request that moves data. Each try is made anew, from the most bytes
+    /// that it should move, if there is a limit.
+    pub fn send_paced(
+        &self,
+        shard: usize,
+        mut control: impl FnMut(Option<u32>) -> ControlRequest,
+    ) -> Result<ControlResponse> {
+        let (pace, mut began) = (|| self.pace.lock().expect("no holder panics"), Instant::now());
+        let mut is_export = false;
+        let responses = self.send_until_answered(|has_failed| {
+            let now = Instant::now();
+            if has_failed {
+                pace().note_failure(began, now);
+            }
+            began = now;
+            let limit = pace().limit;
+            let control = control(limit);
+            is_export =
+                matches!(control, ControlRequest::Export(_) | ControlRequest::ExportPiece(..));
+            self.command(Some(GroupId(shard as u16)), &control)
+        })?;
+        let response = response_of(shard, responses)?;
+        // A shard that makes a pin or turns a request away has moved no data.
+        if !is_export
+            || matches!(response, ControlResponse::Page(_) | ControlResponse::PagePiece(..))
+        {
+            pace().note_answer(began, Instant::now());
+        }
+        Ok(response)
+    }
+
+    /// Asks a shard for a page, until it has all of it or another answer. `on_piece` is told of progress.
+    pub fn fetch(
+        &self,
+        shard: usize,
+        fetch: &mut PageFetch,
+        on_piece: impl Fn(),
+    ) -> Result<ControlResponse> {
+        loop {
+            let response = self.send_paced(shard, |limit| fetch.request(limit))?;
+            match fetch.add(response).context("use the release that the node runs")? {
+                Some(response) => return Ok(response),
+                None => on_piece(),
+            }
+        }
     }
 
     /// Sends a request to every shard, until all respond.
     pub fn send_to_all(&self, control: ControlRequest) -> Result<Vec<ControlResponse>> {
-        self.send_until_answered(None, &control)
+        self.send_until_answered(|_| self.command(None, &control))
     }
 
     /// Sends a request to one shard at most once, and ignores the result.
@@ -92,12 +144,12 @@ impl Cluster {
         _ = self.with_client(|client| client.call::<()>(&command));
     }
 
+    /// `next_try` is told whether an earlier one has failed.
     fn send_until_answered(
         &self,
-        shard: Option<GroupId>,
-        control: &ControlRequest,
+        mut next_try: impl FnMut(bool) -> redis::Cmd,
     ) -> Result<Vec<ControlResponse>> {
-        let (command, mut deadline) = (self.command(shard, control), Instant::now() + TIMEOUT);
+        let (mut command, mut deadline) = (next_try(false), Instant::now() + TIMEOUT);
         loop {
             if self.stop_at.get().is_some_and(|at| *at <= Instant::now()) {
                 bail!(Stopped);
@@ -123,6 +175,7 @@ impl Cluster {
                 eprintln!("... {error}; still trying");
                 deadline = Instant::now() + TIMEOUT;
             }
+            command = next_try(true);
         }
     }
 
@@ -145,6 +198,10 @@ impl Cluster {
         command.arg(encoded.chunks(MAX_VALUE_BYTES).collect::<Vec<_>>());
         command
     }
+}
+
+fn response_of(shard: usize, responses: Vec<ControlResponse>) -> Result<ControlResponse> {
+    responses.into_iter().next().with_context(|| format!("there is no shard {shard}"))
 }
 
 fn decode_responses(reply: &[u8]) -> Result<Vec<ControlResponse>> {

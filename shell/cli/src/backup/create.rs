@@ -26,7 +26,9 @@ use signal_hook::{
 };
 use tallyport_model::{
     Blob, GroupId, Timestamp,
-    backup::{ExcludedShards, Export, Lease, LeaseGrant, LogGap, ShardCopy, changes_request},
+    backup::{
+        ExcludedShards, Export, Lease, LeaseGrant, LogGap, PageFetch, ShardCopy, changes_request,
+    },
     codec,
     control::{ControlRequest, ControlResponse, Page},
     history::{Position, Seals},
@@ -314,7 +316,9 @@ impl Backup {
     }
 
     fn export(&self, shard: usize, bookmark: Blob) -> Result<Page> {
-        let ask = || self.cluster.send(shard, self.export_request(bookmark.clone()));
+        let mut fetch = PageFetch::new(self.export_request(bookmark));
+        let on_piece = || *self.paged_at.lock().expect("no holder panics") = Instant::now();
+        let ask = || self.cluster.fetch(shard, &mut fetch, on_piece);
         await_page(shard, ask, &self.paged_at, self.cluster.waits_for_ever, Instant::now)
     }
 
@@ -374,7 +378,7 @@ impl Backup {
         let mut after = Position::end_of(after);
         while after < Position::end_of(checkpoint.at) {
             let request = changes_request(after, checkpoint.at, self.excluded.clone());
-            let report = match self.cluster.send(shard, request)? {
+            let report = match self.cluster.fetch(shard, &mut PageFetch::new(request), || ())? {
                 ControlResponse::History(report) => *report,
                 ControlResponse::Lost => return Err(explain(shard, LogGap::Rebuilt)),
                 other => return Err(unexpected(shard, other)),
@@ -531,7 +535,7 @@ struct OpenSegment {
 /// Asks until a shard gives a page. `paged_at` is when any job last got one.
 fn await_page(
     shard: usize,
-    ask: impl Fn() -> Result<ControlResponse>,
+    mut ask: impl FnMut() -> Result<ControlResponse>,
     paged_at: &Mutex<Instant>,
     waits_for_ever: bool,
     now: impl Fn() -> Instant,
