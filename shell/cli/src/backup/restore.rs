@@ -159,19 +159,47 @@ impl Target {
 
     fn send(&self, shard: usize, phase: RestorePhase) -> Result<()> {
         let control = ControlRequest::Restore(self.id, phase);
-        loop {
-            match self.cluster.send(shard, control.clone())? {
-                ControlResponse::Done | ControlResponse::Restored => return Ok(()),
-                ControlResponse::Checking => {}
-                ControlResponse::Full => bail!("shard {shard}'s disks are full; free some space"),
-                ControlResponse::Invalid => bail!(
-                    "shard {shard} was given entries that no backup has; start again from empty \
-                     directories"
-                ),
-                other => bail!("shard {shard} answered {other:?}"),
+        while !is_done(shard, self.cluster.send(shard, control.clone())?)? {}
+        Ok(())
+    }
+
+    /// Sends a batch, in as many requests as the links between nodes need.
+    fn fill(&self, shard: usize, mut entries: &[Entry]) -> Result<()> {
+        while !entries.is_empty() {
+            let mut sent = 0;
+            let response = self.cluster.send_paced(shard, |limit| {
+                sent = limit.map_or(entries.len(), |limit| count_within(entries, limit as usize));
+                ControlRequest::Restore(self.id, RestorePhase::Fill(entries[..sent].to_vec()))
+            })?;
+            if is_done(shard, response)? {
+                entries = &entries[sent..];
             }
         }
+        Ok(())
     }
+}
+
+/// Whether a shard has carried out a phase, or must be told again.
+fn is_done(shard: usize, response: ControlResponse) -> Result<bool> {
+    match response {
+        ControlResponse::Done | ControlResponse::Restored => Ok(true),
+        ControlResponse::Checking => Ok(false),
+        ControlResponse::Full => bail!("shard {shard}'s disks are full; free some space"),
+        ControlResponse::Invalid => bail!(
+            "shard {shard} was given entries that no backup has; start again from empty directories"
+        ),
+        other => bail!("shard {shard} answered {other:?}"),
+    }
+}
+
+/// How many of the first entries fit in so many bytes, but at least one.
+fn count_within(entries: &[Entry], limit: usize) -> usize {
+    let mut bytes = 0;
+    let fitting = entries.iter().take_while(|entry| {
+        bytes += codec::encoded_size(entry);
+        bytes <= limit
+    });
+    fitting.count().max(1)
 }
 
 /// Gathers entries into a batch for each of the target's shards.
@@ -190,12 +218,12 @@ impl Sink for Filler<'_> {
     fn add(&mut self, entry: Entry) -> Result<()> {
         let shard = usize::from(entry.slot().shard(self.target.shards).0);
         let full = self.batches.entry(shard).or_default().add(entry);
-        full.map_or(Ok(()), |entries| self.target.send(shard, RestorePhase::Fill(entries)))
+        full.map_or(Ok(()), |entries| self.target.fill(shard, &entries))
     }
 
     fn flush(self) -> Result<()> {
         let mut batches = self.batches.into_iter();
-        batches.try_for_each(|(shard, it)| self.target.send(shard, RestorePhase::Fill(it.entries)))
+        batches.try_for_each(|(shard, it)| self.target.fill(shard, &it.entries))
     }
 }
 
