@@ -23,4 +23,4 @@ So a page's head, its epochs and its errors are as fresh as any other's, and a c
 **The tests** are `a_queue_of_consumers_gets_past_any_page_that_one_alone_would` and the five after it. Their link now takes time by the byte, where it took the same time for each page.
 
 **The cost.** The format between nodes is now 15. Each piece costs its leader a whole scan, so a record of 7 MiB is loaded some 25 times over a link of 8 Mbit/s, and a few times over a fast one.
-A consumer is told `OVERLOADED` until the last piece has come, and must ask the same worker again within 30 seconds. `tallyport changes` gives up after 30 seconds unless it is following, and may then be run again. A link must still carry an ordinary page, of up to 512 KiB, within a deadline. A backup's pages do not go in pieces. [Those are open bugs](bug-pages-never-in-time.md).
+A consumer is told `OVERLOADED` until the last piece has come, and must ask the same worker again within 30 seconds. `tallyport changes` gives up after 30 seconds unless it is following, and may then be run again. [Ordinary pages](bug-ordinary-pages.md) and [a backup's](bug-backup-slow-link.md) were dealt with later, and [two cases are open](bug-pages-never-in-time.md).

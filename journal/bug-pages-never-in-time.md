@@ -1,17 +1,15 @@
 # Some pages never cross a slow link in time
 
-This bug is open: a backup's page, an ordinary page of history, and a page that changes or takes several rounds do not get further from one try to the next, so over a slow link each can be refused for ever.
+This bug is open: over a slow link, a page of a key's history that keeps changing can be refused for ever, and so can a crowd of readers on a very slow one.
 
-**How it showed.** No answer is wrong, and the reader gets `OVERLOADED` every time.
+**How it showed.** No answer is wrong, and the reader gets `OVERLOADED` every time. Both cases are from the protocol tests.
 
-- Three real nodes had peer links of 2 Mbit/s, and 2 MiB in each shard. A backup that could reach only one node failed after a minute. One that could reach all three finished, since it tries up to five nodes in turn, and so found each shard's leader.
-  A page of a snapshot has 1 MiB, and a page of changes may be one whole transaction.
-- An ordinary page of the feed has 256 KiB, and one of a key's history up to 512. In the protocol test, none came in a minute over a link of 45,000 bytes a second.
 - A key was given a large value every six seconds, and the first page of its history took eight to cross. It began again each time.
-- A key had been given two values of 450 KB, and its history took two seconds and three rounds to fetch. One reader got it, and none of twelve who queued for it.
+- A key had been given two values of 900 KB, and the link carried 90,000 bytes a second. One reader got its history within a minute, and twelve did later, but none of forty did in 400 seconds. At 9,000 bytes a second, four consumers of the feed got a page, and none of twelve did.
 
-**The cause.** Only a large result of a reader's scan [goes in pieces](bug-feed-slow-queue.md) that outlast their request, and only while it stays the same. Every request repeats the rounds before it, and none begins after the deadline, which in a standing queue comes just after the turn.
+**The cause.** A first page must show every write that was acknowledged before its request. If the key is written faster than the link can carry, no such page can arrive, and an older one would be stale.
+In a standing queue a turn comes just before the deadline. It must be enough for the smallest page, and for the rounds that come before the one that [goes in pieces](bug-feed-slow-queue.md). That second cause was not traced further.
 
-**What has not been tried.** A snapshot's page would need a new request between nodes to go in pieces. A coordinator could ask for smaller ordinary pages after a miss, but it cannot tell a slow link from a leader that has died.
+**What has been fixed.** [A backup's pages](bug-backup-slow-link.md), [a restore's batches](bug-restore-slow-link.md), and [ordinary pages and most that take several rounds](bug-ordinary-pages.md) now get on.
 
-**The expected failures** are `a_page_that_takes_longer_than_a_deadline_to_cross_its_link_is_copied`, `an_ordinary_page_that_takes_longer_than_a_deadline_is_read_too`, `a_slow_page_that_keeps_changing_is_read_too` and `a_queue_of_readers_gets_past_a_slow_page_that_takes_several_rounds`.
+**The expected failures** are `a_slow_page_that_keeps_changing_is_read_too` and `a_crowd_of_readers_gets_past_a_page_of_several_rounds_that_takes_half_a_minute`.

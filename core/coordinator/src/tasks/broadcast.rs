@@ -202,7 +202,7 @@ impl Broadcast {
                 return Progress::AwaitingMajority(shard);
             }
             if has_permit {
-                self.note_missed(&mut context.download, now);
+                self.note_missed(false, &mut context.download, now);
             }
             return match self.leave_room() {
                 true => Progress::AwaitingLeader(shard),
@@ -229,7 +229,11 @@ impl Broadcast {
             return Progress::NeedsPermit(Resource::BackupPages, cost);
         }
         self.asked_at.get_or_insert(now);
-        if let (None, Purpose::History(_, queries, fetch)) = (self.request_id, &mut self.purpose) {
+        if let (None, Purpose::History(task, queries, fetch)) = (self.request_id, &mut self.purpose)
+        {
+            if !fetch.is_under_way() {
+                task.size_page(queries, context.download.halvings());
+            }
             let is_late = deadline.sooner_by(context.tuning.deadline / 2).has_passed(now);
             if is_late && !fetch.is_under_way() {
                 context.download.resume(fetch, queries);
@@ -255,7 +259,7 @@ impl Broadcast {
 
     /// Call this when it ends. Only a reader of history that is told to try again keeps its page's room.
     pub fn note_end(&self, answer: &Answer, download: &mut Download, now: Instant) {
-        self.note_missed(download, now);
+        self.note_missed(matches!(answer, Answer::Overloaded), download, now);
         if let Purpose::History(_, _, fetch) = &self.purpose
             && !matches!(answer, Answer::Overloaded)
         {
@@ -263,15 +267,20 @@ impl Broadcast {
         }
     }
 
-    /// Call this when it ends, or stops waiting for a silent shard. It notes whether a large page of
-    /// history has failed to come.
-    fn note_missed(&self, download: &mut Download, now: Instant) {
+    /// Call this when it ends, or stops waiting for a silent shard. It notes whether a page of
+    /// history has failed to come. One that `is_refused` may have run out of time between two rounds.
+    fn note_missed(&self, is_refused: bool, download: &mut Download, now: Instant) {
         let awaits_reply = self.awaited.values().any(Option::is_some);
         if let Purpose::History(task, _, fetch) = &self.purpose
             && task.may_be_large()
-            && (awaits_reply || fetch.is_under_way())
+            && (awaits_reply || fetch.is_under_way() || is_refused && fetch.has_fetched_much)
         {
             download.note_missed(fetch, awaits_reply, now);
+        } else if let Purpose::History(task, _, fetch) = &self.purpose
+            && task.scans_feed()
+            && awaits_reply
+        {
+            download.note_missed_whole(fetch, now);
         }
     }
 
@@ -299,6 +308,8 @@ impl Broadcast {
                     }
                     Arrival::Refused => return Some(self.give_up(Answer::Overloaded)),
                 }
+            } else {
+                fetch.has_fetched_much |= history::memory_of(&response) > FEW_RECORD_BYTES;
             }
             self.record_bytes += history::memory_of(&response);
         }
@@ -371,7 +382,10 @@ impl Broadcast {
                 *self = Broadcast::new(Purpose::Relay(control.clone()), shards.iter().copied());
                 return self.poll(deadline, has_permit, context, clock);
             }
-            Purpose::History(task, queries, _) => {
+            Purpose::History(task, queries, fetch) => {
+                if task.is_page_full(self.record_bytes, context.download.halvings()) {
+                    context.download.note_full_page(fetch, clock.now());
+                }
                 let responses = responses.map(|(_, response)| response);
                 let (cluster, room) = (context.routes.cluster(), context.tuning.max_reply_bytes);
                 match task.advance(queries, responses, cluster, room, clock) {

@@ -4,6 +4,9 @@
 //! It would then do so every time, and cross the link in vain. So for a while after one has, large
 //! pages are asked for in pieces, which are kept for the next request. They are of one page at a
 //! time, since a coordinator has memory for only one.
+//!
+//! An ordinary page may miss its deadline too. The feed's are then made smaller, and smaller results
+//! go in pieces. If the cause was a dead leader, a few prompt pages undo that.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -27,6 +30,10 @@ const FIRST_ROUND_BYTES: Threshold = Threshold::new(64 << 10, 600);
 const MAX_ROUND_BYTES: usize = 64 << 20;
 /// A round is to spend about this long on its link. Its reply is awaited for twice as long, at least.
 const ROUND_TIME: Duration = Duration::from_millis(300);
+/// An ordinary page is halved at most so many times.
+const MAX_HALVINGS: u32 = 6;
+/// What may come whole is halved less often, so that small pages never compete for the one room.
+const MAX_WHOLE_HALVINGS: u32 = 3;
 
 /// What a coordinator has of the page that it is fetching in pieces.
 #[derive(Default)]
@@ -34,6 +41,8 @@ pub struct Download {
     slow: Option<Slow>,
     /// How many requests have met a piece.
     fetches: u64,
+    /// How many times ordinary pages are halved, and until when.
+    halvings: Option<(u32, Instant)>,
 }
 
 struct Slow {
@@ -69,6 +78,8 @@ pub struct Fetch {
     /// How long a round takes that brings next to nothing. Every round repeats the shards' scans.
     scan_time: Option<Duration>,
     has_progressed: bool,
+    /// Whether a large reply has come whole, which the next request would have to fetch again.
+    pub has_fetched_much: bool,
 }
 
 /// What became of a piece.
@@ -81,9 +92,18 @@ pub enum Arrival {
 
 impl Fetch {
     pub fn new(request: HistoryRequest) -> Fetch {
-        let (number, unfinished, round, round_bytes, scan_time, has_progressed) =
+        let (number, unfinished, round, round_bytes, scan_time, has_progressed, has_fetched_much) =
             Default::default();
-        Fetch { request, number, unfinished, round, round_bytes, scan_time, has_progressed }
+        Fetch {
+            request,
+            number,
+            unfinished,
+            round,
+            round_bytes,
+            scan_time,
+            has_progressed,
+            has_fetched_much,
+        }
     }
 
     pub fn begin_round(&mut self, now: Instant) {
@@ -98,11 +118,31 @@ impl Fetch {
 
 impl Download {
     pub fn deadline(&self) -> Option<Instant> {
-        self.slow.as_ref().map(|slow| slow.until)
+        self.slow.iter().map(|slow| slow.until).chain(self.halvings.map(|(_, until)| until)).min()
     }
 
     pub fn expire(&mut self, now: Instant) {
         self.slow.take_if(|slow| slow.until <= now);
+        self.halvings.take_if(|(_, until)| *until <= now);
+    }
+
+    pub fn halvings(&self) -> u32 {
+        self.halvings.map_or(0, |(count, _)| count)
+    }
+
+    /// A request ends without a reply that would have come whole. One that was refused has not waited for it.
+    pub fn note_missed_whole(&mut self, fetch: &Fetch, now: Instant) {
+        if fetch.has_fetched_much || now - fetch.round.0 >= ROUND_TIME {
+            self.halvings = Some(((self.halvings() + 2).min(MAX_HALVINGS), now + SLOW_TTL));
+        }
+    }
+
+    /// A page of the feed has come that was about as large as it might be.
+    pub fn note_full_page(&mut self, fetch: &Fetch, now: Instant) {
+        if now - fetch.round.0 < ROUND_TIME / 2 {
+            self.halvings =
+                self.halvings.filter(|it| it.0 > 1).map(|(count, until)| (count - 1, until));
+        }
     }
 
     /// A request that had asked for a large page ends without it. If pieces get nowhere either, they
@@ -119,6 +159,8 @@ impl Download {
         }
         if awaits_reply && fetch.is_under_way() {
             slow.round_bytes = (slow.round_bytes / 4).max(LEAST_BYTES.get());
+        } else if awaits_reply || fetch.has_fetched_much {
+            self.note_missed_whole(fetch, now);
         }
     }
 
@@ -147,11 +189,12 @@ impl Download {
         let share =
             |bytes: usize, among: usize| (bytes / among.max(1)).max(LEAST_BYTES.get()) as u32;
         let round_bytes = self.slow.as_ref()?.round_bytes;
+        let whole_bytes = WHOLE_BYTES.get() >> self.halvings().min(MAX_WHOLE_HALVINGS);
         let (from, length) = match fetch.unfinished.get(&shard) {
             Some(&from) => (from, share(round_bytes, fetch.round.1)),
             None => (0, LEAST_BYTES.get() as u32),
         };
-        Some(PieceRequest { whole_up_to: share(WHOLE_BYTES.get(), shards), from, length })
+        Some(PieceRequest { whole_up_to: share(whole_bytes, shards), from, length })
     }
 
     /// Takes a piece of the result of this shard's scan.
@@ -190,6 +233,7 @@ impl Download {
         };
         let partial = slow.results.entry(key).or_insert_with(new);
         partial.met_by = partial.met_by.max(number);
+        partial.query.clone_from(query);
         if piece.from as usize == partial.bytes.len() {
             partial.bytes.extend_from_slice(&piece.bytes);
             fetch.round_bytes += piece.bytes.len();

@@ -41,6 +41,8 @@ pub struct HistoryTask {
     round: Round,
     /// Whether it may have changed a shard's settings.
     pub may_have_effect: bool,
+    /// Whether this round repeats the last, with room for old values.
+    is_repeat: bool,
 }
 
 /// The round that is in flight.
@@ -70,7 +72,8 @@ struct Gather {
 
 impl HistoryTask {
     pub fn start(request: HistoryRequest, shards: u16) -> (HistoryTask, Queries) {
-        let mut task = HistoryTask { shards, round: Round::Status, may_have_effect: false };
+        let mut task =
+            HistoryTask { shards, round: Round::Status, may_have_effect: false, is_repeat: false };
         let queries = match request {
             HistoryRequest::Configure(it) => task.ask_all(Round::Clocks(it), ShardQuery::Status),
             HistoryRequest::Status => task.ask_all(Round::Status, ShardQuery::Status),
@@ -103,6 +106,25 @@ impl HistoryTask {
             Round::Gather(_) => true,
             _ => false,
         }
+    }
+
+    /// If this round begins a page of the feed, makes that smaller by so many halvings.
+    pub fn size_page(&self, queries: &mut Queries, halvings: u32) {
+        for query in queries.values_mut().filter(|_| self.scans_feed() && !self.is_repeat) {
+            if let ShardQuery::Scan { max_bytes, .. } = query {
+                *max_bytes = self.feed_share(halvings);
+            }
+        }
+    }
+
+    /// Whether this round is for a page of the feed, and records of so much memory are most of one.
+    pub fn is_page_full(&self, record_bytes: usize, halvings: u32) -> bool {
+        self.scans_feed() && record_bytes >= (FEED_BYTES.get() >> halvings) / 2
+    }
+
+    fn feed_share(&self, halvings: u32) -> u32 {
+        let share = (FEED_BYTES.get() >> halvings) / usize::from(self.shards.max(1));
+        share.max(LEAST_SHARD_BYTES.get()) as u32
     }
 
     /// The memory of the records that it has kept from earlier rounds.
@@ -140,7 +162,9 @@ impl HistoryTask {
             },
         };
         let reports: Vec<_> = responses.map(report).collect();
-        if let Some(again) = self.ask_for_old_values(asked, &reports, room) {
+        let again = self.ask_for_old_values(asked, &reports, room);
+        self.is_repeat = again.is_some();
+        if let Some(again) = again {
             return Next::Ask(again);
         }
         let status = reports.iter().map(|it| it.status).reduce(combine).unwrap_or_default();
@@ -260,8 +284,7 @@ impl HistoryTask {
     }
 
     fn scan(&mut self, cursor: Cursor, partition: Partition, start: Start) -> Queries {
-        let share = FEED_BYTES.get() / usize::from(self.shards.max(1));
-        let max_bytes = share.max(LEAST_SHARD_BYTES.get()) as u32;
+        let max_bytes = self.feed_share(0);
         let selection = Selection::Partition(partition);
         let query = ShardQuery::Scan { after: cursor.after, selection, max_bytes };
         self.ask_all(Round::Scan(cursor, partition, start), query)

@@ -1024,9 +1024,46 @@ fn a_page_that_is_served_beside_a_lost_shard_leaves_its_room() {
     assert_eq!(served, [true; 2]);
 }
 
-/// An expected failure: journal/bug-pages-never-in-time.md says why.
 #[test]
-#[should_panic(expected = "no page came")]
+fn smaller_pages_of_the_feed_leave_nothing_out_and_soon_grow_again() {
+    let mut harness = with_history();
+    let mut cursor = None;
+    read_on(&mut harness, &mut cursor);
+    // A shard at first leaves out the old value of the second write.
+    for text in ["u", "v"] {
+        assert_eq!(harness.run(&format!("SET b {}", text.repeat(20_000))), "ok");
+    }
+    for number in 1..200 {
+        let line = ('a'..='i').map(|key| format!("SET {key}{number} {}", "v".repeat(1000)));
+        assert_eq!(harness.run(&line.collect::<Vec<_>>().join(", ")), "ok");
+    }
+    let read_all = |harness: &mut Harness| {
+        let (mut next, mut pages) = (cursor.unwrap(), Vec::<Vec<Transaction>>::new());
+        while pages.iter().map(Vec::len).sum::<usize>() < 201 {
+            let request = HistoryRequest::Changes(Start::After(next), Partition::WHOLE);
+            let HistoryAnswer::Changes(page) = ask(harness, request) else { panic!("no page") };
+            next = page.next;
+            pages.push(page.transactions);
+        }
+        pages
+    };
+    let ordinary = read_all(&mut harness);
+    let request = HistoryRequest::Changes(Start::After(cursor.unwrap()), Partition::WHOLE);
+    (0..3).for_each(|_| miss_a_page(&mut harness, &request));
+    let smaller = read_all(&mut harness);
+    assert!((ordinary.len() + 1..ordinary.len() + 8).contains(&smaller.len()));
+    assert!(smaller.concat() == ordinary.concat());
+    end_history(harness);
+}
+
+#[test]
+fn an_ordinary_page_of_a_keys_history_is_read_over_a_slow_link() {
+    let mut harness = with_history();
+    assert_eq!(harness.run(&format!("SET b1 {}", "v".repeat(200_000))), "ok");
+    assert_eq!(served(harness, &[key_request("b1")], 20_000), 1);
+}
+
+#[test]
 fn an_ordinary_page_that_takes_longer_than_a_deadline_is_read_too() {
     let mut harness = with_history();
     let mut cursor = None;
@@ -1045,6 +1082,27 @@ fn an_ordinary_page_that_takes_longer_than_a_deadline_is_read_too() {
 /// An expected failure: journal/bug-pages-never-in-time.md says why.
 #[test]
 #[should_panic(expected = "their turns came too late")]
+fn a_crowd_of_readers_gets_past_a_page_of_several_rounds_that_takes_half_a_minute() {
+    assert_eq!(served_two_values(1, 900_000, 10_000), 1);
+    assert_eq!(served_two_values(40, 900_000, 10_000), 40, "their turns came too late");
+}
+
+/// How many readers get the history of a key that has been given two values of this size.
+fn served_two_values(readers: usize, size: usize, page_millis: u64) -> usize {
+    let mut harness = with_history();
+    for text in ["u", "v"] {
+        assert_eq!(harness.run(&format!("SET b1 {}", text.repeat(size))), "ok");
+    }
+    served(harness, &vec![key_request("b1"); readers], page_millis)
+}
+
+#[test]
+fn a_page_whose_rounds_each_come_in_time_but_not_all_together_is_read_too() {
+    assert_eq!(served_two_values(1, 450_000, 4000), 1);
+    assert_eq!(served_two_values(12, 450_000, 600), 12);
+}
+
+#[test]
 fn a_queue_of_readers_gets_past_a_slow_page_that_takes_several_rounds() {
     let served_of = |readers| {
         let mut harness = with_history();
