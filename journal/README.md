@@ -251,6 +251,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [late-huge-backlog](bug-late-huge-backlog.md) | A paused node judged by counts of bytes and seconds where a backlog ended, and now waits for evidence that its client has nothing left to send. |
 | [late-lease](bug-late-lease.md) | A late request hid what a shard had granted since, and the check that it confused has been removed. |
 | [late-on-the-wire](bug-late-on-the-wire.md) | This bug is open: a write without an ID that is held up between its client and the node can replace a newer value long afterwards. |
+| [late-quarantine-alarm](bug-late-quarantine-alarm.md) | Files in quarantine were compared with the forks only when they would have been deleted, so they are now compared as soon as every shard has a majority. |
 | [late-slow-backlog](bug-late-slow-backlog.md) | Only the first second of a backlog was taken for stale, so over a slow link an abandoned write still replaced a newer value. |
 | [late-small-window](bug-late-small-window.md) | If a paused node's sockets held less than 32 KiB, an abandoned write without an ID that came over a slow link could replace a newer value. |
 | [late-under-tls](bug-late-under-tls.md) | TLS hid from a node that its input had been cut in the middle of a command, so it took an abandoned backlog for new writes and ran it. |

@@ -23,7 +23,7 @@ The script used to accept files that were merely still in the quarantine. It now
 
 **The cost.** Each set's log is read once before it is deleted. In a cluster that has ever had a fork, however long ago, a node with a damaged log keeps its old files until an operator takes them. If its new replicas do not fit beside them, their repair waits for that too. No format changes.
 
-**Its limits.** The alarm comes when the files would have been deleted, and not while the cluster is still being repaired. A log that an earlier build wrote has no mark until this build has written to it.
+**Its limits.** The alarm came only when the files would have been deleted, [until a later fix](bug-late-quarantine-alarm.md). A log that an earlier build wrote has no mark until this build has written to it.
 
 **A trust that only the set knows of.** If the only record of a trust was in a log that could not be read, the cluster looked like one that never had a trust, and the set was deleted. The disk now makes an empty file named `FORKED` before it writes a shard's record that shows a fork, and that file moves with the set.
 If there is no room for it, each later write tries again. It costs two syncs in a run of such a node. The test is `unreadable_files_are_kept_if_they_went_on_from_a_trusted_disk_unknown_to_the_cluster`, and the mutant is `quarantine_forked`.

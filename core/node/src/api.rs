@@ -157,6 +157,8 @@ pub enum Effect {
     /// From worker 0: this cluster no longer needs the files that are in quarantine,
     /// unless they may hold writes that one of these forks left out.
     DeleteQuarantined(ClusterId, ShardForks),
+    /// From worker 0: those files must stay for now, but any that may hold such writes are to be reported.
+    CompareQuarantined(ClusterId, ShardForks),
     /// A copy of an envelope that never left this worker, for an observer.
     Delivered(Envelope),
     /// Drop this, on another thread if there is one: freeing a whole cache takes a long time.

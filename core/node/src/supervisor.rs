@@ -248,6 +248,9 @@ impl Supervisor {
                     router.emit(Effect::Admin(ticket, answer));
                 }
                 placement::Effect::SetAside(request) => router.emit(Effect::Disk(request)),
+                placement::Effect::CompareQuarantined(cluster, forks) => {
+                    router.emit(Effect::CompareQuarantined(cluster, forks));
+                }
                 placement::Effect::DeleteQuarantined(cluster, forks) => {
                     router.emit(Effect::DeleteQuarantined(cluster, forks));
                 }

@@ -94,6 +94,8 @@ pub enum Effect {
     /// The files from this cluster that are in quarantine are no longer needed,
     /// unless they may hold writes that one of these forks left out.
     DeleteQuarantined(ClusterId, ShardForks),
+    /// Those files must stay for now, but any that may hold such writes are to be reported at once.
+    CompareQuarantined(ClusterId, ShardForks),
     /// An operator says that the disk is current, so its replicas need wait no longer.
     TrustDisk,
     /// Stops the node, for this reason.

@@ -254,6 +254,18 @@ pub fn delete_quarantined(dir: &Path, cluster: ClusterId, forks: ShardForks) {
     _ = std::thread::Builder::new().name("quarantine".into()).spawn(delete);
 }
 
+/// Compares on a thread of its own too. If that fails, it is done again before anything is deleted.
+pub fn compare_quarantined(dir: &Path, cluster: ClusterId, forks: ShardForks) {
+    let mut config = storage::Config::new(dir, SALVAGE_MEMORY, 1);
+    config.describe = tallyport_node::describe_entry;
+    let compare = move || {
+        if let Err(error) = quarantine::compare(&config, cluster, &forks) {
+            tracing::warn!("cannot compare the files in quarantine with the forks: {error}");
+        }
+    };
+    _ = std::thread::Builder::new().name("quarantine".into()).spawn(compare);
+}
+
 #[cfg(test)]
 mod tests {
     use tallyport_model::{GroupId, NodeId, ReplicaId, disk::*};

@@ -210,6 +210,9 @@ fn supervise(shared: &Arc<Shared>, acceptor: &mut Acceptor) -> Option<Stop> {
                 let is_fatal = matches!(stop, Stop::Failed(_) | Stop::Foreign(_));
                 return if draining && !is_fatal { None } else { Some(stop) };
             }
+            Some(Notice::CompareQuarantined(cluster, forks)) => {
+                data_files::compare_quarantined(&shared.config.dir, cluster, forks);
+            }
             Some(Notice::DeleteQuarantined(cluster, forks)) => {
                 data_files::delete_quarantined(&shared.config.dir, cluster, forks);
             }

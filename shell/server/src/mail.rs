@@ -71,6 +71,8 @@ pub enum Notice {
     /// This cluster no longer needs the files that are in quarantine,
     /// unless they may hold writes that one of these forks left out.
     DeleteQuarantined(ClusterId, ShardForks),
+    /// Those files must stay for now, but any that may hold such writes are to be reported.
+    CompareQuarantined(ClusterId, ShardForks),
     /// The core says that the node must stop, and why.
     Stop(Stop),
     /// A worker has closed all of its connections after [`Mail::CloseClients`].

@@ -9,7 +9,7 @@ use std::{
     fs,
     io::{self, Write},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Mutex},
 };
 
 use tallyport_model::{
@@ -38,6 +38,9 @@ const FORKED: &str = "FORKED";
 const LOST_WRITES: &str = "lost-writes.txt";
 /// Ends the name of a set that is being deleted, whose remains would otherwise be kept as unreadable.
 const CLEARED: &str = "-cleared";
+
+/// Held while sets are compared or deleted, since a set that is open would seem unreadable.
+static REVIEW: Mutex<()> = Mutex::new(());
 
 /// Marks the node's files as ones that must not be deleted. The mark is a file of its own, since
 /// it matters only when the log can no longer be read.
@@ -100,9 +103,27 @@ fn is_any_fork_known(set: &Path, forks: &ShardForks) -> bool {
     !forks.is_empty() || fs::exists(set.join(FORKED)).unwrap_or(true)
 }
 
+/// Sets aside at once those sets of `cluster` that [`delete`] would keep because of a fork, and
+/// leaves the others where they are.
+pub fn compare(config: &Config, cluster: ClusterId, forks: &ShardForks) -> io::Result<()> {
+    let _only_one = REVIEW.lock();
+    for (owner, set) in list(&config.dir)? {
+        let is_cleared = set.as_os_str().as_encoded_bytes().ends_with(CLEARED.as_bytes());
+        if owner == cluster && !is_cleared && !has_diverged(&set) && is_any_fork_known(&set, forks)
+        {
+            let files = Config { dir: set.clone(), ..config.clone() };
+            if may_hold_lost_writes(&files, forks).unwrap_or(true) {
+                set_aside::keep_directory(&config.dir, &set)?;
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Deletes the sets that belonged to `cluster`, and returns where they were. One that may hold writes
 /// which its shards have lost is set aside for an operator instead.
 pub fn delete(config: &Config, cluster: ClusterId, forks: &ShardForks) -> io::Result<Vec<PathBuf>> {
+    let _only_one = REVIEW.lock();
     let mut deleted = Vec::new();
     for (owner, set) in list(&config.dir)? {
         if owner != cluster || has_diverged(&set) {

@@ -693,6 +693,7 @@ impl Cluster {
                 self.events.push((self.now, index, event));
             }
             Effect::Dispose(_) | Effect::Slow(..) | Effect::Users(_) => {}
+            Effect::CompareQuarantined(..) => {}
             Effect::DeleteQuarantined(cluster, _) => {
                 machine.disk.contents.quarantined.retain(|&other| other != cluster);
             }

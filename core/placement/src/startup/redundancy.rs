@@ -6,12 +6,13 @@
 //! again, because making those copies reads, and so checks, what the others hold. If the rest of
 //! the copies cannot be made for want of the room that they take, a live majority has to be enough.
 //! Neither shows that the others hold what a trusted disk lacked, so the disk is also given the forks.
+//! It compares the files with them as soon as there is a majority, so that an alarm waits for no repair.
 
 use std::time::Duration;
 
 use tallyport_model::{
     ClusterId, GroupId, Instant, NodeId,
-    disk::{DiskCondition, Recovered},
+    disk::{DiskCondition, Recovered, ShardForks},
     placement::{Message, Redundancy, Role, ShardMap},
 };
 
@@ -20,6 +21,8 @@ use crate::{Effect, Stop, outbox::Outbox};
 pub(crate) struct RedundancyCheck {
     condition: DiskCondition,
     quarantined: Vec<ClusterId>,
+    /// The forks with which the files in quarantine were last compared.
+    compared_with: Option<ShardForks>,
     join: Vec<String>,
     /// A member that came looking for whoever had this address before.
     inviter: Option<NodeId>,
@@ -41,6 +44,7 @@ impl RedundancyCheck {
         RedundancyCheck {
             condition,
             quarantined,
+            compared_with: None,
             join,
             inviter: None,
             is_room_needed: false,
@@ -103,14 +107,19 @@ impl RedundancyCheck {
         // Waiting for every replica would be waiting for ever, if the old files are in their way.
         let is_in_the_way = std::mem::take(&mut self.is_room_needed) || is_disk_full;
         let enough = if is_in_the_way { Redundancy::Majority } else { Redundancy::Full };
-        if redundancy >= enough
+        if redundancy >= Redundancy::Majority
             && self.quarantined.contains(&cluster)
             && let Some(map) = map
         {
-            self.quarantined.retain(|&other| other != cluster);
             let shards = map.groups.range(..GroupId::MAP).filter(|(_, it)| !it.forks.is_empty());
-            let forks = shards.map(|(&group, it)| (group, it.forks.clone())).collect();
-            out.effects.push(Effect::DeleteQuarantined(cluster, forks));
+            let forks: ShardForks = shards.map(|(&group, it)| (group, it.forks.clone())).collect();
+            if redundancy >= enough {
+                self.quarantined.retain(|&other| other != cluster);
+                out.effects.push(Effect::DeleteQuarantined(cluster, forks));
+            } else if self.compared_with.as_ref() != Some(&forks) {
+                self.compared_with = Some(forks.clone());
+                out.effects.push(Effect::CompareQuarantined(cluster, forks));
+            }
         }
         (redundancy >= Redundancy::Majority && self.condition != DiskCondition::Sound)
             .then_some(Stop::Replaceable(cluster))

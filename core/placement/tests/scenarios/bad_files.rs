@@ -94,6 +94,23 @@ fn files_in_quarantine_are_judged_by_a_fork_that_the_map_has_yet_to_hear_of() {
 }
 
 #[test]
+fn files_in_quarantine_are_compared_with_each_fork_while_the_cluster_is_still_degraded() {
+    use tallyport_model::disk::{Fork, Position};
+
+    let fork = Fork { last: Position { term: 1, index: 10 }, term: 1 << 20 };
+    let (mut harness, group) = (Harness::formed(3), GroupId(0));
+    let mut disk = harness.nodes[1].disk.clone();
+    disk.quarantined = vec![harness.cluster.unwrap()];
+    harness.kill(2);
+    harness.restart_with(1, disk);
+    harness.run(seconds(10));
+    harness.groups.get_mut(&group).unwrap().forks.push(fork);
+    harness.run(seconds(20));
+    assert_eq!(harness.comparisons, [[].into(), [(group, vec![fork])].into()]);
+    assert_eq!(harness.nodes[1].disk.quarantined.len(), 1, "none is deleted yet");
+}
+
+#[test]
 fn files_in_quarantine_stay_until_every_group_is_whole_or_the_disk_is_full() {
     for is_full in [false, true] {
         let mut harness = Harness::formed(3);

@@ -86,6 +86,8 @@ pub struct Harness {
     pub rng: Rng,
     pub tuning: Tuning,
     pub loss_percent: u8,
+    /// The forks that came with each request to compare files in quarantine.
+    pub comparisons: Vec<tallyport_model::disk::ShardForks>,
     /// Two nodes whose messages to each other are all lost.
     pub broken_link: Option<[usize; 2]>,
     /// Whether the disks are being written to.
@@ -117,6 +119,7 @@ impl Harness {
             rng: Rng::with_seed(seed),
             tuning: Tuning { dead_timeout: seconds(20), ..Tuning::default() },
             loss_percent: 0,
+            comparisons: Vec::new(),
             broken_link: None,
             busy: true,
             is_map_held: false,
@@ -264,6 +267,7 @@ impl Harness {
                     assert!(self.answers.insert(ticket, answer).is_none())
                 }
                 Effect::SetAside(_) => {}
+                Effect::CompareQuarantined(_, forks) => self.comparisons.push(forks),
                 Effect::DeleteQuarantined(cluster, forks) => {
                     self.nodes[index].disk.judged_by = forks;
                     self.nodes[index].disk.quarantined.retain(|&other| other != cluster);

@@ -461,6 +461,9 @@ impl Dispatcher {
             Effect::Users(users) => self.node.authenticator.update(&users),
             Effect::Dispose(garbage) => self.node.disposer.dispose(garbage),
             Effect::Event(event) => self.node.acceptor.send(Notice::Event(event)),
+            Effect::CompareQuarantined(id, forks) => {
+                self.node.acceptor.send(Notice::CompareQuarantined(id, forks))
+            }
             Effect::DeleteQuarantined(id, forks) => {
                 self.node.acceptor.send(Notice::DeleteQuarantined(id, forks))
             }

@@ -62,6 +62,15 @@ fn entries_that_a_fork_leaves_out_are_set_aside_before_the_same_write_destroys_t
 
 #[test]
 fn files_in_quarantine_are_deleted_only_if_they_hold_nothing_that_a_fork_left_out() {
+    assert_quarantine_is_judged(false);
+}
+
+#[test]
+fn files_in_quarantine_are_judged_alike_before_they_may_be_deleted() {
+    assert_quarantine_is_judged(true);
+}
+
+fn assert_quarantine_is_judged(is_compared_first: bool) {
     for (missing, fork_at, is_kept) in [
         (&["engine/MANIFEST"][..], Some(4), true),
         (&["engine/MANIFEST"], Some(5), false),
@@ -87,6 +96,11 @@ fn files_in_quarantine_are_deleted_only_if_they_hold_nothing_that_a_fork_left_ou
         let forks = fork.map(|fork| (GroupId(1), vec![fork])).into_iter().collect();
         let mut config = Config::new(dir.path(), 64 << 20, 1);
         config.describe = |_, add| add(format_args!("a write"));
+        if is_compared_first {
+            quarantine::compare(&config, cluster, &forks).unwrap();
+            assert_eq!(set_aside::list(dir.path()).unwrap().len(), usize::from(is_kept));
+            assert_eq!(set.exists(), !is_kept, "nothing is deleted yet");
+        }
         quarantine::delete(&config, cluster, &forks).unwrap();
         assert!(!set.exists() && quarantine::list(dir.path()).unwrap().is_empty());
         let kept = set_aside::list(dir.path()).unwrap();
