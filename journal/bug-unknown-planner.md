@@ -14,4 +14,7 @@ A node that came back with an old map never got a new one if its links to the pl
 
 **The cost.** A node that has lost the planner sends up to five more small messages with each greeting. No format changed.
 
-**Its limit.** A node that can reach none of those nodes either still needs a `--join` that names one which it can.
+**A node that reached none of those either** got no map, although it could reach other members. With each greeting it now also greets one more member of its own map, in turn, beginning after itself. That costs one small message each time.
+The test is `a_node_that_reaches_no_replica_of_the_map_that_it_knows_gets_the_map`, and the mutant is `greets_in_turn`.
+
+**Its limit.** The search takes longer the more members are out of reach. A node that can reach no node that it has heard of still needs a `--join` that names one which it can.

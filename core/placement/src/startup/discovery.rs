@@ -1,10 +1,15 @@
 //! Peer discovery. A node sends `Hello` to its `--join` peers until it has a map, and again if it
-//! loses the planner. It then greets the nodes of the map's group too, as far as it knows them.
+//! loses the planner. It then greets the nodes of the map's group too, as far as it knows them,
+//! and each time one more member in turn.
 //!
 //! There is no gossip. A node without a map remembers who has sent it `Hello`, and `init` follows
 //! those addresses to find every node.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    ops::Bound::{Excluded, Unbounded},
+    time::Duration,
+};
 
 use tallyport_model::{GroupId, Instant, NodeId, placement::Message};
 
@@ -23,11 +28,14 @@ pub(crate) struct Discovery {
     greeters: BTreeMap<String, Instant>,
     /// A member that came looking for whoever had this address before.
     inviter: Option<NodeId>,
+    /// The member whose turn it last was to be greeted.
+    last_in_turn: Option<NodeId>,
 }
 
 impl Discovery {
     pub fn new(join: Vec<String>, interval: Duration, now: Instant) -> Discovery {
-        Discovery { join, interval, next: now, greeters: BTreeMap::new(), inviter: None }
+        let (greeters, inviter, last_in_turn) = Default::default();
+        Discovery { join, interval, next: now, greeters, inviter, last_in_turn }
     }
 
     pub fn greeted_by(&mut self, peer: String, now: Instant) {
@@ -67,6 +75,21 @@ impl Discovery {
                 if other.id != out.me.id {
                     out.send(other.id, hello.clone());
                 }
+            }
+            // It may reach none of those. Each node begins after itself, so that they greet different ones.
+            let (last, greeted) =
+                (self.last_in_turn.unwrap_or(out.me.id), map.nodes_of(GroupId::MAP));
+            let in_turn =
+                map.members.range((Excluded(last), Unbounded)).chain(map.members.range(..=last));
+            let mut in_turn = in_turn.filter(|(id, member)| {
+                **id != out.me.id
+                    && !greeted.contains(id)
+                    && !member.role.is_gone()
+                    && !self.join.contains(&member.profile.peer)
+            });
+            if let Some((&next, _)) = in_turn.next() {
+                self.last_in_turn = Some(next);
+                out.send(next, hello.clone());
             }
         }
         if let Some(inviter) = self.inviter {

@@ -88,8 +88,8 @@ pub struct Harness {
     pub loss_percent: u8,
     /// The forks that came with each request to compare files in quarantine.
     pub comparisons: Vec<tallyport_model::disk::ShardForks>,
-    /// Two nodes whose messages to each other are all lost.
-    pub broken_link: Option<[usize; 2]>,
+    /// Pairs of nodes whose messages to each other are all lost.
+    pub cut_links: Vec<[usize; 2]>,
     /// Whether the disks are being written to.
     pub busy: bool,
     /// Whether the planner's changes wait to be committed.
@@ -120,7 +120,7 @@ impl Harness {
             tuning: Tuning { dead_timeout: seconds(20), ..Tuning::default() },
             loss_percent: 0,
             comparisons: Vec::new(),
-            broken_link: None,
+            cut_links: Vec::new(),
             busy: true,
             is_map_held: false,
             nodes: Vec::new(),
@@ -289,7 +289,8 @@ impl Harness {
         if !matches!(message, Message::Founded(_) | Message::Map(_)) {
             self.sent[from].1 += codec::encode(&message).len();
         }
-        let to = to.filter(|&to| ![[from, to], [to, from]].map(Some).contains(&self.broken_link));
+        let to =
+            to.filter(|&to| ![[from, to], [to, from]].iter().any(|it| self.cut_links.contains(it)));
         if let Some(to) = to.filter(|_| self.rng.u8(..100) >= self.loss_percent) {
             let is_late = self.rng.u8(..100) < self.loss_percent;
             let arrives = self.steps + self.rng.u64(1..=if is_late { 200 } else { 2 });

@@ -445,9 +445,30 @@ fn a_node_that_reaches_neither_the_planner_nor_its_join_peers_gets_the_map() {
     harness.run(seconds(10));
     harness.start(1);
     let planner = harness.leader_of(GroupId::MAP).filter(|&it| it > 2).expect("a newcomer leads");
-    harness.broken_link = Some([2, planner]);
+    harness.cut_links = vec![[2, planner]];
     harness.start(2);
     harness.run(seconds(5));
     let map = &harness.nodes[2].view.as_ref().unwrap().map;
     assert_eq!(map.members.len(), harness.map().members.len(), "it has the new members");
+}
+
+#[test]
+fn a_node_that_reaches_no_replica_of_the_map_that_it_knows_gets_the_map() {
+    let mut harness = Harness::formed(9);
+    harness.run(seconds(60));
+    let holders = harness.map().nodes_of(GroupId::MAP);
+    // Every node joins through the first.
+    let (cut, others): (Vec<_>, Vec<_>) =
+        (0..9).partition(|&it| it == 0 || holders.contains(&harness.nodes[it].disk.id));
+    let absent = others[0];
+    harness.kill(absent);
+    harness.add();
+    harness.run(seconds(10));
+    harness.cut_links = cut.into_iter().map(|other| [absent, other]).collect();
+    // Only one of the others is within its reach.
+    harness.cut_links.extend(others[2..].iter().chain([&9]).map(|&other| [absent, other]));
+    harness.start(absent);
+    harness.run(seconds(15));
+    let map = &harness.nodes[absent].view.as_ref().unwrap().map;
+    assert_eq!(map.members.len(), 10, "it has the new member");
 }
