@@ -130,6 +130,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [backup-never-ends](bug-backup-never-ends.md) | Deleting a large hash lost every pin that was being made on its shard, so such a write now waits a moment for them. |
 | [backup-older-disks](bug-backup-older-disks.md) | A backup went on after every node went back to older disks, so each checkpoint now waits until every shard has confirmed the seals that came with its data. |
 | [backup-run-twice](bug-backup-run-twice.md) | The slower of two runs wrote its unfinished manifest over the finished one, which compare-and-swap now prevents in directories too. |
+| [backup-slow-link](bug-backup-slow-link.md) | A backup failed every time if a page could not cross a link between nodes within a deadline, so it now asks for pieces once its requests fail. |
 | [block-behind-moved](bug-block-behind-moved.md) | A redirected connection was closed in the middle of a `MULTI` block, and the half that its client sent again ran by itself. |
 | [block-memory](bug-block-memory.md) | The steps of a command now share its key, and a block that outgrows the clients' memory is refused. |
 | [blocked-last-words](bug-blocked-last-words.md) | The error with which a node ends was written straight to standard error, and waited for ever on a full pipe. |
@@ -257,6 +258,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [late-huge-backlog](bug-late-huge-backlog.md) | A paused node judged by counts of bytes and seconds where a backlog ended, and now waits for evidence that its client has nothing left to send. |
 | [late-lease](bug-late-lease.md) | A late request hid what a shard had granted since, and the check that it confused has been removed. |
 | [late-on-the-wire](bug-late-on-the-wire.md) | This bug is open: a write without an ID that is held up between its client and the node can replace a newer value long afterwards. |
+| [late-quarantine-alarm](bug-late-quarantine-alarm.md) | Files in quarantine were compared with the forks only when they would have been deleted, so they are now compared as soon as every shard has a majority. |
 | [late-slow-backlog](bug-late-slow-backlog.md) | Only the first second of a backlog was taken for stale, so over a slow link an abandoned write still replaced a newer value. |
 | [late-small-window](bug-late-small-window.md) | If a paused node's sockets held less than 32 KiB, an abandoned write without an ID that came over a slow link could replace a newer value. |
 | [late-under-tls](bug-late-under-tls.md) | TLS hid from a node that its input had been cut in the middle of a command, so it took an abandoned backlog for new writes and ran it. |
@@ -292,6 +294,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [old-map-rebuilds-again](bug-old-map-rebuilds-again.md) | A survivor that was put back to a copy from before `tallyport recover` obeyed it again if a peer still had the recovery's map, so the instruction now holds only under the evidence that the survivor had when it was chosen. |
 | [open-blocks](bug-open-blocks.md) | A block was charged for the bytes of its words and for its steps, and is now charged for the places of its words and the formats of its replies too. |
 | [open-seeds](bug-open-seeds.md) | Five seeds of the simulator failed at `eac4f81`, two through bugs of the system and three through faults of the simulator, and all five have been traced. |
+| [ordinary-pages](bug-ordinary-pages.md) | An ordinary page of history, or one that took several rounds, got no further from one try to the next, so pages are now made smaller after a miss. |
 | [original-never-told](bug-original-never-told.md) | The planner's verdict on an old copy was addressed by the node's ID, which could lead to the moved node instead, so it now goes to the copy's own address as well. |
 | [originals-return](bug-originals-return.md) | Two nodes that had moved to new directories missed acknowledged keys when they were started on the old ones, so a directory that runs as a node now marks that node's other directories on the machine as rolled back. |
 | [outrun-claim](bug-outrun-claim.md) | Each of two rebooted replicas heard of the other's claim from the third before the claim arrived, and refused it as taken, so their shard never served, and the news now says whose claim it was. |
@@ -301,7 +304,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [overtaken-expiry](bug-overtaken-expiry.md) | While a stuck intent held an overdue key, a write that could share the key was acknowledged, and it vanished when the key was at last deleted. |
 | [overtaken-on-the-wire](bug-overtaken-on-the-wire.md) | This bug is open: if a write is delayed for over two seconds behind a command that is answered `MOVED`, it gets no reply, and a client that sends it again may have it run first. |
 | [overtaken-redirect](bug-overtaken-redirect.md) | A write that was on its way behind a redirected read got no reply, so its client sent it again, and it could land before the read did. |
-| [pages-never-in-time](bug-pages-never-in-time.md) | This bug is open: a backup's page, an ordinary page of history, and a page that changes or takes several rounds do not get further from one try to the next, so over a slow link each can be refused for ever. |
+| [pages-never-in-time](bug-pages-never-in-time.md) | This bug is open: over a slow link, a page of a key's history that keeps changing can be refused for ever, and so can a crowd of readers on a very slow one. |
 | [parallel-commits](bug-parallel-commits.md) | A transaction that committed in one round could keep a healthy shard's keys blocked for a whole outage of another shard, so the protocol was removed. |
 | [partial-backup-late-commit](bug-partial-backup-late-commit.md) | A partial backup could hold a change without the commit on which it was built, and now fails instead of reporting success. |
 | [partial-backup-stuck](bug-partial-backup-stuck.md) | A backup of the healthy shards never ended, if one of them held a vote of a transaction that also touched a lost shard. |
@@ -368,6 +371,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [resent-whole-lines](bug-resent-whole-lines.md) | A client that wrote its pipeline fifty commands at a time passed for a shared connection, was hung up on, and repeated its writes. |
 | [restore-beside-snapshot](bug-restore-beside-snapshot.md) | A restore waited until each empty shard was idle, which a client could prevent for ever, so a claim now ends the shard's snapshots and turns new requests away. |
 | [restore-large-outcomes](bug-restore-large-outcomes.md) | A restore could put two large outcomes in one order, which the node refused, and it now sends such an outcome alone. |
+| [restore-slow-link](bug-restore-slow-link.md) | A restore failed every time if a batch could not reach a majority within a deadline, so it now sends smaller ones once its requests fail. |
 | [restore-until-again](bug-restore-until-again.md) | A restore was named by a position that moved with every checkpoint, and is now named by its last transaction. |
 | [restored-beside](bug-restored-beside.md) | Two nodes that were started on old copies in other directories vouched for each other although neither machine had rebooted, so a machine now compares a disk with every mark that it has for that node. |
 | [restored-over](bug-restored-over.md) | raft-engine panicked at a gap between two log files, so the files are now checked to follow on from each other first, and a gap is reported as damage. |

@@ -17,7 +17,7 @@ use tallyport_model::{
     Clock, GroupId, Instant,
     control::{ControlRequest, ControlResponse, Pin, PinId},
     coverage,
-    history::{HistoryRequest, QueryResult, Selection, ShardQuery},
+    history::{HistoryRequest, QueryResult, ShardQuery},
     protocol::{RequestId, ToCoordinator, ToShard},
     request::Answer,
     step::{Output, Reason, Step},
@@ -93,12 +93,9 @@ impl Broadcast {
 
     /// A partial backup took its timestamp from the shards that it includes, and the others are down.
     fn vouch_for(&self, control: ControlRequest, shards: u16) -> Broadcast {
-        let excluded = match &control {
-            ControlRequest::History(ShardQuery::Scan {
-                selection: Selection::Through(_, excluded),
-                ..
-            }) => excluded.shards.iter().copied().collect(),
-            _ => BTreeSet::new(),
+        let excluded = match control.backup_scan() {
+            Some((.., excluded)) => excluded.shards.iter().copied().collect(),
+            None => BTreeSet::new(),
         };
         let purpose = Purpose::Vouch(control, self.awaited.keys().copied().collect());
         Broadcast::new(purpose, all(shards).filter(|shard| !excluded.contains(shard)))
@@ -205,7 +202,7 @@ impl Broadcast {
                 return Progress::AwaitingMajority(shard);
             }
             if has_permit {
-                self.note_missed(&mut context.download, now);
+                self.note_missed(false, &mut context.download, now);
             }
             return match self.leave_room() {
                 true => Progress::AwaitingLeader(shard),
@@ -232,7 +229,11 @@ impl Broadcast {
             return Progress::NeedsPermit(Resource::BackupPages, cost);
         }
         self.asked_at.get_or_insert(now);
-        if let (None, Purpose::History(_, queries, fetch)) = (self.request_id, &mut self.purpose) {
+        if let (None, Purpose::History(task, queries, fetch)) = (self.request_id, &mut self.purpose)
+        {
+            if !fetch.is_under_way() {
+                task.size_page(queries, context.download.halvings());
+            }
             let is_late = deadline.sooner_by(context.tuning.deadline / 2).has_passed(now);
             if is_late && !fetch.is_under_way() {
                 context.download.resume(fetch, queries);
@@ -258,7 +259,7 @@ impl Broadcast {
 
     /// Call this when it ends. Only a reader of history that is told to try again keeps its page's room.
     pub fn note_end(&self, answer: &Answer, download: &mut Download, now: Instant) {
-        self.note_missed(download, now);
+        self.note_missed(matches!(answer, Answer::Overloaded), download, now);
         if let Purpose::History(_, _, fetch) = &self.purpose
             && !matches!(answer, Answer::Overloaded)
         {
@@ -266,15 +267,20 @@ impl Broadcast {
         }
     }
 
-    /// Call this when it ends, or stops waiting for a silent shard. It notes whether a large page of
-    /// history has failed to come.
-    fn note_missed(&self, download: &mut Download, now: Instant) {
+    /// Call this when it ends, or stops waiting for a silent shard. It notes whether a page of
+    /// history has failed to come. One that `is_refused` may have run out of time between two rounds.
+    fn note_missed(&self, is_refused: bool, download: &mut Download, now: Instant) {
         let awaits_reply = self.awaited.values().any(Option::is_some);
         if let Purpose::History(task, _, fetch) = &self.purpose
             && task.may_be_large()
-            && (awaits_reply || fetch.is_under_way())
+            && (awaits_reply || fetch.is_under_way() || is_refused && fetch.has_fetched_much)
         {
             download.note_missed(fetch, awaits_reply, now);
+        } else if let Purpose::History(task, _, fetch) = &self.purpose
+            && task.scans_feed()
+            && awaits_reply
+        {
+            download.note_missed_whole(fetch, now);
         }
     }
 
@@ -302,6 +308,8 @@ impl Broadcast {
                     }
                     Arrival::Refused => return Some(self.give_up(Answer::Overloaded)),
                 }
+            } else {
+                fetch.has_fetched_much |= history::memory_of(&response) > FEW_RECORD_BYTES;
             }
             self.record_bytes += history::memory_of(&response);
         }
@@ -314,7 +322,7 @@ impl Broadcast {
             // A shard turns a request away at once, however slowly pages are coming.
             if !self.responses.values().any(|it| matches!(it, ControlResponse::Full)) {
                 self.note_delay(context, now);
-            } else if matches!(self.purpose, Purpose::Relay(ControlRequest::History(_))) {
+            } else if matches!(&self.purpose, Purpose::Relay(it) if it.backup_scan().is_some()) {
                 // A backup takes any response to a request for changes for a page.
                 return Some(Progress::Done(Answer::Overloaded));
             }
@@ -336,6 +344,8 @@ impl Broadcast {
             // A backup only reads. The pins and leases that it leaves behind lapse by themselves.
             Purpose::Relay(
                 ControlRequest::Export(_)
+                | ControlRequest::ExportPiece(..)
+                | ControlRequest::HistoryPiece(..)
                 | ControlRequest::Lease(_)
                 | ControlRequest::History(ShardQuery::Scan { .. }),
             ) => false,
@@ -372,7 +382,10 @@ impl Broadcast {
                 *self = Broadcast::new(Purpose::Relay(control.clone()), shards.iter().copied());
                 return self.poll(deadline, has_permit, context, clock);
             }
-            Purpose::History(task, queries, _) => {
+            Purpose::History(task, queries, fetch) => {
+                if task.is_page_full(self.record_bytes, context.download.halvings()) {
+                    context.download.note_full_page(fetch, clock.now());
+                }
                 let responses = responses.map(|(_, response)| response);
                 let (cluster, room) = (context.routes.cluster(), context.tuning.max_reply_bytes);
                 match task.advance(queries, responses, cluster, room, clock) {
