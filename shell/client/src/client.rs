@@ -176,8 +176,11 @@ impl Client {
         self.insist(redis::cmd("CLUSTER").arg("SLOTS"))
     }
 
-    /// Sends any command, at most once, to the first node that accepts a connection.
+    /// Sends a command, at most once, to the first node that accepts a connection.
+    ///
+    /// Like [`Client::insist`], it refuses a command that would change its connection, such as `WATCH`.
     pub fn call<T: FromRedisValue>(&mut self, command: &Cmd) -> Result<T, Error> {
+        refuse_if_stateful(command)?;
         self.connect()?;
         let connection = self.hosts[self.current].connection.as_mut().expect("just connected");
         let reply = command.query::<Value>(connection);
@@ -198,11 +201,7 @@ impl Client {
     /// It refuses a command that would change its connection, such as `SNAPSHOT`, since the next
     /// command may go to another node.
     pub fn insist<T: FromRedisValue>(&mut self, command: &Cmd) -> Result<T, Error> {
-        if let Some(Arg::Simple(name)) = command.args_iter().next()
-            && let Some(name) = STATEFUL.iter().find(|it| it.as_bytes().eq_ignore_ascii_case(name))
-        {
-            return Err(Error::Refused(format!("ERR {name} needs a connection of its own")));
-        }
+        refuse_if_stateful(command)?;
         let deadline = Instant::now() + self.timeout;
         let mut backoff = Backoff::new();
         self.route(command);
@@ -323,6 +322,16 @@ impl Client {
         self.current = (self.current + 1) % self.hosts.len();
         left
     }
+}
+
+/// Any call may use another connection than the last, so none may depend on an earlier one.
+fn refuse_if_stateful(command: &Cmd) -> Result<(), Error> {
+    if let Some(Arg::Simple(name)) = command.args_iter().next()
+        && let Some(name) = STATEFUL.iter().find(|it| it.as_bytes().eq_ignore_ascii_case(name))
+    {
+        return Err(Error::Refused(format!("ERR {name} needs a connection of its own")));
+    }
+    Ok(())
 }
 
 /// The error, if it is final, so that resending would not help.
