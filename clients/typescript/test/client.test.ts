@@ -81,6 +81,13 @@ test("every clause and every kind of ending", async (context) => {
   assert.equal((await client.run(late)).committed, false);
 });
 
+test("a hash is listed whole, whatever its fields are called", async (context) => {
+  const [client, h] = [open(context, HOSTS), "ts:inventory"];
+  await client.run(Transaction.near(h).hset(h, "__proto__", "+1").hset(h, "sword", "+3"));
+  const listing = await client.insist<Record<string, string>>("HGETALL", h);
+  assert.deepEqual(Object.entries(listing), [["__proto__", "+1"], ["sword", "+3"]]);
+});
+
 test("a reply that is lost, or never comes, is fetched from the next node", async (context) => {
   const failures = { cut: (client: Socket) => client.destroy(), silent: () => {} };
   for (const [name, instead] of Object.entries(failures)) {
