@@ -2,7 +2,7 @@
 
 import type { ConnectionOptions as TlsOptions } from "node:tls";
 
-import { createClient, ErrorReply } from "@redis/client";
+import { createClient, ErrorReply, RESP_TYPES } from "@redis/client";
 
 import type { Key } from "./transaction.js";
 
@@ -34,6 +34,13 @@ export function isLockedOut(error: unknown): boolean {
   return error instanceof ErrorReply && /^(NOAUTH|WRONGPASS|NOPERM)\b/.test(error.message);
 }
 
+/** node-redis makes its own objects by assignment, which drops a field that is named `__proto__`. */
+function mapsToObjects(reply: unknown): unknown {
+  if (Array.isArray(reply)) return reply.map(mapsToObjects);
+  if (!(reply instanceof Map)) return reply;
+  return Object.fromEntries(Array.from(reply, ([name, value]) => [name, mapsToObjects(value)]));
+}
+
 export class Connection {
   readonly #redis;
   readonly #address: Address;
@@ -54,7 +61,7 @@ export class Connection {
       password,
       maintNotifications: "disabled",
       // A limit for each command would count its time behind the other callers' commands.
-      commandOptions: { timeout: undefined },
+      commandOptions: { timeout: undefined, typeMapping: { [RESP_TYPES.MAP]: Map } },
     });
     this.#redis.on("error", (error) => this.close(error));
     this.#address = address;
@@ -73,7 +80,7 @@ export class Connection {
     if (this.#failure) throw this.#failure;
     if (this.#unanswered++ === 0) this.#timer = this.#startTimer(this.#replyTimeoutMs);
     try {
-      return await this.#redis.sendCommand(command);
+      return mapsToObjects(await this.#redis.sendCommand(command));
     } catch (error) {
       if (error instanceof ErrorReply) throw error;
       this.close(error);
