@@ -88,6 +88,17 @@ test("a hash is listed whole, whatever its fields are called", async (context) =
   assert.deepEqual(Object.entries(listing), [["__proto__", "+1"], ["sword", "+3"]]);
 });
 
+test("an integer reply is exact, however large", async (context) => {
+  const client = open(context, HOSTS);
+  for (const amount of [0, -7, Number.MAX_SAFE_INTEGER, 2n ** 60n + 1n, -(2n ** 63n)]) {
+    await client.run(Transaction.near("ts:large").set("ts:large", amount));
+    assert.equal(await client.insist("INCRBY", "ts:large", 0), amount);
+    assert.equal(await client.insist("GET", "ts:large"), `${amount}`);
+  }
+  assert.equal(await client.insist("PING"), "PONG");
+  assert.match(await client.insist<string>("INFO"), /^# Server/);
+});
+
 test("a reply that is lost, or never comes, is fetched from the next node", async (context) => {
   const failures = { cut: (client: Socket) => client.destroy(), silent: () => {} };
   for (const [name, instead] of Object.entries(failures)) {
