@@ -34,11 +34,24 @@ export function isLockedOut(error: unknown): boolean {
   return error instanceof ErrorReply && /^(NOAUTH|WRONGPASS|NOPERM)\b/.test(error.message);
 }
 
-/** node-redis makes its own objects by assignment, which drops a field that is named `__proto__`. */
-function mapsToObjects(reply: unknown): unknown {
-  if (Array.isArray(reply)) return reply.map(mapsToObjects);
+/**
+ * Left to itself, node-redis drops a field that is named `__proto__`, and rounds a large integer. So it
+ * is asked for these forms, in which only an integer is a string, and `decode` does the rest.
+ */
+const LOSSLESS = {
+  [RESP_TYPES.MAP]: Map,
+  [RESP_TYPES.NUMBER]: String,
+  [RESP_TYPES.SIMPLE_STRING]: Buffer,
+  [RESP_TYPES.BLOB_STRING]: Buffer,
+  [RESP_TYPES.VERBATIM_STRING]: Buffer,
+};
+
+function decode(reply: unknown): unknown {
+  if (Buffer.isBuffer(reply)) return reply.toString();
+  if (typeof reply === "string") return Number.isSafeInteger(Number(reply)) ? Number(reply) : BigInt(reply);
+  if (Array.isArray(reply)) return reply.map(decode);
   if (!(reply instanceof Map)) return reply;
-  return Object.fromEntries(Array.from(reply, ([name, value]) => [name, mapsToObjects(value)]));
+  return Object.fromEntries(Array.from(reply, ([name, value]) => [name, decode(value)]));
 }
 
 export class Connection {
@@ -61,7 +74,7 @@ export class Connection {
       password,
       maintNotifications: "disabled",
       // A limit for each command would count its time behind the other callers' commands.
-      commandOptions: { timeout: undefined, typeMapping: { [RESP_TYPES.MAP]: Map } },
+      commandOptions: { timeout: undefined, typeMapping: LOSSLESS },
     });
     this.#redis.on("error", (error) => this.close(error));
     this.#address = address;
@@ -80,7 +93,7 @@ export class Connection {
     if (this.#failure) throw this.#failure;
     if (this.#unanswered++ === 0) this.#timer = this.#startTimer(this.#replyTimeoutMs);
     try {
-      return mapsToObjects(await this.#redis.sendCommand(command));
+      return decode(await this.#redis.sendCommand(command));
     } catch (error) {
       if (error instanceof ErrorReply) throw error;
       this.close(error);
