@@ -234,6 +234,16 @@ fn no_moved_follows_a_write_that_a_read_before_it_would_see_if_sent_again() {
 }
 
 #[test]
+fn nor_if_that_read_came_before_the_connection_was_put_back_in_order() {
+    for back in ["CLIENT UNORDERED OFF", "RESET"] {
+        let mut connection = Connection::new(true);
+        connection.send(&format!("CLIENT UNORDERED ON; GET foo; {back}; TXN {{foo}}1 DEL foo"));
+        let send = |number| connection.send(&format!("TXN {{foo}}{number} DEL a"));
+        assert!(!(2..30).map(send).any(|reply| reply.contains("MOVED")), "after {back}");
+    }
+}
+
+#[test]
 fn nor_does_one_follow_a_write_behind_a_read_that_was_refused() {
     let mut connection = Connection::new(true);
     let started = connection.start("TXN {foo}0 DEL foo; GET foo");
