@@ -47,7 +47,7 @@ impl Session {
         {
             self.redirects.note_write_without_id();
         }
-        let mut bytes = client.block.memory();
+        let (mut bytes, was_unordered) = (client.block.memory(), client.is_unordered);
         match frame {
             Frame::Command(words) => {
                 let command = TABLE.resolve(words);
@@ -87,6 +87,10 @@ impl Session {
                 client.replies.error(format!("ERR Protocol error: {why}"));
                 client.closing = true;
             }
+        }
+        // Its reads and failures were not noted, and what follows is now ordered behind them.
+        if was_unordered && !client.is_unordered {
+            self.redirects.note_write_without_id();
         }
         self.parser.consume();
         let end = self.arrivals.received() - self.parser.backlog() as u64;
