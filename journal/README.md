@@ -325,6 +325,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [preferred-leftover](bug-preferred-leftover.md) | A rebooted disk that a peer told of its later incarnation kept the trust that the flag had given it at its start, and lost acknowledged writes, so that news now withdraws the trust. |
 | [preferred-old-disk](bug-preferred-old-disk.md) | With `--prefer-availability`, a node that had found its disk rolled back voted after half a second, so the flag no longer covers a disk that is known to be old. |
 | [promoted-without-rows](bug-promoted-without-rows.md) | A full learner that gave up its rows just as it was promoted refused every later snapshot as a learner must, and it now goes by the membership that comes with the offer. |
+| [proto-field](bug-proto-field.md) | `HGETALL` through the TypeScript client left out a field named `__proto__`, so an inventory could hold an item that its listing did not show. |
 | [proved-old-witness](bug-proved-old-witness.md) | A node that a leader had proved old answered as if it had merely rebooted, so a second old disk took part on its word; the proof now counts as a known rollback. |
 | [quit-after-pause](bug-quit-after-pause.md) | A node that had stood still kept the last byte of its replies, and the connection, for good if the client had sent `QUIT` and closed its sending side. |
 | [read-before-moved](bug-read-before-moved.md) | A `TXN` was answered `MOVED` although a read and then a write had run before it, so a client that resends whole pipelines got a read that saw the later write. |
@@ -358,6 +359,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [recover-unproved-denial](bug-recover-unproved-denial.md) | `tallyport recover` could list a write as not applied although a retry, a resend or a smaller batch had made it, so an operator would have made it twice. |
 | [recover-unproved-fate](bug-recover-unproved-fate.md) | `tallyport recover` could call a retried transaction half applied although an earlier attempt had filled the gap, since it doubted that only in the cases that had been seen. |
 | [recover-waits-for-ever](bug-recover-waits-for-ever.md) | `tallyport recover` waited without end if its source had stopped as old, was found damaged or had rebooted, and running it again did not always help. |
+| [redirect-after-unordered](bug-redirect-after-unordered.md) | A read that was sent while its connection was `UNORDERED` did not stop a later `MOVED`, although the writes after `CLIENT UNORDERED OFF` are ordered behind it. |
 | [redirected-for-good](bug-redirected-for-good.md) | A client that sent commands faster than it read their replies was refused for ever after a `MOVED`, and its connection now ends two seconds after that reply is sent. |
 | [refused-block-id](bug-refused-block-id.md) | A block with a malformed or forbidden `WATCH`, or with an overlong key in some commands, stored an abort under its ID, so the corrected block could never run under it. |
 | [refused-read-before-moved](bug-refused-read-before-moved.md) | A read that its session had refused for overload did not count as a read before a write, so a `MOVED` could follow the two. |
@@ -378,6 +380,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [revoked-between-workers](bug-revoked-between-workers.md) | A request that one worker passed to another went on under the newer users, and it is now refused unless both go by the same edition. |
 | [revoked-on-stalled-disk](bug-revoked-on-stalled-disk.md) | A node enforced new users only once it had saved them, and went on coordinating meanwhile. |
 | [revoked-without-seeds](bug-revoked-without-seeds.md) | Only the node that a client spoke to checked its rights, and that node learnt of a revocation only from the planner or its `--join`. |
+| [rounded-integer-reply](bug-rounded-integer-reply.md) | An integer reply near or beyond 2^53 came out of the TypeScript client as another number, so the outcome of a block could show a balance that never was. |
 | [runbook-no-survivor](bug-runbook-no-survivor.md) | For a shard with no survivor, the runbook said to copy its keys from a backup, which duplicates items. |
 | [s3-late-manifest](bug-s3-late-manifest.md) | An upload that a gateway had held landed on top of the last manifest, so the manifest is now replaced only by compare-and-swap. |
 | [s3-leaked-leases](bug-s3-leaked-leases.md) | Each start that could not write its manifest left a lease under a new ID, so the ID is now stored first. |
@@ -449,6 +452,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [users-after-two-trusts](bug-users-after-two-trusts.md) | A lost table of users was taken only if it was lost at the last fork, so a leap of the edition now counts as no change to the users. |
 | [waiting-blocks](bug-waiting-blocks.md) | A block was charged only until its `EXEC`, and is now charged for what its session holds until the reply. |
 | [waiting-edits](bug-waiting-edits.md) | A large `ACL` or `TALLYPORT` command was not charged while it waited, and now takes its turn like any other large command. |
+| [watch-left-behind](bug-watch-left-behind.md) | The Rust client's `call` took `WATCH`, and a later read could move to another connection, where the block then committed without its watch. |
 | [watched-block-twice](bug-watched-block-twice.md) | The Python client reported the lost reply to a watched block as a conflict, so a block that had committed was run again. |
 | [witness-without-rows](bug-witness-without-rows.md) | A follower that began a snapshot before it had replayed a change of voters went on naming the old ones, so an old disk could elect an old log, and it now takes the snapshot's membership at once. |
 | [wound-thrashing](bug-wound-thrashing.md) | Transactions on several hot keys aborted each other with no deadlock, so after a stall the cluster served fewer than it was offered and never recovered. |
