@@ -1,6 +1,7 @@
 """docs/history.md as the guide shows it, and the two examples that it describes."""
 
 import json
+import runpy
 import sqlite3
 import subprocess
 import sys
@@ -130,6 +131,39 @@ def test_nor_one_that_the_feed_shows_with_its_old_and_new_values(own_cluster):
     assert (client.insist("HGET", "drop", "sold"), client.insist("GET", "tickets")) == ("1", "2")
     client.run(Transaction("loot").hset("inv:ann", "sword", "+3").set("wallet:ann", 5).get("wallet:ann"))
     assert undo(own_cluster, "loot", "open") == "loot: reversed\nopen: reversed\n"
+
+
+def test_nor_one_from_which_a_later_transaction_has_taken_a_number(own_cluster):
+    client = with_history(own_cluster)
+
+    def claim(player):
+        return client.run(Transaction(player).hadd("drop", "sold", 1).hget("drop", "sold").hadd(f"inv:{player}", "crown", 1)).values[0]
+
+    client.run(Transaction("gift").hadd("drop", "sold", 1).hadd("inv:mal", "crown", 1))
+    client.run(Transaction("restock").hadd("drop", "spare", 5))
+    first = claim("ann")
+    report = undo(own_cluster, "gift")
+    assert claim("bob") != first, report
+    assert "CANNOT be reversed: a later transaction may have given out a serial number" in report
+    assert undo(own_cluster, "restock") == "restock: reversed\n"
+
+
+def test_nor_one_from_which_a_number_is_taken_while_the_script_runs(own_cluster):
+    client, numbers = with_history(own_cluster), []
+    client.run(Transaction("gift").add("tickets", 1))
+
+    def claim():
+        numbers.extend(client.run(Transaction.near("tickets").add("tickets", 1).get("tickets")).values)
+
+    class Overtaken(Client):
+        def run(self, transaction):
+            claim()
+            return super().run(transaction)
+
+    _, (line,) = client.insist("HISTORY", "KEY", "tickets")
+    report = runpy.run_path(str(EXAMPLES / "undo.py"))["undo"](Overtaken(own_cluster.hosts), json.loads(line))
+    claim()
+    assert numbers == ["2", "3"], report
 
 
 def test_undo_does_not_make_an_expiring_hash_or_an_expired_key_last_for_ever(own_cluster):
