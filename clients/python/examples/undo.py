@@ -52,12 +52,16 @@ def amount(change):
     return int(added)
 
 
+def place_of(change):
+    """Its key and perhaps field, and how the names of the clauses for those begin."""
+    return [decode(change[name]) for name in ("key", "field") if name in change], "H" if "field" in change else ""
+
+
 def reversed_clauses(change):
     """A guard that the change still stands, and then the write that takes it back."""
     if change.get("type") == "set":
         raise Irreversible("it changed a set")
-    place = [decode(change[name]) for name in ("key", "field") if name in change]
-    prefix = "H" if "field" in change else ""
+    place, prefix = place_of(change)
     if "add" in change:
         added = amount(change)
         needs_guard = added > 0 and not matches(change["key"], MAY_BE_NEGATIVE)
@@ -111,21 +115,38 @@ def may_be_add(change):
     return values[0] != values[1] and all(isinstance(it, str) and re.fullmatch(r"-?[0-9]+", it) for it in values)
 
 
+def may_have_read(client, transaction):
+    outcome = client.peek(decode(transaction["id"])) if transaction["id"] is not None else None
+    return not outcome or bool(outcome.values)
+
+
 def check_serials(client, original):
     """Winding back a counter whose value was given out would give that serial number out again."""
     counters = [change["key"] for change in original["changes"] if may_be_add(change) and not matches(change["key"], BALANCES)]
-    if not counters:
-        return
-    outcome = client.peek(decode(original["id"])) if original["id"] is not None else None
-    if not outcome or outcome.values:
+    if counters and may_have_read(client, original):
         raise Irreversible(f"it may have given out a serial number from {counters[0]}, which is not in BALANCES")
 
 
-def reversal(original):
+def serial_guards(client, original):
+    """So would winding back one whose value was given out later. The guards fail if that happens after this check."""
+    guards = []
+    for change in original["changes"]:
+        if "add" not in change or matches(change["key"], BALANCES):
+            continue
+        place, prefix = place_of(change)
+        value = client.insist(f"{prefix}GET", *place)
+        guards.append((f"{prefix}IF", *place, *(("ABSENT",) if value is None else ("EQ", value))))
+        for later in changes_since(client, change["key"], original):
+            if any(place_of(it)[0] == place for it in later["changes"]) and may_have_read(client, later):
+                raise Irreversible(f"a later transaction may have given out a serial number from {change['key']}, which is not in BALANCES")
+    return guards
+
+
+def reversal(original, guards=()):
     if "expiries" in original or original.get("redacted"):
         raise Irreversible("it changed an expiry time, or keys that are not shown")
     marker = marker_of(original)
-    clauses = [("IF", marker, "ABSENT"), ("SET", marker, json.dumps(original["id"]))]
+    clauses = [("IF", marker, "ABSENT"), ("SET", marker, json.dumps(original["id"])), *guards]
     for change in reversed(original["changes"]):
         clauses += reversed_clauses(change)
     if len(clauses) > MAX_CLAUSES:
@@ -138,9 +159,10 @@ def undo(client, original):
     if client.insist("EXISTS", marker_of(original)):
         return True, "was already reversed"
     try:
-        transaction = reversal(original)
+        reversal(original)  # What no TXN can do is the best reason to give.
         check_expiries(client, original)
         check_serials(client, original)
+        transaction = reversal(original, serial_guards(client, original))
     except (Irreversible, redis.ResponseError) as reason:
         return False, str(reason)
     outcome = client.run(transaction)
