@@ -1011,6 +1011,41 @@ fn and_while_all_clocks_are_right_though_the_leaders_links_are_slow() {
     }
 }
 
+/// A step of up to half a second leaves the readings fresh, and they are carried forward with it.
+#[test]
+fn a_restore_believes_no_date_from_a_wall_clock_that_has_just_stepped_ahead() {
+    for (step, is_third_down) in
+        [130, 200, 450, 900].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let commits = Drill::with_fast_clock(0, Duration::ZERO).commits_after(|drill| {
+            if is_third_down {
+                drill.run.cluster.crash(2);
+                drill.pass(seconds(3));
+            }
+            drill.await_reading();
+            drill.run.cluster.machines[0].process.as_mut().unwrap().wall_error = millis(step);
+        });
+        let lateness = worst_believed_lateness(&commits);
+        assert!(lateness <= 150, "{lateness} ms late: {step}, {is_third_down}");
+        let is_believed_again = commits.iter().any(|it| it.date.is_some());
+        assert!(is_believed_again || is_third_down, "no date is believed: {step}");
+    }
+}
+
+/// An expected failure: see journal/bug-clock-leap-until.md.
+#[test]
+#[should_panic(expected = "it is dated long after its acknowledgement")]
+fn expected_failure_a_restore_believes_no_date_from_two_clocks_that_have_just_leapt() {
+    let commits = Drill::with_fast_clock(0, Duration::ZERO).commits_after(|drill| {
+        drill.await_reading();
+        let process = drill.run.cluster.machines[0].process.as_mut().unwrap();
+        process.clock.origin += 400_000_000;
+        (process.wall_error, process.leapt) = (millis(400), millis(400));
+    });
+    let lateness = worst_believed_lateness(&commits);
+    assert!(lateness <= 150, "it is dated long after its acknowledgement, by {lateness} ms");
+}
+
 #[test]
 fn a_cut_beside_a_fast_clock_hides_nothing_from_a_feed_and_deletes_no_key_early() {
     for (machine, fast) in (0..3).flat_map(|it| [400, 3_600_000].map(|fast| (it, fast))) {
