@@ -163,6 +163,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [clock-slow-outlives](bug-clock-slow-outlives.md) | While only two clocks ran and differed, a key was served until the earlier said that its time had come, and it is now refused once either does. |
 | [clock-small-leap](bug-clock-small-leap.md) | A node deleted by readings of other clocks that its own counter had carried forward, and now deletes only by what those clocks have shown. |
 | [clock-spell-restart](bug-clock-spell-restart.md) | A leader logged a position that the hybrid clock could fall below again, and its successor now starts above that position. |
+| [clock-step-until](bug-clock-step-until.md) | A restore believed dates that were up to half a second late, from a leader whose wall clock had just stepped ahead. |
 | [clock-stopped-expiry](bug-clock-stopped-expiry.md) | A write that sets an expiry now waits until another node has confirmed the time, and is refused if its lifetime counts from too early. |
 | [clock-stopped-read](bug-clock-stopped-read.md) | A leader whose clocks had all been stopped went by the old time, and it now hears from another node before it judges a lifetime or dates a commit. |
 | [clock-stopped-write](bug-clock-stopped-write.md) | A leader whose clocks had all been stopped wrote to a key whose time had passed, and then deleted the write with it. |

@@ -250,6 +250,12 @@ impl Clock {
         self.agreed_wall.earliest > Timestamp(0) || self.witnesses.is_alone
     }
 
+    /// Whether this node's wall clock has stepped ahead, and the other clocks are yet to say if rightly.
+    #[inline]
+    pub fn has_stepped_ahead(&self) -> bool {
+        self.witnesses.predate_step(self.own_wall.0, self.own_wall.1)
+    }
+
     /// What this node's own wall clock shows now. Nothing may be decided by it.
     pub fn own_wall(&self) -> Timestamp {
         self.own_wall.0 + (self.now - self.own_wall.1)
@@ -461,6 +467,26 @@ mod tests {
         assert_eq!(clock.wall_reached(), before);
         clock.set_wall(now + leap, wall + leap);
         assert_eq!(clock.wall_reached(), before);
+    }
+
+    #[test]
+    fn a_step_of_the_wall_clock_is_noticed_until_every_other_clock_is_read_again() {
+        let (wall, start, millis) = (Timestamp(1 << 60), Instant(0), Duration::from_millis);
+        let (mut clock, mut witnesses) = (Clock::new(start, wall), Witnesses::default());
+        let mut read = |clock: &mut Clock, node, passed, step| {
+            let (node, now, time) = (crate::NodeId(node), start + passed, wall + passed);
+            let own_when_asked = time + step;
+            let reading =
+                Reading { node, time, stamp: time, asked: now, own_when_asked, answered: now };
+            witnesses.add(reading, own_when_asked);
+            clock.set_wall(now, own_when_asked);
+            clock.set_witnesses(witnesses.clone());
+            clock.has_stepped_ahead()
+        };
+        assert!(!read(&mut clock, 1, millis(0), millis(0)));
+        assert!(!read(&mut clock, 2, millis(100), millis(100)));
+        assert!(read(&mut clock, 1, millis(500), millis(400)));
+        assert!(!read(&mut clock, 2, millis(501), millis(400)));
     }
 
     #[test]

@@ -157,6 +157,14 @@ impl Witnesses {
         self.is_alone || self.last_known.is_some()
     }
 
+    /// Whether this node's `own` wall clock has gained too much on its monotonic clock since a reading
+    /// that still counts. That reading is carried forward with it, in case the machine has slept.
+    pub(crate) fn predate_step(&self, own: Timestamp, now: Instant) -> bool {
+        let is_older =
+            |it: &Reading| own + SLACK > it.own_when_asked + (now - it.asked) + DATE_MARGIN;
+        !self.is_alone && self.readings.iter().any(|it| it.is_fresh(now, own) && is_older(it))
+    }
+
     /// The nodes whose readings still count.
     pub fn fresh(&self, own: Timestamp, now: Instant) -> impl Iterator<Item = NodeId> {
         self.readings.iter().filter(move |it| it.is_fresh(now, own)).map(|it| it.node)
