@@ -9,7 +9,7 @@ A participant that was suspended between a commit's Prepare and its Resolve date
 
 **The fix.** An [intent](../core/shard/src/txn/resolve.rs) notes the earliest that the wall time can be when it is logged, and its part has the earlier of the two times. So a date can only become earlier. That is harmless, since a transaction's time is its anchor's, and an inherited intent's part already had zero.
 
-**The test.** `a_participant_that_was_suspended_dates_no_commit_after_its_acknowledgement`.
+**The tests.** `a_participant_that_was_suspended_dates_no_commit_after_its_acknowledgement` and `an_intent_that_is_resolved_after_a_sleep_is_not_dated_after_it`. The mutant is `date_counted_back`.
 
 **Wrong guesses.** None.
 

@@ -169,6 +169,25 @@ fn a_backup_does_not_believe_the_date_of_an_only_voter_that_may_have_slept() {
 }
 
 #[test]
+fn an_intent_that_is_resolved_after_a_sleep_is_not_dated_after_it() {
+    for trade in [TRANSFER, "ID b1, ADD a -1, ADD b 1"] {
+        let mut harness = Harness::new();
+        let backup = Backup::begin(&mut harness);
+        harness.delay(Resolve);
+        assert_eq!(harness.run(trade), "ok");
+        // The monotonic clock does not count the sleep.
+        let clock = &mut harness.shard('b').clock;
+        let acknowledged = clock.wall();
+        clock.set_wall(clock.now(), clock.own_wall() + Duration::from_secs(3600));
+        harness.allow(Resolve);
+        harness.pass(2000);
+        let changes = backup.changes(&mut harness).unwrap();
+        assert!(!changes.is_empty() && changes.iter().all(|it| it.time <= acknowledged));
+        harness.pass(6000);
+    }
+}
+
+#[test]
 fn an_intent_that_is_resolved_after_an_outage_is_not_dated_after_it() {
     for trade in [TRANSFER, "ID b1, ADD a -1, ADD b 1"] {
         let mut harness = Harness::new();
