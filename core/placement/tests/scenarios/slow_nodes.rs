@@ -257,6 +257,29 @@ fn more_than_a_minority_are_slow_only_until_they_hear_of_each_other() {
     }
 }
 
+/// Copysets overlap in a cluster that has grown, so some nodes have fewer neighbours than others.
+#[test]
+#[should_panic(expected = "1 of [3, 1]")]
+fn two_slow_nodes_are_both_found_in_a_cluster_that_has_grown_from_three_to_six() {
+    let mut harness = Harness::formed(3);
+    for _ in 0..3 {
+        harness.add();
+        harness.run(seconds(30));
+        harness.await_stable(seconds(600));
+    }
+    for pair in (0..6).flat_map(|first| (0..6).map(move |second| [first, second])) {
+        let mut cluster = Detectors::of(&harness);
+        cluster.run(seconds(2));
+        for node in pair {
+            cluster.delays[node] = millis(200);
+            cluster.run(seconds(5));
+            assert!(cluster.found_slow().contains(&(node, Cause::Delay)), "{node} of {pair:?}");
+        }
+        cluster.run(seconds(20));
+        assert_eq!(cluster.recoveries(), 0, "one of {pair:?} has its leaders back");
+    }
+}
+
 /// Node 0 has relapsed until its hold-down is long, and has then been well for so long when node 1
 /// becomes slow. Returns whether that is found within 5 seconds.
 fn is_second_slow_node_found(well_for: Duration) -> bool {
