@@ -317,7 +317,9 @@ impl SlowNodeDetector {
         self.measure_distances();
         self.peers.values_mut().for_each(|peer| peer.count_missing_answer(now));
         let findings = self.compare_peers(metrics);
-        let may_suspect_more = self.has_room_beside(|_, peer| peer.says_slow.is_some());
+        // Only a minority can usefully be called slow, since a majority has to do the work.
+        let slow = self.watched().filter(|peer| peer.says_slow.is_some()).count();
+        let may_suspect_more = 2 * (slow + 1) <= self.watched().count();
 
         for (node, sample, finding) in findings {
             let peer = self.peers.get_mut(&node).expect("findings are about peers");
@@ -382,11 +384,7 @@ impl SlowNodeDetector {
     fn update_slow_nodes(&mut self, now: Instant) {
         // Only a minority can be slow, so a node that is well again makes way for one that is not.
         let is_needed = self.slow_state.can_make_way(now) && self.watched().any(Peer::is_unheeded);
-        // If too many have become slow before hearing of each other, those with the lowest IDs stay so.
-        let is_slow = self.slow_state.slowness().is_some();
-        let has_room = self
-            .has_room_beside(|node, peer| peer.says_slow.is_some() && (!is_slow || node < self.me));
-        if let Some(event) = self.slow_state.update(is_needed, has_room, now) {
+        if let Some(event) = self.slow_state.update(is_needed, now) {
             if !is_needed {
                 self.peers.values_mut().for_each(|peer| peer.history = History::default());
             }
@@ -400,13 +398,6 @@ impl SlowNodeDetector {
             self.slow_nodes = slow_nodes.collect();
             self.effects.push(Effect::SlowNodes(self.slow_nodes.clone()));
         }
-    }
-
-    /// Whether one more node may be slow beside the neighbours that count. Only a minority can
-    /// usefully be called slow, since a majority has to do the work.
-    fn has_room_beside(&self, counts: impl Fn(NodeId, &Peer) -> bool) -> bool {
-        let slow = self.peers.iter().filter(|&(&node, peer)| peer.watched && counts(node, peer));
-        2 * (slow.count() + 1) <= self.watched().count()
     }
 
     fn watched(&self) -> impl Iterator<Item = &Peer> {

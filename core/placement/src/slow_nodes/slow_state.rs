@@ -64,10 +64,10 @@ impl SlowState {
     }
 
     /// Returns the event if the node has become slow, or has recovered. A hold-down ends early if
-    /// the node `is_needed`. Unless its neighbourhood `has_room` for it, it is not slow at all.
-    pub fn update(&mut self, is_needed: bool, has_room: bool, now: Instant) -> Option<Event> {
+    /// the node `is_needed`.
+    pub fn update(&mut self, is_needed: bool, now: Instant) -> Option<Event> {
         self.suspicion_reports.retain(|_, (_, heard)| now - *heard < MESSAGE_TTL);
-        match (self.shared_suspicion().filter(|_| has_room), &mut self.slow) {
+        match (self.shared_suspicion(), &mut self.slow) {
             (Some(slowness), Some(episode)) => {
                 (episode.slowness, episode.suspected) = (slowness, now);
                 None
@@ -79,8 +79,7 @@ impl SlowState {
                 Some(Event::NodeSlow { slowness })
             }
             (None, slow) => {
-                let episode = slow
-                    .take_if(|it| is_needed || !has_room || now - it.suspected >= it.hold_down)?;
+                let episode = slow.take_if(|it| is_needed || now - it.suspected >= it.hold_down)?;
                 self.recovered = Some((episode, now));
                 if is_needed {
                     self.early_ends.reserve(now);
