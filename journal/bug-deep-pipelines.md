@@ -24,11 +24,12 @@ Three nodes on five cores of a busy machine were given the script's load, and th
 | it follows 150 transactions | 2.0 and 4.0 s | 15,365 and 14,880 | 0 and 32 of 32 |
 | it is last | 2.0 and 4.0 s | 15,503 and 14,978 | 0 and 30 of 32 |
 
-The script passed, although nearly as much was refused, since the refusals merely came later. So a pass of the script alone does not show a fix. And go-redis would have repeated the `INCR`s of the last column.
+The script passed, although nearly as much was refused, since the refusals merely came later. So the script now also requires that most of the load commits. And go-redis would have repeated the `INCR`s of the last column.
 Charging the input for its time in the socket would prevent that, but it would refuse commands for healthy shards that lie behind a queue for a lost one, and they are served today. That was argued and not built.
 
 So the extra time must come from the bound of 3 seconds, or from not looking at the input. Either way a pipeline that is now answered within its client's timeout would outlast it. A refusal has no effect, so it stays.
 
 **The tests.** `a_command_far_behind_the_last_success_has_all_its_time_however_few_have_succeeded` is an expected failure, as is the script. `a_success_now_and_then_does_not_keep_a_failing_queue_waiting` guards the limit.
+With each connection's first refusal read two seconds late, the old script passed, and the new one fails with 15,373 refused. Its control passes.
 
 **Wrong guesses.** If every success gave more time, a queue with one success among many failures could wait for minutes.
