@@ -65,3 +65,35 @@ fn no_node_of_a_healthy_cluster_sends_its_clients_away() {
         assert!(!redirects(&run, machine), "machine {machine} would close a connection");
     }
 }
+
+/// Nothing asks for the shard once the clients have left, and some workers never had a client.
+#[test]
+fn a_node_that_is_cut_off_does_not_call_its_clients_back_until_the_cut_ends() {
+    for has_clients in [true, false] {
+        let mut run = cluster(3);
+        run.pass(seconds(20)).unwrap();
+        let leader = run.cluster.leaders()[&SHARD].0;
+        let node = run.cluster.machines[leader].node;
+        let others = (0..3).filter(|&other| other != leader);
+        run.cluster.network.cuts.extend(others.flat_map(|it| [(it, leader), (leader, it)]));
+        if has_clients {
+            send_writes(&mut run, leader);
+        }
+        run.pass(seconds(if has_clients { 3 } else { 6 })).unwrap();
+        for second in 0..30 {
+            assert!(!named_by(&run, leader).contains(&node), "{has_clients}, {second} s");
+            run.pass(seconds(1)).unwrap();
+        }
+
+        run.cluster.network.cuts.clear();
+        // It may be given other shards than it had.
+        run.pass(seconds(60)).unwrap();
+        let leaders = run.cluster.leaders();
+        let leader_of = |shard| run.cluster.machines[leaders[&GroupId(shard)].0].node;
+        let leaders = Vec::from_iter((0..SHARDS).map(leader_of));
+        assert!(leaders.contains(&node), "it leads again");
+        for (worker, now) in workers(&run, leader) {
+            assert_eq!(worker.topology(now).unwrap().leaders, leaders);
+        }
+    }
+}
