@@ -26,7 +26,7 @@ The second `GET a` then carries nothing that tells it from a new read, which mus
 
 **What avoids it.** go-redis and the three packages refresh their maps by default. Set `slotsRefreshInterval` in ioredis and `enablePeriodicRefresh` in Lettuce, and call `nodes_manager.initialize()` from a timer in redis-py. The stock programs do so when `REFRESH_SECONDS` is set.
 With the attempt undone, none of those three had left after 30 seconds by default. With a refresh every 5 seconds, all had in each of three runs, but not always for good: the last stall ended after 2 to 7 seconds for redis-py, 2 to 22 for ioredis, and 24 for Lettuce.
-In the run that was traced, the node that was cut off named itself in its map again for some seconds, about ten after its clients had left, and Lettuce went back to it until its next refresh.
+In the run that was traced, the node that was cut off named itself in its map again for some seconds, about ten after its clients had left, and Lettuce went back to it until its next refresh. That [has been fixed since](bug-cut-off-node-calls-back.md), and the times were not measured again.
 A connection that begins with `CLIENT UNORDERED ON`, and whose writes all have IDs, is still redirected, as `a_trader_whose_connection_is_unordered_is_sent_away` shows.
 
 **The expected failures** are in [`cluster_mode.rs`](../core/redis/tests/cluster_mode.rs): a trader that resends a `TXN`, one that resends a read, and a client that has [written without an ID](bug-moved-pipeline.md).

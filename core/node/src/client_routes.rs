@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 
 use tallyport_coordinator::Coordinator;
 use tallyport_model::{
-    GroupId, Instant, NodeId, Slot,
+    GroupId, HashMap, Instant, NodeId, Slot,
     placement::{Profile, Redirect, ShardMap, Topology},
 };
 
@@ -29,12 +29,15 @@ pub(crate) struct ClientRoutes {
     /// The peers whose processes seem to have ended, and when. Each is kept until a later message
     /// from it, or a later map, says more.
     exits: Vec<(NodeId, Instant)>,
+    /// Since when each of this node's replicas has had no leader. A shard's silence is known only
+    /// while requests want it, which ends when its clients have left.
+    leaderless: HashMap<GroupId, Instant>,
 }
 
 impl ClientRoutes {
     pub fn new(config: &Config) -> ClientRoutes {
         let me = config.identity.profile(config.node, config.workers);
-        ClientRoutes { me, map: None, exits: Vec::new() }
+        ClientRoutes { me, map: None, exits: Vec::new(), leaderless: HashMap::default() }
     }
 
     pub fn set_map(&mut self, map: &Arc<ShardMap>, now: Instant) {
@@ -54,6 +57,14 @@ impl ClientRoutes {
     pub fn heard_from(&mut self, peer: NodeId, now: Instant) {
         if !self.exits.is_empty() {
             self.exits.retain(|&(node, at)| node != peer || now - at < EXIT_DELAY);
+        }
+    }
+
+    /// This node's replica of the shard has come to follow this leader, or none.
+    pub fn note_local_leader(&mut self, shard: GroupId, leader: Option<NodeId>, now: Instant) {
+        match leader {
+            Some(_) => _ = self.leaderless.remove(&shard),
+            None => _ = self.leaderless.entry(shard).or_insert(now),
         }
     }
 
@@ -98,8 +109,9 @@ impl ClientRoutes {
         let heard = coordinator.recent_leader(shard, LEADER_TTL, now);
         let replicas = map.groups[&shard].replicas().map(|replica| replica.node());
         let running = replicas.filter(|&node| self.exits.iter().all(|exit| exit.0 != node));
+        let leaderless = self.leaderless.get(&shard).map_or(Duration::ZERO, |&since| now - since);
         let will_do = |&node: &NodeId| match node == self.me.id {
-            true => coordinator.silence(shard, now) < CUT_OFF_TIMEOUT,
+            true => coordinator.silence(shard, now).max(leaderless) < CUT_OFF_TIMEOUT,
             false => map.cluster_mode_address(node).is_some(),
         };
         heard.into_iter().chain(running).find(will_do).unwrap_or(self.me.id)

@@ -658,9 +658,10 @@ impl Worker {
             }
             SupervisorCommand::Leaders(leaders) => {
                 let coordinator = &mut self.ctx.coordinator_host.coordinator;
-                leaders
-                    .into_iter()
-                    .for_each(|(group, it)| coordinator.note_local_leader(group, it));
+                for (group, leader) in leaders {
+                    coordinator.note_local_leader(group, leader);
+                    self.client_routes.note_local_leader(group, leader, self.ctx.router.now());
+                }
             }
             SupervisorCommand::Witnesses(witnesses, start) => {
                 self.ctx.router.clock.observe(start.unwrap_or_default());
