@@ -891,7 +891,22 @@ fn an_older_builds_commit_is_not_credited_with_the_writes_of_another_that_has_it
     let audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]);
     let mut writes = audit.findings[0].writes.clone();
     writes.sort();
-    assert_eq!(writes, ["WRITE {50}b1", "WRITE {50}b3", "perhaps WRITE {50}b2"]);
+    assert_eq!(writes, ["WRITE {50}b1", "WRITE {50}b3"], "it is shown with another's write");
+}
+
+#[test]
+fn nor_for_certain_with_a_counter_that_either_of_them_may_have_written() {
+    for (own, other) in [("SET b3 1", "ADD b 1"), ("ADD b 1", "ADD b 2")] {
+        let mut harness = Harness::new();
+        let survivor = Replica::of(&mut harness, 'c');
+        let lines = [format!("SET b1 1, {own}, SET c1 1"), format!("SET a2 2, {other}")];
+        commit_at_one_timestamp(&mut harness, &lines[0], &lines[1]);
+        remove_marks(&mut harness, 'b');
+        let audit = Replica::of(&mut harness, 'b').audit(&mut harness, &[survivor]);
+        let writes = &audit.findings[0].writes;
+        let counter = Vec::from_iter(writes.iter().filter(|it| it.ends_with("}b")));
+        assert_eq!(counter, ["perhaps WRITE {50}b"], "{own}");
+    }
 }
 
 #[test]
