@@ -14,8 +14,8 @@ In entries from before the marks of resolutions, `tallyport recover` could again
 
 **Two commits with one timestamp** cannot be told apart in such an entry, and a half-applied add was then left out in silence. The listing now says `there may be more` for that shard. The test is `an_audit_is_incomplete_if_an_older_builds_entry_may_hide_an_applied_add`.
 
-**A listed commit could also be shown with a write or the ID of that other commit.** Those entries do not say whose a row is, so the listing no longer claims to know. A row that an unmarked resolution may have written is shown as `perhaps WRITE key`, and such an ID is not shown. If the log has lost the intent's steps, that goes for every row since the previous resolution.
+**A listed commit could also be shown with a write or the ID of that other commit.** A key or an ID that an intent held for itself alone is that intent's, and is now left out. Those entries do not say who wrote a counter or a hash that it shared, so that is shown as `perhaps WRITE key`. If the log has lost the intent's steps, that goes for every key since the previous resolution, and no such ID is shown.
 An add that may have been applied was also listed as not made by its attempt, if the survivor's record of the commit was unsure. It is now left to `there may be more`.
-The tests are `an_older_builds_commit_is_not_credited_with_the_writes_of_another_that_has_its_timestamp`, `nor_with_its_id_even_if_the_log_has_lost_that_intent` and `an_older_builds_add_is_not_denied_if_it_may_have_been_applied`. The mutant is `recover_disputed_row`.
+The tests are `an_older_builds_commit_is_not_credited_with_the_writes_of_another_that_has_its_timestamp`, `nor_for_certain_with_a_counter_that_either_of_them_may_have_written`, `nor_with_its_id_even_if_the_log_has_lost_that_intent` and `an_older_builds_add_is_not_denied_if_it_may_have_been_applied`. The mutants are `recover_disputed_row` and `recover_intents_row`.
 
 **The cost.** The listing may call itself incomplete when it is not, and doubt a write that was made, until those entries are trimmed.

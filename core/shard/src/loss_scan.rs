@@ -125,6 +125,8 @@ struct Written<'a> {
     is_anchored: bool,
     /// It may be that of an intent which an older build resolved without a mark.
     is_disputed: bool,
+    /// It surely is, since nothing else could write it while that intent stood.
+    is_intents: bool,
 }
 
 impl LogScan {
@@ -288,6 +290,8 @@ impl LogScan {
                         let intent = self.logged_intents.get(&attempt);
                         for row in &mut written[unmarked..] {
                             row.is_disputed = intent.is_none_or(|it| it.writes(row));
+                            row.is_intents =
+                                row.is_disputed && intent.is_some_and(|it| !it.shares(row));
                         }
                     }
                     resolved.push((attempt, marked, unmarked..written.len()));
@@ -586,7 +590,7 @@ impl LogScan {
             if fate.is_some() {
                 let own = |space| {
                     let own = own_rows.iter().map(|&place| &written[place]);
-                    own.filter(move |it| it.space == space)
+                    own.filter(move |it| it.space == space && !it.is_intents)
                 };
                 let id = own(Space::Receipts).find(|it| !it.is_disputed).map(|it| show(it.key));
                 let writes = abridge(own(Space::Data).map(Written::describe));
@@ -754,6 +758,7 @@ impl<'a> Written<'a> {
             version,
             is_anchored: false,
             is_disputed: false,
+            is_intents: false,
         })
     }
 
