@@ -9,6 +9,7 @@ use tallyport_model::{
 
 use super::cluster;
 use crate::{
+    fault_kinds::Fault,
     faults::single::{read, write},
     network::{Kind, Storm},
     rng::{millis, seconds},
@@ -48,4 +49,49 @@ fn a_loose_key_is_served_although_a_new_leader_is_due_to_hand_its_shard_back() {
         run.pass(millis(500)).unwrap();
         assert_eq!(leader(&run), Some(preferred));
     }
+}
+
+/// The shard's leader is new, and has just begun to time an anchor that will never answer.
+fn inherit_a_batch(nodes: usize) -> (Run, usize) {
+    let mut run = cluster(nodes);
+    run.pass(seconds(20)).unwrap();
+    let preferred = leader(&run).unwrap();
+    let [key, anchored] = [SHARD, GroupId(2)].map(|shard| run.unused_key(shard));
+    let long = "x".repeat(400);
+    let steps = vec![set(&key, None, "x".into()), set(&anchored, None, long.as_str().into())];
+    run.cluster.network.storm = Some(Storm::of_lost(&[Kind::Resolve, Kind::Status]));
+    let request = Request::MergedWrite { steps, tied: BTreeSet::new() };
+    run.cluster.request((preferred + 1) % nodes, request);
+    run.pass(seconds(5)).unwrap();
+    run.cluster.crash(preferred);
+    run.cluster.report_exit(preferred);
+    run.pass(millis(100)).unwrap();
+    run.cluster.start(preferred);
+    run.pass(millis(400)).unwrap();
+    let heir = leader(&run).unwrap();
+    assert_ne!(heir, preferred);
+    (run, heir)
+}
+
+#[test]
+fn a_graceful_stop_does_not_wait_for_a_silent_anchor() {
+    let (mut run, heir) = inherit_a_batch(3);
+    run.inject(Fault::Drain, heir);
+    run.pass(millis(500)).unwrap();
+    assert!(leader(&run).is_some_and(|it| it != heir));
+}
+
+#[test]
+fn a_decommission_ends_although_an_anchor_stays_silent_and_nobody_wants_its_keys() {
+    let (mut run, heir) = inherit_a_batch(4);
+    let node = run.cluster.machines[heir].node;
+    run.inject(Fault::Decommission, heir);
+    run.pass(seconds(3)).unwrap();
+    assert!(leader(&run).is_some_and(|it| it != heir));
+    let holds_some = |run: &Run| {
+        let map = run.cluster.map.as_ref().unwrap();
+        map.groups.values().any(|it| it.replica_on(node).is_some())
+    };
+    run.pass_until(seconds(30), |run| !holds_some(run)).unwrap();
+    assert!(!holds_some(&run));
 }
