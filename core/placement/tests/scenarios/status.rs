@@ -129,3 +129,19 @@ fn status_says_to_erase_what_a_move_left_behind_even_if_it_names_a_node_that_kep
     harness.run(seconds(1));
     assert!(harness.status().verdict.contains("erase the files that the move left behind"));
 }
+
+#[test]
+fn status_does_not_deny_that_a_replica_is_down_while_another_node_waits_for_it() {
+    let mut harness = Harness::formed(30);
+
+    (0..30).for_each(|node| harness.nodes[node].standing = (Participation::Waiting, None));
+    // Whichever node is down, the one that status names may share no shard with it.
+    for down in 1..30 {
+        harness.kill(down);
+        harness.run(seconds(1));
+        let verdict = harness.status_at(0).verdict;
+        assert!(verdict.contains("wait for a missing replica"), "{verdict}");
+        harness.start(down);
+        harness.run(seconds(1));
+    }
+}

@@ -9,7 +9,9 @@ use tallyport_model::{
 use super::cluster_with;
 use crate::{
     disk::Lane,
+    fault_kinds::Fault,
     faults::single::read,
+    network::Kind,
     rng::{millis, seconds},
     run::Run,
     steps::set,
@@ -150,4 +152,37 @@ fn nothing_is_set_aside_that_the_trusted_disk_had_too() {
         loss.heal();
         assert_eq!(loss.set_aside(), [""; 0]);
     }
+}
+
+#[test]
+fn status_says_to_bring_back_a_node_to_which_an_old_map_gives_no_replica() {
+    let mut run = cluster_with(1, |_| {});
+    // A newcomer dies before it has been filled, and its replicas are called off.
+    run.cluster.network.blocked = vec![(1, Kind::Replication)];
+    run.inject(Fault::Join, 0);
+    run.pass(seconds(2)).unwrap();
+    run.cluster.crash(1);
+    run.cluster.network.blocked.clear();
+    run.pass(seconds(30)).unwrap();
+    let map = run.cluster.map.clone().unwrap();
+    assert!(map.members.len() == 2 && map.groups.values().all(|it| it.replicas().count() == 1));
+    let snapshot = run.cluster.machines[0].disk.contents.clone();
+
+    // It returns, and becomes a voter.
+    run.cluster.start(1);
+    run.pass(seconds(30)).unwrap();
+    assert_eq!(run.cluster.leaders()[&SHARD].1.membership.voters.len(), 2);
+    run.commit_on_every_shard().unwrap();
+
+    (0..2).for_each(|machine| run.cluster.crash(machine));
+    let machine = &mut run.cluster.machines[0];
+    machine.disk.last_marks.clear();
+    (machine.disk.contents, machine.disk_spoiled) = (snapshot, true);
+    run.cluster.start(0);
+    run.pass(seconds(5)).unwrap();
+    let verdict = run.status().verdict;
+    assert!(
+        verdict.contains("a missing replica") && verdict.contains("bring it back"),
+        "{verdict}"
+    );
 }
