@@ -12,7 +12,7 @@ The simulated operator trusts a node only if each of its waiting replicas can do
 It is as strict as before in what it trusts a node for: the node must still have a replica that waits in vain, and one that has only such learners must recover by itself. The limits and the workload are the same, and so is the seed's course until the first `trust-disk`.
 Somebody who had not written the change checked it. It went by the learner's list of voters alone, which may be out of date, so the voter's own disk must now agree.
 
-[`status`](../core/placement/src/status.rs) now says that replicas wait for an operator if every replica of their shards answers and waits, and none is known to have moved or to be old. It names the same command as before.
+[`status`](../core/placement/src/status.rs) now says that replicas wait for an operator if [every node answers](bug-no-replica-is-down.md), every replica of their shards waits, and none is known to have moved or to be old. It names the same command as before.
 
 **The tests.** `two_nodes_recover_from_a_power_cut_while_each_has_a_learner_of_a_shard_of_the_other` fails with the old operator, and `status_blames_no_missing_replica_while_all_of_them_answer_and_wait` with the old words.
 

@@ -238,21 +238,21 @@ fn note_disks(map: &ShardMap, responses: &Responses, status: &mut Status) {
         let members = status.nodes.iter().filter(|node| node.role != Role::Lost);
         // A shard's only voter waits for nobody, and its learners wait with it.
         let replicas = reports.iter().flat_map(|report| &report.replicas);
-        let stuck = replicas.filter(|it| it.participation == Participation::Waiting);
+        let mut held = replicas.filter(|it| it.participation == Participation::Waiting);
         let stuck: HashSet<_> =
-            stuck.filter(|it| it.doubt.is_none()).map(|it| (it.group, it.replica)).collect();
+            held.clone().filter(|it| it.doubt.is_none()).map(|it| (it.group, it.replica)).collect();
         let all_wait = |group: GroupId| {
             let assignment = map.groups.get(&group);
             assignment.is_some_and(|it| it.replicas().all(|id| stuck.contains(&(group, id))))
         };
-        let mut own =
-            report.replicas.iter().filter(|it| it.participation == Participation::Waiting);
+        // The map may be as old as the disk, so any node that is down may have become a voter since.
+        let all_answer = responses.values().all(Option::is_some);
         let (awaited, remedy) = match members.count() {
             1 => ("an operator", "if no other node of this cluster exists,"),
-            _ if own.all(|it| all_wait(it.group)) => (
+            _ if all_answer && held.all(|it| all_wait(it.group)) => (
                 "an operator",
-                "no replica of their shards is down, so if the nodes reach each other and no other \
-                 node of this cluster exists,",
+                "every node that is listed answers, so if they reach each other and no other node \
+                 of this cluster exists,",
             ),
             _ => ("a missing replica", "bring it back, or"),
         };
