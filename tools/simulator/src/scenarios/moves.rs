@@ -8,6 +8,7 @@ use tallyport_model::{
 use super::cluster_with;
 use crate::{
     fault_kinds::Fault,
+    faults::single::write,
     network::Kind,
     rng::{millis, seconds},
     run::Run,
@@ -95,8 +96,8 @@ fn a_damaged_node_that_a_majority_needs_is_not_the_source_of_a_copy() {
     run.commit_on_every_shard().unwrap();
 }
 
-#[test]
-fn two_nodes_recover_from_a_power_cut_while_each_has_a_learner_of_a_shard_of_the_other() {
+/// Each of two nodes is the only voter of a shard, and has a learner of a shard of the other.
+fn crossed_sole_voters() -> Run {
     let mut run = cluster_with(1, |setup| {
         let placement = &mut setup.tuning.placement;
         (placement.repairs_per_node, placement.rebalance_delay) = (1, millis(500));
@@ -119,6 +120,12 @@ fn two_nodes_recover_from_a_power_cut_while_each_has_a_learner_of_a_shard_of_the
         }
     }
     assert!(is_crossed(&run));
+    run
+}
+
+#[test]
+fn two_nodes_recover_from_a_power_cut_while_each_has_a_learner_of_a_shard_of_the_other() {
+    let mut run = crossed_sole_voters();
     // The planner is held still, and the learners fall behind, so that they too will wait.
     run.cluster.network.blocked =
         [Kind::Placement, Kind::Replication].iter().flat_map(|&it| [(0, it), (1, it)]).collect();
@@ -126,6 +133,32 @@ fn two_nodes_recover_from_a_power_cut_while_each_has_a_learner_of_a_shard_of_the
     run.pass(seconds(1)).unwrap();
     run.cluster.network.blocked.clear();
     run.inject(Fault::Blackout, 0);
+    run.recover().unwrap();
+    run.commit_on_every_shard().unwrap();
+}
+
+#[test]
+fn the_operator_trusts_no_learner_that_could_end_its_own_wait() {
+    let mut run = crossed_sole_voters();
+    // Only the learners on the first node fall behind, so the second can be trusted by itself.
+    run.cluster.network.blocked =
+        [(0, Kind::Placement), (1, Kind::Placement), (0, Kind::Replication)].into_iter().collect();
+    for (group, (at, _)) in run.cluster.leaders() {
+        if at == 1 && group != GroupId::MAP {
+            let key = run.unused_key(group);
+            run.call(1, write(&[key])).unwrap();
+        }
+    }
+    run.cluster.network.blocked.clear();
+    run.inject(Fault::Blackout, 0);
+    run.pass(seconds(15)).unwrap();
+    let waiting =
+        |run: &mut Run| Vec::from_iter(run.status().nodes.iter().map(|it| it.waiting_replicas));
+    assert!(waiting(&mut run).iter().all(|&count| count > 0));
+    run.trust_waiting_disks().unwrap();
+    run.pass(seconds(2)).unwrap();
+    let after = waiting(&mut run);
+    assert!(after[0] > 0 && after[1] == 0, "{after:?}");
     run.recover().unwrap();
     run.commit_on_every_shard().unwrap();
 }
