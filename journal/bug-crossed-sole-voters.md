@@ -11,6 +11,8 @@ The simulated operator trusts a node only if each of its waiting replicas can do
 **The fix.** [That operator](../tools/simulator/src/faults/disk_copies.rs) now passes over a learner whose only voter is running and waiting.
 It is as strict as before in what it trusts a node for: the node must still have a replica that waits in vain, and one that has only such learners must recover by itself. The limits and the workload are the same, and so is the seed's course until the first `trust-disk`.
 Somebody who had not written the change checked it. It went by the learner's list of voters alone, which may be out of date, so the voter's own disk must now agree.
+A second check found it still less strict than the old one. A trust covers a whole node, so it also trusted learners that the old operator left to recover by themselves, once their voter on another node had been trusted.
+It now passes over learners only if the old rule finds no node to trust, which `the_operator_trusts_no_learner_that_could_end_its_own_wait` checks.
 
 [`status`](../core/placement/src/status.rs) now says that replicas wait for an operator if [every node answers](bug-no-replica-is-down.md), every replica of their shards waits, and none is known to have moved or to be old. It names the same command as before.
 

@@ -219,12 +219,19 @@ impl Run {
         };
         let waiting = status.nodes.into_iter().filter(|node| node.waiting_replicas > 0);
         let waiting: Vec<_> = waiting.map(|node| node.id).collect();
+        let is_candidate = |run: &Run, machine: usize| {
+            let name = format!("{:?}", run.cluster.machines[machine].node);
+            waiting.contains(&name) && !run.old_disks.contains(&machine)
+        };
+        // A trust covers a node's learners too, and would hide one that fails to recover by itself.
+        // So they are passed over only if no node could be trusted otherwise.
+        let is_crossed = !self
+            .cluster
+            .running()
+            .into_iter()
+            .any(|machine| is_candidate(self, machine) && self.waits_in_vain(machine, false));
         for machine in self.cluster.running() {
-            let name = format!("{:?}", self.cluster.machines[machine].node);
-            if waiting.contains(&name)
-                && !self.old_disks.contains(&machine)
-                && self.waits_in_vain(machine)
-            {
+            if is_candidate(self, machine) && self.waits_in_vain(machine, is_crossed) {
                 let answer = self.ask(machine, AdminRequest::TrustDisk)?;
                 if let Some(AdminAnswer::DiskTrusted { replicas: 1.. }) = answer {
                     tallyport_model::coverage::reached("an operator trusts a disk");
@@ -236,7 +243,7 @@ impl Run {
 
     /// Whether each replica that waits on this machine is its group's only voter, or has a fellow voter
     /// that is still in the map, and that a fault has destroyed, stopped or rolled back.
-    fn waits_in_vain(&self, machine: usize) -> bool {
+    fn waits_in_vain(&self, machine: usize, passes_over_learners: bool) -> bool {
         let replicas_on = |machine: usize| {
             let threads = self.cluster.machines[machine].process.iter().flat_map(|it| &it.threads);
             threads.flat_map(|thread| thread.worker.report().replicas)
@@ -262,7 +269,8 @@ impl Run {
                 Some(&rows?.applied.as_ref()?.membership.voters)
             };
             let Some(&[voter]) = voters_on(machine).map(Vec::as_slice) else { return false };
-            voter != it.replica
+            passes_over_learners
+                && voter != it.replica
                 && witnesses.iter().any(|other| {
                     (other.group, other.replica, other.participation)
                         == (it.group, voter, Participation::Waiting)
