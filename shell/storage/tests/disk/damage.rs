@@ -181,6 +181,21 @@ fn grow(dir: &Path, term: u64, indexes: std::ops::RangeInclusive<u64>, size: usi
 }
 
 #[test]
+fn a_crash_as_a_log_file_is_begun_is_not_damage_at_any_later_start() {
+    let original = scratch();
+    grow(original.path(), 1, 1..=2, 10 << 10);
+    let recycled = fs::read(&files(original.path(), "raftlog")[0]).unwrap();
+    for contents in [&[][..], &[0; 138], &recycled[..30], &recycled[..65], &recycled] {
+        let dir = scratch();
+        copy(original.path(), dir.path()).unwrap();
+        begin_log_file(dir.path(), contents);
+        grow(dir.path(), 1, 3..=4, 10 << 10);
+        grow(dir.path(), 1, 5..=20, 10 << 10);
+        assert_eq!(Harness::open(dir.path()).fetch(1, 1, 20).len(), 20);
+    }
+}
+
+#[test]
 fn an_old_copy_that_is_put_over_the_files_is_damage() {
     let (dir, old) = (scratch(), scratch());
     grow(dir.path(), 1, 1..=2, 10 << 10);

@@ -181,6 +181,13 @@ pub fn files(dir: &Path, extension: &str) -> Vec<PathBuf> {
     paths.filter(|path| path.extension().is_some_and(|found| found == extension)).collect()
 }
 
+/// Adds the next file of the log, as a crash leaves it before its header has been written.
+pub fn begin_log_file(dir: &Path, contents: &[u8]) {
+    let newest = files(dir, "raftlog").pop().unwrap();
+    let number: u64 = newest.file_stem().unwrap().to_str().unwrap().parse().unwrap();
+    fs::write(newest.with_file_name(format!("{:016}.raftlog", number + 1)), contents).unwrap();
+}
+
 pub fn listing(dir: &Path) -> Vec<(PathBuf, u64)> {
     let mut found = Vec::new();
     for entry in fs::read_dir(dir).unwrap().flatten() {

@@ -90,6 +90,15 @@ fn a_flipped_bit_costs_only_the_later_entries_of_the_replica_whose_write_it_is_i
 }
 
 #[test]
+fn a_file_that_a_crash_left_empty_is_read_once_it_has_been_written() {
+    let dir = closed_disk(40);
+    begin_log_file(dir.path(), &[]);
+    append(&mut Harness::open(dir.path()), 1, vec![entry(1, ENTRIES + 1, 40)]);
+    salvage(&config(dir.path())).unwrap();
+    assert_eq!(Harness::open(dir.path()).fetch(1, 1, ENTRIES + 1).len() as u64, ENTRIES + 1);
+}
+
+#[test]
 fn the_files_after_a_missing_one_are_read_and_the_original_is_kept() {
     let (size, dir) = (70 << 10, closed_disk(70 << 10));
     let logs = files(dir.path(), "raftlog");
