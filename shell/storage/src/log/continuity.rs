@@ -13,7 +13,7 @@ use std::{
 
 use super::{
     NODE, Trailer,
-    scan::{Item, Write},
+    scan::{Item, Write, signature},
 };
 use crate::{OpenError, fs_util};
 
@@ -59,7 +59,7 @@ pub(super) fn check(path: &Path, secret: &[u8]) -> Result<(), OpenError> {
     let mut ends = Ends::default();
     for &(number, file) in replayed.unwrap_or_default() {
         let bytes = fs::read(file).map_err(fs_util::at(file))?;
-        let parse = |at: usize| Write::parse(bytes.get(at..)?, number as u32);
+        let parse = |at: usize| Write::parse(bytes.get(at..)?, signature(&bytes, number));
         let Some(mut at) = (0..MAX_HEADER_BYTES).find(|&at| parse(at).is_some()) else { continue };
         while let Some(write) = parse(at) {
             if !ends.advance(&write, secret) {

@@ -22,6 +22,9 @@ use super::{Header, NODE, RECORD, SPARE_RECORD, Stored, Trailer, digest};
 use crate::fs_util;
 
 const PREFIX_BYTES: usize = 16;
+/// The header of raft-engine's first format, which leaves the file's number out of its checksums.
+const UNSIGNED_HEADER: &[u8] =
+    b"RAFT-LOG-FILE-HEADER-9986AB3E47F320B394C8E84916EB0ED5\0\0\0\0\0\0\0\x01";
 
 /// The newest version of each record and entry that could be read.
 #[derive(Default)]
@@ -72,9 +75,9 @@ pub(crate) fn scan(path: &Path, secret: &[u8]) -> io::Result<SurvivingState> {
             let is_ours = |write: &Write| {
                 extension == ".rewrite" || memchr::memmem::find(write.items, secret).is_some()
             };
-            let mut at = 0;
+            let (mut at, signature) = (0, signature(&bytes, number));
             while at < bytes.len() {
-                let write = Write::parse(&bytes[at..], number as u32).filter(is_ours);
+                let write = Write::parse(&bytes[at..], signature).filter(is_ours);
                 at += write.as_ref().map_or(1, |write| write.length);
                 write.into_iter().for_each(|write| surviving.absorb(write, secret));
             }
@@ -83,13 +86,19 @@ pub(crate) fn scan(path: &Path, secret: &[u8]) -> io::Result<SurvivingState> {
     Ok(surviving)
 }
 
+/// What a file's checksums are combined with. If a crash left the newest file without a header,
+/// raft-engine empties it and begins it again in its first format.
+pub(super) fn signature(file: &[u8], number: u64) -> u32 {
+    if file.starts_with(UNSIGNED_HEADER) { 0 } else { number as u32 }
+}
+
 impl<'a> Write<'a> {
-    pub(super) fn parse(bytes: &'a [u8], file_number: u32) -> Option<Write<'a>> {
+    pub(super) fn parse(bytes: &'a [u8], signature: u32) -> Option<Write<'a>> {
         let ([first, second], _) = bytes.get(..PREFIX_BYTES)?.as_chunks() else { return None };
         let (length, items_at) = (u64::from_be_bytes(*first) >> 8, u64::from_be_bytes(*second));
         let (length, items_at) = (usize::try_from(length).ok()?, usize::try_from(items_at).ok()?);
         let (entries, items) = (bytes.get(PREFIX_BYTES..items_at)?, bytes.get(items_at..length)?);
-        Some(Write { length, items: verified(items, file_number)?, entries })
+        Some(Write { length, items: verified(items, signature)?, entries })
     }
 
     /// Returns `None` at an item that makes no sense, which an intact write does not have.
