@@ -171,6 +171,27 @@ fn a_missing_log_file_is_damage() {
     }
 }
 
+/// raft-engine leaves out a file unless its status says that it is one, even if asking has failed.
+/// The script `overlooked_log_file` makes it fail. Here the file is a device for a while.
+#[test]
+fn one_that_is_there_and_is_overlooked_is_neither_damage_nor_a_torn_write() {
+    let (dir, aside) = (scratch(), scratch());
+    let mut harness = Harness::open(dir.path());
+    let witness = fs::read(dir.path().join("WITNESS")).unwrap();
+    for index in 1..=2 {
+        harness.append(1, Discard::Nothing, vec![entry(1, index, 70 << 10)]);
+    }
+    drop(harness);
+    fs::write(dir.path().join("WITNESS"), witness).unwrap();
+    for path in files(dir.path(), "raftlog").into_iter().rev() {
+        fs::rename(&path, aside.path().join("file")).unwrap();
+        std::os::unix::fs::symlink("/dev/null", &path).unwrap();
+        assert!(matches!(refusal(dir.path()), OpenError::Io(_)), "{path:?}");
+        fs::rename(aside.path().join("file"), &path).unwrap();
+    }
+    assert_eq!(Harness::open(dir.path()).fetch(1, 1, 2).len(), 2);
+}
+
 /// Writes entries that fill several of the log's files, and stores the last of them in the engine.
 fn grow(dir: &Path, term: u64, indexes: std::ops::RangeInclusive<u64>, size: usize) {
     let mut harness = Harness::open(dir);
