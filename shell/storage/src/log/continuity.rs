@@ -23,7 +23,7 @@ const MAX_HEADER_BYTES: usize = 80;
 const HEADER_START: &[u8] =
     b"RAFT-LOG-FILE-HEADER-9986AB3E47F320B394C8E84916EB0ED5\0\0\0\0\0\0\0\x02";
 /// raft-engine cuts so many bytes off every name, to read a file's number.
-const NUMBER_BYTES: usize = 16;
+pub(super) const NUMBER_BYTES: usize = 16;
 
 /// How far the writes so far have got.
 #[derive(Default)]

@@ -5,12 +5,13 @@
 //! that nothing is built on what may be missing and nothing is deleted because of it.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     io::{self, Read, Seek, SeekFrom, Write},
     os::unix::fs::FileExt,
-    path::Path,
+    path::{Path, PathBuf},
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
@@ -33,6 +34,8 @@ pub(crate) struct Files {
     pub access: Access,
     /// The write that takes a file to this length is its last.
     full_length: u64,
+    /// The files that the log had at its start, and that raft-engine has yet to open.
+    pub unopened: Arc<Mutex<BTreeSet<PathBuf>>>,
 }
 
 pub(crate) struct LogFile {
@@ -69,7 +72,13 @@ impl Files {
         notifier: Arc<Notifier>,
         access: Access,
     ) -> Files {
-        Files { space, notifier, access, full_length: full_length(config) }
+        Files {
+            space,
+            notifier,
+            access,
+            full_length: full_length(config),
+            unopened: Arc::default(),
+        }
     }
 
     /// Every change to a file goes through here.
@@ -97,6 +106,7 @@ impl FileSystem for Files {
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
+        self.unopened.lock().expect("not poisoned").remove(path.as_ref());
         let is_finished = permission == Permission::ReadOnly;
         let writable = !is_finished && self.access == Access::ReadWrite;
         let file = File::options().read(true).write(writable).open(path)?;

@@ -62,12 +62,21 @@ pub(crate) fn recover(
     } else {
         continuity::check(&path, &secret)?;
     }
+    let unopened = files.unopened.clone();
+    unopened.lock().expect("not poisoned").extend(fs_util::list(&path, is_log_file)?);
     let store =
         raft_engine::Engine::open_with_file_system(settings(config, &path)?, Arc::new(files));
     // raft-engine takes a read that failed for the log's torn end.
     notifier.check()?;
-    let store = store.map_err(OpenError::from_library)?;
-    let log = Log { store, purging: Default::default() };
+    let store = store.map_err(OpenError::from_library);
+    // It also leaves out a file whose status it cannot read. It opens all the rest before it reads any.
+    if !matches!(store, Err(OpenError::Io(_)))
+        && let Some(file) = unopened.lock().expect("not poisoned").first()
+    {
+        let detail = format!("{}: its status cannot be read, or it is no file", file.display());
+        return Err(io::Error::other(detail).into());
+    }
+    let log = Log { store: store?, purging: Default::default() };
 
     let trailer = match log.store.get(NODE, &secret).and_then(|trailer| Trailer::decode(&trailer)) {
         Some(trailer) => trailer,
@@ -180,6 +189,14 @@ fn rewrite_in_place(path: &Path, bytes: &[u8]) -> io::Result<()> {
     rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
     file.write_all_at(bytes, 0)?;
     file.sync_all()
+}
+
+fn is_log_file(name: &str) -> bool {
+    name.split_once('.').is_some_and(|(number, queue)| {
+        number.len() == continuity::NUMBER_BYTES
+            && number.parse::<u64>().is_ok()
+            && QUEUES.contains(&queue)
+    })
 }
 
 fn newest_file(path: &Path, queue: &str) -> io::Result<Option<PathBuf>> {
