@@ -48,5 +48,6 @@ That would explain why dropping them helps, but it was not confirmed in the kern
   deleted old files in the belief that it had copied their entries aside.
 - A read that fails also stops the log. raft-engine takes any error in its newest file for a torn end, and would cut the file there.
 - RocksDB needs no such repair. It writes each table once and lists it only after its sync, and it writes a new manifest whenever it opens.
+  But it [must delete nothing](bug-failed-manifest-sync.md) if its options are changed after a sync of the manifest has failed.
 - A write that finds no space waits for some. A *sync* that finds none stops the node, like any other failed sync.
 - The process exits, and does not open the disk again by itself. A supervisor can restart it, and the operator sees that something is wrong.

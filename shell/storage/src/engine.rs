@@ -182,6 +182,21 @@ impl Engine {
         self.with_retries(|| self.try_write(WriteBatch::default()))
     }
 
+    /// After a failed sync of the manifest, RocksDB keeps the new files that it may list. A change of
+    /// options makes it forget that, and delete them. So it may delete nothing from then on, unless it
+    /// proves to have had no such failure.
+    fn change_options(&self, change: impl FnOnce() -> bool) -> Result<bool, DiskError> {
+        self.db.disable_file_deletions()?;
+        let is_changed = change();
+        match self.try_write(WriteBatch::default()) {
+            Err(error) if !is_out_of_space(&error) && error.kind() != ErrorKind::Incomplete => {
+                return Err(error.into());
+            }
+            _ => self.db.enable_file_deletions()?,
+        }
+        Ok(is_changed)
+    }
+
     /// Waits a while for RocksDB to take writes again. Returns whether to try again.
     fn wait_out_stall(&self) -> bool {
         let is_stalled = || self.db.property_int_value(properties::IS_WRITE_STOPPED) == Ok(Some(1));
@@ -322,5 +337,25 @@ mod tests {
             compact();
             assert!(engine.newest_table().unwrap() >= flushed);
         }
+    }
+
+    #[test]
+    fn an_engine_that_has_failed_deletes_no_file_once_its_options_have_been_changed() {
+        let dir = tempfile::tempdir().unwrap();
+        let config = Config { reserve: Some(0), ..Config::new(dir.path(), 8 << 20, 1) };
+        let (disk, _) = Disk::open(&config, |_, _| {}).unwrap();
+        let engine = &disk.shared.engine;
+        let may_delete =
+            || engine.db.property_int_value(c"rocksdb.is-file-deletions-enabled") == Ok(Some(1));
+        assert!(engine.change_options(|| !may_delete()).unwrap() && may_delete());
+
+        let fail = || {
+            let mut batch = WriteBatch::default();
+            batch.put_cf(engine.family(Family::Ledger), keys::OWNER, "");
+            engine.try_write(batch).unwrap();
+            std::fs::rename(dir.path().join(ENGINE), dir.path().join("aside")).unwrap();
+            engine.try_flush().is_err()
+        };
+        assert!(engine.change_options(fail).is_err() && !may_delete());
     }
 }

@@ -75,8 +75,7 @@ impl Reclaimer<'_> {
         } else if self.is_due(is_full) {
             self.reclaim(Vec::new())?;
         }
-        self.tend_blobs();
-        Ok(())
+        self.tend_blobs()
     }
 
     fn is_due(&self, is_full: bool) -> bool {
@@ -102,7 +101,7 @@ impl Reclaimer<'_> {
         let deletions = std::mem::take(&mut self.engine.activity().deletions);
         self.reclaimed_through = self.oldest_visible();
         self.engine.flush()?;
-        self.set_cutoff(0.0);
+        self.set_cutoff(0.0)?;
         for group in deletions.groups.iter().copied().chain(others).collect::<BTreeSet<_>>() {
             let (start, end) = (keys::row(group, &[]), keys::after_rows(group, &[]));
             Family::ALL.into_iter().try_for_each(|family| self.compact(family, &start, &end))?;
@@ -147,7 +146,7 @@ impl Reclaimer<'_> {
             if space.is_full() { COLLECT_UNTIL_PERCENT_IF_FULL } else { COLLECT_FROM_PERCENT };
         while files_left > 0 && self.garbage_percent() >= target && !space.is_stopping() {
             files_left = files_left.saturating_sub(self.affordable_files());
-            self.set_cutoff(self.affordable_cutoff());
+            self.set_cutoff(self.affordable_cutoff())?;
             for family in BLOB_FAMILIES {
                 self.compact(family, &keys::row(GroupId(0), &[]), &[keys::APPLIED])?;
             }
@@ -157,10 +156,10 @@ impl Reclaimer<'_> {
 
     /// While collection is on, every compaction moves the oldest blobs, even if they all live. So it
     /// is on only while there is garbage enough to be worth that.
-    fn tend_blobs(&mut self) {
+    fn tend_blobs(&mut self) -> Result<(), DiskError> {
         let from = if self.cutoff > 0.0 { COLLECT_UNTIL_PERCENT } else { COLLECT_FROM_PERCENT };
         let is_on = self.garbage_percent() >= from;
-        self.set_cutoff(if is_on { self.affordable_cutoff().min(USUAL_CUTOFF) } else { 0.0 });
+        self.set_cutoff(if is_on { self.affordable_cutoff().min(USUAL_CUTOFF) } else { 0.0 })
     }
 
     fn blob_files(&self) -> u64 {
@@ -182,7 +181,7 @@ impl Reclaimer<'_> {
         ((self.affordable_files() as f64 + 0.5) / self.blob_files() as f64).min(1.0)
     }
 
-    fn set_cutoff(&mut self, cutoff: f64) {
+    fn set_cutoff(&mut self, cutoff: f64) -> Result<(), DiskError> {
         let settings = [
             ("enable_blob_garbage_collection", if cutoff > 0.0 { "true" } else { "false" }),
             ("blob_garbage_collection_age_cutoff", &cutoff.to_string()),
@@ -190,8 +189,11 @@ impl Reclaimer<'_> {
         let set =
             |family| self.engine.db.set_options_cf(self.engine.family(family), &settings).is_ok();
         // A failure is tried again at the next check.
-        if cutoff != self.cutoff && BLOB_FAMILIES.into_iter().all(set) {
+        if cutoff != self.cutoff
+            && self.engine.change_options(|| BLOB_FAMILIES.into_iter().all(set))?
+        {
             self.cutoff = cutoff;
         }
+        Ok(())
     }
 }
