@@ -82,7 +82,9 @@ impl Engine {
         };
         let db = db.map_err(|error| match error.kind() {
             // The options are always the same, so the manifest has lost its list of families.
-            ErrorKind::InvalidArgument => OpenError::Damaged(format!("engine: {error}")),
+            ErrorKind::InvalidArgument if !is_failed_probe(error.as_ref()) => {
+                OpenError::Damaged(format!("engine: {error}"))
+            }
             _ => OpenError::from_library(error),
         })?;
         let without_io = reading(ReadTier::BlockCache);
@@ -291,6 +293,14 @@ fn is_out_of_space(error: &rocksdb::Error) -> bool {
     (text.contains("No space left") && !is_sync) || error.kind() == ErrorKind::CompactionTooLarge
 }
 
+/// RocksDB tries its options out by opening `CURRENT`, and blames them for any error in that.
+fn is_failed_probe(text: &str) -> bool {
+    ["Direct I/O is not supported", "incompatible with filesystem: IO error"]
+        .iter()
+        .any(|it| text.contains(it))
+        && !text.contains("No such file")
+}
+
 /// `CURRENT` only names the manifest. If it names none that exists, it is pointed at the oldest: a
 /// newer one may be unfinished. The checks that follow show whether that was right.
 fn restore_current(path: &Path) -> Result<(), OpenError> {
@@ -337,6 +347,16 @@ mod tests {
             compact();
             assert!(engine.newest_table().unwrap() >= flushed);
         }
+    }
+
+    /// The script `failed_probe` has RocksDB say the second.
+    #[test]
+    fn a_failure_to_open_a_file_is_told_from_a_lost_family() {
+        assert!(is_failed_probe("Direct I/O is not supported by the specified DB."));
+        assert!(is_failed_probe(
+            "Found options incompatible with filesystem: IO error: While open"
+        ));
+        assert!(!is_failed_probe("Column family not found: ledger"));
     }
 
     #[test]
