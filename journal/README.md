@@ -205,8 +205,11 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [dropped-while-waiting](bug-dropped-while-waiting.md) | A leader with too many messages waiting dropped the rest without a word, so a write could end in `UNKNOWN` although no node or link had failed. |
 | [early-deletion](bug-early-deletion.md) | This lead is ruled out: files in quarantine go early only when a majority of every shard holds all that they held. |
 | [effect-before-cause](bug-effect-before-cause.md) | A new leader now waits for its clock to reach its predecessor's read-timestamp bound, where it used to leap there. |
+| [empty-log-file](bug-empty-log-file.md) | A crash that left the newest log file without a header made a later start call the disk damaged, and hid that file's writes from `salvage`, but both now read it. |
 | [empty-node-damaged](bug-empty-node-damaged.md) | A node that had given up its last replica could refuse its own sound files at the next start, because a compaction had made its engine look as if it had lost a table. |
 | [expiry-after-outage](bug-expiry-after-outage.md) | Just after an outage a leader still went by the time at which it began, so it wrote to keys that it deleted a moment later. |
+| [failed-manifest-sync](bug-failed-manifest-sync.md) | After a failed sync of its manifest, a change of options made RocksDB delete files that the manifest listed, and it may now delete nothing once it has failed. |
+| [failed-probe](bug-failed-probe.md) | If opening `CURRENT` failed at one moment of a start, the node called its healthy disk damaged, and it now stops with an I/O error. |
 | [fast-start-reorders](bug-fast-start-reorders.md) | A node's hybrid clock no longer starts at its own wall time, but follows its peers or the time that several clocks agree on. |
 | [feed-beside-slow-links](bug-feed-beside-slow-links.md) | Pages that could no longer arrive in time held a node's whole budget for huge pages, and a link now gives them up. |
 | [feed-crowd-memory](bug-feed-crowd-memory.md) | Each worker fetched its own copy of a large transaction, and a node now fetches only as many pages of history at once as it has room for. |
@@ -304,6 +307,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [outrun-claim](bug-outrun-claim.md) | Each of two rebooted replicas heard of the other's claim from the third before the claim arrived, and refused it as taken, so their shard never served, and the news now says whose claim it was. |
 | [overflow-oracle](bug-overflow-oracle.md) | `TXN`'s `ADD` needed only the right to write, although whether it overflows tells what the counter holds. |
 | [overload-never-ends](bug-overload-never-ends.md) | After two seconds of overload, a connection had 97% of its later pipelines refused, for good. |
+| [overlooked-log-file](bug-overlooked-log-file.md) | If asking for a log file's status failed at a start, the node went on without that file, and called its disk damaged or lost its last write, but it now stops with an I/O error. |
 | [overtaken-after-pause](bug-overtaken-after-pause.md) | The two seconds for which a redirected connection stays open could pass before its client had seen the `MOVED`, so the write behind it was left unanswered, and was sent again first. |
 | [overtaken-expiry](bug-overtaken-expiry.md) | While a stuck intent held an overdue key, a write that could share the key was acknowledged, and it vanished when the key was at last deleted. |
 | [overtaken-on-the-wire](bug-overtaken-on-the-wire.md) | This bug is open: if a write is delayed for over two seconds behind a command that is answered `MOVED`, it gets no reply, and a client that sends it again may have it run first. |

@@ -82,7 +82,9 @@ impl Engine {
         };
         let db = db.map_err(|error| match error.kind() {
             // The options are always the same, so the manifest has lost its list of families.
-            ErrorKind::InvalidArgument => OpenError::Damaged(format!("engine: {error}")),
+            ErrorKind::InvalidArgument if !is_failed_probe(error.as_ref()) => {
+                OpenError::Damaged(format!("engine: {error}"))
+            }
             _ => OpenError::from_library(error),
         })?;
         let without_io = reading(ReadTier::BlockCache);
@@ -182,6 +184,21 @@ impl Engine {
         self.with_retries(|| self.try_write(WriteBatch::default()))
     }
 
+    /// After a failed sync of the manifest, RocksDB keeps the new files that it may list. A change of
+    /// options makes it forget that, and delete them. So it may delete nothing from then on, unless it
+    /// proves to have had no such failure.
+    fn change_options(&self, change: impl FnOnce() -> bool) -> Result<bool, DiskError> {
+        self.db.disable_file_deletions()?;
+        let is_changed = change();
+        match self.try_write(WriteBatch::default()) {
+            Err(error) if !is_out_of_space(&error) && error.kind() != ErrorKind::Incomplete => {
+                return Err(error.into());
+            }
+            _ => self.db.enable_file_deletions()?,
+        }
+        Ok(is_changed)
+    }
+
     /// Waits a while for RocksDB to take writes again. Returns whether to try again.
     fn wait_out_stall(&self) -> bool {
         let is_stalled = || self.db.property_int_value(properties::IS_WRITE_STOPPED) == Ok(Some(1));
@@ -276,6 +293,14 @@ fn is_out_of_space(error: &rocksdb::Error) -> bool {
     (text.contains("No space left") && !is_sync) || error.kind() == ErrorKind::CompactionTooLarge
 }
 
+/// RocksDB tries its options out by opening `CURRENT`, and blames them for any error in that.
+fn is_failed_probe(text: &str) -> bool {
+    ["Direct I/O is not supported", "incompatible with filesystem: IO error"]
+        .iter()
+        .any(|it| text.contains(it))
+        && !text.contains("No such file")
+}
+
 /// `CURRENT` only names the manifest. If it names none that exists, it is pointed at the oldest: a
 /// newer one may be unfinished. The checks that follow show whether that was right.
 fn restore_current(path: &Path) -> Result<(), OpenError> {
@@ -322,5 +347,35 @@ mod tests {
             compact();
             assert!(engine.newest_table().unwrap() >= flushed);
         }
+    }
+
+    /// The script `failed_probe` has RocksDB say the second.
+    #[test]
+    fn a_failure_to_open_a_file_is_told_from_a_lost_family() {
+        assert!(is_failed_probe("Direct I/O is not supported by the specified DB."));
+        assert!(is_failed_probe(
+            "Found options incompatible with filesystem: IO error: While open"
+        ));
+        assert!(!is_failed_probe("Column family not found: ledger"));
+    }
+
+    #[test]
+    fn an_engine_that_has_failed_deletes_no_file_once_its_options_have_been_changed() {
+        let dir = tempfile::tempdir().unwrap();
+        let config = Config { reserve: Some(0), ..Config::new(dir.path(), 8 << 20, 1) };
+        let (disk, _) = Disk::open(&config, |_, _| {}).unwrap();
+        let engine = &disk.shared.engine;
+        let may_delete =
+            || engine.db.property_int_value(c"rocksdb.is-file-deletions-enabled") == Ok(Some(1));
+        assert!(engine.change_options(|| !may_delete()).unwrap() && may_delete());
+
+        let fail = || {
+            let mut batch = WriteBatch::default();
+            batch.put_cf(engine.family(Family::Ledger), keys::OWNER, "");
+            engine.try_write(batch).unwrap();
+            std::fs::rename(dir.path().join(ENGINE), dir.path().join("aside")).unwrap();
+            engine.try_flush().is_err()
+        };
+        assert!(engine.change_options(fail).is_err() && !may_delete());
     }
 }

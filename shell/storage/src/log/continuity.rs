@@ -13,7 +13,7 @@ use std::{
 
 use super::{
     NODE, Trailer,
-    scan::{Item, Write},
+    scan::{Item, Write, signature},
 };
 use crate::{OpenError, fs_util};
 
@@ -23,7 +23,7 @@ const MAX_HEADER_BYTES: usize = 80;
 const HEADER_START: &[u8] =
     b"RAFT-LOG-FILE-HEADER-9986AB3E47F320B394C8E84916EB0ED5\0\0\0\0\0\0\0\x02";
 /// raft-engine cuts so many bytes off every name, to read a file's number.
-const NUMBER_BYTES: usize = 16;
+pub(super) const NUMBER_BYTES: usize = 16;
 
 /// How far the writes so far have got.
 #[derive(Default)]
@@ -59,7 +59,7 @@ pub(super) fn check(path: &Path, secret: &[u8]) -> Result<(), OpenError> {
     let mut ends = Ends::default();
     for &(number, file) in replayed.unwrap_or_default() {
         let bytes = fs::read(file).map_err(fs_util::at(file))?;
-        let parse = |at: usize| Write::parse(bytes.get(at..)?, number as u32);
+        let parse = |at: usize| Write::parse(bytes.get(at..)?, signature(&bytes, number));
         let Some(mut at) = (0..MAX_HEADER_BYTES).find(|&at| parse(at).is_some()) else { continue };
         while let Some(write) = parse(at) {
             if !ends.advance(&write, secret) {
