@@ -1822,6 +1822,47 @@ fn an_old_disk_that_has_only_begun_a_snapshot_still_counts_a_demoted_witness() {
     assert_eq!(harness.leader(), Some(3));
 }
 
+#[test]
+fn a_witness_that_gives_up_its_rows_for_a_snapshot_of_a_joint_change_still_counts() {
+    let mut harness = with_learner_for(1);
+    let copy = harness.nodes[0].disk.clone();
+
+    // Nodes 0 and 2 alone make node 3 a voter, and commit more. Node 1 is left behind.
+    link_only(&mut harness, &[(0, 2)]);
+    harness.group(0).defer_promotion(false);
+    harness.run(1000);
+    harness.write(5);
+
+    // Node 3 answers the old disk before it has any of that.
+    harness.restore(0, copy);
+    link_only(&mut harness, &[(0, 1), (0, 2), (0, 3)]);
+    harness.within(3000, |harness| !harness.report(0).silent);
+
+    // The group replaces node 0, and then leaves node 2 behind.
+    link_only(&mut harness, &[(2, 3), (2, 4), (3, 4)]);
+    (0..NODES).for_each(|node| harness.group(node).defer_promotion(false));
+    harness.set_target(&[2, 3, 4], Some(3));
+    harness.within(20_000, |harness| harness.is_settled() && harness.leader() == Some(3));
+    link_only(&mut harness, &[(3, 4)]);
+    harness.write(5);
+    harness.run(2000);
+    harness.nodes[3].disk.log_pressure = LogPressure::Critical;
+    harness.trim(3);
+    harness.run(100);
+
+    // Node 2 is offered a snapshot in the middle of the next change.
+    harness.set_target(&[3, 4], Some(3));
+    harness.within(1000, |harness| !harness.report(3).membership.outgoing.is_empty());
+    link_only(&mut harness, &[(2, 3)]);
+    harness.within(1000, |harness| harness.report(2).health == Health::Empty);
+    assert!(!harness.report(2).membership.outgoing.is_empty());
+
+    link_only(&mut harness, &[(0, 1), (0, 2), (3, 4)]);
+    harness.run(10_000);
+    assert_eq!(harness.leader(), Some(3));
+    assert_eq!(harness.group(0).participation(), Participation::Waiting);
+}
+
 /// An expected failure: journal/bug-sole-voter-in-change.md says why.
 #[test]
 #[should_panic(expected = "not within 5000 ms")]
