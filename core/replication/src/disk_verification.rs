@@ -414,8 +414,13 @@ impl Recovery {
         // replicas that we cannot reach, or that answered before they had its log. Those who made that
         // change need no vote of ours, so it does no harm if nobody can match this log.
         let has_moved_on = |response: &Response| {
-            let theirs = response.membership.as_ref().filter(|it| it.outgoing.is_empty());
-            !self.is_trusted && theirs.is_some_and(|it| !ctx.logged_voters().contains(&it.voters))
+            let ours = ctx.logged_voters();
+            // It may be in the middle of a still later change.
+            let is_apart = |theirs: &Membership| {
+                !ours.contains(&theirs.voters)
+                    && (theirs.outgoing.is_empty() || !ours.contains(&theirs.outgoing))
+            };
+            !self.is_trusted && response.membership.as_deref().is_some_and(is_apart)
         };
         let counts = |response: &&Response| {
             let is_reachable = ctx.age - response.heard_at <= ctx.tuning.restart_timeout;
