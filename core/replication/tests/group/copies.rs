@@ -1863,6 +1863,61 @@ fn a_witness_that_gives_up_its_rows_for_a_snapshot_of_a_joint_change_still_count
     assert_eq!(harness.group(0).participation(), Participation::Waiting);
 }
 
+#[test]
+fn an_old_disk_that_restarts_in_a_snapshot_of_a_joint_change_still_counts_a_demoted_witness() {
+    let mut harness = with_learner_for(1);
+    let copy = harness.nodes[0].disk.clone();
+
+    // Nodes 0 and 2 alone make node 3 a voter, and commit more. Node 1 is left behind.
+    link_only(&mut harness, &[(0, 2)]);
+    harness.group(0).defer_promotion(false);
+    harness.run(1000);
+    harness.write(5);
+
+    // They begin to replace node 2 with node 4, which does not hear of its promotion.
+    link_only(&mut harness, &[(0, 2), (0, 4), (2, 4)]);
+    harness.group(0).defer_promotion(true);
+    harness.set_target(&[0, 3, 4], None);
+    harness.run(3000);
+    for node in [0, 2] {
+        harness.nodes[node].disk.log_pressure = LogPressure::Critical;
+        harness.trim(node);
+    }
+    harness.run(500);
+    link_only(&mut harness, &[(0, 2)]);
+    (0..NODES).for_each(|node| harness.group(node).defer_promotion(false));
+    harness.run(2000);
+    assert_eq!(harness.report(2).membership.outgoing, [0, 2, 3].map(replica));
+
+    // Node 2 is elected, and offers the old disk a snapshot.
+    harness.restore(0, copy);
+    link_only(&mut harness, &[(0, 1), (0, 2), (0, 3), (0, 4)]);
+    harness.within(3000, |harness| !harness.report(0).silent);
+    link_only(&mut harness, &[(0, 2), (2, 3)]);
+    harness.within(5000, |harness| harness.report(2).leader == Some(replica(2)));
+    harness.lose_messages();
+    link_only(&mut harness, &[(0, 2)]);
+    harness.within(1000, |harness| harness.report(0).health == Health::Empty);
+    link_only(&mut harness, &[]);
+    harness.run(2000);
+
+    // It restarts without rows. Nodes 3 and 4 answer it as learners.
+    harness.trim(0);
+    harness.restart(0);
+    link_only(&mut harness, &[(0, 2), (0, 3), (0, 4)]);
+    harness.within(3000, |harness| !harness.report(0).silent);
+
+    // Node 2 hands over, and answers again as a learner.
+    link_only(&mut harness, &[(2, 3), (2, 4), (3, 4)]);
+    harness.within(20_000, |harness| harness.report(2).membership.outgoing.is_empty());
+    harness.write(5);
+    let leader = harness.leader();
+    link_only(&mut harness, &[(0, 1), (0, 2), (3, 4)]);
+    harness.run(10_000);
+    assert_eq!(harness.leader(), leader);
+    assert_eq!(harness.group(0).participation(), Participation::Waiting);
+}
+
 /// An expected failure: journal/bug-sole-voter-in-change.md says why.
 #[test]
 #[should_panic(expected = "not within 5000 ms")]
