@@ -8,7 +8,7 @@ C then hands over to A, D and E. D offers A a snapshot, and is cut off from it. 
 **The cause.** A [demoted witness](bug-demoted-witness.md) counts only if it names other voters than the replica's own. With the offer, A's own voters became those that C named, while its log was as old as ever.
 
 **The fix.** The comparison uses the voters that raft-rs has, which change only when the snapshot is installed. The log then starts at the snapshot, and itself rules out an old one.
-A restart before that does find the snapshot's voters, but the disk is still unverified, so it asks those voters afresh.
+A restart before that finds the snapshot's voters, which needed [a fix of its own](bug-restart-hides-witness.md).
 
 **The test** is `an_old_disk_that_has_only_begun_a_snapshot_still_counts_a_demoted_witness` in [`copies.rs`](../core/replication/tests/group/copies.rs). The mutant is `voters_of_the_log`.
 

@@ -76,7 +76,8 @@ impl Context {
     }
 
     /// The voters and the outgoing ones, as raft-rs has them. Unlike `membership`, these take no
-    /// account of a snapshot until it is installed, and the log has caught up with it.
+    /// account of a snapshot until it is installed, and the log has caught up with it. A replica that
+    /// started without rows has none until then.
     pub fn logged_voters(&self) -> [Vec<ReplicaId>; 2] {
         let state = self.raft.prs().conf().to_conf_state();
         [state.voters, state.voters_outgoing]

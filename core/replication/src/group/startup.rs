@@ -173,7 +173,9 @@ impl Group {
         let mut rng = fastrand::Rng::with_seed(seed);
         let election_timer = ElectionTimer::new(&tuning, &mut rng);
         let next_tick = tick_after(now, &tuning);
-        let raft = start_raft(replica, log, hard_state, &membership, applied, &tuning);
+        // Without rows, the membership may be a snapshot's, and nothing says which voters the log has reached.
+        let logged = if applied.is_some() { &membership } else { &Membership::default() };
+        let raft = start_raft(replica, log, hard_state, logged, applied, &tuning);
         let age = Instant(0);
         let mut ctx =
             Context { group, replica, tuning, rng, effects: Vec::new(), age, raft, membership };
