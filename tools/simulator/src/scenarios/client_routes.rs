@@ -97,3 +97,34 @@ fn a_node_that_is_cut_off_does_not_call_its_clients_back_until_the_cut_ends() {
         }
     }
 }
+
+/// An expected failure: journal/bug-lost-node-stays-named.md says why.
+#[test]
+#[should_panic(expected = "names a lost node")]
+fn no_node_names_a_lost_leader_of_a_healthy_shard_although_the_planner_is_lost_too() {
+    let mut run = cluster(5);
+    run.pass(seconds(20)).unwrap();
+    let (worker, now) = workers(&run, 0).next().unwrap();
+    let map = worker.topology(now).unwrap().map;
+    let holders = |group| Vec::from_iter(map.groups[&group].replicas().map(|it| it.node()));
+    let voters = holders(GroupId::MAP);
+    // Two of the map's three voters are lost. One leads the shard, and the other has no part in it.
+    let choice = |shard| {
+        let replicas = holders(shard);
+        let bystander = *voters.iter().find(|voter| !replicas.contains(voter))?;
+        voters.contains(&replicas[0]).then_some((shard, [replicas[0], bystander]))
+    };
+    let (shard, lost) = (0..SHARDS).map(GroupId).find_map(choice).unwrap();
+    // They lose power, so no connection says that they have gone.
+    lost.iter().for_each(|&node| run.cluster.crash(run.cluster.home(node)));
+    run.pass(seconds(30)).unwrap();
+
+    let leaders = run.cluster.leaders();
+    assert!(leaders.contains_key(&shard) && !leaders.contains_key(&GroupId::MAP));
+    for machine in run.cluster.running() {
+        for (worker, now) in workers(&run, machine) {
+            let named = worker.topology(now).unwrap().leaders[usize::from(shard.0)];
+            assert!(!lost.contains(&named), "machine {machine} names a lost node");
+        }
+    }
+}
