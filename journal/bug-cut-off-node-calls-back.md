@@ -13,3 +13,5 @@ A node that was cut off named itself in its map again ten seconds after its clie
 **Wrong guesses.** There were none. Remembering the pings would not have helped a worker that had sent none.
 
 **The cost.** A node cannot tell being cut off from the others having lost power. For a shard that has lost its majority, it may now name a dead node even while nobody asks for that shard. No message was added, and no format changed.
+That can delay a client's start. With two of five nodes frozen and the first shard lost, redis-py's first write to a healthy shard came after 5 to 12 seconds instead of under 2. Before the fix it took as long only while other clients were asking for the lost shard.
+About one start in four of ioredis with its default settings hangs there, with the fix or without it, since the map names a frozen node for some lost shard either way.
