@@ -371,6 +371,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [resent-whole-lines](bug-resent-whole-lines.md) | A client that wrote its pipeline fifty commands at a time passed for a shared connection, was hung up on, and repeated its writes. |
 | [restore-beside-snapshot](bug-restore-beside-snapshot.md) | A restore waited until each empty shard was idle, which a client could prevent for ever, so a claim now ends the shard's snapshots and turns new requests away. |
 | [restore-large-outcomes](bug-restore-large-outcomes.md) | A restore could put two large outcomes in one order, which the node refused, and it now sends such an outcome alone. |
+| [restore-large-value](bug-restore-large-value.md) | This bug is open: a restore fails every time if a single value cannot reach a majority within a deadline. |
 | [restore-slow-link](bug-restore-slow-link.md) | A restore failed every time if a batch could not reach a majority within a deadline, so it now sends smaller ones once its requests fail. |
 | [restore-until-again](bug-restore-until-again.md) | A restore was named by a position that moved with every checkpoint, and is now named by its last transaction. |
 | [restored-beside](bug-restored-beside.md) | Two nodes that were started on old copies in other directories vouched for each other although neither machine had rebooted, so a machine now compares a disk with every mark that it has for that node. |

@@ -12,4 +12,4 @@ A restore failed every time if a batch could not reach a majority within a deadl
 
 **The cost.** A few requests are smaller after an outage. No format changes.
 
-**Its limit.** One entry is never divided, so a value of 1 MiB still needs links on which a client could have written it in time. The batches that were sent before the limit fell must cross first. If that takes over a minute the command stops, and is to be run again with fewer `--jobs`.
+**Its limit.** One entry is never divided, so a value of 1 MiB still needs links on which a client could have written it in time, and [that bug is open](bug-restore-large-value.md). The batches that were sent before the limit fell must cross first. If that takes over a minute the command stops, and is to be run again with fewer `--jobs`.
