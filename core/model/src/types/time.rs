@@ -6,7 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::{
     step::UnixMillis,
-    wall_time::{AGREEMENT, DISPUTE, Interval, MAX_AGE, MAX_ROUND_TRIP, Witnesses},
+    wall_time::{AGREEMENT, DATE_MARGIN, DISPUTE, Interval, MAX_AGE, MAX_ROUND_TRIP, Witnesses},
 };
 
 /// A reading of this process's monotonic clock, in nanoseconds. It means nothing to another node.
@@ -110,6 +110,8 @@ pub struct Clock {
     agreed_wall: Interval,
     /// When that was last narrow.
     last_agreement: Instant,
+    /// The latest time that another node's wall clock is known to have shown.
+    heard: Timestamp,
     /// Set while this machine may have slept. It is the reading when that was last suspected.
     doubt: Option<Timestamp>,
     /// Set while a shard's only voter has such a doubt. It is when it last had one, and for how long
@@ -142,6 +144,7 @@ impl Clock {
             witnesses,
             agreed_wall,
             last_agreement: now,
+            heard: Timestamp(0),
             doubt: None,
             lone_doubt: None,
         }
@@ -175,6 +178,7 @@ impl Clock {
     pub fn set_witnesses(&mut self, witnesses: Witnesses) {
         self.witnesses = witnesses;
         self.set_wall(self.now.max(self.own_wall.1), self.own_wall());
+        self.note_heard(self.witnesses.last_shown());
         // No answer that has already come may pass for one that is later than a new doubt.
         self.observe(self.witnesses.last_stamp());
         let is_open = |mark| !self.witnesses.is_alone && !self.is_confirmed_after(mark);
@@ -188,9 +192,25 @@ impl Clock {
     /// observed. If that is yet to come, either that clock is fast or this machine has slept.
     #[inline]
     pub fn hear_wall(&mut self, theirs: Timestamp) {
+        self.note_heard(theirs);
         if theirs > self.latest_if_awake() {
             self.doubt = Some(self.reading).filter(|_| !self.witnesses.is_alone);
         }
+    }
+
+    /// A fast clock must not vouch for dates that are given after it has been put right.
+    #[inline]
+    fn note_heard(&mut self, theirs: Timestamp) {
+        let latest = self.agreed_wall.latest + (self.base.1 - self.own_wall.1);
+        self.heard = self.heard.max(theirs).min(latest);
+    }
+
+    /// Whether another clock has shown nearly this date, and nearly the present time. Nothing else
+    /// rules out that both of this node's clocks have just leapt, which looks like a pause.
+    #[inline]
+    pub fn is_borne_out(&self, date: UnixMillis) -> bool {
+        let limit = ((self.heard + DATE_MARGIN).0 / 1_000_000) as UnixMillis;
+        self.witnesses.is_alone || date.max(self.wall()) <= limit
     }
 
     /// Supposes that this machine has slept, until other clocks have been read again. This is for a
@@ -490,6 +510,30 @@ mod tests {
         assert!(!read(&mut clock, 2, millis(100), millis(100)));
         assert!(read(&mut clock, 1, millis(500), millis(400)));
         assert!(!read(&mut clock, 2, millis(501), millis(400)));
+    }
+
+    #[test]
+    fn no_date_is_borne_out_after_a_leap_until_another_clock_has_come_near_it() {
+        let (wall, start, millis) = (Timestamp(1 << 60), Instant(0), Duration::from_millis);
+        let (mut clock, mut witnesses) = (Clock::new(start, wall), Witnesses::default());
+        for node in [1, 2].map(crate::NodeId) {
+            let (time, asked) = (wall, start);
+            let reading =
+                Reading { node, time, stamp: time, asked, own_when_asked: wall, answered: asked };
+            witnesses.add(reading, wall);
+        }
+        clock.set_witnesses(witnesses);
+        let before = clock.wall();
+        assert!(clock.is_borne_out(before) && !clock.is_borne_out(before + 400));
+        clock.hear_wall(wall + Duration::from_secs(3600));
+
+        clock.set_wall(start + millis(400), wall + millis(400));
+        clock.advance(start + millis(400));
+        clock.hear_wall(wall + millis(1));
+        assert!(!clock.is_borne_out(clock.wall()) && !clock.is_borne_out(before));
+        // It was a pause.
+        clock.hear_wall(wall + millis(390));
+        assert!(clock.is_borne_out(clock.wall()));
     }
 
     #[test]

@@ -32,7 +32,7 @@ const SLACK: Duration = Duration::from_millis(10);
 pub(crate) const AGREEMENT: Duration = Duration::from_millis(500);
 /// A date that may be later than the truth by more than this ends no restore. A node whose own clock
 /// is wrong knows the time to within 120 ms and a round trip, just before it reads the others again.
-const DATE_MARGIN: Duration = Duration::from_millis(150);
+pub(crate) const DATE_MARGIN: Duration = Duration::from_millis(150);
 /// Clocks that are further apart than this do not say what time it is.
 pub const DISPUTE: Duration = Duration::from_secs(2);
 
@@ -247,6 +247,10 @@ impl Witnesses {
     pub(crate) fn least_shown_after(&self, mark: Mark) -> Option<Timestamp> {
         let is_later = |it: &&Reading| it.stamp > mark.stamp && it.asked > mark.asked_after;
         self.readings.iter().filter(is_later).map(|it| it.time).min()
+    }
+
+    pub(crate) fn last_shown(&self) -> Timestamp {
+        self.readings.iter().map(|it| it.time).max().unwrap_or_default()
     }
 
     pub(crate) fn last_stamp(&self) -> Timestamp {

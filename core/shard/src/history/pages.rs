@@ -73,7 +73,8 @@ impl Pages {
         emptied: Vec<u32>,
         clock: &Clock,
     ) {
-        let is_time_in_doubt = !clock.is_time_precise() || clock.has_stepped_ahead();
+        let is_time_in_doubt =
+            !clock.is_time_precise() || clock.has_stepped_ahead() || !clock.is_borne_out(part.time);
         let record = &ChangeRecord { part, peers, is_time_in_doubt, emptied };
         let mut encoded = std::mem::take(&mut self.scratch);
         codec::encode_into(record, &mut encoded);

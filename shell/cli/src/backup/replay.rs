@@ -4,7 +4,7 @@
 //! grow too large, some shards are left for a later pass over the segments.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Mutex,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -127,7 +127,7 @@ impl Reader {
         let newest_page = self.manifest.shards.iter().flatten().map(|it| it.copy.newest()).max();
         let last = last.max(Position::end_of(newest_page.unwrap_or_default()));
         if summaries.iter().any(|it| it.first_misdated.is_some_and(|first| first <= last)) {
-            self.check_last_date(&names, last)?;
+            self.check_last_date(&names, last, until.unwrap_or(latest.time))?;
         }
         let (mut segments, mut bytes) = (Vec::new(), self.manifest.bytes());
         let mut last_change = None;
@@ -183,7 +183,7 @@ impl Reader {
     }
 
     /// A misdated commit is known to be early enough only if a rightly dated one follows it in time.
-    fn check_last_date(&self, names: &[String], last: Position) -> Result<()> {
+    fn check_last_date(&self, names: &[String], last: Position, until: UnixMillis) -> Result<()> {
         let stage = Stage::new("searched", self.jobs, None);
         let last_part = |it: usize| {
             let (segment, _) = self.read_segment(&names[it], &stage)?;
@@ -194,10 +194,49 @@ impl Reader {
         let time = found.map_or(0, |(_, time)| time);
         ensure!(
             !self.is_misdated(time),
-            "a wrong clock has dated the commits near that time, so it is not known which of them \
-             came before it; choose another time"
+            "a wrong clock has dated the commits near that time, or their leader had stalled, so it \
+             is not known which of them came before it; choose another time{}",
+            self.suggest_times(names, last, until)?
         );
         Ok(())
+    }
+
+    /// Names the nearest times before and after `until` at which a restore ends with a believed date.
+    fn suggest_times(&self, names: &[String], last: Position, until: UnixMillis) -> Result<String> {
+        const SEARCHED_PARTS: usize = 200_000;
+        let stage = Stage::new("searched", self.jobs, None);
+        let (mut before, mut after) = (BTreeSet::new(), BTreeSet::new());
+        for name in names {
+            let (segment, _) = self.read_segment(name, &stage)?;
+            for part in segment.changes.iter().flat_map(|(_, parts)| parts) {
+                let side = if part.position <= last { &mut before } else { &mut after };
+                side.insert((part.position, part.time));
+                (before.len() > SEARCHED_PARTS).then(|| before.pop_first());
+                (after.len() > SEARCHED_PARTS).then(|| after.pop_last());
+            }
+        }
+        let parts: Vec<_> = before.into_iter().chain(after).collect();
+        let [first, latest] = self.checkpoints;
+        let (mut reached, mut is_believed) = (first.time, true);
+        let (mut earlier, mut later) = (None, None);
+        for commit in parts.chunk_by(|one, next| one.0 == next.0) {
+            let dates = || commit.iter().map(|&(_, time)| time);
+            let date = dates().filter(|&it| !self.is_misdated(it)).max().unwrap_or(0);
+            // A restore to any time from `reached` until this date ends just before this commit.
+            if is_believed && date > reached {
+                earlier = (date <= until).then_some(date - 1).or(earlier);
+                later = later.or((reached > until).then_some(reached));
+            }
+            (reached, is_believed) = (reached.max(date), !dates().any(|it| self.is_misdated(it)));
+        }
+        later = later.or((is_believed && reached > until).then_some(reached));
+        let times = earlier.into_iter().chain(later.filter(|&it| it <= latest.time));
+        let times: Vec<_> = times.map(format_time).collect();
+        Ok(if times.is_empty() {
+            String::new()
+        } else {
+            format!(", such as {}", times.join(" or "))
+        })
     }
 
     /// Gives every entry of that moment to a sink, some outcomes perhaps twice. About `memory` bytes
@@ -381,5 +420,15 @@ mod tests {
         assert_eq!(restored(&dates, 500).unwrap(), 4);
         assert!(restored(&dates, 200).is_err());
         assert!(restored(&dates, 50).is_ok());
+    }
+
+    #[test]
+    fn a_refusal_names_the_nearest_times_that_are_accepted() {
+        let dates = [100, 200, YEAR, 300, YEAR, 400, YEAR, 500, 450, 600];
+        let refusal = restored(&dates, 350).unwrap_err().to_string();
+        let times = format!("such as {} or {}", format_time(199), format_time(500));
+        assert!(refusal.ends_with(&times), "{refusal}");
+        assert_eq!([199, 500].map(|it| restored(&dates, it).unwrap()), [1, 9]);
+        assert!((200..500).step_by(33).all(|it| restored(&dates, it).is_err()));
     }
 }

@@ -1057,18 +1057,21 @@ fn a_restore_believes_no_date_from_a_wall_clock_that_has_just_stepped_ahead() {
     }
 }
 
-/// An expected failure: see journal/bug-clock-leap-until.md.
+/// The readings of the other clocks are carried forward with the leap, as they are after a pause.
 #[test]
-#[should_panic(expected = "it is dated long after its acknowledgement")]
-fn expected_failure_a_restore_believes_no_date_from_two_clocks_that_have_just_leapt() {
-    let commits = Drill::with_fast_clock(0, Duration::ZERO).commits_after(|drill| {
-        drill.await_reading();
-        let process = drill.run.cluster.machines[0].process.as_mut().unwrap();
-        process.clock.origin += 400_000_000;
-        (process.wall_error, process.leapt) = (millis(400), millis(400));
-    });
-    let lateness = worst_believed_lateness(&commits);
-    assert!(lateness <= 150, "it is dated long after its acknowledgement, by {lateness} ms");
+fn a_restore_believes_no_date_from_two_clocks_that_have_just_leapt() {
+    for (leap, lag) in [400, 200, 1000, 1900].into_iter().flat_map(|it| [(it, 0), (it, 300)]) {
+        let commits = Drill::with_fast_clock(0, Duration::ZERO).commits_after(|drill| {
+            drill.await_reading();
+            drill.pass(millis(lag));
+            let process = drill.run.cluster.machines[0].process.as_mut().unwrap();
+            process.clock.origin += leap * 1_000_000;
+            (process.wall_error, process.leapt) = (millis(leap), millis(leap));
+        });
+        let lateness = worst_believed_lateness(&commits);
+        assert!(lateness <= 150, "{lateness} ms late: {leap}, {lag}");
+        assert!(commits.iter().any(|it| it.date.is_some()), "no date is believed: {leap}, {lag}");
+    }
 }
 
 #[test]
