@@ -148,6 +148,24 @@ def test_nor_one_from_which_a_later_transaction_has_taken_a_number(own_cluster):
     assert undo(own_cluster, "restock") == "restock: reversed\n"
 
 
+def test_nor_one_from_which_a_number_was_taken_under_a_guard(own_cluster):
+    client = with_history(own_cluster)
+
+    def claim(player):
+        sold = int(client.insist("GET", "sold"))
+        assert client.run(Transaction(player).require("sold", "==", sold).add("sold", 1).set(f"crown:{player}", sold + 1))
+        return sold + 1
+
+    client.run(Transaction("gift").add("sold", 1))
+    first = claim("ann")
+    report = undo(own_cluster, "gift")
+    assert claim("bob") != first, report
+    # The script's own guards take no number, and nor does a transaction that it has reversed.
+    client.run(Transaction("one").add("spare", 5))
+    client.run(Transaction("two").require("spare", "==", 5).add("spare", 5))
+    assert undo(own_cluster, "one", "two") == "two: reversed\none: reversed\n"
+
+
 def test_nor_one_from_which_a_number_is_taken_while_the_script_runs(own_cluster):
     client, numbers = with_history(own_cluster), []
     client.run(Transaction("gift").add("tickets", 1))
