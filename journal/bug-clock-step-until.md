@@ -11,6 +11,6 @@ A restore believed dates that were up to half a second late, from a leader whose
 
 **The tests.** `a_restore_believes_no_date_from_a_wall_clock_that_has_just_stepped_ahead` and `a_step_of_the_wall_clock_is_noticed_until_every_other_clock_is_read_again`. The mutant is `step_believed`.
 
-**Wrong guesses.** None. A leap of the monotonic clock together with the wall clock looks like no step, and [is still open](bug-clock-leap-until.md).
+**Wrong guesses.** None. A leap of the monotonic clock together with the wall clock looks like no step, and [needed a rule of its own](bug-clock-leap-until.md).
 
 **The cost.** A restore refuses the times for up to half a second after such a step or a sleep of that length, or for up to two seconds if another node has just died. No request waits longer, and no format changed.

@@ -102,7 +102,7 @@ pub struct Cluster {
     pub stopped_clocks: Vec<(Time, usize, Timestamp)>,
     /// The [`Process::wall_fault`] with which the next process starts.
     pub next_wall_fault: i64,
-    leaps: ClockLeaps,
+    pub leaps: ClockLeaps,
     deletions: Deletions,
     rng: SeededRng,
     packets: BTreeMap<(Time, u64), Packet>,

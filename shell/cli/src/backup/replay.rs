@@ -428,7 +428,8 @@ mod tests {
         let refusal = restored(&dates, 350).unwrap_err().to_string();
         let times = format!("such as {} or {}", format_time(199), format_time(500));
         assert!(refusal.ends_with(&times), "{refusal}");
-        assert_eq!([199, 500].map(|it| restored(&dates, it).unwrap()), [1, 9]);
+        // Each ends just before the commit with this number.
+        assert_eq!([199, 500].map(|it| restored(&dates, it).unwrap()), [2, 10]);
         assert!((200..500).step_by(33).all(|it| restored(&dates, it).is_err()));
     }
 }

@@ -1067,6 +1067,7 @@ fn a_restore_believes_no_date_from_two_clocks_that_have_just_leapt() {
             let process = drill.run.cluster.machines[0].process.as_mut().unwrap();
             process.clock.origin += leap * 1_000_000;
             (process.wall_error, process.leapt) = (millis(leap), millis(leap));
+            drill.run.cluster.leaps.allow_gain(millis(leap));
         });
         let lateness = worst_believed_lateness(&commits);
         assert!(lateness <= 150, "{lateness} ms late: {leap}, {lag}");
