@@ -11,3 +11,4 @@ That now holds if they [were killed](bug-killed-witness.md) or [return late](bug
 `a_copy_that_is_trusted_twice_loses_neither_history_unnoticed_whatever_the_clock_says` tries both orders of the clock, and a tie.
 
 **What is left.** If the two clocks read within a quarter of a second of each other, the two sides draw the very same term with a chance of at most one in 8,192. Their entries could then not be told apart.
+The expected failure is `a_copy_that_is_trusted_twice_takes_two_terms_although_its_clock_and_its_draws_repeat`, which gives both trusts the same random numbers.

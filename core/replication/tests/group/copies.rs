@@ -738,6 +738,29 @@ fn a_copy_that_is_trusted_twice_loses_neither_history_unnoticed_whatever_the_clo
     }
 }
 
+/// An expected failure: journal/bug-trusted-twice.md says why.
+#[test]
+#[should_panic(expected = "both histories have one term")]
+fn a_copy_that_is_trusted_twice_takes_two_terms_although_its_clock_and_its_draws_repeat() {
+    let mut harness = Harness::new();
+    harness.run(20);
+    let copy = harness.nodes[2].disk.clone();
+    harness.checks_promises = false;
+    let terms = [0, 1].map(|beside| {
+        harness.kill(1 - beside);
+        harness.lose_messages();
+        harness.rng.seed(7);
+        harness.restart(beside);
+        harness.restore(2, copy.clone());
+        harness.group(2).set_start_time(1_800_000_000_000);
+        harness.group(2).trust_disk();
+        harness.within(5000, |harness| harness.report(2).verified);
+        harness.run(500);
+        harness.group(2).last_fork().expect("it has gone on").term
+    });
+    assert_ne!(terms[0], terms[1], "both histories have one term");
+}
+
 #[test]
 fn a_trusted_replica_stops_if_the_history_that_it_lacked_still_has_a_majority() {
     let mut harness = Harness::new();

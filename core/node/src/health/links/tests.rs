@@ -48,6 +48,8 @@ struct Network {
     queue: VecDeque<Packet>,
     is_down: bool,
     cuts: BTreeSet<(usize, usize)>,
+    /// These links lose padded pings and pongs.
+    small_mtus: BTreeSet<(usize, usize)>,
     steps: usize,
     /// How many heartbeats have gone unanswered.
     silences: usize,
@@ -86,8 +88,9 @@ impl Network {
             let peers = (1..=peers).map(|step| (me + step) % size).collect();
             Node { monitor, peers, awaited: BTreeSet::new(), relays: BTreeMap::new(), pings: 0 }
         };
-        let (queue, is_down, cuts, steps, silences) = Default::default();
-        Network { nodes: (0..size).map(node).collect(), queue, is_down, cuts, steps, silences }
+        let nodes = (0..size).map(node).collect();
+        let (queue, is_down, cuts, small_mtus, steps, silences) = Default::default();
+        Network { nodes, queue, is_down, cuts, small_mtus, steps, silences }
     }
 
     fn now(&self) -> Instant {
@@ -96,7 +99,15 @@ impl Network {
 
     fn enqueue(&mut self, packet: Packet) {
         let (from, to) = (packet.path[packet.hops_made], packet.path[packet.hops_made + 1]);
-        let is_cut = self.is_down || self.cuts.contains(&(from.min(to), from.max(to)));
+        let link = (from.min(to), from.max(to));
+        let is_large = matches!(
+            &packet.body,
+            Body::Link(Message::Ping { padding, .. } | Message::Pong { padding, .. })
+                if !padding.is_empty()
+        );
+        let is_cut = self.is_down
+            || self.cuts.contains(&link)
+            || is_large && self.small_mtus.contains(&link);
         if !is_cut && self.queue.len() < CAPACITY * self.nodes.len() {
             self.queue.push_back(packet);
         }
@@ -338,6 +349,36 @@ fn the_only_common_neighbour_is_found_wherever_it_comes_among_the_candidates() {
 #[should_panic(expected = "no relay in time")]
 fn the_only_common_neighbour_among_a_thousand_nodes_is_found_within_five_seconds() {
     assert!(is_last_candidate_found(1001, 5), "no relay in time");
+}
+
+/// Whether node 0 relays around so many links that lose large packets, in so many seconds.
+fn are_small_mtus_avoided(links: usize, seconds: usize) -> bool {
+    let mut network = Network::new(400, 0);
+    let peers = 200..200 + links;
+    network.nodes[0].peers = peers.clone().collect();
+    network.small_mtus.extend(peers.clone().map(|peer| (0, peer)));
+    for _ in 0..seconds {
+        // Each connection is reported again for as long as it has no relay.
+        let (now, node) = (network.now(), &mut network.nodes[0]);
+        for peer in peers.clone().filter(|peer| !node.relays.contains_key(peer)) {
+            node.monitor.note_stall(id(peer), now);
+        }
+        network.pass(1);
+    }
+    network.nodes[0].relays.len() == links
+}
+
+#[test]
+fn links_that_lose_large_packets_are_all_relayed_around_and_a_dozen_in_time() {
+    assert!(are_small_mtus_avoided(12, 3));
+    assert!(are_small_mtus_avoided(24, 120));
+}
+
+/// An expected failure: journal/bug-large-packets.md says why.
+#[test]
+#[should_panic(expected = "no relay in time")]
+fn two_dozen_links_that_lose_large_packets_are_all_relayed_around_within_five_seconds() {
+    assert!(are_small_mtus_avoided(24, 5), "no relay in time");
 }
 
 #[test]
