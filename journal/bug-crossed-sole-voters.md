@@ -9,10 +9,11 @@ Each node was the only voter of one shard, and had a learner of another that was
 The simulated operator trusts a node only if each of its waiting replicas can do nothing else, so that it hides no wait that should end by itself. It took each learner for one that should, and so trusted neither node.
 
 **The fix.** [That operator](../tools/simulator/src/faults/disk_copies.rs) now passes over a learner whose only voter is running and waiting.
-It is as strict as before in what it trusts a node for: the node must still have a replica that waits in vain, and one that has only such learners must recover by itself. The limits and the workload are the same, and so is the seed's course until the first `trust-disk`.
+The node must still have a replica that waits in vain, and one that has only such learners must recover by itself. The limits and the workload are the same, and so is the seed's course until the first `trust-disk`.
 Somebody who had not written the change checked it. It went by the learner's list of voters alone, which may be out of date, so the voter's own disk must now agree.
 A second check found it still less strict than the old one. A trust covers a whole node, so it also trusted learners that the old operator left to recover by themselves, once their voter on another node had been trusted.
 It now passes over learners only if the old rule finds no node to trust, which `the_operator_trusts_no_learner_that_could_end_its_own_wait` checks.
+A third check counted its trusts in the first 2,000 seeds. The old rule allowed all 467, so those seeds run as they did. It still judges one moment, so it could trust a learner whose voter's node would have met the old rule a little later.
 
 [`status`](../core/placement/src/status.rs) now says that replicas wait for an operator if [every node answers](bug-no-replica-is-down.md), every replica of their shards waits, and none is known to have moved or to be old. It names the same command as before.
 

@@ -17,3 +17,4 @@ and the engine flushes rarely. After a kill, all that came since looked like a d
 
 **What is left.** A replica that is killed before that write does not know of the commit. That is up to 100 ms on a leader, and a heartbeat more on a follower. It matters only if the shard has lost no earlier write, since one is enough to stop the replica.
 Its disk is then the same as that of a leader which was killed before the entry committed, whose tail must be overwritten. Telling the two apart would take a second sync before every reply.
+Such a tail is now [set aside in a file](bug-killed-and-rebooted.md) before it is overwritten, so this is no longer open.

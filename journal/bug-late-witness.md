@@ -22,4 +22,4 @@ At first no replaced node was forgotten after a fork. The others then searched f
 
 **What it cost.** Both formats changed. A group that was never trusted pays one byte in each record, offer, report and assignment.
 
-**What is left.** Two old disks that nobody noticed make no fork, since nobody trusted them. A node that is decommissioned while it is away is told that its directory may be deleted.
+**What is left.** Two old disks that nobody noticed make no fork, since nobody trusted them. A node that is decommissioned while it is away was once told that its directory may be deleted. If it is started again, it now [sets its lost writes aside](bug-killed-and-rebooted.md) or [exits with `DIVERGED`](bug-trusted-after-move.md), and says so instead.
