@@ -284,6 +284,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [loose-receipt](bug-loose-receipt.md) | A participant that dropped its loose keys could keep a lock on a receipt that it no longer held in memory, and it now drops that lock too. |
 | [lost-anchor](bug-lost-anchor.md) | A transaction's keys on a healthy shard stayed blocked for the whole outage of its anchor, although its coordinator was running and had already answered the client. |
 | [lost-map-replaced](bug-lost-map-replaced.md) | Whole maps were compared by version alone, which brought deleted users back after `trust-disk`, so the version now leaps at a fork and a lost map is kept until it has been merged. |
+| [lost-node-stays-named](bug-lost-node-stays-named.md) | This bug is open: while the shard map has no majority, cluster-mode clients are sent to a healthy shard's old leader that has frozen or lost power. |
 | [lost-planner-merges](bug-lost-planner-merges.md) | A history that was lost at `trust-disk` can have a majority of the map's group, and its planner put its own users over the cluster's, so it now merges no map which says that its own was lost. |
 | [lost-users-return](bug-lost-users-return.md) | After `trust-disk`, a returning node's table of users could pass for the later one, so the edition now leaps whenever the map's group goes on from a trusted disk. |
 | [many-broken-links](bug-many-broken-links.md) | A node that lost more than about 80 links at once left some shards unserved for far longer than 5 seconds, because its bounded pings ran out. |
@@ -379,8 +380,10 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [resent-large-pipeline](bug-resent-large-pipeline.md) | A pipeline that filled its queue with fewer than 1,024 commands went shard by shard to its end, so its client timed out and its writes were repeated. |
 | [resent-pipeline](bug-resent-pipeline.md) | Once batches were kept within a shard, a long pipeline of plain writes outlasted its client's timeout, so with no fault go-redis made each write up to four times. |
 | [resent-whole-lines](bug-resent-whole-lines.md) | A client that wrote its pipeline fifty commands at a time passed for a shared connection, was hung up on, and repeated its writes. |
+| [restart-hides-witness](bug-restart-hides-witness.md) | An old disk that restarted without rows took a snapshot's voters for those of its log and could elect an old log, so such a replica now counts every witness that names voters. |
 | [restore-beside-snapshot](bug-restore-beside-snapshot.md) | A restore waited until each empty shard was idle, which a client could prevent for ever, so a claim now ends the shard's snapshots and turns new requests away. |
 | [restore-large-outcomes](bug-restore-large-outcomes.md) | A restore could put two large outcomes in one order, which the node refused, and it now sends such an outcome alone. |
+| [restore-large-value](bug-restore-large-value.md) | This bug is open: a restore fails every time if a single value cannot reach a majority within a deadline. |
 | [restore-slow-link](bug-restore-slow-link.md) | A restore failed every time if a batch could not reach a majority within a deadline, so it now sends smaller ones once its requests fail. |
 | [restore-until-again](bug-restore-until-again.md) | A restore was named by a position that moved with every checkpoint, and is now named by its last transaction. |
 | [restored-beside](bug-restored-beside.md) | Two nodes that were started on old copies in other directories vouched for each other although neither machine had rebooted, so a machine now compares a disk with every mark that it has for that node. |
@@ -464,6 +467,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [waiting-edits](bug-waiting-edits.md) | A large `ACL` or `TALLYPORT` command was not charged while it waited, and now takes its turn like any other large command. |
 | [watch-left-behind](bug-watch-left-behind.md) | The Rust client's `call` took `WATCH`, and a later read could move to another connection, where the block then committed without its watch. |
 | [watched-block-twice](bug-watched-block-twice.md) | The Python client reported the lost reply to a watched block as a conflict, so a block that had committed was run again. |
+| [witness-in-later-change](bug-witness-in-later-change.md) | A witness that gave up its rows for a snapshot of a joint change stopped counting, so an old disk could elect an old log, and a witness now counts in the middle of a later change too. |
 | [witness-without-rows](bug-witness-without-rows.md) | A follower that began a snapshot before it had replayed a change of voters went on naming the old ones, so an old disk could elect an old log, and it now takes the snapshot's membership at once. |
 | [wound-thrashing](bug-wound-thrashing.md) | Transactions on several hot keys aborted each other with no deadlock, so after a stall the cluster served fewer than it was offered and never recovered. |
 | [write-after-moved](bug-write-after-moved.md) | A connection that had been answered `MOVED` had its next write refused with `OVERLOADED`, although nothing was wrong with the cluster. |
