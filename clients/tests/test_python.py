@@ -1,6 +1,8 @@
 """The Python package and its example."""
 
+import os
 import runpy
+import signal
 import subprocess
 import sys
 import threading
@@ -166,6 +168,45 @@ def test_a_watched_block_whose_reply_is_lost_is_not_taken_for_a_conflict(cluster
         cluster.redis.incr("watched")
         pay(block)
         block.execute()
+
+
+def test_a_block_does_not_commit_without_its_watch_after_a_read_that_timed_out(own_cluster):
+    client = Client(own_cluster.hosts, patience=PATIENCE)
+    assert client.run(Transaction.near("wallet").set("wallet", 100))
+    with client.redis.pipeline() as block:
+        block.watch("wallet")
+        coins = int(block.get("wallet"))
+        os.kill(own_cluster.pids[0], signal.SIGSTOP)
+        try:
+            with pytest.raises(redis.TimeoutError):
+                block.get("price")
+        finally:
+            os.kill(own_cluster.pids[0], signal.SIGCONT)
+        assert client.run(Transaction.near("wallet").add("wallet", -50))
+        eventually(own_cluster.is_healthy)
+        with suppress(redis.RedisError):
+            block.get("price")
+            block.multi()
+            block.set("wallet", coins - 30).execute()
+    assert client.insist("GET", "wallet") == b"50"
+
+
+def test_nor_after_a_value_that_could_not_be_decoded(cluster):
+    cluster.redis.mset({"purse": 100, "portrait": b"\xff"})
+    with Client(cluster.hosts, decode_responses=True).redis.pipeline() as block:
+        block.watch("purse")
+        coins = int(block.get("purse"))
+        with pytest.raises(UnicodeDecodeError):
+            block.get("portrait")
+        cluster.redis.decrby("purse", 50)
+        with suppress(redis.RedisError):
+            block.multi()
+            block.set("purse", coins - 30).execute()
+        assert cluster.redis.get("purse") == "50"
+        # The pipeline is fit for another try.
+        block.watch("purse")
+        block.multi()
+        assert block.set("purse", 20).execute() == [True]
 
 
 def test_a_watch_that_fails_dooms_no_other_block_on_a_pooled_connection(own_cluster):
