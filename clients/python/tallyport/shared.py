@@ -24,6 +24,8 @@ def refuse(names: set[str], name: str | bytes) -> None:
 class SharedPipeline(redis.client.Pipeline):
     # redis-py ends only the blocks that it began itself, so it could put back a connection in mid-block.
     _may_leave_block_open = False
+    # redis-py can drop a connection and still believe that it watches. It would send the block on a new one.
+    _has_lost_watch = False
 
     def _admit(self, name):
         refuse(LASTING, name)
@@ -32,7 +34,11 @@ class SharedPipeline(redis.client.Pipeline):
     def immediate_execute_command(self, *command, **options):
         was_open = self._may_leave_block_open
         self._admit(command[0])
-        reply = super().immediate_execute_command(*command, **options)
+        try:
+            reply = super().immediate_execute_command(*command, **options)
+        except BaseException as error:
+            self._has_lost_watch |= self.watching and not isinstance(error, (redis.ResponseError, redis.DataError))
+            raise
         # redis-py ends only a WATCH that has succeeded, but one that has failed dooms the next block.
         if command[0] == "WATCH":
             self._may_leave_block_open = was_open
@@ -43,6 +49,10 @@ class SharedPipeline(redis.client.Pipeline):
         return super().pipeline_execute_command(*command, **options)
 
     def execute(self, raise_on_error=True):
+        if self._has_lost_watch:
+            self.reset()
+            # After a WatchError, a caller whose read always fails would try again for ever.
+            raise redis.ConnectionError("the connection that held the WATCH was lost, so the block was not sent")
         handled = sys.exc_info()[1]
         try:
             return super().execute(raise_on_error)
@@ -53,10 +63,10 @@ class SharedPipeline(redis.client.Pipeline):
             raise
 
     def reset(self):
-        if self._may_leave_block_open and self.connection:
+        if (self._may_leave_block_open or self._has_lost_watch) and self.connection:
             self.connection.disconnect()
             self.watching = False
-        self._may_leave_block_open = False
+        self._may_leave_block_open = self._has_lost_watch = False
         super().reset()
 
 
