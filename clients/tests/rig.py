@@ -15,6 +15,7 @@ import time
 import urllib.error
 import urllib.request
 from contextlib import ExitStack, suppress
+from pathlib import Path
 
 import redis
 
@@ -93,6 +94,17 @@ class Cluster(ExitStack):
     def kill(self, node):
         os.kill(self.pids[node], signal.SIGKILL)
         eventually(lambda: not is_open(self.ports[node]))
+
+    def freeze(self, node):
+        """A signal takes a moment to stop every thread, and the node serves until it has."""
+        os.kill(self.pids[node], signal.SIGSTOP)
+
+        def is_frozen():
+            # A thread may end while it is looked at.
+            with suppress(FileNotFoundError, ProcessLookupError):
+                return all("State:\tT" in it.read_text() for it in Path(f"/proc/{self.pids[node]}/task").glob("*/status"))
+
+        eventually(is_frozen)
 
     def restart(self, node):
         """Restarts a node that has been told to stop, or has been killed."""

@@ -12,8 +12,8 @@ def test_callers_leave_a_frozen_node_and_what_it_runs_on_waking_has_no_second_ef
     frozen = own_cluster.hosts[0]
     with Traders(own_cluster) as traders:
         assert traders.await_trades() == [{frozen}, {frozen}]
-        os.kill(own_cluster.pids[0], signal.SIGSTOP)
         try:
+            own_cluster.freeze(0)
             traders.await_trades()
             assert not any(frozen in hosts for hosts in traders.await_trades())
         finally:

@@ -176,8 +176,8 @@ def test_a_block_does_not_commit_without_its_watch_after_a_read_that_timed_out(o
     with client.redis.pipeline() as block:
         block.watch("wallet")
         coins = int(block.get("wallet"))
-        os.kill(own_cluster.pids[0], signal.SIGSTOP)
         try:
+            own_cluster.freeze(0)
             with pytest.raises(redis.TimeoutError):
                 block.get("price")
         finally:

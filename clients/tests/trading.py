@@ -1,9 +1,10 @@
 """Runs programs that trade, and checks every coin against what they were told."""
 
 import itertools
+import os
 import subprocess
 import sys
-import threading
+import tempfile
 from collections import Counter
 from contextlib import ExitStack
 from pathlib import Path
@@ -24,24 +25,32 @@ class Traders(ExitStack):
 
     def __init__(self, cluster, programs=PACKAGES, hosts=None):
         super().__init__()
-        self.cluster, self.processes = cluster, []
+        self.cluster, self.processes, self.outputs = cluster, [], {}
         # For each language, a (caller, ending, host in use) for each trade.
         self.reports = {language: [] for language in programs}
         for language, program in programs.items():
             command = [*program, str(len(CALLERS)), *(hosts or cluster.hosts)]
-            process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
-            reader = threading.Thread(target=self.reports[language].extend, args=[map(str.split, process.stdout)])
-            reader.start()
-            self.callback(reader.join)
+            output = self.enter_context(tempfile.NamedTemporaryFile(prefix="tallyport-test."))
+            self.outputs[language] = self.enter_context(open(output.name, "rb"))
+            process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=output)
             self.callback(process.kill)
             self.processes.append(process)
 
+    def read_reports(self):
+        """Takes every whole line that has been printed, so that no old trade passes for a new one."""
+        for language, output in self.outputs.items():
+            *lines, unfinished = output.read().split(b"\n")
+            output.seek(-len(unfinished), os.SEEK_CUR)
+            self.reports[language] += [line.decode().split() for line in lines]
+
     def await_trades(self, callers=CALLERS, each=10):
         """Waits for further trades by each of these callers. Returns the hosts that each client used meanwhile."""
+        self.read_reports()
         starts = {language: len(reports) for language, reports in self.reports.items()}
 
         def have_traded(language):
             assert all(process.poll() is None for process in self.processes)
+            self.read_reports()
             counts = Counter(int(caller) for caller, _, _ in self.reports[language][starts[language] :])
             return all(counts[caller] >= each for caller in callers)
 
@@ -55,6 +64,7 @@ class Traders(ExitStack):
                     process.stdin.close()
                 codes = [process.wait(PATIENCE) for process in self.processes]
                 assert not any(codes), dict(zip(self.reports, codes))
+                self.read_reports()
         finally:
             super().__exit__(failure, *rest)
         if not failure:
