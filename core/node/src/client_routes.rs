@@ -22,27 +22,31 @@ const LEADER_TTL: Duration = Duration::from_secs(1);
 const CUT_OFF_TIMEOUT: Duration = Duration::from_secs(2);
 /// For this long after a process ends, its messages may still arrive and the map may still prefer it.
 const EXIT_DELAY: Duration = Duration::from_secs(5);
+/// A planner that can act needs less time than this to make the map and a shard's leader agree.
+const PLANNER_DELAY: Duration = Duration::from_secs(2);
 
 pub(crate) struct ClientRoutes {
     me: Profile,
     map: Option<Arc<ShardMap>>,
+    map_changed: Instant,
     /// The peers whose processes seem to have ended, and when. Each is kept until a later message
     /// from it, or a later map, says more.
     exits: Vec<(NodeId, Instant)>,
-    /// Since when each of this node's replicas has had no leader. A shard's silence is known only
+    /// Whom each of this node's replicas follows, and since when. A shard's silence is known only
     /// while requests want it, which ends when its clients have left.
-    leaderless: HashMap<GroupId, Instant>,
+    followed: HashMap<GroupId, (Option<NodeId>, Instant)>,
 }
 
 impl ClientRoutes {
     pub fn new(config: &Config) -> ClientRoutes {
         let me = config.identity.profile(config.node, config.workers);
-        ClientRoutes { me, map: None, exits: Vec::new(), leaderless: HashMap::default() }
+        let (map, map_changed, exits, followed) = Default::default();
+        ClientRoutes { me, map, map_changed, exits, followed }
     }
 
     pub fn set_map(&mut self, map: &Arc<ShardMap>, now: Instant) {
         self.exits.retain(|&(_, at)| now - at < EXIT_DELAY);
-        self.map = Some(map.clone());
+        (self.map, self.map_changed) = (Some(map.clone()), now);
     }
 
     pub fn shards(&self) -> Option<u16> {
@@ -62,9 +66,8 @@ impl ClientRoutes {
 
     /// This node's replica of the shard has come to follow this leader, or none.
     pub fn note_local_leader(&mut self, shard: GroupId, leader: Option<NodeId>, now: Instant) {
-        match leader {
-            Some(_) => _ = self.leaderless.remove(&shard),
-            None => _ = self.leaderless.entry(shard).or_insert(now),
+        if self.followed.get(&shard).is_none_or(|&(old, _)| old != leader) {
+            self.followed.insert(shard, (leader, now));
         }
     }
 
@@ -107,9 +110,15 @@ impl ClientRoutes {
         now: Instant,
     ) -> NodeId {
         let heard = coordinator.recent_leader(shard, LEADER_TTL, now);
-        let replicas = map.groups[&shard].replicas().map(|replica| replica.node());
+        let group = &map.groups[&shard];
+        let (followed, since) = self.followed.get(&shard).copied().unwrap_or((None, now));
+        let leaderless = if followed.is_none() { now - since } else { Duration::ZERO };
+        // Nothing says so when a replica has left this node, and what it followed then goes stale.
+        let is_current = group.replica_on(self.me.id).is_some();
+        let is_settled = now - since.max(self.map_changed) >= PLANNER_DELAY;
+        let followed = followed.filter(|_| is_current && is_settled);
+        let replicas = followed.into_iter().chain(group.replicas().map(|replica| replica.node()));
         let running = replicas.filter(|&node| self.exits.iter().all(|exit| exit.0 != node));
-        let leaderless = self.leaderless.get(&shard).map_or(Duration::ZERO, |&since| now - since);
         let will_do = |&node: &NodeId| match node == self.me.id {
             true => coordinator.silence(shard, now).max(leaderless) < CUT_OFF_TIMEOUT,
             false => map.cluster_mode_address(node).is_some(),

@@ -98,10 +98,19 @@ fn a_node_that_is_cut_off_does_not_call_its_clients_back_until_the_cut_ends() {
     }
 }
 
+#[test]
+fn a_shard_s_replicas_do_not_name_its_lost_leader_although_the_planner_is_lost_too() {
+    check_names_without_a_planner(true);
+}
+
 /// An expected failure: journal/bug-lost-node-stays-named.md says why.
 #[test]
 #[should_panic(expected = "names a lost node")]
 fn no_node_names_a_lost_leader_of_a_healthy_shard_although_the_planner_is_lost_too() {
+    check_names_without_a_planner(false);
+}
+
+fn check_names_without_a_planner(only_replicas: bool) {
     let mut run = cluster(5);
     run.pass(seconds(20)).unwrap();
     let (worker, now) = workers(&run, 0).next().unwrap();
@@ -122,6 +131,9 @@ fn no_node_names_a_lost_leader_of_a_healthy_shard_although_the_planner_is_lost_t
     let leaders = run.cluster.leaders();
     assert!(leaders.contains_key(&shard) && !leaders.contains_key(&GroupId::MAP));
     for machine in run.cluster.running() {
+        if only_replicas && !holders(shard).contains(&run.cluster.machines[machine].node) {
+            continue;
+        }
         for (worker, now) in workers(&run, machine) {
             let named = worker.topology(now).unwrap().leaders[usize::from(shard.0)];
             assert!(!lost.contains(&named), "machine {machine} names a lost node");
