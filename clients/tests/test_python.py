@@ -209,6 +209,71 @@ def test_nor_after_a_value_that_could_not_be_decoded(cluster):
         assert block.set("purse", 20).execute() == [True]
 
 
+def test_nor_after_a_read_whose_connection_was_cut(cluster):
+    def pay(block):
+        coins = int(block.get("pouch"))
+        with suppress(redis.RedisError):
+            block.strlen("motto")
+        cluster.redis.decrby("pouch", 50)
+        block.multi()
+        block.set("pouch", coins - 30)
+
+    cluster.redis.set("pouch", 100)
+    with Proxy(cluster.ports[0], "STRLEN") as proxy, suppress(redis.ConnectionError):
+        Client([f"127.0.0.1:{proxy.port}"]).redis.transaction(pay, "pouch")
+    assert cluster.redis.get("pouch") == "50"
+
+
+def test_a_block_begins_again_if_its_caller_lets_the_error_of_such_a_read_pass(cluster):
+    def pay(block):
+        block.strlen("motto")
+        block.multi()
+        block.incr("begun again")
+
+    with Proxy(cluster.ports[0], "STRLEN") as proxy:
+        assert Client([f"127.0.0.1:{proxy.port}"]).redis.transaction(pay, "begun again") == [1]
+        assert proxy.copies == 2
+
+
+@pytest.mark.parametrize("reads_again", [False, True])
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_a_block_does_not_commit_without_its_watch_after_its_client_was_closed(cluster, reads_again, is_nested):
+    client = Client(cluster.hosts)
+    cluster.redis.set("till", 100)
+    with (client.redis.pipeline() if is_nested else client.redis).pipeline() as block:
+        block.watch("till")
+        coins = int(block.get("till"))
+        # Another thread would do this, as the program shuts down.
+        client.close()
+        cluster.redis.decrby("till", 50)
+        with suppress(redis.RedisError):
+            if reads_again:
+                block.get("price")
+            block.multi()
+            block.set("till", coins - 30).execute()
+    assert client.insist("GET", "till") == b"50"
+
+
+def test_a_block_that_is_spelled_out_runs_once_and_only_with_its_watch(cluster):
+    def pay(block):
+        for command in (["MULTI"], ["INCRBY", "spelled", 30], ["EXEC"]):
+            block.execute_command(*command)
+
+    with Proxy(cluster.ports[0], "EXEC") as proxy, suppress(redis.ConnectionError):
+        Client([f"127.0.0.1:{proxy.port}"]).redis.transaction(pay, "spelled")
+    assert cluster.redis.get("spelled") == "30"
+
+    cluster.redis.set("portrait", b"\xff")
+    with Client(cluster.hosts, decode_responses=True).redis.pipeline() as block:
+        block.watch("spelled")
+        with pytest.raises(UnicodeDecodeError):
+            block.get("portrait")
+        cluster.redis.set("spelled", 0)
+        with suppress(redis.RedisError):
+            pay(block)
+    assert cluster.redis.get("spelled") == "0"
+
+
 def test_a_watch_that_fails_dooms_no_other_block_on_a_pooled_connection(own_cluster):
     client = Client(own_cluster.hosts[:1], patience=PATIENCE)
     own_cluster.kill(1)
