@@ -469,6 +469,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [waiting-edits](bug-waiting-edits.md) | A large `ACL` or `TALLYPORT` command was not charged while it waited, and now takes its turn like any other large command. |
 | [watch-left-behind](bug-watch-left-behind.md) | The Rust client's `call` took `WATCH`, and a later read could move to another connection, where the block then committed without its watch. |
 | [watch-lost-in-read](bug-watch-lost-in-read.md) | After a read that timed out or could not be decoded, the Python client sent a watched block on a new connection, where it committed without its watch. |
+| [watch-lost-unseen](bug-watch-lost-unseen.md) | The Python client still committed a block without its watch after a caught `WatchError` or a `close()`, and could run twice a block whose `EXEC` was sent by hand. |
 | [watched-block-twice](bug-watched-block-twice.md) | The Python client reported the lost reply to a watched block as a conflict, so a block that had committed was run again. |
 | [witness-in-later-change](bug-witness-in-later-change.md) | A witness that gave up its rows for a snapshot of a joint change stopped counting, so an old disk could elect an old log, and a witness now counts in the middle of a later change too. |
 | [witness-without-rows](bug-witness-without-rows.md) | A follower that began a snapshot before it had replayed a change of voters went on naming the old ones, so an old disk could elect an old log, and it now takes the snapshot's membership at once. |

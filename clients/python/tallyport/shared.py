@@ -8,6 +8,7 @@ import redis
 # so it may send the others.
 LASTING = {"ASYNC", "AUTH", "CLIENT", "HELLO", "QUIT", "RESET", "SNAPSHOT"}
 OF_BLOCKS = {"DISCARD", "EXEC", "MULTI", "TXID", "UNWATCH", "WATCH"}
+LOST_WATCH = "the connection that held the WATCH was lost, so the block was not sent"
 
 
 def first_word(name: str | bytes) -> str:
@@ -31,31 +32,47 @@ class SharedPipeline(redis.client.Pipeline):
         refuse(LASTING, name)
         self._may_leave_block_open |= first_word(name) in ("MULTI", "WATCH")
 
+    def _refuse_to_reconnect(self, _):
+        """A connection can also be dropped between two commands, as when its client is closed."""
+        if self.watching and not self._has_lost_watch:
+            raise redis.ConnectionError(LOST_WATCH)
+
     def immediate_execute_command(self, *command, **options):
-        was_open = self._may_leave_block_open
+        if first_word(command[0]) == "EXEC":
+            return self._commit(super().immediate_execute_command, *command, **options)
+        was_open, was_watching = self._may_leave_block_open, self.watching
         self._admit(command[0])
         try:
             reply = super().immediate_execute_command(*command, **options)
         except BaseException as error:
-            self._has_lost_watch |= self.watching and not isinstance(error, (redis.ResponseError, redis.DataError))
+            self._has_lost_watch |= was_watching and not isinstance(error, (redis.ResponseError, redis.DataError))
             raise
         # redis-py ends only a WATCH that has succeeded, but one that has failed dooms the next block.
         if command[0] == "WATCH":
             self._may_leave_block_open = was_open
+            # A caller that was told of the loss by a WatchError begins again with a WATCH.
+            self._has_lost_watch &= was_watching
+            self.connection.register_connect_callback(self._refuse_to_reconnect)
         return reply
 
     def pipeline_execute_command(self, *command, **options):
         self._admit(command[0])
         return super().pipeline_execute_command(*command, **options)
 
+    def pipeline(self, transaction=True, shard_hint=None):
+        return SharedPipeline(self.connection_pool, self.response_callbacks, transaction, shard_hint)
+
     def execute(self, raise_on_error=True):
+        return self._commit(super().execute, raise_on_error)
+
+    def _commit(self, send, *arguments, **options):
         if self._has_lost_watch:
             self.reset()
             # After a WatchError, a caller whose read always fails would try again for ever.
-            raise redis.ConnectionError("the connection that held the WATCH was lost, so the block was not sent")
+            raise redis.ConnectionError(LOST_WATCH)
         handled = sys.exc_info()[1]
         try:
-            return super().execute(raise_on_error)
+            return send(*arguments, **options)
         except redis.WatchError as error:
             # redis-py also says this of a lost reply, although the block may have committed.
             if error.__context__ is not handled:
@@ -67,7 +84,10 @@ class SharedPipeline(redis.client.Pipeline):
             self.connection.disconnect()
             self.watching = False
         self._may_leave_block_open = self._has_lost_watch = False
+        connection = self.connection
         super().reset()
+        if connection:
+            connection.deregister_connect_callback(self._refuse_to_reconnect)
 
 
 class SharedRedis(redis.Redis):
