@@ -19,3 +19,4 @@ And a trust that follows a logged one must make the full leap to show as a fork,
 
 **What is left.** A trust can still be outranked by one that came up to about five seconds before it, and by up to four more for each further disk that was trusted in that same burst. The two histories would have to be stopped, swapped and started in that time.
 Only clocks can order them, so [a wrong clock](bug-trusted-twice.md) has the same effect. The replicas that give way keep their writes and say `DIVERGED`.
+`copies_that_are_trusted_a_second_after_two_other_disks_take_a_higher_term`, beside the test above, is the expected failure.

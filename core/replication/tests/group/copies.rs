@@ -492,6 +492,27 @@ fn copies_that_are_trusted_ten_seconds_after_two_other_disks_take_a_higher_term(
     }
 }
 
+/// An expected failure: journal/bug-second-leap.md says why.
+#[test]
+#[should_panic(expected = "the earlier trust outranks the later")]
+fn copies_that_are_trusted_a_second_after_two_other_disks_take_a_higher_term() {
+    let mut harness = Harness::new();
+    harness.write(5);
+    harness.run(200);
+    let copies = [1, 2].map(|node| (node, harness.nodes[node].disk.clone()));
+    harness.kill(0);
+    harness.checks_promises = false;
+    // The leaps are drawn at random, so it takes several pairs to be sure of one in the wrong order.
+    for second in (0..1000).step_by(20) {
+        [1, 2].into_iter().for_each(|node| harness.reboot(node));
+        let lost = trust_in_turn(&mut harness, second);
+
+        copies.clone().into_iter().for_each(|(node, copy)| harness.restore(node, copy));
+        let later = trust_in_turn(&mut harness, second + 1);
+        assert!(later > lost, "at second {second}, the earlier trust outranks the later");
+    }
+}
+
 #[test]
 fn a_sole_voter_that_has_moved_waits_though_its_learner_answers() {
     let mut harness = Harness::new();

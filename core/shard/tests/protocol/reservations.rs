@@ -1,6 +1,6 @@
 //! A command that reads before it writes, beside writers that keep changing its source.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use tallyport_model::{
     Instant,
@@ -8,7 +8,7 @@ use tallyport_model::{
 };
 
 use crate::{
-    harness::{Harness, WAITING},
+    harness::{Harness, Kind, WAITING},
     script,
 };
 
@@ -104,6 +104,42 @@ fn a_writer_that_is_held_back_comes_back_in_time_however_large_it_is() {
             harness.pass(1200);
         }
     }
+}
+
+/// Sends this write to a reserved key many times. The shard's answers take 200 ms to arrive.
+fn write_beside_slow_refusals(line: &str) {
+    let mut harness = Harness::new();
+    for round in 0..400 {
+        let begun = harness.now;
+        harness.pass(300);
+        assert_eq!(harness.run("SET b 1"), "ok");
+        assert_eq!(copy_beside_a_writer(&mut harness, "UNCHANGED b, SET a 1", begun).0, "Outdated");
+        let kinds = [Kind::Prepared, Kind::Decided];
+        kinds.into_iter().for_each(|kind| harness.delay(kind));
+        let (writer, mut on_the_way) = (harness.send(line), VecDeque::from(vec![vec![]; 200]));
+        while !harness.is_answered(writer) {
+            on_the_way.push_back(kinds.map(|kind| harness.intercept(kind)).concat());
+            kinds.into_iter().for_each(|kind| harness.delay(kind));
+            harness.deliver(&on_the_way.pop_front().expect("one was just added"));
+            harness.pass(1);
+        }
+        on_the_way.iter().for_each(|letters| harness.deliver(letters));
+        kinds.into_iter().for_each(|kind| harness.allow(kind));
+        assert!(harness.answer(writer) == "ok", "{} in round {round}", harness.answer(writer));
+        harness.pass(1200);
+    }
+}
+
+#[test]
+fn a_small_writer_that_is_held_back_comes_back_in_time_although_refusals_are_slow() {
+    write_beside_slow_refusals("SET b x");
+}
+
+/// An expected failure: see journal/bug-held-back-too-long.md.
+#[test]
+#[should_panic(expected = "Overloaded in round")]
+fn expected_failure_a_large_writer_comes_back_in_time_although_refusals_are_slow() {
+    write_beside_slow_refusals(&format!("SET b {}", "x".repeat(200_000)));
 }
 
 #[test]
