@@ -234,6 +234,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [full-beside-empty](bug-full-beside-empty.md) | A leader counted on a follower that had no rows, so its full follower declined every entry and even deletes waited, and it now counts such a follower as missing. |
 | [full-follower-ahead](bug-full-follower-ahead.md) | A late offer of a smaller snapshot made a full follower delete its rows although its log had since become the best of the followers', so it now keeps them if its log goes beyond the snapshot. |
 | [full-follower-wiped](bug-full-follower-wiped.md) | A follower on a full disk gave up its rows for a smaller snapshot and then had no room to fetch it, so its shard stopped when one more node failed. |
+| [full-manifest-sync](bug-full-manifest-sync.md) | RocksDB hid a failed sync of its manifest behind an earlier want of space, so it was allowed to delete files that the manifest listed, and such a sync is now learnt from its log. |
 | [guard-crowd](bug-guard-crowd.md) | In a long queue for memory, the newest request now gets every other turn. |
 | [guard-memory](bug-guard-memory.md) | A cache now lets go of a long string although requests pin its key, and the threads that read such strings share their free memory. |
 | [half-mended-link](bug-half-mended-link.md) | A node that had adopted a relay for mere silence was never told what its peer had found, so small pongs brought it back to the bad link. |

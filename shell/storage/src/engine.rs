@@ -19,7 +19,7 @@ mod writer;
 use std::{
     collections::BTreeMap,
     path::Path,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, OnceLock},
     thread,
     time::{Duration, Instant},
 };
@@ -60,6 +60,24 @@ pub(crate) struct Engine {
     activity: Mutex<Activity>,
     /// Held for the whole of a flush, so that only one thread retries one.
     flushing: Mutex<()>,
+    failed_sync: Arc<FailedSync>,
+}
+
+/// The first failed sync that RocksDB has logged. No write need ever report one that found no space:
+/// RocksDB resumes by itself after it, or goes on reporting an earlier write that found none.
+#[derive(Default)]
+struct FailedSync(OnceLock<String>);
+
+impl FailedSync {
+    fn look_in(&self, line: &str) {
+        if is_sync(line) {
+            self.0.get_or_init(|| format!("engine: {}", line.trim_end()));
+        }
+    }
+
+    fn check(&self) -> Result<(), DiskError> {
+        self.0.get().cloned().map(DiskError::Failed).map_or(Ok(()), Err)
+    }
 }
 
 impl Engine {
@@ -70,7 +88,8 @@ impl Engine {
         access: Access,
     ) -> Result<Engine, OpenError> {
         let cache = options::cache(config);
-        let database = options::database(config, directory.is_new());
+        let failed_sync = Arc::<FailedSync>::default();
+        let database = options::database(config, directory.is_new(), failed_sync.clone());
         let families = Family::ALL.map(|family| options::family(family, config, &cache));
         let path = config.dir.join(ENGINE);
         let db = match access {
@@ -99,6 +118,7 @@ impl Engine {
             scan_miss_estimator: Default::default(),
             activity: Default::default(),
             flushing: Mutex::default(),
+            failed_sync,
         };
         let (newest, synced) = (engine.newest_table()?, directory.watermarks().table);
         if newest < synced {
@@ -190,6 +210,7 @@ impl Engine {
     fn change_options(&self, change: impl FnOnce() -> bool) -> Result<bool, DiskError> {
         self.db.disable_file_deletions()?;
         let is_changed = change();
+        self.failed_sync.check()?;
         match self.try_write(WriteBatch::default()) {
             Err(error) if !is_out_of_space(&error) && error.kind() != ErrorKind::Incomplete => {
                 return Err(error.into());
@@ -288,9 +309,12 @@ impl Engine {
 /// A sync that finds no space is a failed sync like any other. RocksDB tells us only in words.
 fn is_out_of_space(error: &rocksdb::Error) -> bool {
     let text = error.as_ref();
-    let is_sync =
-        ["While fsync", "While fdatasync", "While sync"].iter().any(|it| text.contains(it));
-    (text.contains("No space left") && !is_sync) || error.kind() == ErrorKind::CompactionTooLarge
+    (text.contains("No space left") && !is_sync(text))
+        || error.kind() == ErrorKind::CompactionTooLarge
+}
+
+fn is_sync(text: &str) -> bool {
+    ["While fsync", "While fdatasync", "While sync"].iter().any(|it| text.contains(it))
 }
 
 /// RocksDB tries its options out by opening `CURRENT`, and blames them for any error in that.
@@ -377,5 +401,24 @@ mod tests {
             engine.try_flush().is_err()
         };
         assert!(engine.change_options(fail).is_err() && !may_delete());
+    }
+
+    /// The script `full_manifest_sync` has RocksDB say this.
+    #[test]
+    fn nor_does_one_that_has_resumed_after_a_sync_found_no_space() {
+        let dir = tempfile::tempdir().unwrap();
+        let config = Config { reserve: Some(0), ..Config::new(dir.path(), 8 << 20, 1) };
+        let (disk, _) = Disk::open(&config, |_, _| {}).unwrap();
+        let engine = &disk.shared.engine;
+        let may_delete_after = |operation| {
+            let line = format!("MANIFEST write IO error: No space left on device: {operation}");
+            _ = engine.change_options(|| {
+                engine.failed_sync.look_in(&line);
+                true
+            });
+            engine.db.property_int_value(c"rocksdb.is-file-deletions-enabled") == Ok(Some(1))
+        };
+        assert!(may_delete_after("While appending to file"));
+        assert!(!may_delete_after("While fdatasync"));
     }
 }

@@ -3,14 +3,20 @@
 //! Half of the memory budget is the one cache that rows, indexes and filters compete for. The
 //! other half is in thirds: the stage, a write buffer that is filling, and one being flushed.
 
-use std::{sync::Once, thread};
+use std::{
+    sync::{Arc, Once},
+    thread,
+};
 
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, ColumnFamilyDescriptor, DBCompressionType, Env,
     InfoLogger, LogLevel, Options, SliceTransform,
 };
 
-use super::keys::{Family, stem};
+use super::{
+    FailedSync,
+    keys::{Family, stem},
+};
 use crate::{Config, config::MIB};
 
 /// Compaction yields to the workers, but still gets a quarter of a busy core. At the lowest
@@ -28,7 +34,7 @@ pub fn cache(config: &Config) -> Cache {
     Cache::new_hyper_clock_cache(config.memory / 2, 0)
 }
 
-pub fn database(config: &Config, new: bool) -> Options {
+pub fn database(config: &Config, new: bool, failed_sync: Arc<FailedSync>) -> Options {
     let compactions = i32::from(config.workers.div_ceil(2));
     start_compaction_threads(compactions);
     let mut options = Options::default();
@@ -57,7 +63,10 @@ pub fn database(config: &Config, new: bool) -> Options {
     );
     let mut options = options.get_options_from_string(more).expect("valid options");
     options.set_log_level(LogLevel::Warn);
-    options.set_info_logger(InfoLogger::new_callback_logger(LogLevel::Warn, log_line));
+    options.set_info_logger(InfoLogger::new_callback_logger(LogLevel::Warn, move |level, line| {
+        failed_sync.look_in(line);
+        log_line(level, line);
+    }));
     options
 }
 

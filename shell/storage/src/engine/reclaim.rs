@@ -63,6 +63,7 @@ pub(crate) fn run(engine: &Engine, config: &Config, stop: &Receiver<()>) -> Resu
 impl Reclaimer<'_> {
     fn check(&mut self) -> Result<(), DiskError> {
         let (engine, is_full) = (self.engine, self.engine.space.is_full());
+        engine.failed_sync.check()?;
         let is_idle = std::mem::replace(&mut self.unflushed, engine.unflushed()) == self.unflushed;
         if is_full || is_idle && engine.size() >= LEAST_ENGINE_BYTES {
             // Deletes are counted as they leave the stage.
