@@ -216,6 +216,25 @@ fn a_crash_as_a_log_file_is_begun_is_not_damage_at_any_later_start() {
     }
 }
 
+/// A purge keeps its oldest files for reuse and may delete later ones, so a kill can leave a gap.
+#[test]
+fn files_before_a_gap_in_the_log_are_deleted_unless_it_needs_them() {
+    for is_needed in [false, true] {
+        let dir = scratch();
+        let mut harness = Harness::open(dir.path());
+        for index in 1..=6 {
+            let discard = if is_needed { Discard::Nothing } else { Discard::Everything };
+            harness.append(1, discard, vec![entry(1, index, 70 << 10)]);
+        }
+        drop(harness);
+        let all = files(dir.path(), "raftlog");
+        [1, 3].into_iter().for_each(|place| fs::remove_file(&all[place]).unwrap());
+        assert_eq!(Harness::try_open(&config(dir.path())).is_err(), is_needed);
+        assert_eq!([&all[0], &all[2]].map(|file| file.exists()), [is_needed; 2]);
+        assert!(all[4..].iter().all(|file| file.exists()));
+    }
+}
+
 #[test]
 fn an_old_copy_that_is_put_over_the_files_is_damage() {
     let (dir, old) = (scratch(), scratch());
