@@ -104,8 +104,23 @@ pub(crate) fn recover(
         // its peers remember.
         writer.commit(&log, &notifier)?;
         directory.update_watermarks(|watermarks| watermarks.sync_seq = trailer.sync_seq)?;
+        // The log has proved whole without these, and raft-engine would never delete them.
+        for file in before_last_gap(&path)? {
+            // If this fails, the next start tries again.
+            _ = fs::remove_file(file);
+        }
     }
     Ok((log, writer, node))
+}
+
+/// A purge keeps its oldest files for reuse, under their old names, and may delete later ones.
+fn before_last_gap(path: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut files = fs_util::list(path, |name| is_log_file(name) && name.ends_with(QUEUES[0]))?;
+    let number = |file: &Path| file.file_stem()?.to_str()?.parse::<u64>().ok();
+    files.sort_by_key(|file| number(file));
+    let is_gap = |pair: &[PathBuf]| number(&pair[0]).map(|it| it + 1) < number(&pair[1]);
+    files.truncate(files.windows(2).rposition(is_gap).map_or(0, |last| last + 1));
+    Ok(files)
 }
 
 /// Writes a new log at `path` that holds just these records and entries.
