@@ -208,6 +208,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [empty-log-file](bug-empty-log-file.md) | A crash that left the newest log file without a header made a later start call the disk damaged, and hid that file's writes from `salvage`, but both now read it. |
 | [empty-node-damaged](bug-empty-node-damaged.md) | A node that had given up its last replica could refuse its own sound files at the next start, because a compaction had made its engine look as if it had lost a table. |
 | [expiry-after-outage](bug-expiry-after-outage.md) | Just after an outage a leader still went by the time at which it began, so it wrote to keys that it deleted a moment later. |
+| [failed-directory-sync](bug-failed-directory-sync.md) | A failed sync of the log's directory made the node abort and blame a bug, and it now exits with advice, as it does after any other failed sync. |
 | [failed-manifest-sync](bug-failed-manifest-sync.md) | After a failed sync of its manifest, a change of options made RocksDB delete files that the manifest listed, and it may now delete nothing once it has failed. |
 | [failed-probe](bug-failed-probe.md) | If opening `CURRENT` failed at one moment of a start, the node called its healthy disk damaged, and it now stops with an I/O error. |
 | [fast-start-reorders](bug-fast-start-reorders.md) | A node's hybrid clock no longer starts at its own wall time, but follows its peers or the time that several clocks agree on. |

@@ -15,4 +15,4 @@ A unit test then showed worse. If the newest file holds one write, and the water
 
 **The cost.** Each start lists the directory twice more.
 
-**Also seen.** If a sync of the log's directory fails as a file is begun, raft-engine panics, so the node aborts where it would otherwise exit with advice. It starts again, and lost nothing.
+**Also seen.** If a sync of the log's directory fails as a file is begun, raft-engine panics. The node aborted, and [now exits with advice](bug-failed-directory-sync.md).

@@ -40,6 +40,13 @@ pub fn log_panics() {
             let thread = std::thread::current();
             let message = panic.payload_as_str().unwrap_or("no message");
             let place = panic.location().map(ToString::to_string).unwrap_or_default();
+            if cfg!(panic = "abort") && is_failed_directory_sync(&place, message) {
+                tracing::error!(
+                    "the disk failed (log: a sync of its directory failed: {message}); its files \
+                     are kept, so start the node again once the fault has passed"
+                );
+                exit_at_once();
+            }
             tracing::error!(
                 activity = activity::of_this_thread().describe(),
                 "{} failed at {place}, so the node stops; this is a bug: {message}",
@@ -48,6 +55,20 @@ pub fn log_panics() {
             usual(panic);
         }));
     });
+}
+
+/// raft-engine syncs its directory without the file system that it is given, and panics if that
+/// fails. Nothing else in that file unwraps an error of the operating system.
+fn is_failed_directory_sync(place: &str, message: &str) -> bool {
+    place.contains("src/file_pipe_log/pipe.rs:") && message.contains("`Err` value: Os {")
+}
+
+/// Ends the process as a kill would, but with the status of any other failure. An ordinary exit
+/// would run RocksDB's destructors under the threads that still use it.
+#[expect(unsafe_code, reason = "the standard library lacks this call")]
+fn exit_at_once() -> ! {
+    // SAFETY: it takes no pointer, and runs no more of this process's code.
+    unsafe { libc::_exit(1) }
 }
 
 /// The log may be a pipe that nobody reads, and that may be the very reason why a worker is stuck.
@@ -187,6 +208,16 @@ mod tests {
             is_asleep,
         };
         samples.map(sample).take_while(|&sample| usage.observe(sample).is_none()).count()
+    }
+
+    /// The script `failed_directory_sync` has raft-engine say the first.
+    #[test]
+    fn a_failed_sync_of_the_logs_directory_is_told_from_a_bug() {
+        let place = "raft-engine-0.4.2/src/file_pipe_log/pipe.rs:186:14";
+        let message = "called `Result::unwrap()` on an `Err` value: Os { code: 5 }";
+        assert!(is_failed_directory_sync(place, message));
+        assert!(!is_failed_directory_sync(place, "called `Option::unwrap()` on a `None` value"));
+        assert!(!is_failed_directory_sync("shell/storage/src/log.rs:1:1", message));
     }
 
     #[test]
