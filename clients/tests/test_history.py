@@ -166,6 +166,21 @@ def test_nor_one_from_which_a_number_was_taken_under_a_guard(own_cluster):
     assert undo(own_cluster, "one", "two") == "two: reversed\none: reversed\n"
 
 
+def test_nor_one_from_which_a_number_was_taken_under_a_comparison_by_size(own_cluster):
+    client = with_history(own_cluster)
+
+    def claim(player):
+        number = int(client.insist("GET", "sold")) + 1
+        assert client.run(Transaction(player).require("sold", "<", number).add("sold", 1).set(f"crown:{player}", number))
+        return number
+
+    client.run(Transaction("gift").add("sold", 1))
+    first = claim("ann")
+    report = undo(own_cluster, "gift")
+    assert claim("bob") != first, report
+    assert undo(own_cluster, "gift", "ann", "bob") == "bob: reversed\nann: reversed\ngift: reversed\n"
+
+
 def test_nor_one_from_which_a_number_is_taken_while_the_script_runs(own_cluster):
     client, numbers = with_history(own_cluster), []
     client.run(Transaction("gift").add("tickets", 1))
