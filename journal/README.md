@@ -448,6 +448,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [unavailable-beside-giants](bug-unavailable-beside-giants.md) | Beside huge `HSET`s, requests got `UNAVAILABLE` and `UNKNOWN` with no fault, and on starved cores some still do. |
 | [unaware-witness](bug-unaware-witness.md) | A rebooted disk from an earlier incarnation was believed until it had asked its own questions, so a second old disk could take part on its word, and a request now tells the witness its latest incarnation. |
 | [unbounded-turn](bug-unbounded-turn.md) | A turn took every message that had arrived, so links that cleared after congestion could make a reply miss the 3 seconds. |
+| [undo-compared-serial](bug-undo-compared-serial.md) | `undo.py` wound back a counter from which a later transaction had taken a serial number under a comparison by size, which the feed shows as a plain add. |
 | [undo-drops-expiry](bug-undo-drops-expiry.md) | `undo.py` made keys anew, without their expiry times. |
 | [undo-guarded-serial](bug-undo-guarded-serial.md) | `undo.py` wound back a counter from which a later transaction had taken a serial number by comparing and adding, which returns no value. |
 | [undo-later-serial](bug-undo-later-serial.md) | `undo.py` wound back a counter from which a later transaction had taken a serial number, if the reversed one had returned no value itself. |

@@ -137,11 +137,10 @@ def serial_guards(client, original):
         value = client.insist(f"{prefix}GET", *place)
         guards.append((f"{prefix}IF", *place, *(("ABSENT",) if value is None else ("EQ", value))))
         for later in changes_since(client, change["key"], original):
-            changes = [it for it in later["changes"] if place_of(it)[0] == place]
-            # One that did more than add may have been guarded by a value that its sender had read.
-            did_more = any("add" not in it for it in changes) and not is_reversal(later)
-            still_stands = did_more and not client.insist("EXISTS", marker_of(later))
-            if still_stands or (changes and may_have_read(client, later)):
+            if is_reversal(later) or all(place_of(it)[0] != place for it in later["changes"]):
+                continue
+            # Even an add may have been guarded by a value that its sender had read. The feed does not show guards.
+            if not client.insist("EXISTS", marker_of(later)) or may_have_read(client, later):
                 raise Irreversible(f"a later transaction may have given out a serial number from {change['key']}, which is not in BALANCES")
     return guards
 
