@@ -1075,6 +1075,69 @@ fn a_restore_believes_no_date_from_two_clocks_that_have_just_leapt() {
     }
 }
 
+/// Cuts six nodes in two, and lets the clocks of one leap by so many seconds. Its side and then the
+/// other commit once each, 500 ms apart. Returns the first acknowledgement's time and both records.
+fn commits_across_a_cut(leap: usize) -> (UnixMillis, [ChangeRecord; 2]) {
+    let mut run = cluster_with(6, |setup| (setup.shards, setup.skew) = (6, Duration::ZERO));
+    run.configure_history(30 * DAY).unwrap();
+    run.pass(seconds(5)).unwrap();
+    let machines_of = |shard| -> Vec<_> {
+        let nodes = run.cluster.map.as_ref().unwrap().nodes_of(shard);
+        nodes.into_iter().map(|node| run.cluster.home(node)).collect()
+    };
+    let side = machines_of(GroupId(0));
+    let is_apart = |&shard: &GroupId| machines_of(shard).iter().all(|it| !side.contains(it));
+    let shards = [GroupId(0), (0..6).map(GroupId).find(is_apart).expect("two shards are apart")];
+    let leaders = shards.map(|shard| run.cluster.leaders()[&shard].0);
+    let keys = shards.map(|shard| run.unused_key(shard));
+    let hybrid_time = |run: &mut Run| match run.call(leaders[0], read(&keys)).unwrap() {
+        Some(Answer::Snapshot { at, .. }) => at,
+        other => panic!("{other:?}"),
+    };
+    let after = Position::end_of(hybrid_time(&mut run));
+
+    run.cut(seconds(3), |from, to| side.contains(&from) != side.contains(&to));
+    (0..leap).for_each(|_| run.cluster.leap(leaders[0]));
+    let acknowledged = [0, 1].map(|it| {
+        run.pass(millis(500)).unwrap();
+        let answer = run.call(leaders[it], write(from_ref(&keys[it]))).unwrap();
+        assert!(matches!(answer, Some(Answer::Final(Outcome::Committed { .. }))), "{answer:?}");
+        millis_of(wall_time(run.cluster.now))
+    });
+    run.pass(seconds(6)).unwrap();
+
+    let last = hybrid_time(&mut run);
+    let records = shards.map(|shard| {
+        let control = changes_request(after, last, Default::default());
+        let answer = run.call(0, Request::Control { shard: Some(shard), control });
+        let Ok(Some(Answer::Control(responses))) = answer else { panic!("{answer:?}") };
+        let [ControlResponse::History(report)] = &responses[..] else { panic!("no report") };
+        let QueryResult::Records { records, .. } = &report.result else { panic!("a gap") };
+        records[0].clone()
+    });
+    (acknowledged[0], records)
+}
+
+/// A restore ends before the first believed date that is after its time, in the order of positions.
+fn assert_no_commit_is_hidden_across_a_cut(leap: usize) {
+    let (acknowledged, [first, second]) = commits_across_a_cut(leap);
+    let is_hidden = second.part.position < first.part.position && !second.is_time_in_doubt;
+    let gap = second.part.time - acknowledged;
+    assert!(!is_hidden || gap <= 150, "it is ordered after a commit that is dated {gap} ms later");
+}
+
+#[test]
+fn a_cut_between_right_clocks_hides_no_commit_from_a_restore() {
+    assert_no_commit_is_hidden_across_a_cut(0);
+}
+
+/// An expected failure: see journal/bug-clock-leap-cut-until.md.
+#[test]
+#[should_panic(expected = "it is ordered after a commit that is dated")]
+fn expected_failure_a_leap_during_a_cut_hides_no_commit_from_a_restore() {
+    assert_no_commit_is_hidden_across_a_cut(1);
+}
+
 #[test]
 fn a_cut_beside_a_fast_clock_hides_nothing_from_a_feed_and_deletes_no_key_early() {
     for (machine, fast) in (0..3).flat_map(|it| [400, 3_600_000].map(|fast| (it, fast))) {
