@@ -274,6 +274,23 @@ def test_a_block_that_is_spelled_out_runs_once_and_only_with_its_watch(cluster):
     assert cluster.redis.get("spelled") == "0"
 
 
+@pytest.mark.parametrize("ending, shown", [("EXEC", b"\xff"), ("exec", b"text")], ids=["undecodable", "lower case"])
+def test_a_read_that_fails_after_such_a_block_does_not_run_it_again(cluster, ending, shown):
+    def pay(block):
+        # A second run reads nothing that could fail, so that it is the last.
+        is_first = cluster.redis.get("tab") == "0"
+        with suppress(UnicodeDecodeError):
+            for command in (["MULTI"], ["INCRBY", "tab", 30], ["GET", "badge"], [ending]):
+                block.execute_command(*command)
+        if is_first:
+            block.strlen("motto")
+
+    cluster.redis.mset({"tab": 0, "badge": shown})
+    with Proxy(cluster.ports[0], "STRLEN") as proxy, suppress(redis.ConnectionError):
+        Client([f"127.0.0.1:{proxy.port}"], decode_responses=True).redis.transaction(pay, "tab")
+    assert cluster.redis.get("tab") == "30"
+
+
 def test_a_watch_that_fails_dooms_no_other_block_on_a_pooled_connection(own_cluster):
     client = Client(own_cluster.hosts[:1], patience=PATIENCE)
     own_cluster.kill(1)
