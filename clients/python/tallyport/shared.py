@@ -27,6 +27,8 @@ class SharedPipeline(redis.client.Pipeline):
     _may_leave_block_open = False
     # redis-py can drop a connection and still believe that it watches. It would send the block on a new one.
     _has_lost_watch = False
+    # redis-py can also believe it after an EXEC that was sent by hand. A WatchError would have that block run again.
+    _has_sent_exec = False
 
     def _admit(self, name):
         refuse(LASTING, name)
@@ -39,19 +41,23 @@ class SharedPipeline(redis.client.Pipeline):
 
     def immediate_execute_command(self, *command, **options):
         if first_word(command[0]) == "EXEC":
+            self._has_sent_exec = True
             return self._commit(super().immediate_execute_command, *command, **options)
-        was_open, was_watching = self._may_leave_block_open, self.watching
+        was_open, was_watching, had_sent_exec = self._may_leave_block_open, self.watching, self._has_sent_exec
         self._admit(command[0])
         try:
             reply = super().immediate_execute_command(*command, **options)
         except BaseException as error:
             self._has_lost_watch |= was_watching and not isinstance(error, (redis.ResponseError, redis.DataError))
+            if had_sent_exec and isinstance(error, redis.WatchError):
+                raise error.__context__ from None
             raise
         # redis-py ends only a WATCH that has succeeded, but one that has failed dooms the next block.
         if command[0] == "WATCH":
             self._may_leave_block_open = was_open
             # A caller that was told of the loss by a WatchError begins again with a WATCH.
             self._has_lost_watch &= was_watching
+            self._has_sent_exec = False
             self.connection.register_connect_callback(self._refuse_to_reconnect)
         return reply
 
@@ -83,7 +89,7 @@ class SharedPipeline(redis.client.Pipeline):
         if (self._may_leave_block_open or self._has_lost_watch) and self.connection:
             self.connection.disconnect()
             self.watching = False
-        self._may_leave_block_open = self._has_lost_watch = False
+        self._may_leave_block_open = self._has_lost_watch = self._has_sent_exec = False
         connection = self.connection
         super().reset()
         if connection:
