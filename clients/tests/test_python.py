@@ -291,6 +291,39 @@ def test_a_read_that_fails_after_such_a_block_does_not_run_it_again(cluster, end
     assert cluster.redis.get("tab") == "30"
 
 
+def test_a_pipeline_that_ends_slowly_does_not_disarm_the_next_user_of_its_connection(cluster, monkeypatch):
+    client = Client(cluster.hosts)
+    pool, released, resumed = client.redis.connection_pool, threading.Event(), threading.Event()
+    release = pool.release
+
+    def release_and_stand_still(connection):
+        release(connection)
+        released.set()
+        resumed.wait(PATIENCE)
+
+    class Scheduler:
+        def switch_threads(self, _):
+            resumed.set()
+            ending.join()
+
+    cluster.redis.set("safe", 100)
+    earlier, scheduler = client.redis.pipeline(), Scheduler()
+    earlier.watch("other safe")
+    earlier.connection.register_connect_callback(scheduler.switch_threads)
+    ending = threading.Thread(target=earlier.reset)
+    monkeypatch.setattr(pool, "release", release_and_stand_still)
+    ending.start()
+    assert released.wait(PATIENCE)
+    with client.redis.pipeline() as block, suppress(redis.ConnectionError):
+        block.watch("safe")
+        coins = int(block.get("safe"))
+        client.close()
+        cluster.redis.decrby("safe", 50)
+        block.multi()
+        block.set("safe", coins - 30).execute()
+    assert cluster.redis.get("safe") == "50"
+
+
 def test_a_watch_that_fails_dooms_no_other_block_on_a_pooled_connection(own_cluster):
     client = Client(own_cluster.hosts[:1], patience=PATIENCE)
     own_cluster.kill(1)
