@@ -468,6 +468,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [users-after-two-trusts](bug-users-after-two-trusts.md) | A lost table of users was taken only if it was lost at the last fork, so a leap of the edition now counts as no change to the users. |
 | [waiting-blocks](bug-waiting-blocks.md) | A block was charged only until its `EXEC`, and is now charged for what its session holds until the reply. |
 | [waiting-edits](bug-waiting-edits.md) | A large `ACL` or `TALLYPORT` command was not charged while it waited, and now takes its turn like any other large command. |
+| [watch-disarmed](bug-watch-disarmed.md) | A Python pipeline changed a connection's callbacks after it had given the connection back, so another thread's block could commit without its watch. |
 | [watch-left-behind](bug-watch-left-behind.md) | The Rust client's `call` took `WATCH`, and a later read could move to another connection, where the block then committed without its watch. |
 | [watch-lost-in-read](bug-watch-lost-in-read.md) | After a read that timed out or could not be decoded, the Python client sent a watched block on a new connection, where it committed without its watch. |
 | [watch-lost-unseen](bug-watch-lost-unseen.md) | The Python client still committed a block without its watch after a caught `WatchError` or a `close()`, and could run twice a block whose `EXEC` was sent by hand. |

@@ -90,10 +90,10 @@ class SharedPipeline(redis.client.Pipeline):
             self.connection.disconnect()
             self.watching = False
         self._may_leave_block_open = self._has_lost_watch = self._has_sent_exec = False
-        connection = self.connection
+        # Once the connection is back in the pool, its callbacks belong to another thread.
+        if self.connection:
+            self.connection.deregister_connect_callback(self._refuse_to_reconnect)
         super().reset()
-        if connection:
-            connection.deregister_connect_callback(self._refuse_to_reconnect)
 
 
 class SharedRedis(redis.Redis):
