@@ -10,7 +10,7 @@ A change of options goes through the same code without writing anything, and is 
 The [reclaimer](../shell/storage/src/engine/reclaim.rs) changes options whenever it adjusts the collection of blobs, which it often does one second after a start.
 
 **The fix.** Deletions are turned off around each change of options. They are turned on again only if an empty write then shows that the engine has not failed. Otherwise the disk stops, and they stay off.
-An engine that is only stalled or out of space goes on deleting, since it must get its room back, and a record that found no space is not in the manifest.
+An engine that is only stalled or out of space goes on deleting, since it must get its room back. A record that found no space is not in the manifest, but [one that was written together with it may be](bug-torn-manifest-batch.md).
 
 **The tests** are the script `failed_manifest_sync` and `an_engine_that_has_failed_deletes_no_file_once_its_options_have_been_changed`. The mutant is `options_after_failure`.
 

@@ -18,6 +18,7 @@ mod writer;
 
 use std::{
     collections::BTreeMap,
+    fs,
     path::Path,
     sync::{Arc, Mutex, OnceLock},
     thread,
@@ -61,6 +62,32 @@ pub(crate) struct Engine {
     /// Held for the whole of a flush, so that only one thread retries one.
     flushing: Mutex<()>,
     failed_sync: Arc<FailedSync>,
+    failed_appends: Arc<FailedAppends>,
+}
+
+/// The failed writes to a manifest that RocksDB has logged. It appends several records at a time, and
+/// takes them all for failed although the first ones may be there. Its next write begins a new manifest.
+#[derive(Default)]
+struct FailedAppends(Mutex<Vec<String>>);
+
+impl FailedAppends {
+    fn look_in(&self, line: &str) {
+        // RocksDB does not hold its mutex as it logs this.
+        if line.contains("MANIFEST write ") {
+            self.0.lock().expect("not poisoned").push(line.trim_end().into());
+        }
+    }
+
+    /// Fails if one was to the manifest that the next start would read.
+    fn check(&self, engine: &Path) -> Result<(), DiskError> {
+        let mut lines = self.0.lock().expect("not poisoned");
+        if !lines.is_empty()
+            && let Ok(current) = fs::read_to_string(engine.join("CURRENT"))
+        {
+            lines.retain(|line| line.contains(current.trim_end()));
+        }
+        lines.first().map_or(Ok(()), |line| Err(DiskError::Failed(format!("engine: {line}"))))
+    }
 }
 
 /// The first failed sync that RocksDB has logged. No write need ever report one that found no space:
@@ -89,7 +116,12 @@ impl Engine {
     ) -> Result<Engine, OpenError> {
         let cache = options::cache(config);
         let failed_sync = Arc::<FailedSync>::default();
-        let database = options::database(config, directory.is_new(), failed_sync.clone());
+        let failed_appends = Arc::<FailedAppends>::default();
+        let failures = (failed_sync.clone(), failed_appends.clone());
+        let database = options::database(config, directory.is_new(), move |line| {
+            failures.0.look_in(line);
+            failures.1.look_in(line);
+        });
         let families = Family::ALL.map(|family| options::family(family, config, &cache));
         let path = config.dir.join(ENGINE);
         let db = match access {
@@ -119,6 +151,7 @@ impl Engine {
             activity: Default::default(),
             flushing: Mutex::default(),
             failed_sync,
+            failed_appends,
         };
         let (newest, synced) = (engine.newest_table()?, directory.watermarks().table);
         if newest < synced {
@@ -206,11 +239,16 @@ impl Engine {
 
     /// After a failed sync of the manifest, RocksDB keeps the new files that it may list. A change of
     /// options makes it forget that, and delete them. So it may delete nothing from then on, unless it
-    /// proves to have had no such failure.
+    /// proves to have had no such failure. A failed append is as bad until the manifest has been
+    /// replaced, but needs only a full disk, so the change is put off if that is known in time.
     fn change_options(&self, change: impl FnOnce() -> bool) -> Result<bool, DiskError> {
+        if self.failed_appends.check(self.db.path()).is_err() {
+            return Ok(false);
+        }
         self.db.disable_file_deletions()?;
         let is_changed = change();
         self.failed_sync.check()?;
+        self.failed_appends.check(self.db.path())?;
         match self.try_write(WriteBatch::default()) {
             Err(error) if !is_out_of_space(&error) && error.kind() != ErrorKind::Incomplete => {
                 return Err(error.into());
@@ -397,7 +435,7 @@ mod tests {
             let mut batch = WriteBatch::default();
             batch.put_cf(engine.family(Family::Ledger), keys::OWNER, "");
             engine.try_write(batch).unwrap();
-            std::fs::rename(dir.path().join(ENGINE), dir.path().join("aside")).unwrap();
+            fs::rename(dir.path().join(ENGINE), dir.path().join("aside")).unwrap();
             engine.try_flush().is_err()
         };
         assert!(engine.change_options(fail).is_err() && !may_delete());
@@ -420,5 +458,29 @@ mod tests {
         };
         assert!(may_delete_after("While appending to file"));
         assert!(!may_delete_after("While fdatasync"));
+    }
+
+    /// The script `torn_manifest_batch` has RocksDB say this.
+    #[test]
+    fn nor_does_one_whose_manifest_may_hold_a_part_of_a_failed_append() {
+        let dir = tempfile::tempdir().unwrap();
+        let config = Config { reserve: Some(0), ..Config::new(dir.path(), 8 << 20, 1) };
+        let (disk, _) = Disk::open(&config, |_, _| {}).unwrap();
+        let engine = &disk.shared.engine;
+        let may_delete =
+            || engine.db.property_int_value(c"rocksdb.is-file-deletions-enabled") == Ok(Some(1));
+        let fail = |file: &str| {
+            let error = "IO error: No space left on device: While appending to file";
+            engine.failed_appends.look_in(&format!("MANIFEST write {error}: {file}"));
+            true
+        };
+        let current = fs::read_to_string(engine.db.path().join("CURRENT")).unwrap();
+        assert!(engine.change_options(|| fail("MANIFEST-999999")).unwrap() && may_delete());
+
+        fail(&current);
+        assert!(!engine.change_options(|| unreachable!()).unwrap() && may_delete());
+
+        engine.failed_appends.0.lock().unwrap().clear();
+        assert!(engine.change_options(|| fail(&current)).is_err() && !may_delete());
     }
 }

@@ -3,20 +3,14 @@
 //! Half of the memory budget is the one cache that rows, indexes and filters compete for. The
 //! other half is in thirds: the stage, a write buffer that is filling, and one being flushed.
 
-use std::{
-    sync::{Arc, Once},
-    thread,
-};
+use std::{sync::Once, thread};
 
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, ColumnFamilyDescriptor, DBCompressionType, Env,
     InfoLogger, LogLevel, Options, SliceTransform,
 };
 
-use super::{
-    FailedSync,
-    keys::{Family, stem},
-};
+use super::keys::{Family, stem};
 use crate::{Config, config::MIB};
 
 /// Compaction yields to the workers, but still gets a quarter of a busy core. At the lowest
@@ -34,7 +28,12 @@ pub fn cache(config: &Config) -> Cache {
     Cache::new_hyper_clock_cache(config.memory / 2, 0)
 }
 
-pub fn database(config: &Config, new: bool, failed_sync: Arc<FailedSync>) -> Options {
+/// `look_in` is given each warning and error that RocksDB logs.
+pub fn database(
+    config: &Config,
+    new: bool,
+    look_in: impl Fn(&str) + Send + Sync + 'static,
+) -> Options {
     let compactions = i32::from(config.workers.div_ceil(2));
     start_compaction_threads(compactions);
     let mut options = Options::default();
@@ -64,7 +63,7 @@ pub fn database(config: &Config, new: bool, failed_sync: Arc<FailedSync>) -> Opt
     let mut options = options.get_options_from_string(more).expect("valid options");
     options.set_log_level(LogLevel::Warn);
     options.set_info_logger(InfoLogger::new_callback_logger(LogLevel::Warn, move |level, line| {
-        failed_sync.look_in(line);
+        look_in(line);
         log_line(level, line);
     }));
     options
