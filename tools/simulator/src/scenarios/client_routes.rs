@@ -1,10 +1,10 @@
 //! Where nodes send cluster-mode clients while other nodes fail.
 
-use tallyport_model::{GroupId, Instant, NodeId, Slot, request::Request};
+use tallyport_model::{GroupId, Instant, NodeId, Slot, disk::DiskEvent, request::Request};
 use tallyport_node::Worker;
 
 use super::{SHARDS, cluster};
-use crate::{rng::seconds, run::Run, steps::set};
+use crate::{network::Kind, rng::seconds, run::Run, steps::set};
 
 const SHARD: GroupId = GroupId(1);
 
@@ -138,5 +138,26 @@ fn check_names_without_a_planner(only_replicas: bool) {
             let named = worker.topology(now).unwrap().leaders[usize::from(shard.0)];
             assert!(!lost.contains(&named), "machine {machine} names a lost node");
         }
+    }
+}
+
+/// The map lists a damaged replica until its replacement has a copy, which can take long.
+#[test]
+fn a_node_whose_replica_is_damaged_does_not_name_the_leader_that_it_last_followed() {
+    let mut run = cluster(4);
+    run.pass(seconds(20)).unwrap();
+    let damaged = run.cluster.leaders()[&SHARD].0;
+    let holders = run.cluster.map.as_ref().unwrap().nodes_of(SHARD);
+    let spare = (0..4).find(|&it| !holders.contains(&run.cluster.machines[it].node)).unwrap();
+    run.cluster.network.blocked.push((spare, Kind::Replication));
+    run.cluster.machines[damaged].disk_spoiled = true;
+    let damage = DiskEvent::Damaged { group: Some(SHARD), detail: "a bad checksum".into() };
+    run.cluster.post_disk_event(damaged, damage);
+    run.pass(seconds(5)).unwrap();
+
+    for second in 5..30 {
+        let successor = run.cluster.machines[run.cluster.leaders()[&SHARD].0].node;
+        assert_eq!(named_by(&run, damaged), [successor; 2], "after {second} s");
+        run.pass(seconds(1)).unwrap();
     }
 }
