@@ -193,6 +193,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [cursor-without-fingerprint](bug-cursor-without-fingerprint.md) | A cursor that a key's history gave while some shard was down was accepted if any part of its transaction still existed, and it is now refused. |
 | [cut-off-node-calls-back](bug-cut-off-node-calls-back.md) | A node that was cut off named itself in its map again ten seconds after its clients had left, and now leaves itself out for as long as its replica has no leader. |
 | [damaged-last-write](bug-damaged-last-write.md) | This lead is ruled out: storage does take such damage for a tear after a power cut, but the replica then has no evidence, and waits for the peer that holds the commit. |
+| [damaged-replica-names-leader](bug-damaged-replica-names-leader.md) | A node whose replica was stopped as damaged kept naming that replica's last leader in `CLUSTER SLOTS` until the replacement had a copy, and now goes by the map. |
 | [damaged-source](bug-damaged-source.md) | With one node `WAITING` and one `DAMAGED`, adding nodes and decommissioning stopped the shards that the damaged node led, and `decommission` never returned. |
 | [damaged-while-refilled](bug-damaged-while-refilled.md) | A node whose new disk was damaged while it was being filled waited for a majority that its own unfinished learners denied it, so every shard stayed at two copies. |
 | [damaged-witness](bug-damaged-witness.md) | A replica that had stopped as damaged was deleted with the commits that a fork had left out, and those are now set aside, and the replica is kept as diverged. |

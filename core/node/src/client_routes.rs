@@ -71,6 +71,11 @@ impl ClientRoutes {
         }
     }
 
+    /// This node's replica of the shard has stopped, although the map may list it for a long time yet.
+    pub fn forget_local_leader(&mut self, shard: GroupId) {
+        self.followed.retain(|&group, (leader, _)| group != shard || leader.is_none());
+    }
+
     pub fn topology(&self, coordinator: &Coordinator, now: Instant) -> Option<Topology> {
         let map = self.map.clone()?;
         let leaders = (0..map.shards).map(|it| self.choose(&map, GroupId(it), coordinator, now));

@@ -102,7 +102,10 @@ impl Supervisor {
                 self.wall_clocks.ask_again(router);
             }
             WorkerReport::OldUsers(peer) => self.agent().update_users_of(peer, router.now()),
-            WorkerReport::Lost(group, replica) => self.agent().lose(group, replica),
+            WorkerReport::Lost(group, replica) => {
+                router.tell_workers(SupervisorCommand::Stopped(group));
+                self.agent().lose(group, replica)
+            }
             WorkerReport::NodeMetrics(samples) => {
                 self.samples.update(worker, samples, router.now())
             }

@@ -663,6 +663,7 @@ impl Worker {
                     self.client_routes.note_local_leader(group, leader, self.ctx.router.now());
                 }
             }
+            SupervisorCommand::Stopped(group) => self.client_routes.forget_local_leader(group),
             SupervisorCommand::Witnesses(witnesses, start) => {
                 self.ctx.router.clock.observe(start.unwrap_or_default());
                 if start.is_some() || !self.ctx.router.clock.has_witness() {

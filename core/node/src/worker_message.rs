@@ -34,6 +34,8 @@ pub(crate) enum SupervisorCommand {
     SlowNodes(Vec<NodeId>),
     /// This node's replicas of these groups have come to follow these leaders, or none.
     Leaders(Vec<(GroupId, Option<NodeId>)>),
+    /// This node's replica of the group is damaged, and will not learn of another leader.
+    Stopped(GroupId),
     /// What other nodes' wall clocks show, and the first time, where the hybrid clock is to start.
     Witnesses(Witnesses, Option<tallyport_model::Timestamp>),
 }
