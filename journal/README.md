@@ -457,6 +457,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [undo-drops-expiry](bug-undo-drops-expiry.md) | `undo.py` made keys anew, without their expiry times. |
 | [undo-guarded-serial](bug-undo-guarded-serial.md) | `undo.py` wound back a counter from which a later transaction had taken a serial number by comparing and adding, which returns no value. |
 | [undo-later-serial](bug-undo-later-serial.md) | `undo.py` wound back a counter from which a later transaction had taken a serial number, if the reversed one had returned no value itself. |
+| [undo-read-serial](bug-undo-read-serial.md) | `undo.py` wound back a counter whose next serial number a client had read but not yet taken, and it now winds back only the keys that are named as amounts. |
 | [undo-repeats-serial](bug-undo-repeats-serial.md) | `undo.py` wound back a counter of serial numbers as if it were a balance. |
 | [undo-replaced-serial](bug-undo-replaced-serial.md) | `undo.py` still wound back a counter of serial numbers if the feed showed its old and new values, and not an `add`. |
 | [undo-rounded](bug-undo-rounded.md) | The feed printed amounts beyond 2^53 as JSON numbers, which jq and JavaScript round. |

@@ -71,7 +71,7 @@ def test_undo_takes_back_an_item_only_while_it_is_where_the_exploit_left_it(own_
     client = Client(own_cluster.hosts, decode_responses=True)
     client.insist("HISTORY", "ENABLE", 3600)
     client.run(Transaction("start").hset("inv:ann", "sword", "+3").hset("inv:ann", "bow", "+1").set("note", "old"))
-    client.run(Transaction("theft-1").hdel("inv:ann", "sword").hset("inv:eve", "sword", "+3").delete("note").hset("note", "a", 1))
+    client.run(Transaction("theft-1").hdel("inv:ann", "sword").hset("inv:eve", "sword", "+3").delete("note").hset("note", "a", "new"))
     client.run(Transaction("theft-2").hdel("inv:ann", "bow").hset("inv:eve", "bow", "+1"))
     client.run(Transaction("sale").hdel("inv:eve", "bow").hset("inv:bob", "bow", "+1"))
 
@@ -130,7 +130,7 @@ def test_nor_one_that_the_feed_shows_with_its_old_and_new_values(own_cluster):
     assert undo(own_cluster, "claim", "ticket", "next").count("it may have given out a serial number") == 3
     assert (client.insist("HGET", "drop", "sold"), client.insist("GET", "tickets")) == ("1", "2")
     client.run(Transaction("loot").hset("inv:ann", "sword", "+3").set("wallet:ann", 5).get("wallet:ann"))
-    assert undo(own_cluster, "loot", "open") == "loot: reversed\nopen: reversed\n"
+    assert undo(own_cluster, "loot", "open").startswith("loot: reversed\nopen: CANNOT be reversed")
 
 
 def test_nor_one_from_which_a_later_transaction_has_taken_a_number(own_cluster):
@@ -140,11 +140,11 @@ def test_nor_one_from_which_a_later_transaction_has_taken_a_number(own_cluster):
         return client.run(Transaction(player).hadd("drop", "sold", 1).hget("drop", "sold").hadd(f"inv:{player}", "crown", 1)).values[0]
 
     client.run(Transaction("gift").hadd("drop", "sold", 1).hadd("inv:mal", "crown", 1))
-    client.run(Transaction("restock").hadd("drop", "spare", 5))
+    client.run(Transaction("restock").hadd("inv:shop", "spare", 5))
     first = claim("ann")
     report = undo(own_cluster, "gift")
     assert claim("bob") != first, report
-    assert "CANNOT be reversed: a later transaction may have given out a serial number" in report
+    assert "CANNOT be reversed: it may have given out a serial number" in report
     assert undo(own_cluster, "restock") == "restock: reversed\n"
 
 
@@ -160,9 +160,8 @@ def test_nor_one_from_which_a_number_was_taken_under_a_guard(own_cluster):
     first = claim("ann")
     report = undo(own_cluster, "gift")
     assert claim("bob") != first, report
-    # The script's own guards take no number, and nor does a transaction that it has reversed.
-    client.run(Transaction("one").add("spare", 5))
-    client.run(Transaction("two").require("spare", "==", 5).add("spare", 5))
+    client.run(Transaction("one").add("inv:spare", 5))
+    client.run(Transaction("two").require("inv:spare", "==", 5).add("inv:spare", 5))
     assert undo(own_cluster, "one", "two") == "two: reversed\none: reversed\n"
 
 
@@ -178,7 +177,7 @@ def test_nor_one_from_which_a_number_was_taken_under_a_comparison_by_size(own_cl
     first = claim("ann")
     report = undo(own_cluster, "gift")
     assert claim("bob") != first, report
-    assert undo(own_cluster, "gift", "ann", "bob") == "bob: reversed\nann: reversed\ngift: reversed\n"
+    assert undo(own_cluster, "gift", "ann", "bob").count("it may have given out a serial number") == 3
 
 
 def test_nor_one_from_which_a_number_is_taken_while_the_script_runs(own_cluster):
@@ -196,7 +195,43 @@ def test_nor_one_from_which_a_number_is_taken_while_the_script_runs(own_cluster)
     _, (line,) = client.insist("HISTORY", "KEY", "tickets")
     report = runpy.run_path(str(EXAMPLES / "undo.py"))["undo"](Overtaken(own_cluster.hosts), json.loads(line))
     claim()
-    assert numbers == ["2", "3"], report
+    assert len(set(numbers)) == len(numbers), report
+
+
+def test_nor_one_that_another_run_of_the_script_winds_back_meanwhile(own_cluster):
+    client, numbers = with_history(own_cluster), []
+    client.run(Transaction("gift").add("tickets", 1))
+    client.run(Transaction("second").add("tickets", 1))
+
+    def claim():
+        numbers.extend(client.run(Transaction.near("tickets").add("tickets", 1).get("tickets")).values)
+
+    class Overtaken(Client):
+        def insist(self, *command):
+            if command == ("EXISTS", script["marker_of"](second)):
+                assert script["undo"](client, second)[0]
+                claim()
+            return super().insist(*command)
+
+    script = runpy.run_path(str(EXAMPLES / "undo.py"))
+    second, gift = map(json.loads, client.insist("HISTORY", "KEY", "tickets")[1])
+    report = script["undo"](Overtaken(own_cluster.hosts), gift)
+    claim()
+    assert len(set(numbers)) == len(numbers), report
+
+
+def test_nor_one_from_which_a_number_has_been_read_but_not_yet_taken(own_cluster):
+    client = with_history(own_cluster)
+
+    def take(player, number):
+        return client.run(Transaction(player).require("sold", "<", number).add("sold", 1).set(f"crown:{player}", number))
+
+    client.run(Transaction("gift").add("sold", 1))
+    number = int(client.insist("GET", "sold")) + 1
+    undo(own_cluster, "gift")
+    take("ann", number)
+    take("bob", int(client.insist("GET", "sold")) + 1)
+    assert client.insist("GET", "crown:ann") != client.insist("GET", "crown:bob")
 
 
 def test_undo_does_not_make_an_expiring_hash_or_an_expired_key_last_for_ever(own_cluster):

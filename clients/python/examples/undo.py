@@ -6,7 +6,7 @@
 Each reversal is one guarded transaction. It commits only if every value that the original wrote is
 still there, and every counter that it raised still holds that much. It also leaves a marker, so
 running this again reverses nothing twice, and tries again those that failed.
-What it cannot reverse exactly, it refuses. Set BALANCES and MAY_BE_NEGATIVE to suit your game.
+What it cannot reverse exactly, it refuses. Set BALANCES, INVENTORIES and MAY_BE_NEGATIVE to suit your game.
 """
 
 import base64
@@ -18,8 +18,10 @@ from fnmatch import fnmatchcase
 import redis
 from tallyport import Client, Transaction
 
-# The keys that hold amounts of coins, and never expire. Any other counter may give out serial numbers.
+# The keys that hold amounts of coins, and never expire.
 BALANCES = ("wallet:*", "mint", "treasury")
+# The other keys whose integers are only amounts. Any counter outside these two may give out serial numbers.
+INVENTORIES = ("inv:*",)
 # The balances from which coins may be taken back whatever they hold.
 MAY_BE_NEGATIVE = ("mint",)
 MARKER = "undone:"
@@ -115,41 +117,18 @@ def may_be_add(change):
     return values[0] != values[1] and all(isinstance(it, str) and re.fullmatch(r"-?[0-9]+", it) for it in values)
 
 
-def may_have_read(client, transaction):
-    outcome = client.peek(decode(transaction["id"])) if transaction["id"] is not None else None
-    return not outcome or bool(outcome.values)
-
-
-def check_serials(client, original):
-    """Winding back a counter whose value was given out would give that serial number out again."""
-    counters = [change["key"] for change in original["changes"] if may_be_add(change) and not matches(change["key"], BALANCES)]
-    if counters and may_have_read(client, original):
-        raise Irreversible(f"it may have given out a serial number from {counters[0]}, which is not in BALANCES")
-
-
-def serial_guards(client, original):
-    """So would winding back one whose value was given out later. The guards fail if that happens after this check."""
-    guards = []
+def check_serials(original):
+    """Winding back a counter may give a serial number out twice. The feed does not show who has read one."""
     for change in original["changes"]:
-        if "add" not in change or matches(change["key"], BALANCES):
-            continue
-        place, prefix = place_of(change)
-        value = client.insist(f"{prefix}GET", *place)
-        guards.append((f"{prefix}IF", *place, *(("ABSENT",) if value is None else ("EQ", value))))
-        for later in changes_since(client, change["key"], original):
-            if is_reversal(later) or all(place_of(it)[0] != place for it in later["changes"]):
-                continue
-            # Even an add may have been guarded by a value that its sender had read. The feed does not show guards.
-            if not client.insist("EXISTS", marker_of(later)) or may_have_read(client, later):
-                raise Irreversible(f"a later transaction may have given out a serial number from {change['key']}, which is not in BALANCES")
-    return guards
+        if may_be_add(change) and not matches(change["key"], BALANCES + INVENTORIES):
+            raise Irreversible(f"it may have given out a serial number from {change['key']}, which is not in BALANCES or INVENTORIES")
 
 
-def reversal(original, guards=()):
+def reversal(original):
     if "expiries" in original or original.get("redacted"):
         raise Irreversible("it changed an expiry time, or keys that are not shown")
     marker = marker_of(original)
-    clauses = [("IF", marker, "ABSENT"), ("SET", marker, json.dumps(original["id"])), *guards]
+    clauses = [("IF", marker, "ABSENT"), ("SET", marker, json.dumps(original["id"]))]
     for change in reversed(original["changes"]):
         clauses += reversed_clauses(change)
     if len(clauses) > MAX_CLAUSES:
@@ -162,10 +141,9 @@ def undo(client, original):
     if client.insist("EXISTS", marker_of(original)):
         return True, "was already reversed"
     try:
-        reversal(original)  # What no TXN can do is the best reason to give.
+        transaction = reversal(original)
         check_expiries(client, original)
-        check_serials(client, original)
-        transaction = reversal(original, serial_guards(client, original))
+        check_serials(original)
     except (Irreversible, redis.ResponseError) as reason:
         return False, str(reason)
     outcome = client.run(transaction)
