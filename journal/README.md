@@ -148,7 +148,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [clock-erases-history](bug-clock-erases-history.md) | A page that was dated far ahead counted as old once the hybrid clock had leapt, and is now kept for a whole period from when that is noticed. |
 | [clock-expiry](bug-clock-expiry.md) | A fast leader expired keys early and a slow node gave them too short a life, and both now go by a majority of clocks. |
 | [clock-history-period](bug-clock-history-period.md) | Setting history's period moved its cutoff by the leader's own clock, and now moves it by the time that a majority of clocks have reached. |
-| [clock-leap-cut-until](bug-clock-leap-cut-until.md) | This bug is open: if a node's clocks leap while a cut divides the cluster and both sides commit, a restore to a time in the cut can leave out commits from that node's side. |
+| [clock-leap-cut-until](bug-clock-leap-cut-until.md) | This bug is partly fixed: a restore now refuses a time before which a leap during a cut has hidden a commit, but it cannot see one whose own date is in doubt, as just after the leap. |
 | [clock-leap-until](bug-clock-leap-until.md) | A restore believed the late dates that a leader gave after both of its clocks had leapt, and now believes only a date that another clock has come near. |
 | [clock-lone-dates](bug-clock-lone-dates.md) | `--since` believed the dates of commits that only one clock vouched for, so it could leave some out or take in old ones, and it now goes by the moment at which clocks agreed again. |
 | [clock-lone-memory](bug-clock-lone-memory.md) | A node's memory of the time settled a dispute between two clocks, and now only a third clock does. |

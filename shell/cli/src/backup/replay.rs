@@ -32,6 +32,8 @@ use super::{
 const SEGMENTS_AT_ONCE: usize = 8;
 /// A commit that is dated this long after the backup's latest checkpoint was dated by a wrong clock.
 const MISDATED_MILLIS: UnixMillis = 600_000;
+/// Believed dates are only this exact, so commits may be out of order by as much.
+const DISORDER_MILLIS: UnixMillis = 150;
 
 /// A finished backup.
 pub struct Reader {
@@ -83,6 +85,8 @@ struct SegmentSummary {
     first_late: Option<Position>,
     /// The first whose date is known to be wrong, and so does not say whether it is late.
     first_misdated: Option<Position>,
+    /// The last that is dated well before the time to restore.
+    last_early: Option<Position>,
     retention_cutoff: UnixMillis,
     bytes: usize,
 }
@@ -129,6 +133,7 @@ impl Reader {
         if summaries.iter().any(|it| it.first_misdated.is_some_and(|first| first <= last)) {
             self.check_last_date(&names, last, until.unwrap_or(latest.time))?;
         }
+        until.map_or(Ok(()), |until| self.check_order(&names, &summaries, last, until))?;
         let (mut segments, mut bytes) = (Vec::new(), self.manifest.bytes());
         let mut last_change = None;
         for (name, summary) in names.iter().zip(&summaries) {
@@ -173,9 +178,19 @@ impl Reader {
             chosen.map(|part| part.position).min()
         };
         let (first_late, first_misdated) = (first_where(false), first_where(true));
+        let early = parts().filter(|part| until.is_some_and(|until| is_early(part.time, until)));
+        let last_early = early.map(|part| part.position).max();
         let first = parts().map(|part| part.position).min();
         let last = parts().map(|part| part.position).max();
-        Ok(SegmentSummary { first, last, first_late, first_misdated, retention_cutoff, bytes })
+        Ok(SegmentSummary {
+            first,
+            last,
+            first_late,
+            first_misdated,
+            last_early,
+            retention_cutoff,
+            bytes,
+        })
     }
 
     fn is_misdated(&self, time: UnixMillis) -> bool {
@@ -201,6 +216,44 @@ impl Reader {
         Ok(())
     }
 
+    /// No prefix of the feed is right if a commit after `last` came well before `until`. That happens
+    /// when the hybrid clocks on one side of a cut have leapt, and those on the other have not.
+    fn check_order(
+        &self,
+        names: &[String],
+        summaries: &[SegmentSummary],
+        last: Position,
+        until: UnixMillis,
+    ) -> Result<()> {
+        let stage = Stage::new("searched", self.jobs, None);
+        let mut hidden = BTreeSet::new();
+        for (name, _) in names.iter().zip(summaries).filter(|(_, it)| it.last_early > Some(last)) {
+            let (segment, _) = self.read_segment(name, &stage)?;
+            let parts = segment.changes.iter().flat_map(|(_, parts)| parts);
+            let early = parts.filter(|it| it.position > last && is_early(it.time, until));
+            hidden.extend(early.map(|it| it.position));
+        }
+        // A participant's part is early by design. Its anchor's may be in any segment.
+        for (name, summary) in names.iter().zip(summaries) {
+            let span = summary.first.zip(summary.last);
+            if span.is_some_and(|(first, last)| hidden.range(first..=last).next().is_some()) {
+                let (segment, _) = self.read_segment(name, &stage)?;
+                for part in segment.changes.iter().flat_map(|(_, parts)| parts) {
+                    if part.time >= until - DISORDER_MILLIS && !self.is_misdated(part.time) {
+                        hidden.remove(&part.position);
+                    }
+                }
+            }
+        }
+        ensure!(
+            hidden.is_empty(),
+            "some commits from before that time are ordered after later ones, as when a clock leaps \
+             during a partition, so they would be left out; choose another time{}",
+            self.suggest_times(names, last, until)?
+        );
+        Ok(())
+    }
+
     /// Names the nearest times before and after `until` at which a restore ends with a believed date.
     fn suggest_times(&self, names: &[String], last: Position, until: UnixMillis) -> Result<String> {
         const SEARCHED_PARTS: usize = 200_000;
@@ -219,15 +272,22 @@ impl Reader {
         let [first, latest] = self.checkpoints;
         let (mut reached, mut is_believed) = (first.time, true);
         let (mut earlier, mut later) = (None, None);
-        for commit in parts.chunk_by(|one, next| one.0 == next.0) {
+        let (mut commits, mut limit) = (Vec::new(), UnixMillis::MAX);
+        for commit in parts.chunk_by(|one, next| one.0 == next.0).rev() {
             let dates = || commit.iter().map(|&(_, time)| time);
             let date = dates().filter(|&it| !self.is_misdated(it)).max().unwrap_or(0);
-            // A restore to any time from `reached` until this date ends just before this commit.
-            if is_believed && date > reached {
-                earlier = (date <= until).then_some(date - 1).or(earlier);
+            if date > 0 {
+                limit = limit.min(date + DISORDER_MILLIS);
+            }
+            commits.push((date, limit.min(date - 1), dates().any(|it| self.is_misdated(it))));
+        }
+        for (date, end, is_misdated) in commits.into_iter().rev() {
+            // A restore to any time from `reached` to `end` ends just before this commit, and hides none.
+            if is_believed && end >= reached {
+                earlier = (end < until).then_some(end).or(earlier);
                 later = later.or((reached > until).then_some(reached));
             }
-            (reached, is_believed) = (reached.max(date), !dates().any(|it| self.is_misdated(it)));
+            (reached, is_believed) = (reached.max(date), !is_misdated);
         }
         later = later.or((is_believed && reached > until).then_some(reached));
         let times = earlier.into_iter().chain(later.filter(|&it| it <= latest.time));
@@ -371,6 +431,11 @@ impl Reader {
     }
 }
 
+/// Whether a part is dated well before `until`. One that is dated zero has no date.
+fn is_early(time: UnixMillis, until: UnixMillis) -> bool {
+    time > 0 && time < until - DISORDER_MILLIS
+}
+
 fn bytes_held(pass: &BTreeMap<usize, Mutex<ShardReplay>>) -> u64 {
     let bytes = |it: &Mutex<ShardReplay>| it.lock().expect("no holder panics").roll_forward.bytes();
     pass.values().map(bytes).sum::<usize>() as u64
@@ -384,14 +449,19 @@ mod tests {
 
     /// How many of the commits with these dates are restored, from a backup that covers 0 to 1,000.
     fn restored(dates: &[UnixMillis], until: UnixMillis) -> Result<u64> {
+        restored_from(&[&(1..).zip(dates.iter().copied()).collect::<Vec<_>>()], until)
+    }
+
+    /// The same for segments of parts, each with its timestamp and its date.
+    fn restored_from(segments: &[&[(u64, UnixMillis)]], until: UnixMillis) -> Result<u64> {
         let directory = tempfile::tempdir()?;
         let store = Store::open(directory.path().into())?;
-        let part = |(at, &time)| {
+        let part = |&(at, time)| {
             let position = Position::end_of(Timestamp(at));
             Transaction { position, time, receipt: None, keys: Vec::new() }
         };
-        let changes = vec![(0, (1..).zip(dates).map(part).collect())];
-        let checkpoints = [(0, 0), (dates.len() as u64, 1000)].map(|(at, time)| Checkpoint {
+        let last = segments.concat().iter().map(|&(at, _)| at).max().unwrap_or(0);
+        let checkpoints = [(0, 0), (last, 1000)].map(|(at, time)| Checkpoint {
             at: Timestamp(at),
             time,
             retention_cutoff: 0,
@@ -404,11 +474,12 @@ mod tests {
             checkpoints: Some(checkpoints),
             seals: Vec::new(),
         };
-        let name = manifest.changes.push(CHANGES, 0);
-        store.write(
-            &name,
-            &format::encode_file(1, &name, &Segment { retention_cutoff: 0, changes }),
-        )?;
+        for (shard, parts) in segments.iter().enumerate() {
+            let changes = vec![(shard, parts.iter().map(part).collect())];
+            let name = manifest.changes.push(CHANGES, 0);
+            let segment = Segment { retention_cutoff: 0, changes };
+            store.write(&name, &format::encode_file(1, &name, &segment))?;
+        }
         let reader = Reader { store, manifest, checkpoints, legacy: None, jobs: 1 };
         Ok(reader.verify(Some(until))?.last.at.0)
     }
@@ -431,5 +502,28 @@ mod tests {
         // Each ends just before the commit with this number.
         assert_eq!([199, 500].map(|it| restored(&dates, it).unwrap()), [2, 10]);
         assert!((200..500).step_by(33).all(|it| restored(&dates, it).is_err()));
+    }
+
+    #[test]
+    fn a_time_is_refused_if_an_earlier_commit_is_ordered_after_a_later_one() {
+        // The first shard's clock leapt during a cut, so its commit at 200 follows the other's at 700.
+        let segments: [&[_]; 2] = [&[(1, 100), (3, 200), (4, 900)], &[(2, 700)]];
+        let refusal = restored_from(&segments, 500).unwrap_err().to_string();
+        let times = format!("such as {} or {}", format_time(350), format_time(700));
+        assert!(refusal.ends_with(&times), "{refusal}");
+        assert!([351, 699].iter().all(|&it| restored_from(&segments, it).is_err()));
+        // Each ends just before the commit with this timestamp.
+        assert_eq!([150, 350, 700].map(|it| restored_from(&segments, it).unwrap()), [2, 2, 4]);
+    }
+
+    #[test]
+    fn the_early_date_of_a_participant_refuses_no_time() {
+        // The last has no anchor, as in a partial backup.
+        let participants = [(2, 100), (3, 0), (4, 0)];
+        let anchors = [(1, 700), (2, 710), (3, 720)];
+        for until in (0..=1000).step_by(50) {
+            restored_from(&[&participants, &anchors], until).unwrap();
+            restored_from(&[&anchors, &participants], until).unwrap();
+        }
     }
 }

@@ -1075,9 +1075,10 @@ fn a_restore_believes_no_date_from_two_clocks_that_have_just_leapt() {
     }
 }
 
-/// Cuts six nodes in two, and lets the clocks of one leap by so many seconds. Its side and then the
-/// other commit once each, 500 ms apart. Returns the first acknowledgement's time and both records.
-fn commits_across_a_cut(leap: usize) -> (UnixMillis, [ChangeRecord; 2]) {
+/// Cuts six nodes in two, and lets the clocks of one leap by so many seconds. After the wait, its
+/// side and then the other commit once each, 500 ms apart. Returns the first acknowledgement's time
+/// and both records.
+fn commits_across_a_cut(leap: usize, wait: Duration) -> (UnixMillis, [ChangeRecord; 2]) {
     let mut run = cluster_with(6, |setup| (setup.shards, setup.skew) = (6, Duration::ZERO));
     run.configure_history(30 * DAY).unwrap();
     run.pass(seconds(5)).unwrap();
@@ -1096,8 +1097,9 @@ fn commits_across_a_cut(leap: usize) -> (UnixMillis, [ChangeRecord; 2]) {
     };
     let after = Position::end_of(hybrid_time(&mut run));
 
-    run.cut(seconds(3), |from, to| side.contains(&from) != side.contains(&to));
+    run.cut(seconds(3) + wait, |from, to| side.contains(&from) != side.contains(&to));
     (0..leap).for_each(|_| run.cluster.leap(leaders[0]));
+    run.pass(wait).unwrap();
     let acknowledged = [0, 1].map(|it| {
         run.pass(millis(500)).unwrap();
         let answer = run.call(leaders[it], write(from_ref(&keys[it]))).unwrap();
@@ -1120,10 +1122,20 @@ fn commits_across_a_cut(leap: usize) -> (UnixMillis, [ChangeRecord; 2]) {
 
 /// A restore ends before the first believed date that is after its time, in the order of positions.
 fn assert_no_commit_is_hidden_across_a_cut(leap: usize) {
-    let (acknowledged, [first, second]) = commits_across_a_cut(leap);
+    let (acknowledged, [first, second]) = commits_across_a_cut(leap, Duration::ZERO);
     let is_hidden = second.part.position < first.part.position && !second.is_time_in_doubt;
     let gap = second.part.time - acknowledged;
     assert!(!is_hidden || gap <= 150, "it is ordered after a commit that is dated {gap} ms later");
+}
+
+/// A restore sees by these dates that the commits are out of order, and refuses the times between.
+#[test]
+fn commits_that_a_leap_has_put_out_of_order_are_rightly_dated_a_second_later() {
+    for (leap, wait) in [(1, 1), (1, 4), (5, 1), (5, 4)] {
+        let (acknowledged, [first, second]) = commits_across_a_cut(leap, seconds(wait));
+        assert!(second.part.position < first.part.position && !first.is_time_in_doubt);
+        assert!((first.part.time - acknowledged).abs() <= 150);
+    }
 }
 
 #[test]
@@ -1131,7 +1143,7 @@ fn a_cut_between_right_clocks_hides_no_commit_from_a_restore() {
     assert_no_commit_is_hidden_across_a_cut(0);
 }
 
-/// An expected failure: see journal/bug-clock-leap-cut-until.md.
+/// An expected failure: see journal/bug-clock-leap-cut-until.md. The hidden commit's date is in doubt.
 #[test]
 #[should_panic(expected = "it is ordered after a commit that is dated")]
 fn expected_failure_a_leap_during_a_cut_hides_no_commit_from_a_restore() {
