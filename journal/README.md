@@ -148,7 +148,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [clock-erases-history](bug-clock-erases-history.md) | A page that was dated far ahead counted as old once the hybrid clock had leapt, and is now kept for a whole period from when that is noticed. |
 | [clock-expiry](bug-clock-expiry.md) | A fast leader expired keys early and a slow node gave them too short a life, and both now go by a majority of clocks. |
 | [clock-history-period](bug-clock-history-period.md) | Setting history's period moved its cutoff by the leader's own clock, and now moves it by the time that a majority of clocks have reached. |
-| [clock-leap-cut-until](bug-clock-leap-cut-until.md) | This bug is open: if a node's clocks leap while a cut divides the cluster and both sides commit, a restore to a time in the cut can leave out commits from that node's side. |
+| [clock-leap-cut-until](bug-clock-leap-cut-until.md) | This bug is partly fixed: a restore now refuses a time before which a leap during a cut has hidden a commit, but it cannot see one whose own date is in doubt, as just after the leap. |
 | [clock-leap-until](bug-clock-leap-until.md) | A restore believed the late dates that a leader gave after both of its clocks had leapt, and now believes only a date that another clock has come near. |
 | [clock-lone-dates](bug-clock-lone-dates.md) | `--since` believed the dates of commits that only one clock vouched for, so it could leave some out or take in old ones, and it now goes by the moment at which clocks agreed again. |
 | [clock-lone-memory](bug-clock-lone-memory.md) | A node's memory of the time settled a dispute between two clocks, and now only a third clock does. |
@@ -460,6 +460,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [undo-drops-expiry](bug-undo-drops-expiry.md) | `undo.py` made keys anew, without their expiry times. |
 | [undo-guarded-serial](bug-undo-guarded-serial.md) | `undo.py` wound back a counter from which a later transaction had taken a serial number by comparing and adding, which returns no value. |
 | [undo-later-serial](bug-undo-later-serial.md) | `undo.py` wound back a counter from which a later transaction had taken a serial number, if the reversed one had returned no value itself. |
+| [undo-read-serial](bug-undo-read-serial.md) | `undo.py` wound back a counter whose next serial number a client had read but not yet taken, and it now winds back only the keys that are named as amounts. |
 | [undo-repeats-serial](bug-undo-repeats-serial.md) | `undo.py` wound back a counter of serial numbers as if it were a balance. |
 | [undo-replaced-serial](bug-undo-replaced-serial.md) | `undo.py` still wound back a counter of serial numbers if the feed showed its old and new values, and not an `add`. |
 | [undo-rounded](bug-undo-rounded.md) | The feed printed amounts beyond 2^53 as JSON numbers, which jq and JavaScript round. |
