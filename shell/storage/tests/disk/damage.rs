@@ -11,7 +11,7 @@ use tallyport_model::{
     disk::*,
     rows::{Change, Query},
 };
-use tallyport_storage::{OpenError, quarantine};
+use tallyport_storage::{OpenError, quarantine, salvage};
 use tempfile::TempDir;
 
 use crate::harness::*;
@@ -241,6 +241,24 @@ fn an_old_copy_that_is_put_over_the_files_is_damage() {
     grow(dir.path(), 1, 1..=2, 10 << 10);
     copy(dir.path(), old.path()).unwrap();
     grow(dir.path(), 1, 3..=20, 10 << 10);
+    copy(old.path(), dir.path()).unwrap();
+    assert_damaged(dir.path());
+}
+
+#[test]
+fn so_is_one_that_is_put_over_a_salvaged_log_whose_files_have_lower_numbers() {
+    let (dir, old) = (scratch(), scratch());
+    let mut harness = Harness::open(dir.path());
+    for index in 1..=12 {
+        harness.disk.submit([DiskRequest::SaveNode { save: index, record: "the map".into() }]);
+        harness.append(1, Discard::Everything, vec![entry(1, index, 70 << 10)]);
+    }
+    drop(harness);
+    // A purge would do this.
+    files(dir.path(), "raftlog")[..8].iter().for_each(|file| fs::remove_file(file).unwrap());
+    copy(dir.path(), old.path()).unwrap();
+    salvage(&config(dir.path())).unwrap();
+    grow(dir.path(), 1, 13..=14, 40);
     copy(old.path(), dir.path()).unwrap();
     assert_damaged(dir.path());
 }
