@@ -5,7 +5,8 @@
 //!
 //! - Its files must [follow on from each other](super::continuity).
 //! - The log must reach its watermark, which trails the last sync by moments.
-//! - If any trailer in the newest file has the number *n*, write *n* − 1 was synced, so it must reach that.
+//! - If any trailer in the newest file, or in one that is skipped, has the number *n*, write *n* − 1 was
+//!   synced, so it must reach that.
 //! - The headers must add up to the last trailer's digest, and their entries must all be there.
 //!
 //! After a failed sync Linux keeps the pages that it could not write, and marks them clean. They read
@@ -218,10 +219,18 @@ fn newest_file(path: &Path, queue: &str) -> io::Result<Option<PathBuf>> {
     Ok(fs_util::list(path, |name| name.ends_with(queue))?.pop())
 }
 
-/// The highest sequence number in the newest file. A recycled file's leftovers have only lower ones.
+/// The highest sequence number in the newest file, or before a gap. A purged file has only lower
+/// ones, but a salvage numbers its files from 1 again, and an old copy may have been put over them.
 fn highest_sync_seq(path: &Path, secret: &[u8]) -> io::Result<u64> {
     let Some(newest) = newest_file(path, QUEUES[0])? else { return Ok(0) };
-    let bytes = fs::read(&newest).map_err(fs_util::at(&newest))?;
+    // A purged file that cannot be read must not stop a start.
+    let skipped = before_last_gap(path)?.into_iter().flat_map(|it| highest_in(&it, secret));
+    Ok(skipped.fold(highest_in(&newest, secret)?, u64::max))
+}
+
+/// A recycled file's leftovers have only lower numbers than its own writes.
+fn highest_in(file: &Path, secret: &[u8]) -> io::Result<u64> {
+    let bytes = fs::read(file).map_err(fs_util::at(file))?;
     let trailers = memchr::memmem::find_iter(&bytes, secret).filter_map(|key| {
         // A value follows its key and one byte of length.
         Trailer::decode(bytes.get(key + secret.len() + 1..)?.get(..Trailer::SIZE)?)
