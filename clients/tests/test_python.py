@@ -224,6 +224,22 @@ def test_nor_after_a_read_whose_connection_was_cut(cluster):
     assert cluster.redis.get("pouch") == "50"
 
 
+def test_a_later_watch_does_not_send_what_was_queued_once_the_first_was_lost(cluster):
+    def pay(block):
+        coins = int(block.get("satchel"))
+        with suppress(redis.RedisError):
+            block.strlen("motto")
+        cluster.redis.decrby("satchel", 50)
+        for command in (["MULTI"], ["SET", "satchel", coins - 30], ["EXEC"]):
+            block.execute_command(*command)
+        block.watch("other satchel")
+
+    cluster.redis.set("satchel", 100)
+    with Proxy(cluster.ports[0], "STRLEN") as proxy, suppress(redis.RedisError):
+        Client([f"127.0.0.1:{proxy.port}"]).redis.transaction(pay, "satchel")
+    assert cluster.redis.get("satchel") == "50"
+
+
 def test_a_block_begins_again_if_its_caller_lets_the_error_of_such_a_read_pass(cluster):
     def pay(block):
         block.strlen("motto")
