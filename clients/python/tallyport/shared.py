@@ -55,8 +55,8 @@ class SharedPipeline(redis.client.Pipeline):
         # redis-py ends only a WATCH that has succeeded, but one that has failed dooms the next block.
         if command[0] == "WATCH":
             self._may_leave_block_open = was_open
-            # A caller that was told of the loss by a WatchError begins again with a WATCH.
-            self._has_lost_watch &= was_watching
+            # A caller that was told of the loss by a WatchError begins again with a WATCH, and with nothing queued.
+            self._has_lost_watch &= was_watching or bool(self.command_stack)
             self._has_sent_exec = False
             self.connection.register_connect_callback(self._refuse_to_reconnect)
         return reply
