@@ -213,6 +213,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [failed-directory-sync](bug-failed-directory-sync.md) | A failed sync of the log's directory made the node abort and blame a bug, and it now exits with advice, as it does after any other failed sync. |
 | [failed-manifest-sync](bug-failed-manifest-sync.md) | After a failed sync of its manifest, a change of options made RocksDB delete files that the manifest listed, and it may now delete nothing once it has failed. |
 | [failed-probe](bug-failed-probe.md) | If opening `CURRENT` failed at one moment of a start, the node called its healthy disk damaged, and it now stops with an I/O error. |
+| [failed-reclaim](bug-failed-reclaim.md) | This bug is open: if the compaction that follows a deletion on a full disk finds no space, it is not tried again, so the disk stays full until more is deleted or the node is restarted. |
 | [fast-start-reorders](bug-fast-start-reorders.md) | A node's hybrid clock no longer starts at its own wall time, but follows its peers or the time that several clocks agree on. |
 | [feed-beside-slow-links](bug-feed-beside-slow-links.md) | Pages that could no longer arrive in time held a node's whole budget for huge pages, and a link now gives them up. |
 | [feed-crowd-memory](bug-feed-crowd-memory.md) | Each worker fetched its own copy of a large transaction, and a node now fetches only as many pages of history at once as it has room for. |
