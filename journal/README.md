@@ -213,6 +213,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [failed-directory-sync](bug-failed-directory-sync.md) | A failed sync of the log's directory made the node abort and blame a bug, and it now exits with advice, as it does after any other failed sync. |
 | [failed-manifest-sync](bug-failed-manifest-sync.md) | After a failed sync of its manifest, a change of options made RocksDB delete files that the manifest listed, and it may now delete nothing once it has failed. |
 | [failed-probe](bug-failed-probe.md) | If opening `CURRENT` failed at one moment of a start, the node called its healthy disk damaged, and it now stops with an I/O error. |
+| [failed-reclaim](bug-failed-reclaim.md) | This bug is open: if the compaction that follows a deletion on a full disk finds no space, it is not tried again, so the disk stays full until more is deleted or the node is restarted. |
 | [fast-start-reorders](bug-fast-start-reorders.md) | A node's hybrid clock no longer starts at its own wall time, but follows its peers or the time that several clocks agree on. |
 | [feed-beside-slow-links](bug-feed-beside-slow-links.md) | Pages that could no longer arrive in time held a node's whole budget for huge pages, and a link now gives them up. |
 | [feed-crowd-memory](bug-feed-crowd-memory.md) | Each worker fetched its own copy of a large transaction, and a node now fetches only as many pages of history at once as it has room for. |
@@ -302,6 +303,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [newer-map-returns](bug-newer-map-returns.md) | After `trust-disk`, a map that the map's own group had lost made the planner take itself for superseded for ever, so the planner now merges such a map and commits the result under a higher version. |
 | [no-descriptors](bug-no-descriptors.md) | Clients got three quarters of the limit on open files, whatever the rest of the node held, so the log could fail to open its next file. |
 | [no-replica-is-down](bug-no-replica-is-down.md) | `status` could say that no replica was down, and stop advising to bring one back, while the only node with the last commits was down. |
+| [old-copy-over-salvage](bug-old-copy-over-salvage.md) | A start took an old copy that had been put over a salvaged directory for the whole log and deleted the newer files, and it now calls that damage and changes nothing. |
 | [old-machines-in-turn](bug-old-machines-in-turn.md) | A disk that was told that it had been superseded only asked again, as after a reboot, so two such disks and a node that was behind lost acknowledged writes, and such a disk now counts as known to be old. |
 | [old-machines-return](bug-old-machines-return.md) | Two nodes that moved together vouched for each other and left behind a majority that knew nothing of it, so a replica that has moved is now no witness, and believes only disks that are known to be current. |
 | [old-machines-same-address](bug-old-machines-same-address.md) | Only a new address counted as a move, so a copy of the files or another machine ID now does too, and the bug stays open only for clones that differ in nothing which a node can see. |
@@ -342,6 +344,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [promoted-without-rows](bug-promoted-without-rows.md) | A full learner that gave up its rows just as it was promoted refused every later snapshot as a learner must, and it now goes by the membership that comes with the offer. |
 | [proto-field](bug-proto-field.md) | `HGETALL` through the TypeScript client left out a field named `__proto__`, so an inventory could hold an item that its listing did not show. |
 | [proved-old-witness](bug-proved-old-witness.md) | A node that a leader had proved old answered as if it had merely rebooted, so a second old disk took part on its word; the proof now counts as a known rollback. |
+| [queued-without-watch](bug-queued-without-watch.md) | The Python client sent commands that had been queued after a lost watch if a later `WATCH` came before the block's end, and it now refuses that block. |
 | [quit-after-pause](bug-quit-after-pause.md) | A node that had stood still kept the last byte of its replies, and the connection, for good if the client had sent `QUIT` and closed its sending side. |
 | [read-after-exec](bug-read-after-exec.md) | The Python client ran a block twice if its `EXEC` was sent by hand and a later read on the same pipeline lost its connection. |
 | [read-before-moved](bug-read-before-moved.md) | A `TXN` was answered `MOVED` although a read and then a write had run before it, so a client that resends whole pipelines got a read that saw the later write. |
