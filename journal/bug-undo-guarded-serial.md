@@ -1,6 +1,7 @@
 # Undoing a gift gave out again a number that was taken under a guard
 
 `undo.py` wound back a counter from which a later transaction had taken a serial number by comparing and adding, which returns no value.
+The fix and the cost below have been superseded: the script now [takes back an integer only in the keys that are named as amounts](bug-undo-read-serial.md).
 
 **How it showed.** A gift raised `sold` to 1. Ann read it, and took crown 2 with `IF sold EQ 1 ADD sold 1`. The script reversed the gift, and Bob also got crown 2.
 

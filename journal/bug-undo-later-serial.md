@@ -1,6 +1,7 @@
 # Undoing a gift gave another player's serial number out twice
 
 `undo.py` wound back a counter from which a later transaction had taken a serial number, if the reversed one had returned no value itself.
+The fix and the cost below have been superseded: the script now [takes back an integer only in the keys that are named as amounts](bug-undo-read-serial.md).
 
 **How it showed.** A gift of a crown added to `sold` and read nothing. Ann then claimed crown 2. The script reversed the gift, and Bob also got crown 2.
 

@@ -11,8 +11,10 @@ Two runs of the script could do the same to a claim that adds and reads in one t
 This replaces the checks for [returned values](bug-undo-repeats-serial.md), [later claims](bug-undo-later-serial.md), [guards](bug-undo-guarded-serial.md) and [comparisons by size](bug-undo-compared-serial.md).
 
 **The tests.** `test_nor_one_from_which_a_number_has_been_read_but_not_yet_taken` and `test_nor_one_that_another_run_of_the_script_winds_back_meanwhile`.
-Seven older tests expected a reversal of an integer in some other key, or an attempt at one. They now use an inventory or a text, or expect the refusal, and still require that no number repeats.
+Six older tests expected a reversal of an integer in some other key, or an attempt at one. They now use an inventory or a text, or expect the refusal, and still require that no number repeats.
+The second test at first passed with no check at all, since it interfered only at a question that the script no longer asks. It now interferes before the commit too.
+The new refusal also hid the one for an expiring hash, so that test now requires its reason, and `tools/defects/undo_drops_expiry.py` uses inventories.
 
 **Wrong guesses.** The four earlier checks.
 
-**The cost.** A transaction that wrote an integer to any other key is refused, even if that is a price, until the key is named in `INVENTORIES`.
+**The cost.** A transaction that wrote an integer to any other key is refused, even if that is a price, until the key is named in `INVENTORIES`. That includes the listings, auction openings and bids of [the recipes](../docs/economy.md).

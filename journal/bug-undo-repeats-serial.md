@@ -1,6 +1,7 @@
 # Undoing a claim gave a serial number out twice
 
 `undo.py` wound back a counter of serial numbers as if it were a balance.
+The fix and the cost below have been superseded: the script now [takes back an integer only in the keys that are named as amounts](bug-undo-read-serial.md).
 
 **How it showed.** In `tools/defects/undo_repeats_serial.py` the first of three claims is reversed, and the next player also gets crown 3.
 

@@ -1,6 +1,7 @@
 # Undoing a guarded claim gave a serial number out twice
 
 `undo.py` still wound back a counter of serial numbers if the feed showed its old and new values, and not an `add`.
+The fix and the cost below have been superseded: the script now [takes back an integer only in the keys that are named as amounts](bug-undo-read-serial.md).
 
 **How it showed.** A claim guarded its drop with `IF drop EXISTS`, added to a field and read it. The script reversed it, so the next claim would have got the same number. So it did for a counter that was guarded with `EQ` or `NE`.
 

@@ -213,6 +213,12 @@ def test_nor_one_that_another_run_of_the_script_winds_back_meanwhile(own_cluster
                 claim()
             return super().insist(*command)
 
+        def run(self, transaction):
+            # A script that never asks about the second gift is overtaken just before it commits.
+            if not numbers:
+                self.insist("EXISTS", script["marker_of"](second))
+            return super().run(transaction)
+
     script = runpy.run_path(str(EXAMPLES / "undo.py"))
     second, gift = map(json.loads, client.insist("HISTORY", "KEY", "tickets")[1])
     report = script["undo"](Overtaken(own_cluster.hosts), gift)
@@ -245,7 +251,10 @@ def test_undo_does_not_make_an_expiring_hash_or_an_expired_key_last_for_ever(own
     for key in ("lent", "wallet:t"):
         client.insist("PEXPIRE", key, 1)
     eventually(lambda: not client.insist("EXISTS", "lent", "wallet:t"))
-    assert undo(own_cluster, "swap", "return", "spend").count("CANNOT be reversed") == 3
+    report = undo(own_cluster, "swap", "return", "spend")
+    assert report.count("CANNOT be reversed") == 3
+    # Its integer would be refused as a serial number too.
+    assert "swap: CANNOT be reversed: it changed a hash that expires" in report
     assert client.insist("TTL", "rented") > 0 and not client.insist("EXISTS", "lent", "wallet:t")
 
 
