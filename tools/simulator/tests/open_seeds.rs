@@ -2,21 +2,27 @@
 //!
 //! Almost any change to the core alters a seed's course. So if one passes, it may only have missed its bug.
 
-use tallyport_simulator::simulate;
+use tallyport_simulator::{Report, simulate, simulate_disaster};
 
-fn assert_still_fails(seed: u64, complaint: &str) {
-    let violation = simulate(seed, None).verdict.expect_err("it is open").to_string();
-    assert!(violation.contains(complaint), "seed {seed} now breaks {violation}");
+fn assert_still_fails(report: Report, complaint: &str) {
+    let violation = report.verdict.expect_err("it is open").to_string();
+    assert!(violation.contains(complaint), "the seed now breaks {violation}");
 }
 
 /// See journal/bug-operator-asks-newcomers.md.
 #[test]
 fn expected_failure_the_simulated_operator_finds_the_disks_that_wait() {
-    assert_still_fails(810040452, "decommissioning m0");
+    assert_still_fails(simulate(810040452, None), "decommissioning m0");
 }
 
 /// See journal/bug-late-deep-in-pipeline.md.
 #[test]
 fn expected_failure_a_command_behind_refusals_for_a_full_disk_is_answered_in_time() {
-    assert_still_fails(810058262, "exchange 4006 took");
+    assert_still_fails(simulate(810058262, None), "exchange 4006 took");
+}
+
+/// See journal/bug-sole-heir-crashes.md.
+#[test]
+fn expected_failure_a_shard_serves_after_a_crash_of_the_node_that_its_only_replica_moves_to() {
+    assert_still_fails(simulate_disaster(820028808, None), "gets Some(Unavailable)");
 }
