@@ -447,6 +447,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [stream-after-pause](bug-stream-after-pause.md) | After a standstill a session ran further commands while it was streaming a long line of history, which ended the node, and a stream now always holds them back. |
 | [stuck-on-cut-off-node](bug-stuck-on-cut-off-node.md) | This bug is open, and is the price of a right answer: a stock cluster client that reads and trades is never redirected, so it stays with a node that is cut off until it refreshes its map. |
 | [third-round-unknown](bug-third-round-unknown.md) | On slow disks, a batch of pipelined writes could commit and still be answered `UNKNOWN`, because its deadline allowed for one round after its Prepares and it needed two. |
+| [throttled-by-one-wait](bug-throttled-by-one-wait.md) | This bug is open: on a node that is called slow, one write that waits for a lock gets the next write of that key refused with `OVERLOADED`, although nobody else wants the key. |
 | [throttled-key](bug-throttled-key.md) | A slow node refused most writes to a key that had once been contended, for as long as anybody wrote it. |
 | [torn-manifest-batch](bug-torn-manifest-batch.md) | A volume that filled between two records of the manifest let a change of options delete the files that the first one listed, and such a change is now put off, or else stops the disk. |
 | [trimmed-under-follower](bug-trimmed-under-follower.md) | A leader with a large log discarded entries that a healthy follower had lacked for a tenth of a second, so that follower needed a snapshot and its shard could not bear a failure meanwhile. |

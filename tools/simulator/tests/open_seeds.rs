@@ -26,3 +26,9 @@ fn expected_failure_a_command_behind_refusals_for_a_full_disk_is_answered_in_tim
 fn expected_failure_a_shard_serves_after_a_crash_of_the_node_that_its_only_replica_moves_to() {
     assert_still_fails(simulate_disaster(820028808, None), "gets Some(Unavailable)");
 }
+
+/// See journal/bug-throttled-by-one-wait.md.
+#[test]
+fn expected_failure_a_slow_node_serves_a_key_for_which_one_write_has_waited() {
+    assert_still_fails(simulate(810083567, None), "answers Some(Overloaded)");
+}
