@@ -310,7 +310,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [old-map-rebuilds-again](bug-old-map-rebuilds-again.md) | A survivor that was put back to a copy from before `tallyport recover` obeyed it again if a peer still had the recovery's map, so the instruction now holds only under the evidence that the survivor had when it was chosen. |
 | [open-blocks](bug-open-blocks.md) | A block was charged for the bytes of its words and for its steps, and is now charged for the places of its words and the formats of its replies too. |
 | [open-seeds](bug-open-seeds.md) | Five seeds of the simulator failed at `eac4f81`, two through bugs of the system and three through faults of the simulator, and all five have been traced. |
-| [operator-asks-newcomers](bug-operator-asks-newcomers.md) | This fault of the simulator is open: in seed 810040452 its operator never ran `trust-disk`, because it asked for `status` only on nodes that had yet to learn that they had joined. |
+| [operator-asks-newcomers](bug-operator-asks-newcomers.md) | This fault of the simulator is open: in seeds 810040452 and 810092748 its operator never ran `trust-disk`, because it asked for `status` only on nodes that had yet to learn that they had joined. |
 | [ordinary-pages](bug-ordinary-pages.md) | An ordinary page of history, or one that took several rounds, got no further from one try to the next, so pages are now made smaller after a miss. |
 | [original-never-told](bug-original-never-told.md) | The planner's verdict on an old copy was addressed by the node's ID, which could lead to the moved node instead, so it now goes to the copy's own address as well. |
 | [originals-return](bug-originals-return.md) | Two nodes that had moved to new directories missed acknowledged keys when they were started on the old ones, so a directory that runs as a node now marks that node's other directories on the machine as rolled back. |

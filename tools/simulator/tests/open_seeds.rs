@@ -13,6 +13,7 @@ fn assert_still_fails(report: Report, complaint: &str) {
 #[test]
 fn expected_failure_the_simulated_operator_finds_the_disks_that_wait() {
     assert_still_fails(simulate(810040452, None), "decommissioning m0");
+    assert_still_fails(simulate(810092748, None), "NO CLUSTER");
 }
 
 /// See journal/bug-late-deep-in-pipeline.md.
