@@ -1,6 +1,6 @@
 # A shard's only replica is moved to a node that has just crashed
 
-This bug is open: if a shard's only replica is being moved, and the new node's process crashes within a tick of catching up, the shard waits for `trust-disk` although both nodes run and both disks are sound.
+This bug is open: if a shard's only replica is being moved, and the new node's process crashes after it has caught up and before it has recorded its evidence, the shard waits for `trust-disk` although both nodes run and both disks are sound.
 
 **How it showed.** Disaster seed 820028808 fails with `Recovers`, because shard 2 answers `UNAVAILABLE` for a minute. No data is lost and no answer is wrong.
 
@@ -16,7 +16,9 @@ Here a plain crash is enough, because `caught_up` lets a leader promote a learne
 
 **The way out.** `status` names `tallyport trust-disk` for B. With a temporary change that ran it, the shard had a leader 0.3 seconds later, the move finished, and the seed passed all of its checks.
 
+**A second seed.** Disaster 820049788 takes the same course with shard 0, which is moved for balance at 52.38 s. B crashes at 52.757 s and again at 52.856 s, still with no evidence in its record, and A logs the joint change 5 ms later. The way out was not tried for this seed.
+
 **The fix that is still to be made** has two parts, and neither has been tried. The planner should not move a group of one voter for balance while that group can grow, which would avoid this seed's course.
 A decommission must still move such a group, so a leader should also make a learner the only voter only once that learner has said that its evidence is on its disk. That may need a new field in a message.
 
-**The test** is `expected_failure_a_shard_serves_after_a_crash_of_the_node_that_its_only_replica_moves_to`, in `tools/simulator/tests/open_seeds.rs`, which replays the seed.
+**The test** is `expected_failure_a_shard_serves_after_a_crash_of_the_node_that_its_only_replica_moves_to`, in `tools/simulator/tests/open_seeds.rs`, which replays both seeds.

@@ -26,6 +26,7 @@ fn expected_failure_a_command_behind_refusals_for_a_full_disk_is_answered_in_tim
 #[test]
 fn expected_failure_a_shard_serves_after_a_crash_of_the_node_that_its_only_replica_moves_to() {
     assert_still_fails(simulate_disaster(820028808, None), "gets Some(Unavailable)");
+    assert_still_fails(simulate_disaster(820049788, None), "gets Some(Unavailable)");
 }
 
 /// See journal/bug-throttled-by-one-wait.md.
