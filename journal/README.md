@@ -310,6 +310,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [old-map-rebuilds-again](bug-old-map-rebuilds-again.md) | A survivor that was put back to a copy from before `tallyport recover` obeyed it again if a peer still had the recovery's map, so the instruction now holds only under the evidence that the survivor had when it was chosen. |
 | [open-blocks](bug-open-blocks.md) | A block was charged for the bytes of its words and for its steps, and is now charged for the places of its words and the formats of its replies too. |
 | [open-seeds](bug-open-seeds.md) | Five seeds of the simulator failed at `eac4f81`, two through bugs of the system and three through faults of the simulator, and all five have been traced. |
+| [operator-asks-newcomers](bug-operator-asks-newcomers.md) | This fault of the simulator is open: in seeds 810040452 and 810092748 its operator never ran `trust-disk`, because it asked for `status` only on nodes that had yet to learn that they had joined. |
 | [ordinary-pages](bug-ordinary-pages.md) | An ordinary page of history, or one that took several rounds, got no further from one try to the next, so pages are now made smaller after a miss. |
 | [original-never-told](bug-original-never-told.md) | The planner's verdict on an old copy was addressed by the node's ID, which could lead to the moved node instead, so it now goes to the copy's own address as well. |
 | [originals-return](bug-originals-return.md) | Two nodes that had moved to new directories missed acknowledged keys when they were started on the old ones, so a directory that runs as a node now marks that node's other directories on the machine as rolled back. |
@@ -426,6 +427,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [small-requests-wait](bug-small-requests-wait.md) | Each worker could keep 16,384 small requests waiting however little memory it had, and that number now follows its memory. |
 | [snapshot-hides-witness](bug-snapshot-hides-witness.md) | An old disk that had taken a snapshot's membership but not yet its rows stopped counting a demoted witness and could elect an old log, so it now compares witnesses with the voters that its own log has reached. |
 | [snapshot-writes](bug-snapshot-writes.md) | Inside a snapshot, a write that reads first was answered from the old moment if it found nothing to do there, so `FLUSHALL` could say `OK` and delete nothing. |
+| [sole-heir-crashes](bug-sole-heir-crashes.md) | This bug is open: if a shard's only replica is being moved, and the new node's process crashes after it has caught up and before it has recorded its evidence, the shard waits for `trust-disk` although both nodes run and both disks are sound. |
 | [sole-voter-in-change](bug-sole-voter-in-change.md) | An old disk of a voter that could commit alone was believed during a joint change, and lost commits, so it now waits as any only voter does. |
 | [spinning-expiry](bug-spinning-expiry.md) | A worker could spin while a snapshot was beginning, if an overdue key's lock had a full queue. |
 | [spop-then-copy](bug-spop-then-copy.md) | A block that popped from a large set and then copied it duplicated one member and lost another, because its trial read and its transaction each made their own draw. |
@@ -445,6 +447,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [stream-after-pause](bug-stream-after-pause.md) | After a standstill a session ran further commands while it was streaming a long line of history, which ended the node, and a stream now always holds them back. |
 | [stuck-on-cut-off-node](bug-stuck-on-cut-off-node.md) | This bug is open, and is the price of a right answer: a stock cluster client that reads and trades is never redirected, so it stays with a node that is cut off until it refreshes its map. |
 | [third-round-unknown](bug-third-round-unknown.md) | On slow disks, a batch of pipelined writes could commit and still be answered `UNKNOWN`, because its deadline allowed for one round after its Prepares and it needed two. |
+| [throttled-by-one-wait](bug-throttled-by-one-wait.md) | This bug is open: on a node that is called slow, one write that waits for a lock gets the next write of that key refused with `OVERLOADED`, although nobody else wants the key. |
 | [throttled-key](bug-throttled-key.md) | A slow node refused most writes to a key that had once been contended, for as long as anybody wrote it. |
 | [torn-manifest-batch](bug-torn-manifest-batch.md) | A volume that filled between two records of the manifest let a change of options delete the files that the first one listed, and such a change is now put off, or else stops the disk. |
 | [trimmed-under-follower](bug-trimmed-under-follower.md) | A leader with a large log discarded entries that a healthy follower had lacked for a tenth of a second, so that follower needed a snapshot and its shard could not bear a failure meanwhile. |
