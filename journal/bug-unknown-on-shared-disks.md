@@ -1,6 +1,6 @@
 # A bulk load to many shards of one slow disk got UNKNOWN
 
-Where several shards shared a saturated disk, some large writes got `UNKNOWN` or `UNAVAILABLE` although nothing had failed.
+This bug is open again: where several shards share a saturated disk, a few large writes can still get `UNKNOWN` or `UNAVAILABLE` although nothing has failed.
 
 **How it showed.** It is what remained of [the same bug on one shard](bug-unknown-in-bulk-load.md). In `tools/defects/unknown_on_shared_disks.py`, with six shards, six workers and syncs of 300 ms, about 30 writes got `UNKNOWN` in 15 seconds. No answer was wrong.
 `pipelines_of_large_values_stay_within_memory_while_a_follower_catches_up` has this load too. It had been cut from 96 clients to twelve after it failed, and has 96 again.
@@ -24,6 +24,10 @@ With the first three, 7 writes got `UNKNOWN` in 30 seconds, and 118 were stored.
 5. `a_write_does_not_wait_for_a_slow_log_until_it_has_no_time_left_to_commit`
 
 **The limit.** A commit can still wait for two log writes of three syncs each, and for more if the shards together have more than a sixteenth of the log's budget under way. A disk that needs over 2 seconds for that has stalled, and its writes can get `UNKNOWN`.
+
+**What is left.** The script failed at `82919f8`, with one `UNKNOWN`, while other scripts and the check of the promises used the same real disk. It was then run twelve times, six at once and beside that check, on each of two builds.
+It failed four times at `82919f8` and six times at `a57780a`, so the fixes between those are not the cause. Most failures had one to three `UNKNOWN`s. One on each build also had over a dozen `UNAVAILABLE`s, and at `82919f8` that run had two elections.
+The real disk's delays come on top of the script's, so this may be the limit above. That was not traced, and no further fix was tried. The script is unchanged, and is now an expected failure that shows only in some runs.
 
 **Wrong guesses.** One bound for all the leaders that use a disk seemed to be needed. But leaders on several nodes that each see an idle disk would still start together.
 
