@@ -17,7 +17,7 @@ def anchors(page):
     return {re.sub(r"[^\w\- ]", "", heading.lower()).replace(" ", "-") for heading in headings}
 
 
-@pytest.mark.parametrize("page", GUIDES + sorted(REPO.glob("journal/*.md")), ids=lambda page: page.name)
+@pytest.mark.parametrize("page", GUIDES + sorted(REPO.glob("journal/**/*.md")), ids=lambda page: page.name)
 def test_every_link_leads_somewhere(page):
     for path, anchor in re.findall(r"\]\((?!http)([^)#\s]*)#?([^)\s]*)\)", page.read_text()):
         target = page.parent / path if path else page

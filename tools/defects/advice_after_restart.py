@@ -1,6 +1,6 @@
 """A is down while B and C acknowledge 200 keys. B is put back to an older copy, and C proves it old. Then both machines
 reboot, as in a power cut. C's disk is current, and B's files record that they are old. Both wait, and `status` must
-name C as the disk to trust (journal/bug-proved-old-witness.md).
+name C as the disk to trust (journal/bugs/old-disks/proved-old-witness.md).
 It goes by whether the running process has found its files bad (core/placement/src/status.rs), which a restart forgets.
 The nodes' random names then decide, so this is tried several times. The control reboots only C."""
 

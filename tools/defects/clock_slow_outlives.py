@@ -1,6 +1,6 @@
 """One node of three is down, and another's wall clock is a year slow, while keys have two seconds to live. Five
 seconds later a read of them may be refused, but must not return them, not even through the node with the right clock.
-Of two clocks that differ, the earlier decides what has expired (journal/bug-clock-lone-memory.md), and a read is
+Of two clocks that differ, the earlier decides what has expired (journal/bugs/clocks/clock-lone-memory.md), and a read is
 answered although the later says that the key has gone. The control leaves the clock alone."""
 
 import time

@@ -1,7 +1,7 @@
 """A node is down while an admin is deleted through another, which answers OK. The other two nodes then
 go down, and the first comes back. The deleted admin runs `tallyport recover` there. That must be
 refused, but the node cannot tell this from the loss of both others before any deletion, from which
-an admin must be able to recover (journal/bug-deleted-admin-recovers.md)."""
+an admin must be able to recover (journal/bugs/access/deleted-admin-recovers.md)."""
 
 import time
 

@@ -1,7 +1,7 @@
 """A has the only copy of a write that it knows to be committed, and has been replaced by the time that its files
 return. It exits as DIVERGED, and must do so whenever it is started again. Its request to set entries aside made a
 write to the log that held no job, so the next start took the log for damaged, and the files were deleted
-(journal/bug-set-aside-damages-log.md). The control starts it once."""
+(journal/bugs/old-disks/set-aside-damages-log.md). The control starts it once."""
 
 import time
 

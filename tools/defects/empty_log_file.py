@@ -1,7 +1,7 @@
 """A lone node is stopped with a new log file that is still empty, as a crash at that moment leaves it. It starts, writes
 on into later files, and is restarted. It must serve all that it acknowledged. raft-engine began that file again in
 an older format, which the check of the log could not read, so a healthy disk was called damaged
-(journal/bug-empty-log-file.md)."""
+(journal/bugs/storage/empty-log-file.md)."""
 
 import os
 

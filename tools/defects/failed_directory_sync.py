@@ -1,6 +1,6 @@
 """A sync of the log's directory fails with EIO as a lone node begins a new log file. The node must exit with advice, as it
 does after any other failed sync, and must have all that it acknowledged after a plain restart. raft-engine panics there,
-so the node aborted and blamed a bug (journal/bug-failed-directory-sync.md)."""
+so the node aborted and blamed a bug (journal/bugs/storage/failed-directory-sync.md)."""
 
 import os
 import shutil

@@ -1,6 +1,6 @@
 """A lone node overwrites large values. Four times, a sync of the engine's manifest hangs and fails just after a start, and
 the node is started again. It must keep all that it acknowledged. A change of options made RocksDB forget that
-the manifest might list the newest files, and it deleted them (journal/bug-failed-manifest-sync.md)."""
+the manifest might list the newest files, and it deleted them (journal/bugs/storage/failed-manifest-sync.md)."""
 
 import os
 import random

@@ -1,6 +1,6 @@
 """A lone node is started again and again, and each time a later opening of the engine's file CURRENT fails with EIO.
 The node may stop, but must not call its disk damaged. RocksDB reports one such failure as an invalid argument
-(journal/bug-failed-probe.md)."""
+(journal/bugs/storage/failed-probe.md)."""
 
 import itertools
 import os

@@ -1,6 +1,6 @@
 """One node of three is killed, and one bit is flipped in the header of its newest log file. It must start, find the
 damage and rejoin. raft-engine took those bytes for an alignment, and asked for that much memory, so the node aborted
-at every start (journal/bug-flipped-log-header.md)."""
+at every start (journal/bugs/storage/flipped-log-header.md)."""
 
 import time
 

@@ -1,6 +1,6 @@
 """As in merge_drops_voters, but before the cluster grows, B and C reboot while A is down, and are rightly trusted. So
 the lost map knows of a fork too, at a later place in the log than the one that comes later. Forks were ordered by
-place, so the lost map's replicas prevailed (journal/bug-fork-from-older-copy.md). The control adds no nodes."""
+place, so the lost map's replicas prevailed (journal/bugs/old-disks/fork-from-older-copy.md). The control adds no nodes."""
 
 import signal
 import time

@@ -2,7 +2,7 @@
 copy, and an operator trusts that disk, which may lose the key. When A returns it is the only node that
 has it, and should say DIVERGED. It saves its commit index only up to 250 ms after a commit
 (core/replication/src/write.rs, save_commit), so it took the entry for an uncommitted one and let it
-be overwritten, although C knew that its disk was old (journal/bug-killed-at-once.md)."""
+be overwritten, although C knew that its disk was old (journal/bugs/old-disks/killed-at-once.md)."""
 
 import re
 import shutil

@@ -1,7 +1,7 @@
 """A lone node writes until its log has purged files and left a gap in their numbers, and is killed. Once it has started
 again and written as much again, none of the files before that gap may be left. raft-engine keeps the oldest of the
 purged files for reuse and deletes others, and at a start it forgets those before a gap, so they took room for ever
-(journal/bug-leaked-log-files.md)."""
+(journal/bugs/storage/leaked-log-files.md)."""
 
 import os
 

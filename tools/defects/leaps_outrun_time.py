@@ -1,6 +1,6 @@
 """Two disks are copied. Twice, two nodes are rightly trusted after a reboot. Over a minute later the copies are trusted,
 and delete a user. The third node returns, and must serve again, without that user. But each leap had added nine hours'
-worth of versions, so its map said that the cluster's was lost, and it was never merged (journal/bug-leaps-outrun-time.md).
+worth of versions, so its map said that the cluster's was lost, and it was never merged (journal/bugs/old-disks/leaps-outrun-time.md).
 The control leaves out the two reboots."""
 
 import signal

@@ -1,7 +1,7 @@
 """Of seven nodes, three are decommissioned, and every shard then takes a key. Two holders of the shard map are put back
 to disks from before that, and trusted. One of them dies, and the other nodes return with a map that no planner is left
 to merge. `recover` imposes the older map on them, even for a listing. That deleted the replicas which had moved, though
-their shards had lost nothing (journal/bug-listing-drops-voters.md). Their keys must be served after the recovery.
+their shards had lost nothing (journal/bugs/recovery/listing-drops-voters.md). Their keys must be served after the recovery.
 The control leaves out the decommissions."""
 
 import shutil

@@ -1,6 +1,6 @@
 """A node with --memory 256MiB, two threads and twelve shards has 1,200 sets of 58 members, whose keys have 4 KiB. One
 DEL removes them all. The node must stay within its memory, or refuse. Each member's row repeats its key, so every shard
-logs 23 MiB at the same moment (journal/bug-long-keys-in-rows.md). The control's keys are short."""
+logs 23 MiB at the same moment (journal/bugs/memory/long-keys-in-rows.md). The control's keys are short."""
 
 import time
 from pathlib import Path

@@ -1,6 +1,6 @@
 """B and C go on from older copies of their disks, which are trusted, and a user is then deleted. C dies, and A returns
 with a map that the cluster has lost, which has had more changes. The deleted user must stay deleted. But B could find
-no planner, and took A's whole map for the newer one (journal/bug-lost-map-replaced.md). The control rolls nothing
+no planner, and took A's whole map for the newer one (journal/bugs/recovery/lost-map-replaced.md). The control rolls nothing
 back."""
 
 import time

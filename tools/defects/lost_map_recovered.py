@@ -1,6 +1,6 @@
 """B and C go on from older copies of their disks, which are trusted, and a user is then deleted. C dies for good, and A
 returns with a map that the cluster has lost, and that no planner is left to merge. `recover` must finish, through
-either node, and the user must stay deleted (journal/bug-lost-map-replaced.md). The control rolls nothing back."""
+either node, and the user must stay deleted (journal/bugs/recovery/lost-map-replaced.md). The control rolls nothing back."""
 
 import time
 

@@ -1,7 +1,7 @@
 """A user is deleted. B and C are then put back to older copies of their disks and trusted while A is down, which
 brings the user back. The cluster changes its map, but not its users, and A returns. The runbook says that the deletion
 is lost only until then. But A took the cluster's whole map in place of its own, from the first peer that it spoke to,
-so the planner had nothing to merge (journal/bug-lost-map-replaced.md). The control rolls nothing back."""
+so the planner had nothing to merge (journal/bugs/recovery/lost-map-replaced.md). The control rolls nothing back."""
 
 import shutil
 import signal

@@ -1,7 +1,7 @@
 """D takes C's place. B and C are then put back to copies of their disks from before that, and are trusted. They delete
 a user, acknowledge a key on every shard, and stop. A and D return, which are a majority of the map's group in the
 history that was lost, and then B starts. The user must stay deleted, and no key may vanish in silence. But the lost
-history's planner merged B's map into its own (journal/bug-lost-planner-merges.md). The control leaves D out."""
+history's planner merged B's map into its own (journal/bugs/recovery/lost-planner-merges.md). The control leaves D out."""
 
 import time
 

@@ -1,6 +1,6 @@
 """As in newer_map_returns, but a user is deleted after the trust and before A returns, and A's table of users has had
 more changes than the cluster's. That user must never be served again. Nodes compare tables by their editions, so A's
-passed for the later one until the planner had merged A's map (journal/bug-lost-users-return.md). This is a race."""
+passed for the later one until the planner had merged A's map (journal/bugs/access/lost-users-return.md). This is a race."""
 
 import shutil
 import signal

@@ -1,7 +1,7 @@
 """The cluster grows from three nodes to five, and replicas move. B and C are then put back to copies of their disks
 from before that, and are trusted while the others are down. They acknowledge a key on every shard, and the other nodes
 return with the map that was lost. Those keys must still be served. But the merge gave each shard the lost map's
-replicas, so B and C deleted theirs, though the shard had gone on from those (journal/bug-merge-drops-voters.md).
+replicas, so B and C deleted theirs, though the shard had gone on from those (journal/bugs/recovery/merge-drops-voters.md).
 The control adds no nodes."""
 
 import time

@@ -2,7 +2,7 @@
 /etc/machine-id, and the same hardware.
 Reads may be refused, but none may miss the acknowledged keys. The clones see just what they would after
 a reboot, and the old machines just what they would after a restart, and both are promised to serve
-(journal/bug-old-machines-same-address.md). The control starts the new directories."""
+(journal/bugs/old-disks/old-machines-same-address.md). The control starts the new directories."""
 
 import shutil
 

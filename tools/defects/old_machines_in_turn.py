@@ -1,7 +1,7 @@
 """B and C are moved one at a time, as the runbook says, but the files that they left behind are not erased. While A is
 down, they acknowledge 200 keys. Then the old machines start those files, with or without a reboot, and A returns. Reads
 may be refused, but none may miss the keys. A told each leftover that it had been superseded, and the two then vouched
-for each other (journal/bug-old-machines-in-turn.md). The control starts the new directories."""
+for each other (journal/bugs/old-disks/old-machines-in-turn.md). The control starts the new directories."""
 
 import signal
 import time

@@ -1,6 +1,6 @@
 """As in old_machines_cloned, with one /etc/machine-id, but each machine has a network card of its own, as the clones
 of a virtual machine do. No read may miss the acknowledged keys. Only the machine's ID and the files counted
-(journal/bug-cloned-machine-id.md). The control starts the new directories."""
+(journal/bugs/old-disks/cloned-machine-id.md). The control starts the new directories."""
 
 import ctypes
 import subprocess

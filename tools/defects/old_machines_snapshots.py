@@ -1,6 +1,6 @@
 """As in old_machines_cloned, but each machine has an /etc/machine-id of its own, and only the volumes are snapshots.
 No read may miss the acknowledged keys. Only a new address counted as a move
-(journal/bug-old-machines-same-address.md). The control starts the new directories."""
+(journal/bugs/old-disks/old-machines-same-address.md). The control starts the new directories."""
 
 import ctypes
 import os

@@ -1,7 +1,7 @@
 """A lone node is killed just after it has acknowledged a write in a new log file. At its next start, asking
 for that file's status fails with EIO. The node may stop, but must not serve without the write, and must have it after
 a plain restart. raft-engine took the file for something other than a file, and left it out
-(journal/bug-overlooked-log-file.md)."""
+(journal/bugs/storage/overlooked-log-file.md)."""
 
 import os
 import shutil

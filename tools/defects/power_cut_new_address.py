@@ -1,7 +1,7 @@
 """All three machines lose power, and all come back with their disks, but one has been given a new address. Every shard
 must serve, since docs/guarantees.md says "After a power cut, the cluster recovers by itself when all its nodes are
 back". They wait for `trust-disk`, because this looks like a move of two nodes of which one has kept its address
-(journal/bug-power-cut-new-address.md). In the control no address changes."""
+(journal/bugs/old-disks/power-cut-new-address.md). In the control no address changes."""
 
 import time
 

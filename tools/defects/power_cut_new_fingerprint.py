@@ -2,7 +2,7 @@
 /etc/machine-id at each boot, or their file system has no times of birth and numbers its inodes anew at each mount.
 Every shard must serve, since docs/guarantees.md says "After a power cut, the cluster recovers by itself when all its
 nodes are back". They wait for `trust-disk`, because every node seems to have moved
-(journal/bug-power-cut-new-fingerprint.md). The second case runs only where unionfs-fuse is installed.
+(journal/bugs/old-disks/power-cut-new-fingerprint.md). The second case runs only where unionfs-fuse is installed.
 In the control the IDs and the mount stay."""
 
 import ctypes

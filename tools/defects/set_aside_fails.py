@@ -1,6 +1,6 @@
 """As in killed_beside_snapshot, but an empty node has taken A's place by the time that A's files return, and the copy
 of A's last write finds no room. A must keep that write until there is room. It stopped without asking how the copy had
-gone, and then gave up its files, which were deleted (journal/bug-set-aside-fails.md)."""
+gone, and then gave up its files, which were deleted (journal/bugs/old-disks/set-aside-fails.md)."""
 
 import shutil
 import signal

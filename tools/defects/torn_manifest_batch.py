@@ -1,7 +1,7 @@
 """A lone node overwrites large values. While the engine's options are being changed, its volume fills between two records
 that RocksDB appends to its manifest together. No sync fails. The node is then killed, and must keep all that it
 acknowledged. The first record was in the manifest, and RocksDB was allowed to delete the files that it listed
-(journal/bug-torn-manifest-batch.md)."""
+(journal/bugs/storage/torn-manifest-batch.md)."""
 
 import os
 import random

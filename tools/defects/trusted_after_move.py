@@ -2,7 +2,7 @@
 of their disks from before that, are trusted while the others are down, and acknowledge a key. The others return, and
 serve the shard without that key. C returns, and then B after a reboot. Each must keep its files and say DIVERGED.
 But C deleted its replica, and B its whole directory, and `status` said HEALTHY
-(journal/bug-trusted-after-move.md). The control rolls nothing back."""
+(journal/bugs/old-disks/trusted-after-move.md). The control rolls nothing back."""
 
 import shutil
 import signal

@@ -1,6 +1,6 @@
 """A shard is on A, B and C, and then D takes C's place. B and C are put back to copies of their disks from before that,
 are trusted while the others are down, acknowledge a key, and stop. A and D return. They must not serve an earlier value
-of that key. But they are a majority, and nothing tells them of the trust (journal/bug-two-majorities.md).
+of that key. But they are a majority, and nothing tells them of the trust (journal/bugs/old-disks/two-majorities.md).
 The control moves nothing and rolls nothing back."""
 
 import time

@@ -1,6 +1,6 @@
 """As in killed_beside_snapshot, but A returns without its engine's manifest. Its log still has the only copy of the
 last write. A must rejoin and keep those files, and status must say so. They were deleted from the quarantine once the
-cluster was healthy (journal/bug-unusable-witness.md)."""
+cluster was healthy (journal/bugs/old-disks/unusable-witness.md)."""
 
 import time
 

@@ -1,6 +1,6 @@
 """As in lost_map_replaced, a deletion is lost with two old disks while A is down. B and C then reboot, and so have to
 be trusted again, before A returns. Nobody has changed the users, so the deletion must take effect again. But a lost
-table was taken only from the last fork (journal/bug-users-after-two-trusts.md). The control rolls nothing back."""
+table was taken only from the last fork (journal/bugs/access/users-after-two-trusts.md). The control rolls nothing back."""
 
 import signal
 import time

@@ -344,7 +344,7 @@ impl Connection {
     }
 }
 
-/// An expected failure: see journal/bug-stuck-on-cut-off-node.md.
+/// An expected failure: see journal/bugs/connections/stuck-on-cut-off-node.md.
 #[test]
 #[should_panic(expected = "it is never sent away")]
 fn expected_failure_a_trader_that_resends_a_txn_is_sent_away_from_a_node_that_is_cut_off() {
@@ -366,7 +366,7 @@ fn a_trader_whose_connection_is_unordered_is_sent_away() {
     }
 }
 
-/// An expected failure: see journal/bug-stuck-on-cut-off-node.md.
+/// An expected failure: see journal/bugs/connections/stuck-on-cut-off-node.md.
 #[test]
 #[should_panic(expected = "it is never sent away")]
 fn expected_failure_a_trader_that_resends_only_a_read_is_sent_away_from_a_node_that_is_cut_off() {
@@ -592,7 +592,7 @@ fn a_pipeline_that_holds_one_txn_twice_is_not_redirected() {
     assert!(!is_moved, "its first read may be sent again");
 }
 
-/// An expected failure: see journal/bug-stuck-on-cut-off-node.md.
+/// An expected failure: see journal/bugs/connections/stuck-on-cut-off-node.md.
 #[test]
 #[should_panic(expected = "it is never sent away")]
 fn expected_failure_a_client_that_has_written_without_an_id_is_sent_away() {

@@ -444,7 +444,7 @@ fn a_shared_connection_is_not_refused_for_writing_to_more_than_one_shard_in_a_ro
     }
 }
 
-/// An expected failure: journal/bug-deep-pipelines.md says why its fix was undone.
+/// An expected failure: journal/bugs/connections/deep-pipelines.md says why its fix was undone.
 #[test]
 #[should_panic(expected = "right: Some(2000)")]
 fn a_command_far_behind_the_last_success_has_all_its_time_however_few_have_succeeded() {
@@ -539,7 +539,7 @@ fn a_pipeline_of_large_scattered_writes_is_finished_before_its_client_would_repe
     assert!(unsent.next().is_none() && harness.now < 2000, "it took {} ms", harness.now);
 }
 
-/// An expected failure: see journal/bug-late-deep-in-pipeline.md.
+/// An expected failure: see journal/bugs/connections/late-deep-in-pipeline.md.
 #[test]
 #[should_panic(expected = "the last reply came at")]
 fn expected_failure_a_command_behind_a_run_of_successes_is_answered_within_3_seconds_of_being_read()

@@ -223,7 +223,7 @@ fn only_one_of_three_is_ever_slow_at_once() {
     assert_eq!((cluster.found_slow(), cluster.recoveries()), (vec![(0, Cause::Delay)], 0));
 }
 
-/// An expected failure: journal/bug-two-slow-of-three.md says why.
+/// An expected failure: journal/bugs/cluster/two-slow-of-three.md says why.
 #[test]
 #[should_panic(expected = "two are slow")]
 fn only_one_of_three_is_slow_although_the_delay_moves_quickly() {
@@ -357,7 +357,7 @@ fn a_node_that_twice_becomes_slow_just_as_it_takes_over_is_found_both_times() {
     );
 }
 
-/// An expected failure: journal/bug-circling-leaders.md says why.
+/// An expected failure: journal/bugs/cluster/circling-leaders.md says why.
 #[test]
 #[should_panic(expected = "it keeps its leaders in round 4")]
 fn a_node_makes_way_for_a_slow_neighbour_four_times_in_ten_minutes() {

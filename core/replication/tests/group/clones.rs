@@ -5,7 +5,7 @@
 //! the rest any node may move, and what it leaves behind runs on. No disk is ever trusted.
 //!
 //! `SEEDS=0..8 STORIES=100000` in the environment runs more. A failure prints a `STORY=...`, which tells
-//! that story alone with all its messages. journal/clone-search.md says what the search has found.
+//! that story alone with all its messages. journal/decisions/clone-search.md says what the search has found.
 
 mod search;
 mod story;

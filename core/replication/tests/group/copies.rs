@@ -492,7 +492,7 @@ fn copies_that_are_trusted_ten_seconds_after_two_other_disks_take_a_higher_term(
     }
 }
 
-/// An expected failure: journal/bug-second-leap.md says why.
+/// An expected failure: journal/bugs/old-disks/second-leap.md says why.
 #[test]
 #[should_panic(expected = "the earlier trust outranks the later")]
 fn copies_that_are_trusted_a_second_after_two_other_disks_take_a_higher_term() {
@@ -759,7 +759,7 @@ fn a_copy_that_is_trusted_twice_loses_neither_history_unnoticed_whatever_the_clo
     }
 }
 
-/// An expected failure: journal/bug-trusted-twice.md says why.
+/// An expected failure: journal/bugs/old-disks/trusted-twice.md says why.
 #[test]
 #[should_panic(expected = "both histories have one term")]
 fn a_copy_that_is_trusted_twice_takes_two_terms_although_its_clock_and_its_draws_repeat() {
@@ -1607,7 +1607,7 @@ fn one_of_two_voters_that_was_only_rolled_back_still_catches_up_by_itself() {
     harness.within(5000, |harness| harness.is_settled() && harness.report(1).verified);
 }
 
-/// An expected failure: journal/bug-two-voters-leftovers.md says why.
+/// An expected failure: journal/bugs/old-disks/two-voters-leftovers.md says why.
 #[test]
 #[should_panic(expected = "a stale leader")]
 fn clones_of_the_only_two_voters_make_no_second_majority_with_each_others_originals() {
@@ -1962,7 +1962,7 @@ fn an_old_disk_that_restarts_in_a_snapshot_of_a_joint_change_still_counts_a_demo
     assert_eq!(harness.group(0).participation(), Participation::Waiting);
 }
 
-/// An expected failure: journal/bug-sole-voter-in-change.md says why.
+/// An expected failure: journal/bugs/old-disks/sole-voter-in-change.md says why.
 #[test]
 #[should_panic(expected = "not within 5000 ms")]
 fn a_voter_that_is_about_to_be_the_only_one_serves_again_after_a_reboot() {

@@ -1079,7 +1079,7 @@ fn an_ordinary_page_that_takes_longer_than_a_deadline_is_read_too() {
     assert!(transactions_in(answers.remove(0)).is_some_and(|it| !it.is_empty()), "no page came");
 }
 
-/// An expected failure: journal/bug-pages-never-in-time.md says why.
+/// An expected failure: journal/bugs/history/pages-never-in-time.md says why.
 #[test]
 #[should_panic(expected = "their turns came too late")]
 fn a_crowd_of_readers_gets_past_a_page_of_several_rounds_that_takes_half_a_minute() {
@@ -1115,7 +1115,7 @@ fn a_queue_of_readers_gets_past_a_slow_page_that_takes_several_rounds() {
     assert_eq!(served_of(12), 12, "their turns came too late");
 }
 
-/// An expected failure: journal/bug-pages-never-in-time.md says why.
+/// An expected failure: journal/bugs/history/pages-never-in-time.md says why.
 #[test]
 #[should_panic(expected = "no page came")]
 fn a_slow_page_that_keeps_changing_is_read_too() {

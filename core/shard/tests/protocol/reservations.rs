@@ -135,7 +135,7 @@ fn a_small_writer_that_is_held_back_comes_back_in_time_although_refusals_are_slo
     write_beside_slow_refusals("SET b x");
 }
 
-/// An expected failure: see journal/bug-held-back-too-long.md.
+/// An expected failure: see journal/bugs/load/held-back-too-long.md.
 #[test]
 #[should_panic(expected = "Overloaded in round")]
 fn expected_failure_a_large_writer_comes_back_in_time_although_refusals_are_slow() {
@@ -160,7 +160,7 @@ fn a_later_command_that_reads_first_neither_passes_a_reservation_nor_ends_it() {
     assert_eq!(harness.wait(tickets[1]), "Outdated");
 }
 
-/// An expected failure: see journal/bug-slow-command-starves.md.
+/// An expected failure: see journal/bugs/load/slow-command-starves.md.
 #[test]
 #[should_panic(expected = "it has starved")]
 fn expected_failure_a_command_that_takes_most_of_a_second_to_read_commits_beside_a_writer() {

@@ -669,7 +669,7 @@ fn a_connection_is_not_closed_for_what_is_withheld_from_it() {
     assert_eq!(resumed.node.clients.evicted, 0);
 }
 
-/// An expected failure: journal/bug-stale-among-many.md says why these callers never fall quiet.
+/// An expected failure: journal/bugs/connections/stale-among-many.md says why these callers never fall quiet.
 #[test]
 #[should_panic(expected = "some were let go")]
 fn replies_are_withheld_however_many_they_are_and_however_late_their_commands_come() {

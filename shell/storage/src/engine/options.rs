@@ -1,4 +1,4 @@
-//! How RocksDB is set up. journal/storage-engine.md has the measurements behind each choice.
+//! How RocksDB is set up. journal/decisions/storage-engine.md has the measurements behind each choice.
 //!
 //! Half of the memory budget is the one cache that rows, indexes and filters compete for. The
 //! other half is in thirds: the stage, a write buffer that is filling, and one being flushed.

@@ -13,7 +13,7 @@
 //! back well, no later sync writes them, and a power cut would leave a hole where they are. So the
 //! newest files are copied, and the copies synced, before anything is built on them. Writing the same
 //! bytes in place is not enough: ext4 would go on reading those blocks as zeros. See
-//! journal/failed-syncs.md.
+//! journal/decisions/failed-syncs.md.
 
 use std::{
     fs::{self, File},

@@ -211,7 +211,7 @@ fn a_refusal_that_took_effect() {
     assert_eq!(broken, Some(Promise::NoEffect));
 }
 
-/// The cycle in `journal/fast-reads.md`. No request misses an acknowledged commit on its own keys.
+/// The cycle in `journal/decisions/fast-reads.md`. No request misses an acknowledged commit on its own keys.
 #[test]
 fn a_read_below_a_slow_commit_is_out_of_order_unless_clocks_disagree() {
     for (fastest_clock, expected) in [(0, Some(Promise::StrictOrder)), (1, None)] {

@@ -103,7 +103,7 @@ fn a_shard_s_replicas_do_not_name_its_lost_leader_although_the_planner_is_lost_t
     check_names_without_a_planner(true);
 }
 
-/// An expected failure: journal/bug-lost-node-stays-named.md says why.
+/// An expected failure: journal/bugs/connections/lost-node-stays-named.md says why.
 #[test]
 #[should_panic(expected = "names a lost node")]
 fn no_node_names_a_lost_leader_of_a_healthy_shard_although_the_planner_is_lost_too() {

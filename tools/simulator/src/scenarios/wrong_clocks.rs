@@ -790,7 +790,7 @@ fn a_key_with_a_lifetime_is_read_at_once_when_a_follower_dies() {
     assert!(wait_beside_a_dead_witness(Duration::ZERO) < millis(500));
 }
 
-/// An expected failure: journal/bug-clock-sleep-unseen.md says why.
+/// An expected failure: journal/bugs/clocks/clock-sleep-unseen.md says why.
 #[test]
 #[should_panic(expected = "it is held up")]
 fn so_it_is_when_that_follower_had_the_only_other_right_clock() {
@@ -798,7 +798,7 @@ fn so_it_is_when_that_follower_had_the_only_other_right_clock() {
     assert!(wait < millis(500), "it is held up for {wait:?}");
 }
 
-/// An expected failure: journal/bug-clock-sleep-unseen.md says why.
+/// An expected failure: journal/bugs/clocks/clock-sleep-unseen.md says why.
 #[test]
 #[should_panic(expected = "it is held up")]
 fn a_commit_is_dated_in_time_when_the_only_other_right_clock_dies() {
@@ -827,7 +827,7 @@ fn a_suspension_is_seen_although_a_witness_has_just_died() {
     }
 }
 
-/// An expected failure: journal/bug-clock-sleep-unseen.md says why.
+/// An expected failure: journal/bugs/clocks/clock-sleep-unseen.md says why.
 #[test]
 #[should_panic(expected = "it is refused")]
 fn a_lifetime_can_be_set_just_as_the_only_other_right_clock_dies() {
@@ -997,7 +997,7 @@ fn nor_one_from_a_fast_clock_that_only_a_slow_answer_seems_to_confirm() {
     }
 }
 
-/// An expected failure: see journal/bug-clock-small-error-until.md.
+/// An expected failure: see journal/bugs/clocks/clock-small-error-until.md.
 #[test]
 #[should_panic(expected = "it is dated after its acknowledgement")]
 fn expected_failure_a_restore_believes_no_date_from_a_clock_that_is_a_little_fast() {
@@ -1143,7 +1143,7 @@ fn a_cut_between_right_clocks_hides_no_commit_from_a_restore() {
     assert_no_commit_is_hidden_across_a_cut(0);
 }
 
-/// An expected failure: see journal/bug-clock-leap-cut-until.md. The hidden commit's date is in doubt.
+/// An expected failure: see journal/bugs/clocks/clock-leap-cut-until.md. The hidden commit's date is in doubt.
 #[test]
 #[should_panic(expected = "it is ordered after a commit that is dated")]
 fn expected_failure_a_leap_during_a_cut_hides_no_commit_from_a_restore() {

@@ -344,7 +344,7 @@ fn the_only_common_neighbour_is_found_wherever_it_comes_among_the_candidates() {
     assert!(is_last_candidate_found(1001, 70));
 }
 
-/// An expected failure: journal/bug-many-broken-links.md says why.
+/// An expected failure: journal/bugs/cluster/many-broken-links.md says why.
 #[test]
 #[should_panic(expected = "no relay in time")]
 fn the_only_common_neighbour_among_a_thousand_nodes_is_found_within_five_seconds() {
@@ -374,7 +374,7 @@ fn links_that_lose_large_packets_are_all_relayed_around_and_a_dozen_in_time() {
     assert!(are_small_mtus_avoided(24, 120));
 }
 
-/// An expected failure: journal/bug-large-packets.md says why.
+/// An expected failure: journal/bugs/cluster/large-packets.md says why.
 #[test]
 #[should_panic(expected = "no relay in time")]
 fn two_dozen_links_that_lose_large_packets_are_all_relayed_around_within_five_seconds() {

@@ -1,0 +1,21 @@
+# Bugs in users, rights and connections from strangers
+
+| bug | |
+|---|---|
+| [cached-password-guesses](cached-password-guesses.md) | The cache of passwords answered a right guess at once, so a guesser could skip the slow hash by never waiting for the wrong ones. |
+| [console-without-cert](console-without-cert.md) | With `--require-client-certs`, a password alone still read stored values through the HTTP port. |
+| [deleted-admin-recovers](deleted-admin-recovers.md) | This bug is open: a node that missed an admin's deletion, and can reach no node that knows of it, lets that admin run `recover` or `trust-disk`. |
+| [deleted-admin-returns](deleted-admin-returns.md) | An edit of the users was applied to the newest table without asking whether its sender was still an admin there, so a revocation could be undone for good. |
+| [deleted-admin-trusts](deleted-admin-trusts.md) | A node that had not yet heard of an admin's deletion carried out that admin's `trust-disk` at once, even beside nodes that knew. |
+| [first-password-returns](first-password-returns.md) | A node with an empty disk let the first admin password queue edits of the users, and committed those that were still queued when it joined. |
+| [flood-of-checks](flood-of-checks.md) | In a long surge of races among 240 coordinators, checks of queued guards took all of a worker's time, so that hardly anything committed and a reply missed the 3 seconds. |
+| [idle-users](idle-users.md) | Only the limit on open files bounded a user's idle connections, and `--memory` now limits their number too. |
+| [lost-users-return](lost-users-return.md) | After `trust-disk`, a returning node's table of users could pass for the later one, so the edition now leaps whenever the map's group goes on from a trusted disk. |
+| [overflow-oracle](overflow-oracle.md) | `TXN`'s `ADD` needed only the right to write, although whether it overflows tells what the counter holds. |
+| [readable-data-files](readable-data-files.md) | A node's files and a backup's were made with the usual mode, which lets anyone read them. |
+| [revoked-between-workers](revoked-between-workers.md) | A request that one worker passed to another went on under the newer users, and it is now refused unless both go by the same edition. |
+| [revoked-on-stalled-disk](revoked-on-stalled-disk.md) | A node enforced new users only once it had saved them, and went on coordinating meanwhile. |
+| [revoked-without-seeds](revoked-without-seeds.md) | Only the node that a client spoke to checked its rights, and that node learnt of a revocation only from the planner or its `--join`. |
+| [stranger-files](stranger-files.md) | Connections that never logged in could hold so many descriptors that a secure node exited when its log needed a file. |
+| [stranger-memory](stranger-memory.md) | What TLS holds now counts against the clients' memory, and unfinished handshakes have a bound in bytes. |
+| [users-after-two-trusts](users-after-two-trusts.md) | A lost table of users was taken only if it was lost at the last fork, so a leap of the edition now counts as no change to the users. |

@@ -1,0 +1,30 @@
+# Bugs in backups and restores
+
+| bug | |
+|---|---|
+| [archive-memory](archive-memory.md) | `ARCHIVE` now checks rights first, and stops decoding an order that has too many parts. |
+| [backup-among-expiries](backup-among-expiries.md) | The sweep of expired keys deleted large hashes while pins were being made, and now waits a moment for them. |
+| [backup-among-readers](backup-among-readers.md) | A request that met an overdue large hash deleted it while pins were being made, and now waits a moment for them. |
+| [backup-beside-stuck-one](backup-beside-stuck-one.md) | The jobs of a backup that waited for a lost shard held all of a node's room for pages, so a shard now turns such a request away at once. |
+| [backup-directory](backup-directory.md) | The name of a backup's directory was never synced, and the draft of a failed first manifest made it count as not empty. |
+| [backup-large-record](backup-large-record.md) | The buffer for a record of 17 MiB doubled past a small node's budget for clients, and is now made at the right size. |
+| [backup-many-jobs](backup-many-jobs.md) | Each job of a backup could fetch a whole transaction at once, so a node now counts the pages that it fetches, and a leader loads none until it can send it. |
+| [backup-refusal-as-page](backup-refusal-as-page.md) | The quick refusals of a snapshot that waited for a lost shard passed for prompt pages, so another backup's late pages did not go one at a time. |
+| [backup-never-ends](backup-never-ends.md) | Deleting a large hash lost every pin that was being made on its shard, so such a write now waits a moment for them. |
+| [backup-older-disks](backup-older-disks.md) | A backup went on after every node went back to older disks, so each checkpoint now waits until every shard has confirmed the seals that came with its data. |
+| [backup-run-twice](backup-run-twice.md) | The slower of two runs wrote its unfinished manifest over the finished one, which compare-and-swap now prevents in directories too. |
+| [backup-slow-link](backup-slow-link.md) | A backup failed every time if a page could not cross a link between nodes within a deadline, so it now asks for pieces once its requests fail. |
+| [forged-restore](forged-restore.md) | An admin could fill an empty cluster with a hash whose counts were false, and a shard now checks all that it was given before it serves. |
+| [late-lease](late-lease.md) | A late request hid what a shard had granted since, and the check that it confused has been removed. |
+| [lease-never-lapses](lease-never-lapses.md) | Each new leader gave a lease its full five minutes again, so leaders now log what is left. |
+| [partial-backup-late-commit](partial-backup-late-commit.md) | A partial backup could hold a change without the commit on which it was built, and now fails instead of reporting success. |
+| [partial-backup-stuck](partial-backup-stuck.md) | A backup of the healthy shards never ended, if one of them held a vote of a transaction that also touched a lost shard. |
+| [restore-beside-snapshot](restore-beside-snapshot.md) | A restore waited until each empty shard was idle, which a client could prevent for ever, so a claim now ends the shard's snapshots and turns new requests away. |
+| [restore-large-outcomes](restore-large-outcomes.md) | A restore could put two large outcomes in one order, which the node refused, and it now sends such an outcome alone. |
+| [restore-large-value](restore-large-value.md) | This bug is open: a restore fails every time if a single value cannot reach a majority within a deadline. |
+| [restore-slow-link](restore-slow-link.md) | A restore failed every time if a batch could not reach a majority within a deadline, so it now sends smaller ones once its requests fail. |
+| [restore-until-again](restore-until-again.md) | A restore was named by a position that moved with every checkpoint, and is now named by its last transaction. |
+| [restored-over](restored-over.md) | raft-engine panicked at a gap between two log files, so the files are now checked to follow on from each other first, and a gap is reported as damage. |
+| [s3-late-manifest](s3-late-manifest.md) | An upload that a gateway had held landed on top of the last manifest, so the manifest is now replaced only by compare-and-swap. |
+| [s3-leaked-leases](s3-leaked-leases.md) | Each start that could not write its manifest left a lease under a new ID, so the ID is now stored first. |
+| [s3-outage](s3-outage.md) | A failed upload ended the command within seconds, and is now tried again for as long as an outage of the cluster is waited out. |

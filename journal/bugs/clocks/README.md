@@ -1,0 +1,45 @@
+# Bugs in wrong clocks, expiry and dates
+
+| bug | |
+|---|---|
+| [archive-clock](archive-clock.md) | An order may now name only a timestamp that some shard has reached, and a node drops any message whose timestamps are absurd. |
+| [certificate-not-yet-valid](certificate-not-yet-valid.md) | A node whose wall clock was more than a day before its certificate was made refused its peers, and would not restart. |
+| [clock-answer-on-its-way](clock-answer-on-its-way.md) | A shard's only voter took a reading from the start of its suspension for one from after it, and it now counts only the answers to later questions. |
+| [clock-backup-period](clock-backup-period.md) | The time from which a backup can be restored was fixed at its first checkpoint, and came from the slowest leader. |
+| [clock-behind-and-slow](clock-behind-and-slow.md) | A node with a wrong wall clock that had just lost its witnesses could start a lifetime, or date a commit, up to a fifth of a second early. |
+| [clock-counter-leap](clock-counter-leap.md) | A node believed its own wall clock if that had kept time with its monotonic clock, although one counter drives them both. |
+| [clock-cut-until](clock-cut-until.md) | A restore believed dates that were up to half a second late, which one fast clock could give although all three nodes ran. |
+| [clock-dispute-since](clock-dispute-since.md) | The start of history kept the date of a fast clock, and a leader now brings it back as soon as clocks agree. |
+| [clock-erases-history](clock-erases-history.md) | A page that was dated far ahead counted as old once the hybrid clock had leapt, and is now kept for a whole period from when that is noticed. |
+| [clock-expiry](clock-expiry.md) | A fast leader expired keys early and a slow node gave them too short a life, and both now go by a majority of clocks. |
+| [clock-history-period](clock-history-period.md) | Setting history's period moved its cutoff by the leader's own clock, and now moves it by the time that a majority of clocks have reached. |
+| [clock-leap-cut-until](clock-leap-cut-until.md) | This bug is partly fixed: a restore now refuses a time before which a leap during a cut has hidden a commit, but it cannot see one whose own date is in doubt, as just after the leap. |
+| [clock-leap-until](clock-leap-until.md) | A restore believed the late dates that a leader gave after both of its clocks had leapt, and now believes only a date that another clock has come near. |
+| [clock-lone-dates](clock-lone-dates.md) | `--since` believed the dates of commits that only one clock vouched for, so it could leave some out or take in old ones, and it now goes by the moment at which clocks agreed again. |
+| [clock-lone-memory](clock-lone-memory.md) | A node's memory of the time settled a dispute between two clocks, and now only a third clock does. |
+| [clock-lone-sleep](clock-lone-sleep.md) | A shard's only voter that could read no other clock dated its commits from before its suspension, and those dates are no longer believed. |
+| [clock-near-until](clock-near-until.md) | Two clocks that were up to two seconds apart counted as agreed, so a restore believed dates that were that much too late. |
+| [clock-outage-until](clock-outage-until.md) | A participant dated its part of a commit by the hybrid clock, which stands still through an outage once a fast clock has put it ahead. |
+| [clock-paused-witness](clock-paused-witness.md) | Two nodes whose memories of the time have differed now believe neither until clocks agree again, although one of them is paused or restarted. |
+| [clock-redate-restart](clock-redate-restart.md) | The sweep of old history logged a position that the hybrid clock could fall below again, and a new leader now starts above that position. |
+| [clock-restore-until](clock-restore-until.md) | `restore --until` stopped at a commit that a fast clock had dated, and now such dates are neither given nor believed. |
+| [clock-retention](clock-retention.md) | Every use of wall time went by one node's clock, and now goes by a majority of several nodes' clocks. |
+| [clock-since](clock-since.md) | History began at a date from one node's clock, which never fell, and now begins at the agreed time. |
+| [clock-since-gap](clock-since-gap.md) | The search for `--since` was sent past rightly dated commits by pages that a slow clock had dated, and no page is now dated earlier than it was written. |
+| [clock-sleep-unseen](clock-sleep-unseen.md) | The hybrid clock did not always show a leader that it had slept, so each message now carries its sender's wall clock. |
+| [clock-sleeping-participant](clock-sleeping-participant.md) | A participant that was suspended between a commit's Prepare and its Resolve dated its part too late, by as long as it had slept. |
+| [clock-slow-answer-until](clock-slow-answer-until.md) | A restore believed a date that was 399 ms late, because one slow answer seemed to confirm a fast clock which a prompt answer contradicted. |
+| [clock-slow-outlives](clock-slow-outlives.md) | While only two clocks ran and differed, a key was served until the earlier said that its time had come, and it is now refused once either does. |
+| [clock-small-error-until](clock-small-error-until.md) | This bug is open: a clock that is wrong by less than a reading can show misdates commits by that much, so a restore may leave out one that was acknowledged just before its time. |
+| [clock-small-leap](clock-small-leap.md) | A node deleted by readings of other clocks that its own counter had carried forward, and now deletes only by what those clocks have shown. |
+| [clock-spell-restart](clock-spell-restart.md) | A leader logged a position that the hybrid clock could fall below again, and its successor now starts above that position. |
+| [clock-step-until](clock-step-until.md) | A restore believed dates that were up to half a second late, from a leader whose wall clock had just stepped ahead. |
+| [clock-stopped-expiry](clock-stopped-expiry.md) | A write that sets an expiry now waits until another node has confirmed the time, and is refused if its lifetime counts from too early. |
+| [clock-stopped-read](clock-stopped-read.md) | A leader whose clocks had all been stopped went by the old time, and it now hears from another node before it judges a lifetime or dates a commit. |
+| [clock-stopped-write](clock-stopped-write.md) | A leader whose clocks had all been stopped wrote to a key whose time had passed, and then deleted the write with it. |
+| [clock-votes-twice](clock-votes-twice.md) | A machine with a wrong clock that came back with an empty disk within two seconds could outvote another node's clock, which then took a time a year ahead to have come. |
+| [effect-before-cause](effect-before-cause.md) | A new leader now waits for its clock to reach its predecessor's read-timestamp bound, where it used to leap there. |
+| [expiry-after-outage](expiry-after-outage.md) | Just after an outage a leader still went by the time at which it began, so it wrote to keys that it deleted a moment later. |
+| [last-timestamp](last-timestamp.md) | A pin from a client is now refused unless some shard has reached its timestamp. |
+| [overtaken-expiry](overtaken-expiry.md) | While a stuck intent held an overdue key, a write that could share the key was acknowledged, and it vanished when the key was at last deleted. |
+| [spinning-expiry](spinning-expiry.md) | A worker could spin while a snapshot was beginning, if an overdue key's lock had a full queue. |

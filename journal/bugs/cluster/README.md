@@ -1,0 +1,19 @@
+# Bugs in links, slow nodes and changes of members
+
+| bug | |
+|---|---|
+| [abandoned-learner](abandoned-learner.md) | A node that had failed while it was being filled kept its half-made replica until the whole repair was over, so the repair could not use that node and might never end. |
+| [called-off-move](called-off-move.md) | A leader with an old map could carry out a move that the planner had called off, and the newcomer's node then deleted a voter's data, which lost acknowledged commits if one more disk failed. |
+| [circling-leaders](circling-leaders.md) | A hot shard that made its leader look slow was moved every seven seconds without end, where the hold-down should have made such moves ever rarer. |
+| [half-mended-link](half-mended-link.md) | A node that had adopted a relay for mere silence was never told what its peer had found, so small pongs brought it back to the bad link. |
+| [large-packets](large-packets.md) | Two nodes whose link carried small packets but not large ones refused all work for each other's shards, although a third node reached both. |
+| [many-broken-links](many-broken-links.md) | A node that lost more than about 80 links at once left some shards unserved for far longer than 5 seconds, because its bounded pings ran out. |
+| [no-replica-is-down](no-replica-is-down.md) | `status` could say that no replica was down, and stop advising to bring one back, while the only node with the last commits was down. |
+| [ping-storm](ping-storm.md) | After a short outage of a limited network, idle nodes kept that network full for good with their pings, and shards with a majority refused work. |
+| [promoted-without-rows](promoted-without-rows.md) | A full learner that gave up its rows just as it was promoted refused every later snapshot as a learner must, and it now goes by the membership that comes with the offer. |
+| [second-slow-node](second-slow-node.md) | A node that was well again still counted as its copyset's one slow node, so a second that became slow kept its leaders for up to five minutes. |
+| [slow-disk-bursts](slow-disk-bursts.md) | A node with a slow disk could keep its leaders for over five seconds, because each large write made its disk look busy and not slow. |
+| [slow-node-gives-way](slow-node-gives-way.md) | A fix for too many slow nodes kept a second slow node from being found in a cluster that had grown, so it was undone. |
+| [trimmed-under-follower](trimmed-under-follower.md) | A leader with a large log discarded entries that a healthy follower had lacked for a tenth of a second, so that follower needed a snapshot and its shard could not bear a failure meanwhile. |
+| [two-slow-of-three](two-slow-of-three.md) | Delays that move between nodes within seconds can get two of three called slow, until a hold-down ends. |
+| [unknown-planner](unknown-planner.md) | A node that came back with an old map never got a new one if its links to the planner and to its `--join` peers were broken, so it now asks the map's other replicas too. |

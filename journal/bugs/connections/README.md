@@ -1,0 +1,51 @@
+# Bugs in pipelines, redirects and writes that arrive late
+
+| bug | |
+|---|---|
+| [block-behind-moved](block-behind-moved.md) | A redirected connection was closed in the middle of a `MULTI` block, and the half that its client sent again ran by itself. |
+| [crowded-backlog](crowded-backlog.md) | In a crowd, a resumed node came back to an abandoned pipeline too late to know that its end was stale, and ran it. |
+| [cut-off-node-calls-back](cut-off-node-calls-back.md) | A node that was cut off named itself in its map again ten seconds after its clients had left, and now leaves itself out for as long as its replica has no leader. |
+| [deep-pipelines](deep-pipelines.md) | This bug is open: a connection that gets fewer than 256 commits in two seconds has its whole pipeline refused, although its commands are succeeding. |
+| [dropped-while-waiting](dropped-while-waiting.md) | A leader with too many messages waiting dropped the rest without a word, so a write could end in `UNKNOWN` although no node or link had failed. |
+| [fast-start-reorders](fast-start-reorders.md) | A node's hybrid clock no longer starts at its own wall time, but follows its peers or the time that several clocks agree on. |
+| [head-never-reached](head-never-reached.md) | A reply's `head` is now the newest commit and not the fastest clock, so `next` equals it once a consumer has caught up. |
+| [large-between-waits](large-between-waits.md) | Waits for lost shards added up along a pipeline, to 8 seconds, when large commands kept the rest of it in the socket. |
+| [late-after-stutter](late-after-stutter.md) | A node that stood still for one to two seconds while a stale backlog was arriving took that time for its client's silence, and the rest for new. |
+| [late-backlog](late-backlog.md) | Writes that a paused node's closed window had kept in the client's kernel passed for new ones, and replaced values that had been acknowledged meanwhile. |
+| [late-behind-proxy](late-behind-proxy.md) | A proxy that decrypted a slow client's abandoned backlog handed it to a resumed node in whole commands, which the node took for new and ran. |
+| [late-bursts](late-bursts.md) | When 3,000 connections each sent a burst, the node read them all at once, and answered the last 14 seconds later. |
+| [late-deep-in-pipeline](late-deep-in-pipeline.md) | This bug is open: a command that lies more than 128 requests deep in a pipeline can be answered more than 3 seconds after the node read it. |
+| [late-huge-backlog](late-huge-backlog.md) | A paused node judged by counts of bytes and seconds where a backlog ended, and now waits for evidence that its client has nothing left to send. |
+| [late-on-the-wire](late-on-the-wire.md) | This bug is open: a write without an ID that is held up between its client and the node can replace a newer value long afterwards. |
+| [late-slow-backlog](late-slow-backlog.md) | Only the first second of a backlog was taken for stale, so over a slow link an abandoned write still replaced a newer value. |
+| [late-small-window](late-small-window.md) | If a paused node's sockets held less than 32 KiB, an abandoned write without an ID that came over a slow link could replace a newer value. |
+| [late-under-tls](late-under-tls.md) | TLS hid from a node that its input had been cut in the middle of a command, so it took an abandoned backlog for new writes and ran it. |
+| [late-write](late-write.md) | A node that was resumed after a pause ran the writes that had waited for it, over newer values that had been acknowledged meanwhile. |
+| [lost-node-stays-named](lost-node-stays-named.md) | This bug is partly open: while the shard map has no majority, a node with no replica of a healthy shard sends cluster-mode clients to that shard's old leader that has frozen or lost power. |
+| [moved-after-failure](moved-after-failure.md) | A `MOVED` could follow a write that had taken effect behind a failed command, so a client that resent its whole pipeline ran the two out of order. |
+| [moved-after-setting](moved-after-setting.md) | A command was answered `MOVED` although its connection had changed a setting or a user, so a client that resends whole pipelines could make that change again, over a newer one. |
+| [moved-pipeline](moved-pipeline.md) | A read in a pipeline that TCP had cut was answered `MOVED` although a write beside it ran, so a client that resends whole pipelines made that write twice. |
+| [overtaken-after-pause](overtaken-after-pause.md) | The two seconds for which a redirected connection stays open could pass before its client had seen the `MOVED`, so the write behind it was left unanswered, and was sent again first. |
+| [overtaken-on-the-wire](overtaken-on-the-wire.md) | This bug is open: if a write is delayed for over two seconds behind a command that is answered `MOVED`, it gets no reply, and a client that sends it again may have it run first. |
+| [overtaken-redirect](overtaken-redirect.md) | A write that was on its way behind a redirected read got no reply, so its client sent it again, and it could land before the read did. |
+| [paused-bursts](paused-bursts.md) | After a standstill a node read every connection's burst at once, and answered some up to 15 seconds later. |
+| [pipeline-gap](pipeline-gap.md) | When a disk that several shards shared stalled for 2.8 seconds, some writes of a batch were dropped and later ones took effect, though no shard was lost. |
+| [pipelined-locate](pipelined-locate.md) | Sixty pipelined `LOCATE`s took 6 seconds during an outage, because only requests to the coordinator had their command's deadline. |
+| [quit-after-pause](quit-after-pause.md) | A node that had stood still kept the last byte of its replies, and the connection, for good if the client had sent `QUIT` and closed its sending side. |
+| [read-before-moved](read-before-moved.md) | A `TXN` was answered `MOVED` although a read and then a write had run before it, so a client that resends whole pipelines got a read that saw the later write. |
+| [redirect-after-unordered](redirect-after-unordered.md) | A read that was sent while its connection was `UNORDERED` did not stop a later `MOVED`, although the writes after `CLIENT UNORDERED OFF` are ordered behind it. |
+| [redirected-for-good](redirected-for-good.md) | A client that sent commands faster than it read their replies was refused for ever after a `MOVED`, and its connection now ends two seconds after that reply is sent. |
+| [refused-read-before-moved](refused-read-before-moved.md) | A read that its session had refused for overload did not count as a read before a write, so a `MOVED` could follow the two. |
+| [refused-write-before-moved](refused-write-before-moved.md) | A plain write that was refused before it was compiled, or any command that was dropped for want of memory, did not keep a `MOVED` from following. |
+| [resent-after-hang-up](resent-after-hang-up.md) | A node that hung up on a long pipeline after a standstill made its client send the whole of it again, with the writes that had committed. |
+| [resent-large-pipeline](resent-large-pipeline.md) | A pipeline that filled its queue with fewer than 1,024 commands went shard by shard to its end, so its client timed out and its writes were repeated. |
+| [resent-pipeline](resent-pipeline.md) | Once batches were kept within a shard, a long pipeline of plain writes outlasted its client's timeout, so with no fault go-redis made each write up to four times. |
+| [resent-whole-lines](resent-whole-lines.md) | A client that wrote its pipeline fifty commands at a time passed for a shared connection, was hung up on, and repeated its writes. |
+| [stale-after-handshake](stale-after-handshake.md) | A healthy node refused the first writes of a client that had taken two seconds over its TLS handshake, and said that it had stood still. |
+| [stale-among-many](stale-among-many.md) | The memory for withholding replies was shared among all of a node's connections, so among many idle ones a shared connection's callers never fell quiet, and were refused for good. |
+| [stale-for-callers](stale-for-callers.md) | After a node had stood still, a connection that was shared by a few callers with long pipelines had every write refused for as long as it was busy. |
+| [stale-for-good](stale-for-good.md) | This bug is open: after a node has stood still, a connection that streams writes without IDs, and never waits, has them refused until it is idle for a moment or connects again. |
+| [stale-for-minutes](stale-for-minutes.md) | This bug is open: after a node has stood still, a connection that had much waiting and is never quiet for a second has its writes without IDs refused until it is quiet or connects again. |
+| [stream-after-pause](stream-after-pause.md) | After a standstill a session ran further commands while it was streaming a long line of history, which ended the node, and a stream now always holds them back. |
+| [stuck-on-cut-off-node](stuck-on-cut-off-node.md) | This bug is open, and is the price of a right answer: a stock cluster client that reads and trades is never redirected, so it stays with a node that is cut off until it refreshes its map. |
+| [write-after-moved](write-after-moved.md) | A connection that had been answered `MOVED` had its next write refused with `OVERLOADED`, although nothing was wrong with the cluster. |

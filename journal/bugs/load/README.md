@@ -1,0 +1,22 @@
+# Bugs in overload, hot keys and large requests
+
+| bug | |
+|---|---|
+| [counting-block](counting-block.md) | `DBSIZE` and `RANDOMKEY` added steps to a block that no limit counted, and they are now held to the same limits as `KEYS`. |
+| [held-back-too-long](held-back-too-long.md) | A large write to a reserved key could get `OVERLOADED` from an idle shard. |
+| [late-beside-giants](late-beside-giants.md) | Beside twelve clients that wrote hashes of 120,000 fields, replies took up to 4.6 seconds with no fault, and on very scarce cores some still take more than 3. |
+| [log-queue-gaps](log-queue-gaps.md) | The [fix for bulk loads](unknown-in-bulk-load.md) let small writes shut out larger ones, did not see the bytes of fields and members, and took a wait for a lock for a slow disk. |
+| [overload-never-ends](overload-never-ends.md) | After two seconds of overload, a connection had 97% of its later pipelines refused, for good. |
+| [shared-overload](shared-overload.md) | While a shard was lost, reads for healthy shards could get `OVERLOADED` because they shared a batch with a read that had queued for the lost one. |
+| [slow-command-starves](slow-command-starves.md) | This bug is open: a command that needs over half a second from its read to its commit gets `OVERLOADED` from a healthy shard, if its source is written all the time. |
+| [starved-by-movers](starved-by-movers.md) | A command that reads first got `OVERLOADED` from a healthy shard, if the writers of its source also read first. |
+| [starved-in-line](starved-in-line.md) | A key that could serve all of its clients in under a second refused some of them with `OVERLOADED`, because of a rule that was meant for overload. |
+| [starved-rename](starved-rename.md) | A command that reads before it writes got `OVERLOADED` from a healthy shard, if its source was written once in each round trip. |
+| [throttled-by-one-wait](throttled-by-one-wait.md) | This bug is open: on a node that is called slow, one write that waits for a lock gets the next write of that key refused with `OVERLOADED`, although nobody else wants the key. |
+| [throttled-key](throttled-key.md) | A slow node refused most writes to a key that had once been contended, for as long as anybody wrote it. |
+| [unanswered-racers](unanswered-racers.md) | With 240 coordinators, a surge of races for hot keys fell to a hundredth of its rate of final answers; that livelock is fixed, but its seed still fails for its latency. |
+| [unavailable-beside-giants](unavailable-beside-giants.md) | Beside huge `HSET`s, requests got `UNAVAILABLE` and `UNKNOWN` with no fault, and on starved cores some still do. |
+| [unbounded-turn](unbounded-turn.md) | A turn took every message that had arrived, so links that cleared after congestion could make a reply miss the 3 seconds. |
+| [unknown-in-bulk-load](unknown-in-bulk-load.md) | On saturated disks a leader logged more than it could commit in time, so writes got `UNKNOWN` although nothing had failed. |
+| [unknown-on-shared-disks](unknown-on-shared-disks.md) | This bug is open again: where several shards share a saturated disk, a few large writes can still get `UNKNOWN` or `UNAVAILABLE` although nothing has failed. |
+| [wound-thrashing](wound-thrashing.md) | Transactions on several hot keys aborted each other with no deadlock, so after a stall the cluster served fewer than it was offered and never recovered. |

@@ -1,0 +1,60 @@
+# Bugs in restarts, and old or copied disks
+
+| bug | |
+|---|---|
+| [accepted-claim](accepted-claim.md) | A rebooted replica with a slow link to a leader that was leaving claimed for as long as writes went on, since acceptances told that leader of each claim first, so they now pass on the number below a claim. |
+| [advice-after-restart](advice-after-restart.md) | After a restart, `status` could name a disk that was proved old as the one to trust, so each replica now reports that it was rolled back, and such a disk is named last and is called old. |
+| [announced-claim](announced-claim.md) | A third replica announced the claims of two rebooted ones faster than their slow link carried them, so each refused the other's for ever, and a claim is now announced only once its number is in use. |
+| [clone-among-five](clone-among-five.md) | Among five voters, a clone took part on the word of three, and the fourth could still lead with the original and one of those three, so now every other voter must grant a claim. |
+| [clone-beside-promotion](clone-beside-promotion.md) | A voter that a clone had not asked could count the original during a change of members, and commits were lost, so votes now carry the incarnations, and a replica that learns of one gives up what it had counted. |
+| [cloned-machine-id](cloned-machine-id.md) | Cloned machines share `/etc/machine-id`, so their leftovers could serve an old state; a machine's network card and firmware UUID now count too. |
+| [commit-between-grants](commit-between-grants.md) | An original could help to commit an entry between the two grants of its clone's claim, and neither answer named that entry if the leader then crashed, so a replica now claims twice and goes by the second answers. |
+| [crossed-sole-voters](crossed-sole-voters.md) | After a power cut in a growing cluster, the simulator's operator left two sole voters waiting for good, and `status` blamed a missing replica although none was missing. |
+| [damaged-witness](damaged-witness.md) | A replica that had stopped as damaged was deleted with the commits that a fork had left out, and those are now set aside, and the replica is kept as diverged. |
+| [demoted-witness](demoted-witness.md) | A witness that was demoted stopped counting although its successor had not answered as a voter, so an old disk could elect an old log, and a witness now counts for any disk that has missed its change of voters. |
+| [failed-reclaim](failed-reclaim.md) | This bug is open: if the compaction that follows a deletion on a full disk finds no space, it is not tried again, so the disk stays full until more is deleted or the node is restarted. |
+| [forgotten-fork](forgotten-fork.md) | A group forgot all but its last 32 forks, so a witness that stayed away for longer kept nothing, and the oldest fork that is remembered now stands for the earlier ones too. |
+| [fork-from-older-copy](fork-from-older-copy.md) | Forks were ordered by their places in the log, so a lost map that knew of an earlier `trust-disk` could still delete writes that were acknowledged after a later one, and they are now ordered by term. |
+| [joint-change-ends-unaware](joint-change-ends-unaware.md) | A voter that had witnessed no claim could end a joint change without recording the clone's number, and then elect an old log with the original, so the numbers now go with all news of a commit, and are recorded first. |
+| [killed-and-rebooted](killed-and-rebooted.md) | After `trust-disk` on an old copy whose machine had rebooted, the last commits were overwritten with no `DIVERGED`, so a copy of the files now counts as a disk that may be old, and after a rollback in place the witness sets those writes aside. |
+| [killed-at-once](killed-at-once.md) | A replica that had not heard of its last commits let them be overwritten after `trust-disk`, so it now keeps its last entries and says `DIVERGED` if the trusted disk was known to be old. |
+| [killed-witness](killed-witness.md) | A replica that was killed forgot how much was committed and so could not say `DIVERGED`, and it now saves its commit index with every write, and once more when its log falls quiet. |
+| [known-rollbacks](known-rollbacks.md) | Two nodes logged that they had been rolled back and then voted on each other's word, so a replica that knows this is now no witness, and believes only disks that are known to be current. |
+| [lagging-witness](lagging-witness.md) | A witness that had missed a change of members hid a claim from a leaving leader, which committed an entry with a clone's original, so every acceptance now carries the incarnations. |
+| [late-witness](late-witness.md) | A replica that was sent a snapshot, or had been replaced, never saw the entries that contradicted its own, so a group now remembers where it went on from a trusted disk and tells such replicas. |
+| [leaps-outrun-time](leaps-outrun-time.md) | The map's version leapt further than the terms did, so a node with a lost map could be shut out for good, and the version now leaps to the fork's term. |
+| [leftover-lowers-log](leftover-lowers-log.md) | An old disk must match the shortest log that each witness has reported, and that included reports from a disk that was known to be old, so now only answers that count are compared. |
+| [moved-demands-unwritten](moved-demands-unwritten.md) | A replica that had just moved supported no log shorter than one that its leader had reported from memory and then lost in a power cut, so three sound replicas elected nobody, and a grant now names only what was written with it. |
+| [old-machines-in-turn](old-machines-in-turn.md) | A disk that was told that it had been superseded only asked again, as after a reboot, so two such disks and a node that was behind lost acknowledged writes, and such a disk now counts as known to be old. |
+| [old-machines-return](old-machines-return.md) | Two nodes that moved together vouched for each other and left behind a majority that knew nothing of it, so a replica that has moved is now no witness, and believes only disks that are known to be current. |
+| [old-machines-same-address](old-machines-same-address.md) | Only a new address counted as a move, so a copy of the files or another machine ID now does too, and the bug stays open only for clones that differ in nothing which a node can see. |
+| [original-never-told](original-never-told.md) | The planner's verdict on an old copy was addressed by the node's ID, which could lead to the moved node instead, so it now goes to the copy's own address as well. |
+| [originals-return](originals-return.md) | Two nodes that had moved to new directories missed acknowledged keys when they were started on the old ones, so a directory that runs as a node now marks that node's other directories on the machine as rolled back. |
+| [outrun-claim](outrun-claim.md) | Each of two rebooted replicas heard of the other's claim from the third before the claim arrived, and refused it as taken, so their shard never served, and the news now says whose claim it was. |
+| [paused-original](paused-original.md) | An original that was only paused wrote over the file that said it was rolled back, so its copy now replaces that file with a new one. |
+| [planned-reboot](planned-reboot.md) | This bug is open: the shard waits for `trust-disk`, because every way to end the wait either admits an old disk that is refused today or makes an ordinary restart wait instead. |
+| [power-cut-bad-disk](power-cut-bad-disk.md) | This bug is open: the two sound nodes wait for `trust-disk`, because they cannot be told from a pair in which one disk is old. |
+| [power-cut-new-address](power-cut-new-address.md) | This bug is open, and is the price of a worse one's fix: if every node reboots and one comes back at a new peer address, its shards wait for `trust-disk`. |
+| [power-cut-new-fingerprint](power-cut-new-fingerprint.md) | This bug is open, and is the price of a worse one's fix: if machines draw a new ID at each boot, or their file system numbers its inodes anew at each mount and has no times of birth, every reboot counts as a move. |
+| [preferred-leftover](preferred-leftover.md) | A rebooted disk that a peer told of its later incarnation kept the trust that the flag had given it at its start, and lost acknowledged writes, so that news now withdraws the trust. |
+| [preferred-old-disk](preferred-old-disk.md) | With `--prefer-availability`, a node that had found its disk rolled back voted after half a second, so the flag no longer covers a disk that is known to be old. |
+| [proved-old-witness](proved-old-witness.md) | A node that a leader had proved old answered as if it had merely rebooted, so a second old disk took part on its word; the proof now counts as a known rollback. |
+| [restart-hides-witness](restart-hides-witness.md) | An old disk that restarted without rows took a snapshot's voters for those of its log and could elect an old log, so such a replica now counts every witness that names voters. |
+| [restored-beside](restored-beside.md) | Two nodes that were started on old copies in other directories vouched for each other although neither machine had rebooted, so a machine now compares a disk with every mark that it has for that node. |
+| [second-leap](second-leap.md) | The second of two trusted disks leapt up to a minute's worth of terms ahead of the clock, so its history could prevail over a later trust, and terms now grow 16 times as fast with time. |
+| [set-aside-damages-log](set-aside-damages-log.md) | A turn that only set entries aside made a write that the next start took for damage, so a replaced node that had said `DIVERGED` lost its files when it was started again. |
+| [set-aside-fails](set-aside-fails.md) | A node that had been replaced did not ask whether its last writes had been set aside before it gave up its files, and it now stops and keeps them if that failed. |
+| [snapshot-hides-witness](snapshot-hides-witness.md) | An old disk that had taken a snapshot's membership but not yet its rows stopped counting a demoted witness and could elect an old log, so it now compares witnesses with the voters that its own log has reached. |
+| [sole-heir-crashes](sole-heir-crashes.md) | This bug is open: if a shard's only replica is being moved, and the new node's process crashes after it has caught up and before it has recorded its evidence, the shard waits for `trust-disk` although both nodes run and both disks are sound. |
+| [sole-voter-in-change](sole-voter-in-change.md) | An old disk of a voter that could commit alone was believed during a joint change, and lost commits, so it now waits as any only voter does. |
+| [trusted-after-move](trusted-after-move.md) | If a shard had moved in the history that its trusted disks lacked, that history could go on, and the trusted disks were then deleted as leftovers, so a replica whose fork its group never saw now stops as diverged. |
+| [trusted-newcomer](trusted-newcomer.md) | With `--prefer-availability`, or after `trust-disk`, a new replica that had waited half a second to be added deposed its shard's leader, and requests got `UNKNOWN` with no fault. |
+| [trusted-twice](trusted-twice.md) | No design can tell which of two such histories is the later, but whichever gives way is now kept and reported as `DIVERGED`. |
+| [two-majorities](two-majorities.md) | This bug is open: if a shard has moved since its trusted disks were copied, the other history can serve it again without the writes that were acknowledged after `trust-disk`, and no design can prevent that. |
+| [two-of-five-wait](two-of-five-wait.md) | Among five voters, one that had moved and one that had rebooted each waited for ever for a credible answer from the other, so beyond a leader's majority any grant now counts. |
+| [two-voters-leftovers](two-voters-leftovers.md) | In a group of two voters, the leftovers of two moves vouched for each other, so a superseded disk now waits there, but two clones that each meet the other's original are still open. |
+| [unaware-witness](unaware-witness.md) | A rebooted disk from an earlier incarnation was believed until it had asked its own questions, so a second old disk could take part on its word, and a request now tells the witness its latest incarnation. |
+| [unrecorded-trust](unrecorded-trust.md) | A trusted replica spoke under its new incarnation before it had recorded it, so after a crash it took that number for another copy's, and its messages now wait for the record. |
+| [unusable-witness](unusable-witness.md) | If the only node with writes that a trusted disk lacked returned with unusable files, they were deleted from the quarantine, so files are now compared with the forks first, and are set aside unless that clears them. |
+| [witness-in-later-change](witness-in-later-change.md) | A witness that gave up its rows for a snapshot of a joint change stopped counting, so an old disk could elect an old log, and a witness now counts in the middle of a later change too. |
+| [witness-without-rows](witness-without-rows.md) | A follower that began a snapshot before it had replayed a change of voters went on naming the old ones, so an old disk could elect an old log, and it now takes the snapshot's membership at once. |

@@ -1,0 +1,24 @@
+# A shard's only replica is moved to a node that has just crashed
+
+This bug is open: if a shard's only replica is being moved, and the new node's process crashes after it has caught up and before it has recorded its evidence, the shard waits for `trust-disk` although both nodes run and both disks are sound.
+
+**How it showed.** Disaster seed 820028808 fails with `Recovers`, because shard 2 answers `UNAVAILABLE` for a minute. No data is lost and no answer is wrong.
+
+**The course.** A recovery has left every shard with one voter, A, and two empty nodes have joined.
+
+- At 52.19 s the planner moves shard 2 from A to B for balance, before it has added any replica to that shard.
+- At 52.650 s B has the whole log, and says so. It would be found current at its next tick, and only then would its record name the machine's [evidence](../../decisions/old-disks.md#evidence).
+- At 52.653 s B's process crashes and starts again, with no reboot. So B has no evidence, and asks A.
+- At 52.658 s A, which still counts B as caught up, commits a joint change with B as the only incoming voter. B needs two grants, and A's first already names that change.
+
+**The cause.** The only incoming voter of a joint change [may have committed alone](sole-voter-in-change.md), so no witness can vouch for it. B stays silent, and A cannot lead without it. That rule was known to cost a wait after a reboot.
+Here a plain crash is enough, because `caught_up` lets a leader promote a learner that has yet to record its evidence.
+
+**The way out.** `status` names `tallyport trust-disk` for B. With a temporary change that ran it, the shard had a leader 0.3 seconds later, the move finished, and the seed passed all of its checks.
+
+**A second seed.** Disaster 820049788 takes the same course with shard 0, which is moved for balance at 52.38 s. B crashes at 52.757 s and again at 52.856 s, still with no evidence in its record, and A logs the joint change 5 ms later. The way out was not tried for this seed.
+
+**The fix that is still to be made** has two parts, and neither has been tried. The planner should not move a group of one voter for balance while that group can grow, which would avoid this seed's course.
+A decommission must still move such a group, so a leader should also make a learner the only voter only once that learner has said that its evidence is on its disk. That may need a new field in a message.
+
+**The test** is `expected_failure_a_shard_serves_after_a_crash_of_the_node_that_its_only_replica_moves_to`, in `tools/simulator/tests/open_seeds.rs`, which replays both seeds.

@@ -1,0 +1,48 @@
+# Bugs in `recover` and salvage
+
+| bug | |
+|---|---|
+| [crash-after-recover](crash-after-recover.md) | One crash after `tallyport recover` could leave the shard map's new group with no members, so that no node could join and every shard stayed at one copy. |
+| [crash-after-refounding](crash-after-refounding.md) | One crash after `tallyport recover` could leave a group that it had founded anew with no members, so that it never had a leader again and a second recovery deleted its log. |
+| [late-generation](late-generation.md) | From generation 4,096 on, a rebuilt group had a term that its peers took for nonsense, so it never got a second replica, and the limit on terms now covers every generation. |
+| [listing-drops-voters](listing-drops-voters.md) | A recovery imposes its map on the holders of a lost one, even for a listing, and they deleted every replica that it did not know, so they now keep those as diverged. |
+| [lost-anchor](lost-anchor.md) | A transaction's keys on a healthy shard stayed blocked for the whole outage of its anchor, although its coordinator was running and had already answered the client. |
+| [lost-map-replaced](lost-map-replaced.md) | Whole maps were compared by version alone, which brought deleted users back after `trust-disk`, so the version now leaps at a fork and a lost map is kept until it has been merged. |
+| [lost-planner-merges](lost-planner-merges.md) | A history that was lost at `trust-disk` can have a majority of the map's group, and its planner put its own users over the cluster's, so it now merges no map which says that its own was lost. |
+| [merge-drops-voters](merge-drops-voters.md) | A lost map's later placement prevailed even for a shard that had gone on from its earlier replicas, which deleted writes that were acknowledged after `trust-disk`, so such a shard now keeps its replicas. |
+| [newer-map-returns](newer-map-returns.md) | After `trust-disk`, a map that the map's own group had lost made the planner take itself for superseded for ever, so the planner now merges such a map and commits the result under a higher version. |
+| [old-copy-over-salvage](old-copy-over-salvage.md) | A start took an old copy that had been put over a salvaged directory for the whole log and deleted the newer files, and it now calls that damage and changes nothing. |
+| [old-map-rebuilds-again](old-map-rebuilds-again.md) | A survivor that was put back to a copy from before `tallyport recover` obeyed it again if a peer still had the recovery's map, so the instruction now holds only under the evidence that the survivor had when it was chosen. |
+| [rebuilt-again](rebuilt-again.md) | A survivor that was put back to a copy from before `tallyport recover` obeyed the recovery again and answered without later commits, so the instruction now lapses as soon as its group begins to grow. |
+| [recover-abandoned-listing](recover-abandoned-listing.md) | The simulator took an interrupted `tallyport recover` to have rebuilt a shard when it was the planner that had changed the map, and so called a true listing false. |
+| [recover-borrowed-write](recover-borrowed-write.md) | `tallyport recover` could list an aborted transaction as half applied, and show a write as applied that was never made. |
+| [recover-dates](recover-dates.md) | `tallyport recover` printed readings of the logical clock as if they were dates, and now says what they are and how far that clock is from the wall time. |
+| [recover-denies-first-send](recover-denies-first-send.md) | `tallyport recover` could list a resend's writes as not applied although the first send had made them. |
+| [recover-denies-recorded-commit](recover-denies-recorded-commit.md) | The listing of `tallyport recover` could disagree with a commit that an anchor had recorded, so an operator who followed it would have made writes twice, or not at all. |
+| [recover-diverged-successor](recover-diverged-successor.md) | If the shard map had put a new replica on a node that kept a diverged replica of the same shard, `tallyport recover` waited without end for the new one to be read. |
+| [recover-forgetful-anchor](recover-forgetful-anchor.md) | If a rebuilt anchor had forgotten a commit, `tallyport recover` aborted a survivor's part of it although the coordinator remembered it, and so left the transaction half applied. |
+| [recover-forgotten-revival](recover-forgotten-revival.md) | A second `tallyport recover` could call a whole transaction half applied, if the first had revived one of its attempts. |
+| [recover-gives-up-early](recover-gives-up-early.md) | `tallyport recover`, run again just after its survivor had restarted, could report a failure although every group had been rebuilt and elected its leader. |
+| [recover-hides-retry](recover-hides-retry.md) | `tallyport recover` could list a write only as aborted although a later attempt of the same transaction had applied it, so an operator would have made it twice. |
+| [recover-known-retry](recover-known-retry.md) | A second `tallyport recover` could list a write only as not applied, although a retry had made it, so an operator would have made it twice. |
+| [recover-open-beside-retry](recover-open-beside-retry.md) | `tallyport recover` could list a write only as not applied although a retry had applied it, if the intent of the first attempt was still open. |
+| [recover-record-copies](recover-record-copies.md) | After `tallyport recover`, the shard of a transaction's ID could commit a write that was listed as not applied, or abort one that had committed. |
+| [recover-remembered-commit](recover-remembered-commit.md) | `tallyport recover` could list a write as not applied, which a coordinator then had the rebuilt shard apply, so an operator would have made it twice. |
+| [recover-revived-abort](recover-revived-abort.md) | A survivor that was a deposed leader could abort its part of a committed transaction, and `tallyport recover` did not list that transaction. |
+| [recover-revived-attempt](recover-revived-attempt.md) | `tallyport recover` could call a transaction half applied although all of it was there, if the survivor of its anchor was a deposed leader. |
+| [recover-revived-deletion](recover-revived-deletion.md) | If a survivor was a deposed leader that had logged a commit which its group refused, `tallyport recover` left it half applied and unlisted, unless a participant's part had a `SET`, an `ADD` or the ID. |
+| [recover-revived-refusal](recover-revived-refusal.md) | If a survivor was a deposed leader that had refused an attempt which its successor committed, `tallyport recover` did not list that attempt's open intents, and they could go either way. |
+| [recover-same-timestamp](recover-same-timestamp.md) | `tallyport recover` could show one transaction's writes under another, or leave out a half-applied one, if two shards had given them the same timestamp. |
+| [recover-unmarked-entries](recover-unmarked-entries.md) | In entries from before the marks of resolutions, `tallyport recover` could again list an aborted transaction as half applied, and show a write as applied that was never made. |
+| [recover-survivors-retry](recover-survivors-retry.md) | `tallyport recover` could list a survivor's write only as not applied although that survivor had applied a retry of it, so an operator would have made it twice. |
+| [recover-stalled-coordinator](recover-stalled-coordinator.md) | A coordinator could have a write applied that `tallyport recover` had listed as not applied, or leave a transaction half applied that was not listed at all. |
+| [recover-stalled-disk](recover-stalled-disk.md) | `tallyport recover` read only what disks had finished writing, so a write that was stalled took effect after a listing that left it out or denied it. |
+| [recover-trimmed-abort](recover-trimmed-abort.md) | `tallyport recover` gave no sign of a half-applied transaction if a survivor had aborted its part in an uncommitted entry, and the anchor's log no longer had the commit. |
+| [recover-unproved-denial](recover-unproved-denial.md) | `tallyport recover` could list a write as not applied although a retry, a resend or a smaller batch had made it, so an operator would have made it twice. |
+| [recover-unproved-fate](recover-unproved-fate.md) | `tallyport recover` could call a retried transaction half applied although an earlier attempt had filled the gap, since it doubted that only in the cases that had been seen. |
+| [recover-waits-for-ever](recover-waits-for-ever.md) | `tallyport recover` waited without end if its source had stopped as old, was found damaged or had rebooted, and running it again did not always help. |
+| [runbook-no-survivor](runbook-no-survivor.md) | For a shard with no survivor, the runbook said to copy its keys from a backup, which duplicates items. |
+| [salvage-understates](salvage-understates.md) | `tallyport salvage` counted losses only against the records that survived, and it now also reports the writes that are missing from the log's end, and any record that is lost from within it. |
+| [salvage-without-map](salvage-without-map.md) | A quiet node had a single copy of its own record, without which `tallyport salvage` gave up, so the log now always holds spare copies. |
+| [salvage-without-witness](salvage-without-witness.md) | With `WITNESS` lost, a salvage said that any amount might be missing and yet did not mark the replicas as rolled back, and it now does. |
+| [since-after-recovery](since-after-recovery.md) | A start by time is no longer moved up to where history is whole, and a shard that was rebuilt notes when its history begins. |
