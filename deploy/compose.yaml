@@ -1,12 +1,12 @@
 # Three secure nodes on one machine, to try things out. They share one certificate, and can read the
-# authority's key; on real machines each gets only its own folder (docs/security.md).
+# authority's key; on real machines each gets only its own folder (docs/operate/security.md).
 #
 #   docker compose up -d --build
 #   docker compose run --rm admin status
 #   docker compose cp node1:/certs .          ca.crt and admin.password, for clients outside
 #
 # Each node keeps the evidence that its disk is current in the host's /dev/shm, which outlives the
-# container but not the machine (docs/runbook.md, "A node that waits").
+# container but not the machine (docs/runbook/node-that-waits.md).
 
 name: tallyport
 

@@ -1,4 +1,4 @@
-"""Follows docs/deployment.md on one machine, with three loopback addresses for its three hosts."""
+"""Follows docs/operate/deployment.md on one machine, with three loopback addresses for its three hosts."""
 
 import re
 from contextlib import ExitStack
@@ -23,7 +23,7 @@ def stand_ins_for_systemd():
 def test_the_guide_leads_to_a_secure_cluster_that_survives_a_node(tmp_path, monkeypatch):
     with ExitStack() as stack:
         first = claim_ports(stack)
-        text = (DOCS / "deployment.md").read_text()
+        text = (DOCS / "operate/deployment.md").read_text()
         # Each block that needs SSH is replaced by what it does to the nodes.
         for words, stand_in in {"enable --now": "start 1; start 2; start 3", "stop": "stop 1", "start": "start 1"}.items():
             text, count = re.subn(rf"```sh\n[^`]*systemctl {words} tallyport[^`]*```", f"```console\n$ {stand_in}\n```", text)

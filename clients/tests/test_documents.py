@@ -9,7 +9,7 @@ import pytest
 from rig import BINARY
 
 REPO = Path(__file__).resolve().parents[2]
-GUIDES = sorted([*REPO.glob("*.md"), *REPO.glob("docs/*.md")])
+GUIDES = sorted([*REPO.glob("*.md"), *REPO.glob("docs/**/*.md")])
 
 
 def anchors(page):
@@ -48,12 +48,12 @@ def test_every_promise_has_a_check_or_names_tests_that_exist():
 def test_every_setting_is_in_the_table_and_nothing_else_is():
     usage = subprocess.check_output([BINARY, "node", "--help"], text=True)
     flags = set(re.findall(r"^ +--([a-z-]+)", usage, re.MULTILINE)) - {"config"}
-    rows = re.findall(r"^\| `([a-z][a-z-]*)` \|", (REPO / "docs/configuration.md").read_text(), re.MULTILINE)
+    rows = re.findall(r"^\| `([a-z][a-z-]*)` \|", (REPO / "docs/reference/configuration.md").read_text(), re.MULTILINE)
     assert set(rows) == flags
 
 
 def test_the_runbook_does_not_mix_a_backup_with_newer_shards():
-    (advice,) = re.findall(r"^\| `NO REPLICA SURVIVES` .*", (REPO / "docs/runbook.md").read_text(), re.MULTILINE)
+    (advice,) = re.findall(r"^\| `NO REPLICA SURVIVES` .*", (REPO / "docs/runbook/lost-nodes.md").read_text(), re.MULTILINE)
     assert "as a whole" in advice and "copy" not in advice
 
 

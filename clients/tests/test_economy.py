@@ -1,4 +1,4 @@
-"""The recipes of docs/economy.md, as the guide shows them and in races."""
+"""The recipes of docs/learn/economy.md, as the guide shows them and in races."""
 
 import sys
 
@@ -14,7 +14,7 @@ PLAYERS = [f"p{number}" for number in range(12)]
 def economy(tmp_path_factory):
     """A cluster, and a terminal in which the whole guide has been followed, so that its recipes are defined."""
     with Cluster() as cluster, Terminal(tmp_path_factory.mktemp("economy")) as terminal:
-        terminal.follow((DOCS / "economy.md").read_text().replace("6379", str(cluster.ports[0])))
+        terminal.follow((DOCS / "learn/economy.md").read_text().replace("6379", str(cluster.ports[0])))
         # From here on, each request goes to any node and is resent until its reply is final.
         terminal.run(f"""db() {{
             while reply=$(redis-cli -p $(({cluster.ports[0]} + RANDOM % 3)) "$@")

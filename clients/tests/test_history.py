@@ -1,4 +1,4 @@
-"""docs/history.md as the guide shows it, and the two examples that it describes."""
+"""docs/learn/history.md as the guide shows it, and the two examples that it describes."""
 
 import json
 import runpy
@@ -19,7 +19,7 @@ EXAMPLES = DOCS.parent / "clients/python/examples"
 
 
 def test_every_command_prints_what_the_guide_shows(own_cluster, tmp_path):
-    text = (DOCS / "history.md").read_text().replace("6379", str(own_cluster.ports[0]))
+    text = (DOCS / "learn/history.md").read_text().replace("6379", str(own_cluster.ports[0]))
     with Terminal(tmp_path) as terminal:
         terminal.follow(text.replace("python clients/python/examples", f"{sys.executable} {EXAMPLES}"))
 

@@ -38,7 +38,7 @@ def test_metrics_count_exactly_what_happened(own_cluster):
 
 
 def test_the_guide_names_every_metric(cluster):
-    guide = (Path(__file__).parents[2] / "docs/monitoring.md").read_text()
+    guide = (Path(__file__).parents[2] / "docs/operate/monitoring.md").read_text()
     names = {re.sub("^tallyport_|_(bucket|sum|count)$", "", sample.name) for sample in scrape(cluster)}
     assert {name for name in names if f"`{name}`" not in guide} == set()
 

@@ -3,7 +3,7 @@
 **Conclusion.** Tallyport speaks the Redis protocol, and a transaction's ID travels inside its request, because stock clients resend without telling anyone.
 The section on pipelines is superseded: a connection now runs [many commands at once](pipelines.md). The commands that the last section leaves out have [since been built](commands-that-read-first.md).
 
-Code: `core/redis`. Reference: [docs/commands.md](../../docs/commands.md). Options marked *argued* were not built.
+Code: `core/redis`. Reference: [docs/reference/commands.md](../../docs/reference/commands.md). Options marked *argued* were not built.
 
 ## The problem
 

@@ -34,4 +34,4 @@ Ranking by heat is best when one key is much hotter, and worst when two are equa
 against 565 by shard; that variant was not kept in the history). So keys with 70% of the hottest one's heat are ranked by shard. The 2× in the table was a poor line, since Zipf's top two keys sit exactly on it; 70% and 90% measured the same.
 
 **What is left.** A pair of keys still moves one transaction in two rounds. Once workers napped between busy turns (`480ea05`), which lengthens every hold, the final code gave
-711, 8,154 and 2,838 for the three columns. That is twice the first version for bundles, and it does not collapse, but it is not the 50,000 of the other drops. [The guide](../../docs/hot-keys.md) tells users how to avoid it.
+711, 8,154 and 2,838 for the three columns. That is twice the first version for bundles, and it does not collapse, but it is not the 50,000 of the other drops. [The guide](../../docs/learn/hot-keys.md) tells users how to avoid it.

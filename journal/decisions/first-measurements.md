@@ -9,7 +9,7 @@ Every Tallyport run's answers were checked, and none was wrong. [Benchmarking](.
 One fix came later, to the deletion of vast hashes (`2022aed`), and these runs were not repeated on it.
 
 Two things have changed in the method. Each node now has four cores of its own, as on separate machines, and so do the baseline's.
-And background threads use Linux's idle scheduling class, which [needs root or `ulimit -e 20`](../../docs/configuration.md).
+And background threads use Linux's idle scheduling class, which [needs root or `ulimit -e 20`](../../docs/reference/configuration.md).
 Without it, an earlier build's read p99 at 22,000/s was [9.5 ms, against 6.0](log-latency.md).
 
 | | aim | reached | baseline |

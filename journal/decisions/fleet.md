@@ -51,7 +51,7 @@ so each transaction still cost a packet each way, and reads that were not to be 
 | Run a pipeline's writes together | Breaks the order that Redis promises. Not built. |
 | The same if the client asks, with replies in order | Stock clients could use it as they are. But each reply waits for the slowest before it, which is what spoiled long pipelines of reads. Not built. |
 | A coordinator on each game server, as FoundationDB has | Saves a hop too, but every game server becomes a peer of every node. Not built. |
-| **[`ASYNC`](../../docs/commands.md#async-many-commands-at-once-on-one-connection): numbered commands, answered in any order** | Still RESP, and one reply for each command. Nothing is merged and nothing waits for a neighbour. |
+| **[`ASYNC`](../../docs/reference/commands.md#async-many-commands-at-once-on-one-connection): numbered commands, answered in any order** | Still RESP, and one reply for each command. Nothing is merged and nothing waits for a neighbour. |
 
 | five machines, one cluster | trades | reads | packets that a node sends a second | and a generator | CPU µs a trade |
 |---|---|---|---|---|---|

@@ -2,7 +2,7 @@
 
 **Conclusion.** Two mechanisms let 200 counters sell 50,000 items a second: adds share a counter in escrow, and a hot key's shard is made the anchor. Both remain.
 The gates and the waking of waiters described here have been replaced by [admission control](admission-control.md) and [the lock table](lock-table.md).
-[Designing for hot keys](../../docs/hot-keys.md) has the current figures.
+[Designing for hot keys](../../docs/learn/hot-keys.md) has the current figures.
 
 **The problem.** 50,000 purchases a second want 200 stock counters, the top one 8,500 times a second. An intent stands for two rounds
 of consensus, a millisecond or two even on one machine, so a key that is locked that way sells under a thousand a second, whoever wins each conflict.

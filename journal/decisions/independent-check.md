@@ -53,7 +53,7 @@ The one that fails shows that pipelined writes can leave keys of healthy shards 
 ### What it found
 
 - **A key that was only read can be blocked for as long as a partition lasts.** Ten writes to five keys got `UNAVAILABLE`, 5 seconds or more after the links were cut, although their shards had majorities.
-  Each key had been read just as the links were cut, in a pipeline that also carried writes without IDs. Such commands [share a transaction](../../docs/commands.md#pipelines-many-callers-on-one-connection), which would hold what it read.
+  Each key had been read just as the links were cut, in a pipeline that also carried writes without IDs. Such commands [share a transaction](../../docs/reference/commands.md#pipelines-many-callers-on-one-connection), which would hold what it read.
   That cause is inferred from the record. The check's excuses were not widened for it, and it is not fixed.
 - **A key's history had gaps.** On `1a07930` and `cb6b081`, 8 of 4,576 readings showed an add to a hot counter, and lacked one that committed just before it and was still in flight. A reader who paged back would never have seen it.
   The simulator asked only for commits that were known before the reading began. `4997562` fixed both, and the gap did not return in over 60,000 readings.

@@ -48,4 +48,4 @@ That replaced both the waiters' wounds and a sweep for the members of delegation
 
 ## What is left
 
-Transactions that overwrite or compare two hot keys on different shards still go one at a time, at two rounds of consensus each. Their rate no longer falls as more clients wait, but it is low. [Designing for hot keys](../../docs/hot-keys.md) says how to avoid them.
+Transactions that overwrite or compare two hot keys on different shards still go one at a time, at two rounds of consensus each. Their rate no longer falls as more clients wait, but it is low. [Designing for hot keys](../../docs/learn/hot-keys.md) says how to avoid them.

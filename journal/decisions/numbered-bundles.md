@@ -82,4 +82,4 @@ At a round trip of 5 ms the simulator commits 18,000 of 20,000, and at 7 ms 14,3
   Fixing a counter's rank for the length of each delegation would make that check exact, and is the next thing to try. At 7 ms, more attempts give way than commit.
 - **A cold start is slow.** Ranks take a second to settle, and admission's windows grow once in each round trip, which here includes the wait for a turn. At 50,000 a second, the first two seconds of the worst run committed 18,000 and 43,000, and the backlog took three more.
 
-A sale that needs more should give its counters one hash tag, or a few, as [the guide](../../docs/hot-keys.md) says. That leaves few anchors, or no delegation at all.
+A sale that needs more should give its counters one hash tag, or a few, as [the guide](../../docs/learn/hot-keys.md) says. That leaves few anchors, or no delegation at all.

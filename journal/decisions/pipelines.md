@@ -11,7 +11,7 @@ clients: they match replies to callers by order, and would hand one caller anoth
 
 ## The design
 
-[The rules](../../docs/commands.md#pipelines-many-callers-on-one-connection) let a command with an ID pass any that shares no key with it. Commands without an ID keep Redis's order.
+[The rules](../../docs/reference/commands.md#pipelines-many-callers-on-one-connection) let a command with an ID pass any that shares no key with it. Commands without an ID keep Redis's order.
 A session now compiles commands ahead into a queue ([`pipeline.rs`](../../core/redis/src/session/pipeline.rs)), and holds early replies until their turn.
 
 - **Commands with an ID** wait only for the last earlier command on each of their keys and their ID.

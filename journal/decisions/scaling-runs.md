@@ -196,7 +196,7 @@ Nine nodes behind proxies that added 20 ms to each round trip showed where the t
 The machines were virtual, with 8 cores, on busy hosts that took 0.1 to 4.5 of those cores away. Their network was a tunnel run by
 their own processors. A bare UDP round trip, timed during each run, took 2 to 5 ms at the median and **5 to 37 ms at p99**, changing from minute to minute.
 Each row is a single run of [`peak`](../../docs/benchmarking.md), with three replicas, fsync on, 4 threads a node and 20,000 players for each machine.
-Two other machines generated the load, with [`ASYNC`](../../docs/commands.md#async-many-commands-at-once-on-one-connection) on 2 to 4 connections to each node.
+Two other machines generated the load, with [`ASYNC`](../../docs/reference/commands.md#async-many-commands-at-once-on-one-connection) on 2 to 4 connections to each node.
 The budget is a p99 of 50 ms for transactions and 25 ms for reads.
 
 ### Five machines, nine and fifteen
@@ -309,7 +309,7 @@ The rate for each machine has been measured, but with 14 peers. With 399, only R
 | disk writes | 16 KB and 1.7 syncs a trade, in an earlier build | 24 MB and 2,500 syncs a second, and more once compaction has deeper levels. |
 | network | 11 KB and 10 packets a trade | 17 MB/s each way, in **60,000 to 110,000 packets a second**, with TCP's acknowledgements. |
 | connections | one for each pair of nodes | 399, and the clients'. |
-| receipts | 81 bytes each | 52 billion a day in the fleet, so with replicas **32 GB a day**: set [`RETENTION`](../../docs/backup.md), or the disks will fill. |
+| receipts | 81 bytes each | 52 billion a day in the fleet, so with replicas **32 GB a day**: set [`RETENTION`](../../docs/operate/backup.md), or the disks will fill. |
 | rebuilding it | not measured at this size | 31 GB from its two copyset mates at the default `--copy-rate`: 4 minutes, after `--dead-after`. |
 
 A coordinator would hear from each shard less than once a second, so most writes would spend a round trip making sure that their shards have leaders.

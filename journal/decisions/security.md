@@ -4,7 +4,7 @@
 TLS cost about 16% more CPU on `swap`, measured on a very busy machine. While unused, none of this has [a measurable cost](cost-when-unused.md).
 
 **The problem.** A studio must be able to lock the cluster down, with the Redis clients that it has, and
-whoever does not use any of it must pay nothing. [docs/security.md](../../docs/security.md) says what was built.
+whoever does not use any of it must pay nothing. [docs/operate/security.md](../../docs/operate/security.md) says what was built.
 Options are argued and not built, unless they have numbers.
 
 ## What it costs

@@ -9,7 +9,7 @@ On nine four-core machines at 30,000 trades a second, one sick machine raised ev
 its leaders, and `status` said `HEALTHY`. Raft asks only whether a leader answers within 700 ms, and a machine that is stopped for 200 ms of every 250 does.
 
 The design had to move its leaders within 5 s, in a cluster of three too, even when it hosts the planner. It must not flap, must not evict a node that is
-merely busy, and must cost an idle node the same in a cluster of any size. [docs/slow-nodes.md](../../docs/slow-nodes.md) describes the result.
+merely busy, and must cost an idle node the same in a cluster of any size. [docs/operate/slow-nodes.md](../../docs/operate/slow-nodes.md) describes the result.
 
 ## Who judges, and from what
 

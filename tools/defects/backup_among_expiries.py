@@ -1,6 +1,6 @@
 """One client makes leaderboards of 1,100 fields that expire after a second, twenty times a second.
 Nothing fails, and the cluster is nearly idle. A backup must finish, and SNAPSHOT BEGIN must succeed
-(docs/backup.md).
+(docs/operate/backup.md).
 Deleting a large hash cannot be undone, so it loses any pin that is being made on its shard. A client's
 deletion waits for those pins, but the sweep of expired keys did not (core/shard/src/keyspace/expiry.rs).
 The control's hashes are not large."""

@@ -1,6 +1,6 @@
 """As in backup_among_expiries.py, leaderboards of 1,100 fields expire twenty times a second. But players
 also look at the boards, until each is gone. Nothing fails. A backup must finish, and SNAPSHOT BEGIN must
-succeed (docs/backup.md).
+succeed (docs/operate/backup.md).
 The sweep of expired keys waits for the pins being made, but a request that meets an overdue key deleted it at
 once (core/shard/src/keyspace/expiry.rs), which cannot be undone and lost those pins. The control has no reader."""
 

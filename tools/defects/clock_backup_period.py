@@ -1,5 +1,5 @@
 """One node is down and another's wall clock is a year fast when a continuous backup begins. Then the clock is put right.
-The backup must be restorable to a time after that (docs/backup.md).
+The backup must be restorable to a time after that (docs/operate/backup.md).
 
 Cause: the period began at the latest that the time could have been at the first checkpoint, which was next year, and
 nothing corrected that. The control leaves the clock alone."""

@@ -1,6 +1,6 @@
 """One node is down, and the wall clock of another is a year fast while history is turned on. The clock is put right,
 the third node returns and a trade commits. The feed is asked for all since just before that trade. It must list the
-trade: a wrong clock may only make --since start early or late "near the times which that clock gave" (docs/history.md).
+trade: a wrong clock may only make --since start early or late "near the times which that clock gave" (docs/learn/history.md).
 
 Of two clocks that differ, the later one dates things (core/model/src/types/wall_time.rs). Each leader logs that date
 as the earliest that the feed can start at (core/shard/src/history.rs), and only setting the period again lowers it.

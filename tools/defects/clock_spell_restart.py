@@ -1,6 +1,6 @@
 """One node is down, and another's clocks leap two hours while a trade commits. The cluster is idle for a while, the
 third node returns, and every node is then restarted with a right clock. A trade commits, and the feed is asked for
-all since just before it. It must list that trade (docs/history.md).
+all since just before it. It must list that trade (docs/learn/history.md).
 
 When clocks agree again a leader logs its hybrid clock, and a search for a later time passes over all that is below
 that (core/shard/src/history/seek.rs). After a restart the hybrid clock went on from the last commit, which is lower,

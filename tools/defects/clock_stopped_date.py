@@ -1,6 +1,6 @@
 """One node is down, and another is suspended for six seconds with both of its clocks stopped. As soon as it runs again
 it commits a trade on a shard that it leads. The feed is asked for all since a second before that trade was sent. It
-must list the trade (docs/history.md).
+must list the trade (docs/learn/history.md).
 
 Nothing inside such a node shows that it has slept, so it dates the commit by the old time (core/shard/src/history.rs).
 This is a race. The control leaves the clocks running."""

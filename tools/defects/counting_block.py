@@ -1,5 +1,5 @@
 """On an idle node with --memory 256MiB, a block of 400 KB sets 30,000 keys and then asks DBSIZE, or
-RANDOMKEY, 130 times. It must be answered, if only with an error (docs/commands.md, Limits).
+RANDOMKEY, 130 times. It must be answered, if only with an error (docs/reference/commands.md, Limits).
 Each of those commands added a step for every key that the block had written, and no limit counted
 them (core/redis/src/commands/scans.rs). The block grew towards four million steps, until the node
 closed its connection for want of memory. Many clients then send it again.

@@ -1,6 +1,6 @@
 """One node's log is cut short, so it says WAITING, and another has bad blocks in a table, so it says
 DAMAGED. Every shard still serves. The operator adds two nodes and decommissions the bad ones, as
-docs/runbook.md says. Every shard must go on serving, and both commands must end.
+docs/runbook/ says. Every shard must go on serving, and both commands must end.
 A damaged node went on leading shards, and a leader reads all of a shard's rows to copy them. That
 met the bad blocks, and stopped replicas whose votes their shards needed."""
 

@@ -1,6 +1,6 @@
 """History is on, and the nodes have --memory 256MiB and four workers. One block writes 29 strings of 1 MiB, and
 sixteen consumers of one node keep asking for it. They may be refused, but `--memory` is "the bound on resident
-memory" (docs/configuration.md), and a container that has the 10% more which that page asks for would be killed.
+memory" (docs/reference/configuration.md), and a container that has the 10% more which that page asks for would be killed.
 
 A node sends one large page at a time, but each worker fetched its own before anyone knew that it was large
 (core/coordinator/src/tasks/history.rs). The control has one consumer."""

@@ -1,5 +1,5 @@
 """A node of 256 MiB holds 1,200 strings of 1 MB. Five hundred clients send transactions with guards on ten of them
-each. They may be refused, but `--memory` is "the bound on resident memory" (docs/configuration.md), and a container
+each. They may be refused, but `--memory` is "the bound on resident memory" (docs/reference/configuration.md), and a container
 that has the 10% more which that page asks for would be killed.
 
 The cache kept the strings of waiting requests, and each thread that read them kept free memory of its own.

@@ -1,6 +1,6 @@
 """History is on, and the nodes have --memory 256MiB. Hashes with names of 4,000 bytes are each written
 forty times, 500 fields at a time. Each line has 2 MB, which fits in a reply. The feed must get past
-them, a key's history must be readable, and no node may take twice its memory (docs/history.md).
+them, a key's history must be readable, and no node may take twice its memory (docs/learn/history.md).
 Pages were bounded by the size of their records, which name a key once, while a line names it once for
 each field (core/coordinator/src/tasks/history.rs). The control's names are short."""
 

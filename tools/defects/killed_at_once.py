@@ -16,7 +16,7 @@ A, B, C = 0, 1, 2
 
 
 def unmonitored(cluster, status):
-    """Complains unless the alert of docs/monitoring.md fires for A alone, and so does its check of status."""
+    """Complains unless the alert of docs/operate/monitoring.md fires for A alone, and so does its check of status."""
     counts = []
     for node in (A, B, C):
         found = re.search(r"set_aside_files:(\d+)", str(cluster.client(node)("INFO")))

@@ -1,7 +1,7 @@
 """As in late_slow_backlog.py, a client on a link of 1 Mbit/s sends a pipeline to a paused node, gives up without
 hanging up, and sets its last key to a newer value through another node. The node is resumed, but half a second
 later it stands still again for a second and a half. The acknowledged value must stay: a large backlog is stale
-until the connection "has been quiet for over a second" (docs/commands.md), and this client never stops.
+until the connection "has been quiet for over a second" (docs/reference/commands.md), and this client never stops.
 The node took a second in which it had read nothing for one in which nothing was sent
 (shell/server/src/clients.rs). The control leaves out the second pause."""
 

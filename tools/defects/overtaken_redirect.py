@@ -1,7 +1,7 @@
 """A cluster-mode client pipelines a GET and then a SET of the same key to a node that is cut off, and the network
 delivers them in two segments. The GET is answered MOVED. Like stock clients, this one follows a redirect, sends a
 command again if its connection was lost, and hands any other error to its caller. The GET must not see the SET,
-since commands without an ID "take effect as if run in the order sent" (docs/commands.md).
+since commands without an ID "take effect as if run in the order sent" (docs/reference/commands.md).
 The node closed the connection with its MOVED (core/redis/src/session/redirects.rs), so the SET was lost, and was
 sent again apart from the GET. The control sends no SET."""
 

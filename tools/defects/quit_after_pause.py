@@ -1,5 +1,5 @@
 """A client sends some writes and QUIT to a paused node, and closes its sending side, as `nc -N` does. When the node is
-resumed, it must get all its replies and then the end of the stream (docs/commands.md).
+resumed, it must get all its replies and then the end of the stream (docs/reference/commands.md).
 A node withholds the last byte of its replies until a backlog has ended, which it judges only when it has found the
 socket empty (shell/server/src/clients/backlog.rs). After QUIT it reads no more, so it kept that byte and the
 connection for good. The control leaves out the pause."""

@@ -1,4 +1,4 @@
-"""Runs the recipes of docs/economy.md and the Python examples as the checkout in PROJECT has them."""
+"""Runs the recipes of docs/learn/economy.md and the Python examples as the checkout in PROJECT has them."""
 
 import os
 import re
@@ -29,7 +29,7 @@ def needs(*tools):
 def recipe(cluster, call, db=None):
     """Calls one of the page's functions, and returns the words of the reply."""
     needs("redis-cli")
-    functions = re.sub(r"(?m)^> ", "", "".join(FUNCTION.findall(page("economy.md"))))
+    functions = re.sub(r"(?m)^> ", "", "".join(FUNCTION.findall(page("learn/economy.md"))))
     db = db or f"redis-cli -p {cluster.port}"
     script = f'db() {{ {db} "$@"; }}\n{functions}\n{call}'
     return subprocess.run(["bash", "-c", script], capture_output=True, text=True).stdout.split()
@@ -58,7 +58,7 @@ def enable_history(cluster):
 
 
 def undo(cluster, *ids):
-    """Reverses these transactions as docs/history.md does. Returns what undo.py printed last."""
+    """Reverses these transactions as docs/learn/history.md does. Returns what undo.py printed last."""
     needs("jq")
     program, environment = python()
     pick = "select(" + " or ".join(f'.id == "{id}"' for id in ids) + ")"

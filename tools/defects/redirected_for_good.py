@@ -1,5 +1,5 @@
 """A cluster-mode client is answered MOVED, and goes on sending commands faster than it reads their replies. All are
-refused, so the node must close the connection (docs/commands.md), or the client never writes again.
+refused, so the node must close the connection (docs/reference/commands.md), or the client never writes again.
 The time until then ran only while no reply was left to send (core/redis/src/session/redirects.rs).
 The control sends nothing more."""
 

@@ -1,5 +1,5 @@
 """A client holds a snapshot of an empty cluster, and an admin restores a backup into that cluster. The
-restore must finish, or else say that a snapshot is in its way (docs/backup.md, "Restoring", refuses only
+restore must finish, or else say that a snapshot is in its way (docs/operate/backup.md, "Restoring", refuses only
 a cluster that has a key or an outcome). It says nothing for a minute, and then fails with UNKNOWN.
 A shard answers an inspection only if it is idle, and otherwise drops it
 (core/shard/src/backup/restore.rs:211). The control ends the snapshot first. The cluster has one node,

@@ -1,5 +1,5 @@
 """Some blocks with IDs each take the union of about 200,000 sets, within every limit. A backup is then
-taken, and must be restored into a new cluster with the same --memory (docs/backup.md).
+taken, and must be restored into a new cluster with the same --memory (docs/operate/backup.md).
 An outcome keeps three bytes for each empty set, which its limit does not count, so one can take 750 KB.
 A restore added an entry to its order before it looked at the order's size (shell/cli/src/backup/restore.rs),
 and a node refuses an order with more than 1 MiB of tags and lengths. `restore --check` called the backup

@@ -1,6 +1,6 @@
 """A node with four workers is paused for a moment, and an admin is deleted meanwhile. After the `OK`, that
 admin's connections to the paused node send `HISTORY DISABLE`, each behind a different number of pings.
-None of them may take effect (docs/security.md).
+None of them may take effect (docs/operate/security.md).
 
 One worker passed such a request to another, which had already taken up the new users, and so sent it
 on as if it had been let in under those (shell/server/src/worker/driver.rs). The control has one worker."""

@@ -1,5 +1,5 @@
 """Players trade swords across shards while a continuous backup runs, and then all three replicas of a
-shard are lost. The operator follows docs/runbook.md: a partial backup, `recover`, and then, since no
+shard are lost. The operator follows docs/runbook/: a partial backup, `recover`, and then, since no
 replica survives, a restore of the whole backup into a new cluster. There every sword must have one
 owner, the coins must add up, and no resent ID may run twice. The backup must not have gone on across
 the recovery, and the partial one must be refused. The runbook once advised copying the lost shard's

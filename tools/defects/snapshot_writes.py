@@ -1,6 +1,6 @@
 """A connection pins a snapshot of an empty cluster, and another then makes some keys. The first sends
 FLUSHALL, COPY, SMOVE and a block of FLUSHALL. Each must be refused, as every write in a snapshot is
-(docs/interface.md). A block that only reads, with LCS or RANDOMKEY, must be served.
+(docs/reference/interface.md). A block that only reads, with LCS or RANDOMKEY, must be served.
 Cause: only the request that a command ended in was judged (core/redis/src/client.rs). A write that
 found nothing to do in the snapshot made none, and so FLUSHALL was answered OK with every key in place.
 A block that reads first ends in a write request, which only checks that its keys are unchanged.

@@ -1,5 +1,5 @@
 """A client takes three seconds over its TLS handshake with a healthy node, and then sends its login and a write
-together. The write must be taken, since only "a node that has stood still" refuses it (docs/commands.md).
+together. The write must be taken, since only "a node that has stood still" refuses it (docs/reference/commands.md).
 The node counted the whole handshake as time for which the input might have waited
 (shell/server/src/acceptor/tls_handshaker.rs). The control's handshake is prompt."""
 

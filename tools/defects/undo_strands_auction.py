@@ -1,8 +1,8 @@
-"""An auction of docs/economy.md is closed too early by a bug, and undo.py reverses the close, which puts
+"""An auction of docs/learn/economy.md is closed too early by a bug, and undo.py reverses the close, which puts
 the item and the bid back in escrow. When the time has come the game closes it again. If the recipe
 answers `committed`, the winner must have the item and the seller the coins.
-The recipe's ID is `{n}close-at-AMOUNT` (docs/economy.md:242), which has its outcome already, so the
-close is answered `committed` and does nothing, however often it is sent. docs/history.md does not say
+The recipe's ID is `{n}close-at-AMOUNT` (docs/learn/economy.md:242), which has its outcome already, so the
+close is answered `committed` and does nothing, however often it is sent. docs/learn/history.md does not say
 that a reversed ID stays used. A reversed `grant`, `loot` or `list` is answered in the same way."""
 
 import json

@@ -13,6 +13,6 @@ The second returned and became a voter. With both down, the first was started on
 
 **The wrong guess** was that a copy from just after a join would show it. None of those that were tried did, because the map that was saved with the newcomer already gave it replicas.
 
-**Its limit.** `status` does not know who votes. Voters that all answer it, and have yet to hear from each other, are also said to wait for an operator, although they need none. The words "if they reach each other" and [the runbook](../../../docs/runbook.md#a-node-that-waits) cover that.
+**Its limit.** `status` does not know who votes. Voters that all answer it, and have yet to hear from each other, are also said to wait for an operator, although they need none. The words "if they reach each other" and [the runbook](../../../docs/runbook/node-that-waits.md) cover that.
 
 **The cost.** While a node that really holds nothing is down, `status` speaks of a missing replica. No format changed.

@@ -19,7 +19,7 @@ The mechanism is gone, and `a_pipeline_that_holds_one_txn_twice_is_not_redirecte
 It cannot have held the write back, since it was not yet cut off. To send the first client away it has only these means, and the second may answer each by sending its whole pipeline again:
 
 - `MOVED`.
-- `CLUSTERDOWN`, `TRYAGAIN`, `LOADING` or `READONLY`, which [the interface](../../../docs/interface.md) forbids for that reason.
+- `CLUSTERDOWN`, `TRYAGAIN`, `LOADING` or `READONLY`, which [the interface](../../../docs/reference/interface.md) forbids for that reason.
 - Closing the connection, or falling silent until the client does.
 
 The second `GET a` then carries nothing that tells it from a new read, which must see the acknowledged write. A push message would repeat nothing, but a client that speaks RESP2 cannot be sent one.

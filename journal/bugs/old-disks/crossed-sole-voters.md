@@ -5,7 +5,7 @@ After a power cut in a growing cluster, the simulator's operator left two sole v
 **How it showed.** In seed 775001416 at `a57780a`, no shard had a leader a minute after the faults had ended. The power was cut while a cluster of one node was gaining a second.
 Each node was the only voter of one shard, and had a learner of another that was a little behind its voter.
 
-**The cause** was in the test. [An only voter waits for `trust-disk`](../../../docs/runbook.md#a-node-that-waits) after a reboot, by design, and a learner that is behind it waits until it has a leader.
+**The cause** was in the test. [An only voter waits for `trust-disk`](../../../docs/runbook/node-that-waits.md) after a reboot, by design, and a learner that is behind it waits until it has a leader.
 The simulated operator trusts a node only if each of its waiting replicas can do nothing else, so that it hides no wait that should end by itself. It took each learner for one that should, and so trusted neither node.
 
 **The fix.** [That operator](../../../tools/simulator/src/faults/disk_copies.rs) now passes over a learner whose only voter is running and waiting.

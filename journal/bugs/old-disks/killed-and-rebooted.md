@@ -25,7 +25,7 @@ On real processes, three nodes were killed with writes in flight, one of them re
 **Keeping a copy at every fork** was tried only by hand. `salvage` opens whole directories, and prints only counts. A copy of the killed node's whole directory did give back its last key, through `--new-cluster` and `recover`.
 So the node would have to stop and copy its log and engine before an append, a snapshot or the shard map could touch the entries. It would hold that space until an operator came, after rightly trusted reboots too.
 
-**The fix.** The witness need not know. Before it loses uncommitted entries beyond a fork, its disk writes them out as text, and it rejoins as before. The node's log names the file, `status` says `SET ASIDE`, and only [an operator](../../../docs/runbook.md#set-aside) deletes it.
+**The fix.** The witness need not know. Before it loses uncommitted entries beyond a fork, its disk writes them out as text, and it rejoins as before. The node's log names the file, `status` says `SET ASIDE`, and only [an operator](../../../docs/runbook/set-aside.md) deletes it.
 The request goes through the log's own queue, so the copy is durable before the write that destroys its original. There are four ways to lose an entry.
 
 | way | how the replica knows of the fork |
@@ -41,7 +41,7 @@ Entries that hold only a shard's bookkeeping make no file. Nor do those of the s
 `entries_that_a_fork_leaves_out_are_set_aside_before_the_same_write_destroys_them` tests the real disk. The mutants are `set_aside_append`, `set_aside_snapshot`, `set_aside_first`, `set_aside_deletion` and `set_aside_forgotten`.
 The script used to accept only the key or the word `DIVERGED`. It now also accepts a file on the witness with that key and its value, if `status` names that node and is healthy, both before and after the witness restarts. The two scripts that share its code still require `DIVERGED`.
 
-**The alarm** was at first only a clause in the verdict, which no monitoring reads. The metric `set_aside_files` now counts the files, `diverged_replicas` does the same for `DIVERGED`, which had none either, and [both have an alert](../../../docs/monitoring.md#whether-writes-were-lost). The console no longer shows such a cluster as well. The script requires the metric on the witness, and on no other node.
+**The alarm** was at first only a clause in the verdict, which no monitoring reads. The metric `set_aside_files` now counts the files, `diverged_replicas` does the same for `DIVERGED`, which had none either, and [both have an alert](../../../docs/operate/monitoring.md#whether-writes-were-lost). The console no longer shows such a cluster as well. The script requires the metric on the witness, and on no other node.
 
 **The cost.** After a disk was rightly trusted, the node that was missing may report writes that were never acknowledged. That stops nothing, and `healthy` stays true. Its log waits for three more syncs for each such shard, and for room if the disk has none. The format between nodes is 15, since a node's report counts its files.
 

@@ -16,4 +16,4 @@ Two nodes that had moved to new directories missed acknowledged keys when they w
 - Comparing only the marks of one peer address would miss a move that also changes the port.
 - Any comparison at the old directory's start needs the new directory's file, which is removed once its volume has been missing for an hour. And two directories count their writes apart once they have parted, so the higher mark need not be the current one.
 
-**The cost.** A node that goes back to an earlier directory needs the word of current replicas, even if the directory that it tried meanwhile was the wrong one. If a majority of a shard's nodes do so, they wait for `trust-disk`, as they already did after an old copy had been tried in the same directory. The file in `--run-dir` has one more field, so the first start of this build has no evidence. A machine still knows nothing of a directory that ran on another machine, or with another `--run-dir`, so the files that such a move leaves behind must still [be erased](../../../docs/runbook.md#moves-and-copies).
+**The cost.** A node that goes back to an earlier directory needs the word of current replicas, even if the directory that it tried meanwhile was the wrong one. If a majority of a shard's nodes do so, they wait for `trust-disk`, as they already did after an old copy had been tried in the same directory. The file in `--run-dir` has one more field, so the first start of this build has no evidence. A machine still knows nothing of a directory that ran on another machine, or with another `--run-dir`, so the files that such a move leaves behind must still [be erased](../../../docs/runbook/moves-and-copies.md).

@@ -17,4 +17,4 @@ The new refusal also hid the one for an expiring hash, so that test now requires
 
 **Wrong guesses.** The four earlier checks.
 
-**The cost.** A transaction that wrote an integer to any other key is refused, even if that is a price, until the key is named in `INVENTORIES`. That includes the listings, auction openings and bids of [the recipes](../../../docs/economy.md).
+**The cost.** A transaction that wrote an integer to any other key is refused, even if that is a price, until the key is named in `INVENTORIES`. That includes the listings, auction openings and bids of [the recipes](../../../docs/learn/economy.md).

@@ -8,7 +8,7 @@ The simulator took an interrupted `tallyport recover` to have rebuilt a shard wh
 The check already allows for that, if the first command changed nothing. But it judged this by the shards' generations since the command began, and the planner had begun a move for balance in its first second.
 
 **The fix.** The [check](../../../tools/simulator/src/disaster.rs) asks whether the map has declared the nodes lost, which every recovery does and nothing else can. What it then requires of the listings is as before.
-It no longer excuses a second recovery's interrupted command, so it is stricter there. The [runbook](../../../docs/runbook.md#nodes-that-are-gone-for-good) now says which of two listings to go by.
+It no longer excuses a second recovery's interrupted command, so it is stricter there. The [runbook](../../../docs/runbook/lost-nodes.md) now says which of two listings to go by.
 
 **The test** is the seed. With this change alone it takes the same course, and passes.
 

@@ -93,7 +93,7 @@ fn every_keyword_that_a_block_can_hold_has_an_example() {
 
 #[test]
 fn the_reference_lists_every_command_as_it_is_declared() {
-    let reference = include_str!("../../../../docs/commands.md").replace("\\|", "|");
+    let reference = include_str!("../../../../docs/reference/commands.md").replace("\\|", "|");
     for (_, command) in TABLE.all().filter(|(_, command)| command.keys != Keys::Clauses) {
         let usage = format!("{} {}", command.name.to_uppercase(), command.syntax);
         assert!(reference.contains(&format!("`{}`", usage.trim())), "{usage} is missing");

@@ -1,4 +1,4 @@
-//! The procedures of `docs/runbook.md`, step by step. Its last section says where the others are.
+//! The procedures of `docs/runbook/`, step by step. `tools/PROMISES.md` says where the others are.
 
 use std::{fs, process::Command, thread::sleep, time::Duration};
 

@@ -17,7 +17,7 @@ const RATE_INTERVAL: Duration = Duration::from_secs(1);
 const HOT_KEYS: usize = 5;
 const HOT_KEY_BYTES: usize = 128;
 
-/// One worker's counters and gauges at one moment. docs/monitoring.md explains each.
+/// One worker's counters and gauges at one moment. docs/operate/monitoring.md explains each.
 #[derive(Debug, Clone, Default)]
 pub struct WorkerMetrics {
     pub at: Instant,

@@ -1,5 +1,5 @@
 //! A node's metrics, for `INFO` and `/metrics`. Reading them disturbs no worker, and they are at
-//! most a moment old. docs/monitoring.md says what each one means.
+//! most a moment old. docs/operate/monitoring.md says what each one means.
 
 use std::sync::atomic::Ordering::Relaxed;
 

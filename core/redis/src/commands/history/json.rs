@@ -1,4 +1,4 @@
-//! A transaction as one line of JSON. docs/history.md describes the format.
+//! A transaction as one line of JSON. docs/learn/history.md describes the format.
 //!
 //! It is written directly, because a worker does this for every transaction of a feed. Nothing bounds
 //! the length of a line, so it is written in pieces, none of which has more than one change.
