@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Address, ClusterId, GroupId, NodeId,
+    Address, ClusterId, GroupId, NodeId, SlotMap,
     event::Event,
     protocol::ToShard,
     request::{Answer, Ticket},
@@ -14,8 +14,8 @@ use crate::latency::Latency;
 
 /// What a coordinator needs of the shard map.
 pub trait Directory: Send + Sync {
-    /// How many shards the cluster has.
-    fn shards(&self) -> u16;
+    /// Which shard owns which slots.
+    fn slots(&self) -> SlotMap;
     /// The nodes that hold the shard, the likeliest leader first.
     fn replicas(&self, shard: GroupId) -> Vec<NodeId>;
     /// The cluster's ID, which is part of each cursor of the change feed.

@@ -16,7 +16,8 @@ use std::{
 
 use slab::Slab;
 use tallyport_model::{
-    Address, Blob, Clock, Endpoint, GroupId, HashMap, Instant, NodeId, Pressure, Slot, codec,
+    Address, Blob, Clock, Endpoint, GroupId, HashMap, Instant, NodeId, Pressure, Slot, SlotMap,
+    codec,
     control::{ControlRequest, ControlResponse, RestorePhase},
     coverage,
     cpu_cost::CpuCost,
@@ -124,11 +125,17 @@ impl Coordinator {
 
     /// Until this is called, every request is `Unavailable`.
     pub fn set_routes(&mut self, directory: Arc<dyn Directory>) {
-        for shard in (self.context.routes.shards()..directory.shards()).map(GroupId) {
+        let shards = directory.slots().shard_count();
+        for shard in (self.context.routes.shards()..shards).map(GroupId) {
             self.admission.add_shard(shard, &self.context.tuning);
         }
-        self.awaiting_leader.resize(directory.shards().into(), Vec::new());
+        self.awaiting_leader.resize(shards.into(), Vec::new());
         self.context.routes.set_directory(directory);
+    }
+
+    /// Which shard owns which slots, by the latest routes.
+    pub fn slots(&self) -> &SlotMap {
+        &self.context.routes.slots
     }
 
     /// Takes a request. Its ticket gets exactly one answer.
@@ -157,7 +164,7 @@ impl Coordinator {
         if let Request::Outages = request {
             return self.context.answer(ticket, Answer::Outages(self.outages(clock.now())));
         }
-        if is_invalid_fill(&request, self.context.routes.shards()) {
+        if is_invalid_fill(&request, &self.context.routes.slots) {
             return self.context.answer(ticket, Answer::Control(vec![ControlResponse::Invalid]));
         }
         let bulk = bulk_of(&request);
@@ -429,7 +436,7 @@ impl Coordinator {
     pub fn route(&mut self, slot: Slot, routine: bool, clock: &Clock) -> Option<Address> {
         let TaskContext { routes, tuning, effects, .. } = &mut self.context;
         routes.directory.as_ref()?;
-        let shard = slot.shard(routes.shards());
+        let shard = routes.slots.owner(slot);
         if !routine {
             routes.reach(shard, Duration::MAX, clock.now(), effects);
         }
@@ -591,7 +598,7 @@ impl Coordinator {
             .map(GroupId)
             .filter(|&shard| routes.silence(shard, now) >= tuning.ping_delay);
         let (lost, suspected) = silent.partition(|&shard| self.is_in_outage(shard, now));
-        Outages { shards, lost, suspected }
+        Outages { slots: routes.slots.clone(), lost, suspected }
     }
 
     /// A shorter silence than an outage may be a long turn or an election, and shows no lost majority.
@@ -637,7 +644,7 @@ impl Coordinator {
         let (ticket, submitted) = copies.remove(earliest);
         let copies = std::mem::take(copies);
         let request =
-            OutcomeRequest::for_id(id.clone(), Purpose::Reread, self.context.routes.shards());
+            OutcomeRequest::for_id(id.clone(), Purpose::Reread, &self.context.routes.slots);
         let request = OutcomeRequest { fingerprint: Some(*fingerprint), ..request };
         self.joined -= 1;
         let call = self.new_call(ticket, submitted, Task::finalize(request), clock.now());
@@ -689,14 +696,14 @@ impl Coordinator {
 
 /// Whether it would give a shard an entry that no client could have stored there. A shard does not
 /// know which slots are its own.
-fn is_invalid_fill(request: &Request, shards: u16) -> bool {
+fn is_invalid_fill(request: &Request, slots: &SlotMap) -> bool {
     let Request::Control { shard, control: ControlRequest::Restore(_, RestorePhase::Fill(all)) } =
         request
     else {
         return false;
     };
-    let is_only = |home| shard.map_or(shards == 1, |asked| asked == home);
-    !all.iter().all(|entry| entry.is_valid() && is_only(entry.slot().shard(shards)))
+    let is_only = |home| shard.map_or(slots.shard_count() == 1, |asked| asked == home);
+    !all.iter().all(|entry| entry.is_valid() && is_only(slots.owner(entry.slot())))
 }
 
 /// What a request counts for against `max_request_bytes`.

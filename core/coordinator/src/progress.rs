@@ -1,7 +1,7 @@
 //! Where a task stands after it has done all that it can.
 
 use tallyport_model::{
-    Blob, GroupId, Slot,
+    Blob, GroupId, SlotMap,
     request::{Answer, IdempotencyKey},
     step::StepError,
 };
@@ -54,13 +54,17 @@ pub enum Purpose {
 }
 
 impl OutcomeRequest {
-    pub fn for_id(id: Blob, purpose: Purpose, shards: u16) -> OutcomeRequest {
-        let shard = Slot::of(&id).shard(shards);
+    pub fn for_id(id: Blob, purpose: Purpose, slots: &SlotMap) -> OutcomeRequest {
+        let shard = slots.owner_of_key(&id);
         OutcomeRequest { id, shard, fingerprint: None, purpose, in_doubt: false }
     }
 
-    pub fn for_transaction(key: &IdempotencyKey, purpose: Purpose, shards: u16) -> OutcomeRequest {
-        let request = OutcomeRequest::for_id(key.id.clone(), purpose, shards);
+    pub fn for_transaction(
+        key: &IdempotencyKey,
+        purpose: Purpose,
+        slots: &SlotMap,
+    ) -> OutcomeRequest {
+        let request = OutcomeRequest::for_id(key.id.clone(), purpose, slots);
         OutcomeRequest { fingerprint: Some(key.fingerprint), ..request }
     }
 }

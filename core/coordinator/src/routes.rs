@@ -12,7 +12,7 @@ mod followers;
 use std::{sync::Arc, time::Duration};
 
 use tallyport_model::{
-    Address, ClusterId, Endpoint, GroupId, Instant, NodeId, coverage, protocol::ToShard,
+    Address, ClusterId, Endpoint, GroupId, Instant, NodeId, SlotMap, coverage, protocol::ToShard,
 };
 
 use self::followers::Followers;
@@ -35,6 +35,8 @@ const MAX_PING_SLOWDOWN: usize = 20;
 #[derive(Default)]
 pub struct Routes {
     pub directory: Option<Arc<dyn Directory>>,
+    /// Which shard owns which slots. It means nothing until there is a directory.
+    pub slots: SlotMap,
     routes: Vec<Route>,
     /// The shards that owe an answer.
     watched: Vec<GroupId>,
@@ -85,7 +87,8 @@ impl Routes {
     }
 
     pub fn set_directory(&mut self, directory: Arc<dyn Directory>) {
-        self.routes.resize(directory.shards().into(), Route::default());
+        self.slots = directory.slots();
+        self.routes.resize(self.slots.shard_count().into(), Route::default());
         self.routes.iter_mut().for_each(|route| route.followers.forget_order());
         self.directory = Some(directory);
     }

@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 use tallyport_model::{
-    GroupId, Slot,
+    GroupId, Slot, SlotMap,
     protocol::LockRank,
     step::{Output, Step},
 };
@@ -41,11 +41,11 @@ pub struct ShardBatches {
 }
 
 impl ShardBatches {
-    pub fn divide(steps: Vec<Step>, shards: u16) -> ShardBatches {
+    pub fn divide(steps: Vec<Step>, slots: &SlotMap) -> ShardBatches {
         let mut divided = ShardBatches { batches: SmallVec::new(), order: SmallVec::new() };
         let indexes: SmallVec<[u16; 16]> = steps
             .iter()
-            .map(|step| divided.find_or_add(Slot::of(&step.key), shards) as u16)
+            .map(|step| divided.find_or_add(Slot::of(&step.key), slots) as u16)
             .collect();
         let answered = steps.iter().zip(&indexes).filter(|(step, _)| step.answered);
         divided.order.extend(answered.map(|(_, &index)| index));
@@ -60,8 +60,8 @@ impl ShardBatches {
     }
 
     /// The batch for the shard that owns `slot`, added if there is none.
-    pub fn find_or_add(&mut self, slot: Slot, shards: u16) -> usize {
-        let shard = slot.shard(shards);
+    pub fn find_or_add(&mut self, slot: Slot, slots: &SlotMap) -> usize {
+        let shard = slots.owner(slot);
         self.find(shard).unwrap_or_else(|| {
             let steps = Vec::new();
             self.batches.push(ShardBatch {

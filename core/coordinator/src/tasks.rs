@@ -50,40 +50,40 @@ pub enum Task {
 
 impl Task {
     pub fn new(request: Request, context: &TaskContext, now: Instant) -> Task {
-        let (shards, tuning) = (context.routes.shards(), &context.tuning);
+        let (slots, tuning) = (&context.routes.slots, &context.tuning);
         match request {
-            Request::Read(steps) => Task::Read(Read::new(steps, shards, tuning.max_reply_bytes)),
+            Request::Read(steps) => Task::Read(Read::new(steps, slots, tuning.max_reply_bytes)),
             Request::MergedRead(steps) => {
-                Task::Read(Read::new(steps, shards, tuning.large_bytes_limit))
+                Task::Read(Read::new(steps, slots, tuning.large_bytes_limit))
             }
             Request::Write { steps, idempotency_key } => {
-                Task::Write(Write::new(steps, idempotency_key, shards, now))
+                Task::Write(Write::new(steps, idempotency_key, slots, now))
             }
             Request::MergedWrite { steps, tied } => {
-                Task::Write(Write::new(steps, None, shards, now).with_tied_keys(tied))
+                Task::Write(Write::new(steps, None, slots, now).with_tied_keys(tied))
             }
             Request::Abort { idempotency_key, fault } => Task::finalize(
-                OutcomeRequest::for_transaction(&idempotency_key, Purpose::Abort(fault), shards),
+                OutcomeRequest::for_transaction(&idempotency_key, Purpose::Abort(fault), slots),
             ),
             Request::Outcome { id } => {
-                Task::finalize(OutcomeRequest::for_id(id, Purpose::Outcome, shards))
+                Task::finalize(OutcomeRequest::for_id(id, Purpose::Outcome, slots))
             }
             Request::Peek { id } => {
-                Task::finalize(OutcomeRequest::for_id(id, Purpose::Peek, shards))
+                Task::finalize(OutcomeRequest::for_id(id, Purpose::Peek, slots))
             }
-            Request::KeyScan(scope) => Task::KeyScan(KeyScanTask::new(scope, None, shards)),
+            Request::KeyScan(scope) => Task::KeyScan(KeyScanTask::new(scope, None, slots)),
             Request::KeyScanPinned(pin, scope) => {
-                Task::KeyScan(KeyScanTask::new(scope, Some(pin), shards))
+                Task::KeyScan(KeyScanTask::new(scope, Some(pin), slots))
             }
-            Request::Pin => Task::Broadcast(Broadcast::pin(shards).into()),
+            Request::Pin => Task::Broadcast(Broadcast::pin(slots).into()),
             Request::ReadPinned(pin, steps) => {
-                Task::Broadcast(Broadcast::read(pin, steps, shards).into())
+                Task::Broadcast(Broadcast::read(pin, steps, slots).into())
             }
             Request::Control { shard, control } => {
-                Task::Broadcast(Broadcast::relay(control, shard, shards).into())
+                Task::Broadcast(Broadcast::relay(control, shard, slots).into())
             }
             Request::History(request) => {
-                Task::Broadcast(Broadcast::history(*request, shards).into())
+                Task::Broadcast(Broadcast::history(*request, slots).into())
             }
             Request::Unpin(_)
             | Request::Outages

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use tallyport_coordinator::{Coordinator, Directory, Effect, Tuning};
 use tallyport_model::{
-    Address, Clock, Endpoint, GroupId, Instant, NodeId, Pressure, Timestamp,
+    Address, Clock, Endpoint, GroupId, Instant, NodeId, Pressure, SlotMap, Timestamp,
     protocol::{ReadResult, ToCoordinator, ToShard},
     request::{Answer, Request, Ticket},
     step::{Op, Step},
@@ -15,8 +15,8 @@ const BURST: u64 = 150;
 struct OneShard;
 
 impl Directory for OneShard {
-    fn shards(&self) -> u16 {
-        1
+    fn slots(&self) -> SlotMap {
+        SlotMap::even(1)
     }
 
     fn replicas(&self, _: GroupId) -> Vec<NodeId> {

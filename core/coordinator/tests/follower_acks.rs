@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tallyport_coordinator::{Coordinator, Directory, Effect, Tuning};
 use tallyport_model::{
-    Address, Clock, Endpoint, GroupId, Instant, NodeId, Pressure, ReplicaId, Timestamp,
+    Address, Clock, Endpoint, GroupId, Instant, NodeId, Pressure, ReplicaId, SlotMap, Timestamp,
     protocol::{LeaderAck, ReadResult, Refusal, ToCoordinator, ToShard},
     request::{Answer, Outcome, Request, Ticket},
     step::{Op, Output, Reason, Step, StepError},
@@ -16,8 +16,8 @@ const ACK: LeaderAck = LeaderAck { replica: ReplicaId(2), incarnation: 1, term: 
 struct OneShard;
 
 impl Directory for OneShard {
-    fn shards(&self) -> u16 {
-        1
+    fn slots(&self) -> SlotMap {
+        SlotMap::even(1)
     }
 
     fn replicas(&self, _: GroupId) -> Vec<NodeId> {

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use tallyport_coordinator::{Coordinator, Directory, Effect, Tuning};
 use tallyport_model::{
-    Address, Clock, ClusterId, Endpoint, GroupId, Instant, NodeId, Pressure, Timestamp,
+    Address, Clock, ClusterId, Endpoint, GroupId, Instant, NodeId, Pressure, SlotMap, Timestamp,
     history::{Cursor, HistoryRequest, Partition, Position, Start},
     protocol::{Refusal, ToCoordinator, ToShard},
     request::{Answer, Request, Ticket},
@@ -14,8 +14,8 @@ use tallyport_model::{
 struct TwoShards;
 
 impl Directory for TwoShards {
-    fn shards(&self) -> u16 {
-        2
+    fn slots(&self) -> SlotMap {
+        SlotMap::even(2)
     }
 
     fn replicas(&self, shard: GroupId) -> Vec<NodeId> {

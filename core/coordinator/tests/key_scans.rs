@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tallyport_coordinator::{Coordinator, Directory, Effect, Tuning};
 use tallyport_model::{
-    Address, Blob, Clock, Endpoint, GroupId, Instant, NodeId, Pressure, Timestamp,
+    Address, Blob, Clock, Endpoint, GroupId, Instant, NodeId, Pressure, SlotMap, Timestamp,
     key_scan::{Cursor, KeyScan, Scope},
     protocol::{ToCoordinator, ToShard},
     request::{Answer, Request, Ticket},
@@ -15,8 +15,8 @@ const PAGE: usize = 100;
 struct OneShard;
 
 impl Directory for OneShard {
-    fn shards(&self) -> u16 {
-        1
+    fn slots(&self) -> SlotMap {
+        SlotMap::even(1)
     }
 
     fn replicas(&self, _: GroupId) -> Vec<NodeId> {

@@ -4,15 +4,15 @@ use std::{sync::Arc, time::Duration};
 
 use tallyport_coordinator::{Coordinator, Directory, Effect, Tuning};
 use tallyport_model::{
-    Clock, GroupId, Instant, NodeId, Slot, Timestamp,
+    Clock, GroupId, Instant, NodeId, Slot, SlotMap, Timestamp,
     request::{Answer, Request, Ticket},
 };
 
 struct Fleet;
 
 impl Directory for Fleet {
-    fn shards(&self) -> u16 {
-        Slot::COUNT
+    fn slots(&self) -> SlotMap {
+        SlotMap::even(Slot::COUNT)
     }
 
     fn replicas(&self, shard: GroupId) -> Vec<NodeId> {

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use tallyport_coordinator::{Coordinator, Directory, Effect, Tuning};
 use tallyport_model::{
-    Address, Clock, Endpoint, GroupId, Instant, NodeId, Pressure, Timestamp,
+    Address, Clock, Endpoint, GroupId, Instant, NodeId, Pressure, SlotMap, Timestamp,
     protocol::{LockRank, ToCoordinator, ToShard, WriteResult},
     request::{Request, Ticket},
     step::{Op, Step},
@@ -16,8 +16,8 @@ const KEYS: [&str; 2] = ["bar", "foo"];
 struct TwoShards;
 
 impl Directory for TwoShards {
-    fn shards(&self) -> u16 {
-        2
+    fn slots(&self) -> SlotMap {
+        SlotMap::even(2)
     }
 
     fn replicas(&self, shard: GroupId) -> Vec<NodeId> {

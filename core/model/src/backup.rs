@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{fetch::PageFetch, roll_forward::RollForward};
 use crate::{
-    Blob, GroupId, Slot, Threshold, Timestamp,
+    Blob, GroupId, Slot, SlotMap, SlotRange, Threshold, Timestamp,
     control::{ControlRequest, Page},
     history::{
         Epoch, HistoryStatus, Position, QueryResult, Selection, ShardQuery, ShardReport,
@@ -79,14 +79,20 @@ pub struct Export {
 pub struct ExcludedShards {
     /// The shards that are left out.
     pub shards: Vec<GroupId>,
-    /// How many shards the cluster has.
-    pub total: u16,
+    /// Their slots.
+    ranges: Vec<SlotRange>,
 }
 
 impl ExcludedShards {
+    /// Leaves out these shards of a cluster that is divided so.
+    pub fn new(shards: Vec<GroupId>, slots: &SlotMap) -> ExcludedShards {
+        let ranges = shards.iter().filter_map(|&shard| slots.range(shard)).collect();
+        ExcludedShards { shards, ranges }
+    }
+
     /// Whether the shard that owns this slot is left out.
     pub fn contains(&self, slot: Slot) -> bool {
-        self.total > 0 && self.shards.contains(&slot.shard(self.total))
+        self.ranges.iter().any(|range| range.contains(slot))
     }
 }
 

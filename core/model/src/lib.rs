@@ -36,6 +36,7 @@ pub use types::{
     overload::{OverloadDetector, TOLERABLE_WAIT},
     pressure::Pressure,
     slot::Slot,
+    slot_map::{SlotMap, SlotRange},
     time::{Clock, Instant, Mark, TimeLeft, Timestamp},
     wall_time,
 };

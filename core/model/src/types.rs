@@ -6,5 +6,6 @@ pub mod ids;
 pub mod overload;
 pub mod pressure;
 pub mod slot;
+pub mod slot_map;
 pub mod time;
 pub mod wall_time;

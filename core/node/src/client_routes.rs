@@ -49,10 +49,6 @@ impl ClientRoutes {
         (self.map, self.map_changed) = (Some(map.clone()), now);
     }
 
-    pub fn shards(&self) -> Option<u16> {
-        self.map.as_ref().map(|map| map.shards)
-    }
-
     pub fn note_exit(&mut self, peer: NodeId, now: Instant) {
         self.exits.retain(|&(node, _)| node != peer);
         self.exits.push((peer, now));
@@ -93,7 +89,7 @@ impl ClientRoutes {
         now: Instant,
     ) -> Option<Redirect> {
         let map = self.map.as_ref()?;
-        let shard = slot.shard(map.shards);
+        let shard = coordinator.slots().owner(slot);
         let is_silent = |&shard: &GroupId| coordinator.silence(shard, now) >= CUT_OFF_TIMEOUT;
         let answers =
             |&shard: &GroupId| coordinator.recent_leader(shard, LEADER_TTL, now).is_some();

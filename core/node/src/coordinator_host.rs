@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use tallyport_coordinator::{self as coordinator, Coordinator, Directory};
 use tallyport_model::{
-    Address, ClusterId, Endpoint, GroupId, Instant, Message, NodeId, Pressure, Slot,
+    Address, ClusterId, Endpoint, GroupId, Instant, Message, NodeId, Pressure, Slot, SlotMap,
     placement::ShardMap,
     protocol::{ToCoordinator, ToShard},
     request::{Request, Ticket},
@@ -25,6 +25,7 @@ pub(crate) struct CoordinatorHost {
     node: NodeId,
     endpoint: Endpoint,
     map: Option<Arc<ShardMap>>,
+    slots: Option<SlotMap>,
     is_draining: bool,
     /// The `LOCATE`s that wait, at most one for each connection, and until when.
     pending_locates: Vec<(Ticket, GroupId, Instant)>,
@@ -33,12 +34,13 @@ pub(crate) struct CoordinatorHost {
 /// The shard map, as much of it as the coordinator may know.
 struct Routes {
     map: Arc<ShardMap>,
+    slots: SlotMap,
     node: NodeId,
 }
 
 impl Directory for Routes {
-    fn shards(&self) -> u16 {
-        self.map.shards
+    fn slots(&self) -> SlotMap {
+        self.slots.clone()
     }
 
     fn replicas(&self, group: GroupId) -> Vec<NodeId> {
@@ -68,14 +70,21 @@ impl CoordinatorHost {
             node: config.node,
             endpoint,
             map: None,
+            slots: None,
             is_draining: false,
             pending_locates: Vec::new(),
         }
     }
 
     pub fn set_map(&mut self, map: &Arc<ShardMap>) {
-        self.coordinator.set_routes(Arc::new(Routes { map: map.clone(), node: self.node }));
+        let slots = self.slots.insert(map.slots()).clone();
+        self.coordinator.set_routes(Arc::new(Routes { map: map.clone(), slots, node: self.node }));
         self.map = Some(map.clone());
+    }
+
+    /// Which shard owns which slots, once the node has a map.
+    pub fn slots(&self) -> Option<&SlotMap> {
+        self.slots.as_ref()
     }
 
     /// Zero until the node has a map.
@@ -139,8 +148,8 @@ impl CoordinatorHost {
     }
 
     pub fn tick(&mut self, router: &mut Router) {
-        if let Some(map) = &self.map {
-            self.lifetime_check.tick(map, router);
+        if let Some((map, slots)) = self.map.as_ref().zip(self.slots.as_ref()) {
+            self.lifetime_check.tick(map, slots, router);
         }
         if self.coordinator.deadline().is_some_and(|due| due <= router.now()) {
             self.coordinator.tick(&mut router.clock);
@@ -178,8 +187,10 @@ impl CoordinatorHost {
         follows: impl FnOnce(GroupId) -> Option<NodeId>,
         router: &mut Router,
     ) {
-        let Some(map) = &self.map else { return router.emit(Effect::Located(ticket, None)) };
-        let shard = Slot::of(key).shard(map.shards);
+        let Some((map, slots)) = self.map.as_ref().zip(self.slots()) else {
+            return router.emit(Effect::Located(ticket, None));
+        };
+        let shard = slots.owner_of_key(key);
         match follows(shard) {
             None => self.pending_locates.push((ticket, shard, router.now() + LOCATE_TIMEOUT)),
             leader => router.emit(Effect::Located(ticket, Some(location(map, shard, leader)))),

@@ -11,7 +11,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use tallyport_model::{
-    Address, Clock, Endpoint, Instant, Message, Slot, Timestamp, coverage,
+    Address, Clock, Endpoint, Instant, Message, Slot, SlotMap, Timestamp, coverage,
     placement::ShardMap,
     request::{Answer, Request, Ticket},
     step::{Lifetime, Op, ReadOp, Step, WriteOp},
@@ -122,7 +122,7 @@ impl LifetimeCheck {
 
     /// Asks the node's witnesses. If they are slow it also asks the replicas of each key's shard,
     /// without which the write could not commit anyway.
-    pub fn tick(&mut self, map: &ShardMap, router: &mut Router) {
+    pub fn tick(&mut self, map: &ShardMap, slots: &SlotMap, router: &mut Router) {
         let now = router.now();
         if self.next_question.is_none_or(|due| now < due) {
             return;
@@ -141,7 +141,7 @@ impl LifetimeCheck {
         let mut asked: BTreeSet<_> = router.clock.witnesses().fresh(own, now).collect();
         let is_due = |it: &&Held| asked.is_empty() || now - it.since >= RETRY_INTERVAL;
         let shards: BTreeSet<_> =
-            self.held.iter().take_while(is_due).map(|it| it.slot.shard(map.shards)).collect();
+            self.held.iter().take_while(is_due).map(|it| slots.owner(it.slot)).collect();
         asked.extend(shards.into_iter().flat_map(|shard| map.nodes_of(shard)));
         asked.remove(&router.node);
         let question = wall_time::Message::Ask { token: self.last_token, askers: own.0 };

@@ -6,7 +6,7 @@
 use std::{time::Duration, vec::Drain};
 
 use tallyport_model::{
-    Endpoint, Envelope, GroupId, Instant, Message, NodeId, Slot, Timestamp,
+    Endpoint, Envelope, GroupId, Instant, Message, NodeId, Slot, SlotMap, Timestamp,
     codec::Malformed,
     consistency::Consistency,
     disk::{DiskCompletion, DiskEvent, Recovered},
@@ -126,9 +126,9 @@ impl Worker {
         }
     }
 
-    /// How many shards the cluster has, once that is known.
-    pub fn shards(&self) -> Option<u16> {
-        self.client_routes.shards()
+    /// Which shard owns which slots, once that is known.
+    pub fn slots(&self) -> Option<&SlotMap> {
+        self.ctx.coordinator_host.slots()
     }
 
     /// Tells what this node's wall clock shows. It may jump either way.

@@ -20,7 +20,7 @@ mod tests;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
-use tallyport_model::{Instant, consistency::Consistency, request::Request, verify};
+use tallyport_model::{Instant, SlotMap, consistency::Consistency, request::Request, verify};
 
 use crate::{
     acl::{Access, Policy},
@@ -121,10 +121,10 @@ impl Session {
         self
     }
 
-    /// Says how many shards the cluster has, since only writes to one shard may share a transaction.
+    /// Says which shard owns which slots, since only writes to one shard may share a transaction.
     /// Until it is told, a session supposes that there is one.
-    pub fn set_shards(&mut self, shards: u16) {
-        self.pipeline.set_shards(shards);
+    pub fn set_slots(&mut self, slots: &SlotMap) {
+        self.pipeline.set_slots(slots);
     }
 
     /// Applies from the next call. The session ends if its user could no longer log in as it did.

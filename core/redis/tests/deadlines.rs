@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use tallyport_model::{
-    Blob, Instant, Slot, Timestamp,
+    Blob, Instant, Slot, SlotMap, Timestamp,
     request::{Answer, Outages, Outcome, Request},
     step::{Output, Reason, StepError},
 };
@@ -240,9 +240,11 @@ fn requests_beside_a_failing_key(command: &str, failure: Answer) -> usize {
     let commands = |count| (0..count).map(|n| command.replace("KEY", &key(n))).collect::<String>();
     let mut harness = Harness::new(&commands(40));
     let answer = |request: &Request| match request {
-        Request::Outages => {
-            Answer::Outages(Outages { shards: 1, lost: Vec::new(), suspected: Vec::new() })
-        }
+        Request::Outages => Answer::Outages(Outages {
+            slots: SlotMap::even(1),
+            lost: Vec::new(),
+            suspected: Vec::new(),
+        }),
         _ if format!("{request:?}").contains("bad") => failure.clone(),
         _ => success(request),
     };
@@ -305,7 +307,7 @@ fn only_commands_for_one_shard_share_a_transaction() {
     let round =
         |n| format!("SET {{a}}{n} 1|GET {{a}}|DEL {{a}}|GET b|SET {{a}} 1|DEL a b|DEL b|DEL b|");
     let mut harness = Harness::new(&(0..20).map(round).collect::<String>());
-    harness.session.set_shards(16);
+    harness.session.set_slots(&SlotMap::even(16));
     let mut widest = 0;
     while let Some((id, request, _)) = harness.poll() {
         if let Request::Write { steps, .. } | Request::MergedWrite { steps, .. } = &request {
@@ -335,7 +337,7 @@ fn a_batch_ties_only_the_keys_of_its_commands_across_shards_and_tears_no_command
             format!("MSET{}|", words.collect::<String>())
         };
         let mut harness = Harness::new(&commands.iter().map(text).collect::<String>());
-        harness.session.set_shards(4);
+        harness.session.set_slots(&SlotMap::even(4));
         let (mut rest, mut requests) = (&commands[..], 0);
         while let Some((id, request, _)) = harness.poll() {
             let batch = rest.split_off(..harness.session.commands_of(id).len()).unwrap();
@@ -369,7 +371,7 @@ fn a_long_pipeline_of_plain_writes_is_slowed_down_and_never_refused() {
     // A loader may fill every read, or write each command by itself.
     for (total, at_once) in [(100_000, 2000), (100_000, 1)] {
         let mut harness = Harness::new("");
-        harness.session.set_shards(16);
+        harness.session.set_slots(&SlotMap::even(16));
         let (mut sent, mut served, mut in_flight) = (0, 0, None);
         while served < total {
             for _ in 0..200 {
@@ -401,7 +403,7 @@ fn a_pipeline_of_scattered_writes_is_finished_before_its_client_would_repeat_it(
     for (total, round) in [(200, 19), (1000, 6), (1024, 3), (5000, 1), (5000, 30)] {
         let scattered = |count| (0..count).map(|n| format!("INCR {n}|")).collect::<String>();
         let mut harness = Harness::new(&scattered(total));
-        harness.session.set_shards(16);
+        harness.session.set_slots(&SlotMap::even(16));
         let mut replies = String::new();
         while harness.answer(round, success).is_some() || !harness.session.output().is_empty() {
             replies += &String::from_utf8_lossy(harness.session.output());
@@ -425,7 +427,7 @@ fn a_pipeline_of_scattered_writes_is_finished_before_its_client_would_repeat_it(
 #[test]
 fn a_shared_connection_is_not_refused_for_writing_to_more_than_one_shard_in_a_round() {
     let mut harness = Harness::new("");
-    harness.session.set_shards(16);
+    harness.session.set_slots(&SlotMap::even(16));
     let (mut sent, mut in_flight) = (0, None);
     while sent < 6000 {
         for _ in 0..2 {
@@ -517,7 +519,7 @@ fn waits_do_not_add_up_for_input_that_large_commands_keep_in_the_socket() {
 #[test]
 fn a_pipeline_of_large_scattered_writes_is_finished_before_its_client_would_repeat_it() {
     let mut harness = Harness::new("");
-    harness.session.set_shards(16);
+    harness.session.set_slots(&SlotMap::even(16));
     let mut unsent = (0..4000).map(|n| format!("APPEND {n} {}|", "v".repeat(12_000)));
     loop {
         while harness.session.wants_input()

@@ -4,7 +4,7 @@
 
 use proptest::{collection::vec, prelude::*, sample::select};
 use tallyport_model::{
-    Blob, GroupId, Instant, Slot, Timestamp,
+    Blob, GroupId, Instant, Slot, SlotMap, Timestamp,
     request::{Answer, Outages, Outcome, Request},
     step::{Output, Reason, Step, StepError},
 };
@@ -124,7 +124,7 @@ impl Model {
         let echoed = |(n, it): (usize, &Command)| (it.kind == Kind::Echo).then(|| n.to_string());
         let expected = commands.iter().enumerate().map(echoed).collect();
         let mut session = Session::new(1);
-        session.set_shards(shards);
+        session.set_slots(&SlotMap::even(shards));
         Model {
             session,
             commands,
@@ -231,7 +231,7 @@ impl Model {
     /// only if one of them names a silent shard, and no reads do if the question was itself overloaded.
     fn report_outage(&mut self, id: CallId, choice: u16, is_overloaded: bool) {
         let (lost, suspected) = (vec![GroupId(choice % 8)], vec![GroupId(choice / 8 % 8)]);
-        let outages = Outages { shards: 8, lost, suspected };
+        let outages = Outages { slots: SlotMap::even(8), lost, suspected };
         let (InFlight { call, commands, .. }, error) =
             self.turned_away.take().expect("a batch was turned away");
         let is_write = matches!(call, Call::Request(Request::Write { .. }));

@@ -13,7 +13,7 @@
 //! Every call and every byte of output must appear. Fingerprints are numbered as they turn up.
 
 use tallyport_model::{
-    Blob, HashMap, Instant, Slot, Timestamp,
+    Blob, HashMap, Instant, Slot, SlotMap, Timestamp,
     control::Pin,
     key_scan::{Cursor, KeyScan},
     request::{Answer, IdempotencyKey, Outages, Outcome, Request},
@@ -178,7 +178,7 @@ impl Node {
             ["unavailable"] => Answer::Unavailable,
             ["outages", ref keys @ ..] => {
                 let lost = keys.iter().map(|key| Slot::of(key.as_bytes()).shard(1024)).collect();
-                Answer::Outages(Outages { shards: 1024, lost, suspected: Vec::new() })
+                Answer::Outages(Outages { slots: SlotMap::even(1024), lost, suspected: Vec::new() })
             }
             ["overloaded"] => Answer::Overloaded,
             ["unknown"] => Answer::Unknown,

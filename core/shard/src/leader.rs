@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tallyport_model::{
-    Address, Blob, Clock, HashMap, Instant, NodeId, TimeLeft, Timestamp,
+    Address, Blob, Clock, HashMap, Instant, NodeId, SlotRange, TimeLeft, Timestamp,
     codec::{self, Malformed},
     consistency::Consistency,
     cpu_cost::CpuCost,
@@ -50,6 +50,8 @@ use crate::{
 pub struct Leader {
     /// The node that it runs on, if it has been told.
     pub(crate) node: Option<NodeId>,
+    /// The slots that the shard owns.
+    range: SlotRange,
     pub(crate) tuning: Tuning,
     pub(crate) cache: Cache,
     pub(crate) txn_records: TxnRecords,
@@ -130,6 +132,7 @@ impl Leader {
         clock.observe(txn_records.start());
         let mut leader = Leader {
             node: None,
+            range: SlotRange::ALL,
             delegated_sums: DelegatedSums::new(txn_records.marks().highest_commit),
             locks: LockTable::new(&tuning),
             reservations: Reservations::default(),
@@ -191,11 +194,16 @@ impl Leader {
         Ok(leader)
     }
 
+    /// Says which slots the shard owns. It takes no message that names a key or an ID outside them.
+    pub fn set_range(&mut self, range: SlotRange) {
+        self.range = range;
+    }
+
     /// Takes a message from a coordinator or another shard.
     ///
     /// A leader ack must have been checked, and taken away unless it makes a majority.
     pub fn receive(&mut self, from: Address, message: ToShard, clock: &mut Clock) {
-        if !row_keys::can_name_keys_of(&message) || self.batch_is_at_limit() {
+        if !row_keys::can_name_keys_of(&message, self.range) || self.batch_is_at_limit() {
             return;
         }
         let now = clock.now();

@@ -19,7 +19,7 @@ use std::{
 };
 
 use tallyport_model::{
-    Address, Blob, GroupId, HashMap, HashSet, Slot, Timestamp,
+    Address, Blob, GroupId, HashMap, HashSet, Slot, SlotMap, Timestamp,
     codec::{self, Malformed},
     protocol::{Attempt, Commit, Relay},
     quorum_recovery::{
@@ -77,7 +77,7 @@ impl Leader {
 /// One pass over a replica's record table and log.
 pub struct LogScan {
     shard: GroupId,
-    shards: u16,
+    slots: SlotMap,
     /// The record table's rows, as of the last entry that was read.
     txn_records: BTreeMap<Blob, Blob>,
     /// The marks before the first entry that may not be committed, if there is such an entry,
@@ -131,10 +131,10 @@ struct Written<'a> {
 
 impl LogScan {
     /// `txn_records` answers [`Leader::txn_records_query`](crate::Leader::txn_records_query).
-    pub fn new(shard: GroupId, shards: u16, txn_records: Vec<Row>) -> LogScan {
+    pub fn new(shard: GroupId, slots: SlotMap, txn_records: Vec<Row>) -> LogScan {
         LogScan {
             shard,
-            shards,
+            slots,
             txn_records: txn_records.into_iter().map(|row| (row.name, row.value)).collect(),
             committed_marks: None,
             written_rows: HashSet::default(),
@@ -563,7 +563,7 @@ impl LogScan {
             let (mut fate, mut rebuilt) = (None, Vec::new());
             let (mut is_revived, mut is_dropped) = (false, false);
             for &participant in &record.unresolved {
-                let shard = participant.shard(self.shards);
+                let shard = self.slots.owner(participant);
                 let Some(summary) = request.rebuilt.get(&shard) else { continue };
                 let here = match summary.as_ref().map(|it| (it.attempts.get(&attempt), it)) {
                     Some((Some(AttemptState::Prepared { .. }), _)) => {
@@ -620,7 +620,7 @@ impl LogScan {
             else {
                 continue;
             };
-            let shard = anchor.shard(self.shards);
+            let shard = self.slots.owner(anchor);
             let is_lost = |summary: &Option<TxnSummary>| {
                 summary.as_ref().is_none_or(|it| {
                     !it.attempts.contains_key(&attempt) && attempt.start_ts >= it.gc_threshold
@@ -631,7 +631,7 @@ impl LogScan {
                 let commit = Commit { at: done.at, receipt: None, relay };
                 self.audit.commits.push((shard, attempt, commit));
             }
-            for shard in unresolved.iter().map(|participant| participant.shard(self.shards)) {
+            for shard in unresolved.iter().map(|participant| self.slots.owner(*participant)) {
                 if let Some(Some(summary)) = request.rebuilt.get(&shard)
                     && let Some(AttemptState::Prepared { .. }) = summary.attempts.get(&attempt)
                 {
@@ -677,7 +677,7 @@ impl LogScan {
             codec::decode(row)?;
         Ok(Intent {
             first_start,
-            anchor: anchor.shard(self.shards),
+            anchor: self.slots.owner(anchor),
             participant,
             steps,
             id,

@@ -30,7 +30,7 @@
 
 use smallvec::SmallVec;
 use tallyport_model::{
-    Blob, Slot, Timestamp,
+    Blob, Slot, SlotRange, Timestamp,
     codec::Malformed,
     control::{ControlRequest, RestorePhase},
     history::{ShardQuery, TimeBucket},
@@ -136,7 +136,9 @@ pub fn can_name(key: &Blob) -> bool {
     key.len() <= usize::from(u16::MAX)
 }
 
-pub fn can_name_keys_of(message: &ToShard) -> bool {
+/// Whether every key and ID that the message names can have rows in a shard that owns `range`.
+pub fn can_name_keys_of(message: &ToShard, range: SlotRange) -> bool {
+    let can_name = |key: &Blob| can_name(key) && range.contains(Slot::of(key));
     let (steps, id) = match message {
         ToShard::Prepare { steps, id, .. } => (&steps[..], id.as_ref()),
         ToShard::Decide(decide) => {

@@ -1,12 +1,13 @@
 //! How commands name shards to an operator.
 
-use tallyport_model::{GroupId, Slot};
+use tallyport_model::{GroupId, SlotMap};
 
 /// For example `shard 2 (slots 5462-8191)`. A key's slot follows Redis Cluster's rule.
 pub fn name(shard: u16, total: u16) -> String {
-    let mut slots = (0..Slot::COUNT).filter(|&slot| Slot(slot).shard(total) == GroupId(shard));
-    let first = slots.next().unwrap_or_default();
-    format!("shard {shard} (slots {first}-{})", slots.next_back().unwrap_or(first))
+    match SlotMap::even(total).range(GroupId(shard)) {
+        Some(slots) => format!("shard {shard} (slots {}-{})", slots.first.0, slots.last.0),
+        None => format!("shard {shard}"),
+    }
 }
 
 /// For example `shard 2`, or `shards 2, 5`.

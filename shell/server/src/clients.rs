@@ -35,7 +35,7 @@ use std::{
 use mio::{Registry, Token, event::Event};
 use slab::Slab;
 use tallyport_model::{
-    HashMap, HashSet, Instant, Slot,
+    HashMap, HashSet, Instant, Slot, SlotMap,
     request::{Answer, Request, Ticket},
 };
 use tallyport_redis::{Call, CallId, LoadShedder, Policy, Response, Session, limits::BUFFER_BYTES};
@@ -191,8 +191,8 @@ impl Connection {
 /// A worker's connections, and the round-robin order in which they are served.
 pub struct Clients {
     pub times: RequestTimes,
-    /// How many shards the cluster has. Until that is known, each slot may be one.
-    pub shards: u16,
+    /// Which shard owns which slots. Until that is known, each slot may be a shard.
+    pub slots: SlotMap,
     /// How many requests this worker has room for.
     pub max_requests: usize,
     registry: Registry,
@@ -244,7 +244,7 @@ impl Clients {
             large_page: None,
             pipeline_budget: load.max_buffered / PIPELINES_DIVISOR / load.connections.len(),
             pipelining: 0,
-            shards: Slot::COUNT,
+            slots: SlotMap::even(Slot::COUNT),
             max_requests: usize::MAX,
             registry,
             load,
@@ -401,7 +401,7 @@ impl Clients {
         self.read(key, scratch, now)?;
         let room = self.room_for_blocks();
         let connection = &mut self.connections[key];
-        connection.session.set_shards(self.shards);
+        connection.session.set_slots(&self.slots);
         connection.session.limit_async(self.max_requests);
         connection.session.limit_block_growth(room);
         connection.session.limit_pipeline(self.pipeline_budget / (self.pipelining + 1));

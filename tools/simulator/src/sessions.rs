@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use tallyport_model::{Instant, coverage, request::Request};
+use tallyport_model::{Instant, SlotMap, coverage, request::Request};
 use tallyport_redis::{Call, CallId, Moment, Response, Session};
 
 use crate::{
@@ -152,7 +152,7 @@ impl Connections {
         let Connections { open, awaited } = self;
         let connection = open.get_mut(&number).expect("it is open");
         let Some(process) = connection.process(cluster) else { return Ok(()) };
-        connection.session.set_shards(cluster.setup.shards);
+        connection.session.set_slots(&SlotMap::even(cluster.setup.shards));
         let (now, wall) = (process.clock.read(cluster.now), process.wall(cluster.now));
         let worker = &process.threads[connection.worker % process.threads.len()].worker;
         // A session asks the time only once in an instant.

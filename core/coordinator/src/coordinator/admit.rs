@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use tallyport_model::{
-    Clock, GroupId, Instant, NodeId, Pressure, Slot, TOLERABLE_WAIT,
+    Clock, GroupId, Instant, NodeId, Pressure, TOLERABLE_WAIT,
     consistency::Consistency,
     coverage,
     cpu_cost::CpuCost,
@@ -98,8 +98,8 @@ impl Coordinator {
     ///
     /// If the worker `has_time` to read them all, the likely losers of a race are heard out.
     pub fn refuses(&mut self, keys: &[&[u8]], is_read: bool, has_time: bool, now: Instant) -> bool {
-        let count = self.context.routes.shards();
-        let shards = keys.iter().map(|key| Slot::of(key).shard(count));
+        let slots = &self.context.routes.slots;
+        let shards = keys.iter().map(|key| slots.owner_of_key(key));
         let limiters = self.admission.limiters_for(shards, keys.iter().copied(), is_read);
         let is_refused = self.admission.bottleneck(&limiters, 1, 0).is_some_and(|id| {
             self.admission.refuses_unheard(id, has_time, &self.context.tuning, now)

@@ -14,7 +14,7 @@ use std::{
 };
 
 use tallyport_model::{
-    Clock, GroupId, Instant,
+    Clock, GroupId, Instant, SlotMap,
     control::{ControlRequest, ControlResponse, Pin, PinId},
     coverage,
     history::{HistoryRequest, QueryResult, ShardQuery},
@@ -69,36 +69,36 @@ enum Purpose {
 }
 
 impl Broadcast {
-    pub fn pin(shards: u16) -> Broadcast {
-        Broadcast::new(Purpose::Open, all(shards))
+    pub fn pin(slots: &SlotMap) -> Broadcast {
+        Broadcast::new(Purpose::Open, slots.shards())
     }
 
-    pub fn read(pin: Pin, steps: Vec<Step>, shards: u16) -> Broadcast {
-        let shard_batches = ShardBatches::divide(steps, shards);
+    pub fn read(pin: Pin, steps: Vec<Step>, slots: &SlotMap) -> Broadcast {
+        let shard_batches = ShardBatches::divide(steps, slots);
         let asked: Vec<_> = shard_batches.batches.iter().map(|batch| batch.shard).collect();
         Broadcast::new(Purpose::Read { pin, shard_batches, large_bytes: None }, asked.into_iter())
     }
 
-    pub fn relay(control: ControlRequest, only: Option<GroupId>, shards: u16) -> Broadcast {
-        let asked = all(shards).filter(|&shard| only.is_none_or(|only| only == shard));
+    pub fn relay(control: ControlRequest, only: Option<GroupId>, slots: &SlotMap) -> Broadcast {
+        let asked = slots.shards().filter(|&shard| only.is_none_or(|only| only == shard));
         Broadcast::new(Purpose::Relay(control), asked)
     }
 
-    pub fn history(request: HistoryRequest, shards: u16) -> Broadcast {
+    pub fn history(request: HistoryRequest, slots: &SlotMap) -> Broadcast {
         let fetch = Box::new(Fetch::new(request.clone()));
-        let (task, queries) = HistoryTask::start(request, shards);
+        let (task, queries) = HistoryTask::start(request, slots);
         let asked: Vec<_> = queries.keys().copied().collect();
         Broadcast::new(Purpose::History(task, queries, fetch), asked.into_iter())
     }
 
     /// A partial backup took its timestamp from the shards that it includes, and the others are down.
-    fn vouch_for(&self, control: ControlRequest, shards: u16) -> Broadcast {
+    fn vouch_for(&self, control: ControlRequest, slots: &SlotMap) -> Broadcast {
         let excluded = match control.backup_scan() {
             Some((.., excluded)) => excluded.shards.iter().copied().collect(),
             None => BTreeSet::new(),
         };
         let purpose = Purpose::Vouch(control, self.awaited.keys().copied().collect());
-        Broadcast::new(purpose, all(shards).filter(|shard| !excluded.contains(shard)))
+        Broadcast::new(purpose, slots.shards().filter(|shard| !excluded.contains(shard)))
     }
 
     fn new(purpose: Purpose, shards: impl Iterator<Item = GroupId>) -> Broadcast {
@@ -184,7 +184,7 @@ impl Broadcast {
             && control.raises_clock_to() > clock.reading()
         {
             coverage::reached("an order names a timestamp above its coordinator's clock");
-            *self = self.vouch_for(control.clone(), context.routes.shards());
+            *self = self.vouch_for(control.clone(), &context.routes.slots);
             return self.poll(deadline, has_permit, context, clock);
         }
         let shards = self.awaited.keys().copied();
@@ -450,7 +450,7 @@ impl Broadcast {
                 Purpose::Open
             }
         };
-        *self = Broadcast::new(next, all(context.routes.shards()));
+        *self = Broadcast::new(next, context.routes.slots.shards());
         self.poll(deadline, false, context, clock)
     }
 
@@ -513,7 +513,7 @@ impl TaskContext {
     }
 
     fn send_to_all(&mut self, request_id: RequestId, control: ControlRequest, now: Instant) {
-        for shard in all(self.routes.shards()) {
+        for shard in self.routes.slots.shards() {
             self.send(
                 shard,
                 ToShard::Control { request_id, control: Box::new(control.clone()) },
@@ -521,8 +521,4 @@ impl TaskContext {
             );
         }
     }
-}
-
-fn all(shards: u16) -> impl Iterator<Item = GroupId> {
-    (0..shards).map(GroupId)
 }

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyport_model::{
-    Clock, ClusterId, GroupId, Slot, Threshold, Timestamp,
+    Clock, ClusterId, GroupId, Slot, SlotMap, Threshold, Timestamp,
     control::ControlResponse,
     coverage,
     history::{
@@ -37,7 +37,7 @@ pub enum Next {
 }
 
 pub struct HistoryTask {
-    shards: u16,
+    slots: SlotMap,
     round: Round,
     /// Whether it may have changed a shard's settings.
     pub may_have_effect: bool,
@@ -71,15 +71,19 @@ struct Gather {
 }
 
 impl HistoryTask {
-    pub fn start(request: HistoryRequest, shards: u16) -> (HistoryTask, Queries) {
-        let mut task =
-            HistoryTask { shards, round: Round::Status, may_have_effect: false, is_repeat: false };
+    pub fn start(request: HistoryRequest, slots: &SlotMap) -> (HistoryTask, Queries) {
+        let mut task = HistoryTask {
+            slots: slots.clone(),
+            round: Round::Status,
+            may_have_effect: false,
+            is_repeat: false,
+        };
         let queries = match request {
             HistoryRequest::Configure(it) => task.ask_all(Round::Clocks(it), ShardQuery::Status),
             HistoryRequest::Status => task.ask_all(Round::Status, ShardQuery::Status),
             HistoryRequest::Changes(start, partition) => task.seek(start, partition),
             HistoryRequest::Key(query) => {
-                let shard = Slot::of(&query.key).shard(shards);
+                let shard = slots.owner_of_key(&query.key);
                 task.round = Round::Walk(query.clone());
                 Queries::from([(shard, ShardQuery::Key(query))])
             }
@@ -123,7 +127,7 @@ impl HistoryTask {
     }
 
     fn feed_share(&self, halvings: u32) -> u32 {
-        let share = (FEED_BYTES.get() >> halvings) / usize::from(self.shards.max(1));
+        let share = (FEED_BYTES.get() >> halvings) / usize::from(self.slots.shard_count());
         share.max(LEAST_SHARD_BYTES.get()) as u32
     }
 
@@ -222,11 +226,11 @@ impl HistoryTask {
             // The oldest records were deleted between the rounds.
             Round::Scan(_, partition, start) => Next::Ask(self.seek(start, partition)),
             Round::Walk(query) => {
-                let gather = Gather::new(&query, results, self.shards);
+                let gather = Gather::new(&query, results, &self.slots);
                 self.gather(Box::new(gather), cluster)
             }
             Round::Gather(mut gather) => {
-                gather.receive(results, status.kept_after, self.shards);
+                gather.receive(results, status.kept_after, &self.slots);
                 self.gather(gather, cluster)
             }
         }
@@ -271,7 +275,7 @@ impl HistoryTask {
 
     fn ask_all(&mut self, round: Round, query: ShardQuery) -> Queries {
         self.round = round;
-        (0..self.shards).map(|shard| (GroupId(shard), query.clone())).collect()
+        self.slots.shards().map(|shard| (shard, query.clone())).collect()
     }
 
     fn seek(&mut self, start: Start, partition: Partition) -> Queries {
@@ -395,7 +399,7 @@ impl Gather {
     fn new(
         query: &KeyQuery,
         mut results: impl Iterator<Item = QueryResult>,
-        shards: u16,
+        slots: &SlotMap,
     ) -> Gather {
         let (found, resume) = match results.next() {
             Some(QueryResult::Key(found)) => (found, None),
@@ -404,8 +408,8 @@ impl Gather {
         };
         let mut sources = BTreeMap::new();
         for (cursor, peers) in &found {
-            let slots = peers.iter().copied().chain([Slot::of(&query.key)]);
-            sources.extend(slots.map(|slot| ((slot.shard(shards), cursor.before), false)));
+            let named = peers.iter().copied().chain([Slot::of(&query.key)]);
+            sources.extend(named.map(|slot| ((slots.owner(slot), cursor.before), false)));
         }
         let cursors: Vec<_> = found.into_iter().map(|(cursor, _)| cursor).collect();
         let next =
@@ -433,7 +437,7 @@ impl Gather {
         &mut self,
         results: impl Iterator<Item = QueryResult>,
         kept_after: Timestamp,
-        shards: u16,
+        slots: &SlotMap,
     ) {
         let (mut peers, mut is_cut_short) = (BTreeSet::new(), false);
         for (shard, result) in self.queries().into_keys().zip(results) {
@@ -447,8 +451,8 @@ impl Gather {
                 *was_asked = *position <= through;
                 is_cut_short |= !*was_asked;
             }
-            for ChangeRecord { part, peers: slots, .. } in records {
-                peers.extend(slots.into_iter().map(|slot| (slot.shard(shards), part.position)));
+            for ChangeRecord { part, peers: named, .. } in records {
+                peers.extend(named.into_iter().map(|slot| (slots.owner(slot), part.position)));
                 self.parts.push(part);
             }
         }

@@ -4,7 +4,7 @@
 //! large reads as if each were as long as a key can be, and it stops when it has a reply's worth.
 
 use tallyport_model::{
-    Clock, GroupId,
+    Clock, GroupId, SlotMap,
     control::{ControlRequest, Pin},
     key_scan::{FEW_NAMES, KeyScan, MAX_NAME_BYTES, Scope},
     protocol::{RequestId, ToCoordinator, ToShard},
@@ -29,10 +29,10 @@ pub struct KeyScanTask {
 }
 
 impl KeyScanTask {
-    pub fn new(scope: Scope, pin: Option<Pin>, shards: u16) -> KeyScanTask {
+    pub fn new(scope: Scope, pin: Option<Pin>, slots: &SlotMap) -> KeyScanTask {
         let awaited = match scope {
-            Scope::Names { from, .. } => vec![(from.shard(shards), None)],
-            Scope::Count => (0..shards).map(|shard| (GroupId(shard), None)).collect(),
+            Scope::Names { from, .. } => vec![(from.shard(slots), None)],
+            Scope::Count => slots.shards().map(|shard| (shard, None)).collect(),
         };
         let found = KeyScan::default();
         KeyScanTask { asked: scope, scope, pin, request_id: None, awaited, found, found_bytes: 0 }
@@ -78,7 +78,7 @@ impl KeyScanTask {
             return Progress::Done(Answer::Overloaded);
         }
         if let Some(bytes) = room.filter(|_| !has_permit) {
-            *self = KeyScanTask::new(self.asked, self.pin, context.routes.shards());
+            *self = KeyScanTask::new(self.asked, self.pin, &context.routes.slots);
             let most = context.tuning.large_bytes_limit;
             return Progress::NeedsPermit(Resource::LargeReads, bytes.min(most));
         }
@@ -109,15 +109,15 @@ impl KeyScanTask {
         };
         self.awaited.swap_remove(self.awaited.iter().position(|(asked, _)| *asked == shard)?);
         if let Scope::Names { from, count } = &mut self.scope {
-            let shards = context.routes.shards();
-            self.found.next = key_scan.next.or_else(|| from.next_shard(shards));
+            let slots = &context.routes.slots;
+            self.found.next = key_scan.next.or_else(|| from.next_shard(slots));
             *count = count.saturating_sub(key_scan.names.len() as u32);
             let bytes = key_scan.names.iter().map(|name| size_of_val(name) + name.heap_bytes());
             self.found_bytes += bytes.sum::<usize>();
             let wants_more = *count > 0 && self.found_bytes < context.tuning.max_reply_bytes;
             if let Some(next) = self.found.next.filter(|next| wants_more && next != from) {
                 (*from, self.request_id) = (next, None);
-                self.awaited.push((next.shard(shards), None));
+                self.awaited.push((next.shard(slots), None));
             }
         }
         self.found.others = self.found.others.saturating_add(key_scan.others);

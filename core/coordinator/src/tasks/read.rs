@@ -11,7 +11,7 @@
 mod follower_checks;
 
 use tallyport_model::{
-    Clock, GroupId, Timestamp, coverage,
+    Clock, GroupId, SlotMap, Timestamp, coverage,
     protocol::{
         Confirmation, LeaderAck, ReadPass, ReadResult, Refusal, RequestId, ToCoordinator, ToShard,
     },
@@ -46,8 +46,8 @@ pub struct Read {
 }
 
 impl Read {
-    pub fn new(steps: Vec<Step>, shards: u16, max_large_bytes: usize) -> Read {
-        let (shard_batches, zero) = (ShardBatches::divide(steps, shards), Timestamp(0));
+    pub fn new(steps: Vec<Step>, slots: &SlotMap, max_large_bytes: usize) -> Read {
+        let (shard_batches, zero) = (ShardBatches::divide(steps, slots), Timestamp(0));
         Read {
             shard_batches,
             request_id: None,

@@ -20,7 +20,7 @@ mod lock_order;
 use std::time::Duration;
 
 use tallyport_model::{
-    Clock, GroupId, Instant, Slot, TimeLeft, Timestamp, coverage,
+    Clock, GroupId, Instant, Slot, SlotMap, TimeLeft, Timestamp, coverage,
     protocol::{
         Attempt, Confirmation, Decide, ReadPass, ReadResult, Refusal, RequestId, ToCoordinator,
         ToShard, TxnMeta, WriteResult,
@@ -120,14 +120,13 @@ impl Write {
     pub fn new(
         steps: Vec<Step>,
         idempotency_key: Option<IdempotencyKey>,
-        shards: u16,
+        slots: &SlotMap,
         now: Instant,
     ) -> Write {
         let cost = Cost::of(&steps);
-        let mut shard_batches = ShardBatches::divide(steps, shards);
-        let receipt = idempotency_key
-            .as_ref()
-            .map(|key| shard_batches.find_or_add(Slot::of(&key.id), shards));
+        let mut shard_batches = ShardBatches::divide(steps, slots);
+        let receipt =
+            idempotency_key.as_ref().map(|key| shard_batches.find_or_add(Slot::of(&key.id), slots));
         let phase = Phase::Idle { until: now };
         Write {
             shard_batches,
@@ -395,14 +394,12 @@ impl Write {
         self.retries = self.retries.saturating_add(self.first_start_ts.is_some().into());
         (self.anchor, self.reply_bytes, self.edited_bytes) = (anchor, 0, 0);
         self.batch.iter_mut().for_each(|batch| batch.reset());
+        let range = context.routes.slots.range(self.shard_batches.batches[anchor].shard);
         let txn_meta = TxnMeta {
             attempt,
             first_start_ts: *self.first_start_ts.get_or_insert(attempt.start_ts),
             // Attempts that name their anchor alike can share a counter that they read back.
-            anchor: Slot::first_of(
-                self.shard_batches.batches[anchor].shard,
-                context.routes.shards(),
-            ),
+            anchor: range.expect("the anchor is a shard").first,
         };
         if self.shard_batches.batches.len() > 1 {
             self.ask_anchor_for_majority(context, now);

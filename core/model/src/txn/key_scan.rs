@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, GroupId, Slot};
+use crate::{Blob, GroupId, Slot, SlotMap};
 
 /// A position in the order of all keys: a slot, and then 16 bits of a hash of the key. It depends on
 /// nothing but the key, so it means the same to any node at any time.
@@ -22,16 +22,14 @@ impl Cursor {
         Cursor(u32::from(slot.0) << 16 | u32::from(xxhash_rust::xxh3::xxh3_64(key) as u16))
     }
 
-    /// The shard that owns this position, in a cluster of `shards`.
-    pub fn shard(self, shards: u16) -> GroupId {
-        Slot((self.0 >> 16) as u16).shard(shards)
+    /// The shard that owns this position.
+    pub fn shard(self, slots: &SlotMap) -> GroupId {
+        slots.owner(Slot((self.0 >> 16) as u16))
     }
 
-    /// Where the shard after this one's begins, if there is one.
-    pub fn next_shard(self, shards: u16) -> Option<Cursor> {
-        let next = u32::from(self.shard(shards).0) + 1;
-        let slot = (next * u32::from(Slot::COUNT)).div_ceil(shards.into());
-        (next < shards.into()).then_some(Cursor(slot << 16))
+    /// Where the range after this position's begins, if there is one.
+    pub fn next_shard(self, slots: &SlotMap) -> Option<Cursor> {
+        Some(Cursor(u32::from(slots.range(self.shard(slots))?.end()?.0) << 16))
     }
 }
 
@@ -77,11 +75,12 @@ mod tests {
     #[test]
     fn the_next_shard_begins_just_where_this_one_ends() {
         for shards in [1, 3, 7, 48, 5000, Slot::COUNT] {
-            let starts = std::iter::successors(Some(Cursor(0)), |at| at.next_shard(shards));
+            let slots = &SlotMap::even(shards);
+            let starts = std::iter::successors(Some(Cursor(0)), |at| at.next_shard(slots));
             assert_eq!(starts.clone().count(), shards.into());
             for (start, shard) in starts.zip(0..).skip(1) {
-                assert_eq!(start.shard(shards), GroupId(shard));
-                assert_eq!(Cursor(start.0 - 1).shard(shards), GroupId(shard - 1));
+                assert_eq!(start.shard(slots), GroupId(shard));
+                assert_eq!(Cursor(start.0 - 1).shard(slots), GroupId(shard - 1));
             }
         }
     }

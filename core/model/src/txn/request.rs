@@ -4,7 +4,7 @@ pub use crate::txn::receipt::{
     IdempotencyKey, MAX_RECEIPT_BYTES, Outcome, Receipt, max_reply_bytes,
 };
 use crate::{
-    Blob, ClusterId, GroupId, Instant, Slot, Timestamp,
+    Blob, ClusterId, GroupId, Instant, SlotMap, Timestamp,
     control::{ControlRequest, ControlResponse, Pin},
     history::{HistoryAnswer, HistoryRequest},
     key_scan::{KeyScan, Scope},
@@ -138,8 +138,8 @@ pub enum Answer {
 /// The shards that have been silent for so long that requests for them are refused without a wait.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Outages {
-    /// How many shards the cluster has.
-    pub shards: u16,
+    /// Which shard owns which slots.
+    pub slots: SlotMap,
     /// The silent ones, in order.
     pub lost: Vec<GroupId>,
     /// Those that have been silent for less time, and may yet turn out to be lost, in order.
@@ -149,11 +149,11 @@ pub struct Outages {
 impl Outages {
     /// Whether the key belongs to a lost shard.
     pub fn include(&self, key: &[u8]) -> bool {
-        self.lost.binary_search(&Slot::of(key).shard(self.shards)).is_ok()
+        self.lost.binary_search(&self.slots.owner_of_key(key)).is_ok()
     }
 
     /// Whether the key belongs to a suspected shard.
     pub fn may_include(&self, key: &[u8]) -> bool {
-        self.suspected.binary_search(&Slot::of(key).shard(self.shards)).is_ok()
+        self.suspected.binary_search(&self.slots.owner_of_key(key)).is_ok()
     }
 }

@@ -1,4 +1,4 @@
-//! Where a key lives: Redis Cluster's slots, divided evenly among the shards.
+//! Where a key lives: Redis Cluster's slots, which a [`SlotMap`](crate::SlotMap) divides among the shards.
 
 use serde::{Deserialize, Serialize};
 
@@ -17,15 +17,11 @@ impl Slot {
         Slot(crc16::State::<crc16::XMODEM>::calculate(hash_tag(key).unwrap_or(key)) % Slot::COUNT)
     }
 
-    /// The shard that owns this slot in a cluster of `shards`.
+    /// The shard that a cluster formed with `shards` gives this slot to. It is for tests and tools
+    /// that formed the cluster themselves: the product asks a [`SlotMap`](crate::SlotMap).
     pub fn shard(self, shards: u16) -> GroupId {
         let slot = u32::from(self.0 % Slot::COUNT);
         GroupId((slot * u32::from(shards) / u32::from(Slot::COUNT)) as u16)
-    }
-
-    /// The lowest slot that a shard owns.
-    pub fn first_of(shard: GroupId, shards: u16) -> Slot {
-        Slot((u32::from(shard.0) * u32::from(Slot::COUNT)).div_ceil(shards.into()) as u16)
     }
 }
 

@@ -177,6 +177,9 @@ impl LeaderState {
         self.machine = if wait.is_zero() {
             let mut leader = Leader::succeed(*standby, ctx.seeds.u64(..), &mut ctx.router.clock)?;
             leader.set_node(ctx.router.node);
+            if let Some(range) = ctx.coordinator_host.slots().and_then(|it| it.range(self.group)) {
+                leader.set_range(range);
+            }
             ctx.leader_states_changed = true;
             Machine::Shard(Box::new(leader))
         } else {

@@ -8,7 +8,7 @@
 use std::{mem::discriminant, time::Duration};
 
 use tallyport_model::{
-    Address, Endpoint, GroupId, Instant, Message, NodeId,
+    Address, Endpoint, GroupId, Instant, Message, NodeId, SlotMap,
     codec::Malformed,
     disk::{DiskCompletion, DiskOp, DiskRequest, Entry, EntryKind, Position},
     placement,
@@ -46,7 +46,7 @@ pub(super) struct Inspector {
     asker: NodeId,
     run: u64,
     inspection: Inspection,
-    shards: u16,
+    slots: SlotMap,
     /// Names this inspection's view, load and fetches. It is random, and so is nobody else's.
     tag: u64,
     /// The last entry that the engine's view holds.
@@ -156,7 +156,7 @@ impl Replica {
             asker,
             run,
             inspection,
-            shards: ctx.coordinator_host.shards(),
+            slots: ctx.coordinator_host.slots().cloned().unwrap_or_default(),
             tag,
             stored: None,
             scan: None,
@@ -192,7 +192,7 @@ impl Replica {
                 inspector.stored = Some(applied.map_or(1, |applied| applied.position.index));
             }
             DiskCompletion::Loaded { rows, .. } => {
-                inspector.scan = Some(LogScan::new(self.group, inspector.shards, rows));
+                inspector.scan = Some(LogScan::new(self.group, inspector.slots.clone(), rows));
             }
             DiskCompletion::Fetched { entries, .. }
                 if inspector.read(&entries, log.presumed_committed).is_ok() => {}

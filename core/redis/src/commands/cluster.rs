@@ -191,9 +191,8 @@ fn info(topology: &Topology) -> String {
 
 /// Each shard, with its first and last slots.
 fn ranges(topology: &Topology) -> impl Iterator<Item = (GroupId, u16, u16)> {
-    let shards = topology.map.shards;
-    let first = move |shard| Slot::first_of(GroupId(shard), shards).0;
-    (0..shards).map(move |shard| (GroupId(shard), first(shard), first(shard + 1) - 1))
+    let slots = topology.map.slots();
+    Vec::from_iter(slots.ranges().map(|(shard, it)| (shard, it.first.0, it.last.0))).into_iter()
 }
 
 /// A node's ID as the 40 hexadecimal digits that Redis uses.

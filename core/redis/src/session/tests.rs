@@ -1,4 +1,4 @@
-use tallyport_model::request::Answer;
+use tallyport_model::{SlotMap, request::Answer};
 
 use super::*;
 use crate::{
@@ -214,8 +214,11 @@ fn commands_for_a_lost_shard_do_not_keep_an_overload_going() {
 /// many. Returns the last of 8,000 milliseconds in which one was answered `OVERLOADED`.
 fn last_refusal_beside_a_lost_shard(surge: std::ops::Range<u64>) -> Option<u64> {
     use tallyport_model::{Slot, request::Outages, step::Output};
-    let outages =
-        Outages { shards: 16, lost: vec![Slot::of(b"lost").shard(16)], suspected: vec![] };
+    let outages = Outages {
+        slots: SlotMap::even(16),
+        lost: vec![Slot::of(b"lost").shard(16)],
+        suspected: vec![],
+    };
     let (mut session, mut started, mut last) = (Session::new(1), None, None);
     for ms in 0..8000 {
         let now = NOW + std::time::Duration::from_millis(ms);
@@ -307,10 +310,13 @@ fn only_small_reads_are_merged_widely() {
 #[test]
 fn reads_for_healthy_shards_do_not_share_the_overload_of_a_lost_one() {
     use tallyport_model::{Slot, request::Outages, step::Output};
-    let outages =
-        Outages { shards: 16, lost: vec![Slot::of(b"lost").shard(16)], suspected: vec![] };
+    let outages = Outages {
+        slots: SlotMap::even(16),
+        lost: vec![Slot::of(b"lost").shard(16)],
+        suspected: vec![],
+    };
     let mut session = Session::new(1);
-    session.set_shards(16);
+    session.set_slots(&SlotMap::even(16));
     session.receive(b"GET k\r\n", NOW);
     let mut refusals = [Answer::Unavailable].into_iter();
     for reads in ["GET lost\r\n", "GET k\r\nGET lost\r\nGET k\r\n", ""] {
@@ -342,9 +348,10 @@ fn reads_for_healthy_shards_do_not_share_the_overload_of_a_lost_one() {
 fn reads_beside_an_overloaded_shard(is_lost: bool, is_suspected: bool) -> (String, usize) {
     use tallyport_model::{Slot, request::Outages, step::Output};
     let shard = |is_listed: bool| Vec::from_iter(is_listed.then(|| Slot::of(b"lost").shard(16)));
-    let outages = Outages { shards: 16, lost: shard(is_lost), suspected: shard(is_suspected) };
+    let outages =
+        Outages { slots: SlotMap::even(16), lost: shard(is_lost), suspected: shard(is_suspected) };
     let (mut session, mut sent) = (Session::new(1), 0);
-    session.set_shards(16);
+    session.set_slots(&SlotMap::even(16));
     for reads in ["GET k\r\n", "GET k\r\nGET k\r\nGET lost\r\nGET k\r\nGET k\r\n"] {
         session.written(session.output().len());
         session.receive(reads.as_bytes(), NOW);
@@ -383,8 +390,11 @@ fn reads_that_are_overloaded_while_no_shard_is_silent_are_not_sent_again() {
 #[test]
 fn a_late_batch_is_not_split_for_want_of_time_to_ask_about_outages() {
     use tallyport_model::{Slot, request::Outages, step::Output};
-    let outages =
-        Outages { shards: 16, lost: vec![Slot::of(b"lost").shard(16)], suspected: vec![] };
+    let outages = Outages {
+        slots: SlotMap::even(16),
+        lost: vec![Slot::of(b"lost").shard(16)],
+        suspected: vec![],
+    };
     // Answers every request, and returns how many there were.
     let serve = |session: &mut Session, now| {
         let mut requests = 0;
@@ -408,7 +418,7 @@ fn a_late_batch_is_not_split_for_want_of_time_to_ask_about_outages() {
         requests
     };
     let mut session = Session::new(1);
-    session.set_shards(16);
+    session.set_slots(&SlotMap::even(16));
     for read in ["GET k\r\n", "GET lost\r\n"] {
         session.receive(read.as_bytes(), NOW);
         serve(&mut session, NOW);

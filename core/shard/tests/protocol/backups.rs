@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Blob, ClusterId, GroupId, Timestamp,
+    Blob, ClusterId, GroupId, SlotMap, Timestamp,
     backup::{
         ExcludedShards, Export, Lease, LogGap, PageFetch, RollForward, ShardCopy, changes_request,
     },
@@ -301,7 +301,7 @@ fn a_partial_backup_needs_neither_a_dead_shard_nor_the_intents_that_it_anchors()
     harness.shard('a').stalls.log = true;
     harness.pass(1200);
     let mut backup = Backup::begin(&mut harness);
-    backup.excluded = ExcludedShards { shards: vec![GroupId(0)], total: SHARDS };
+    backup.excluded = ExcludedShards::new(vec![GroupId(0)], &SlotMap::even(SHARDS));
     backup.copy_page(&mut harness);
     assert_eq!(backup.restore(&mut harness), ["10".into()]);
     assert_eq!(harness.report('b').open_intents, 1);
@@ -321,7 +321,7 @@ fn a_partial_backup_is_told_if_an_intent_that_it_passed_over_commits() {
         matches!(response, ControlResponse::Leased(grant) if copy.may_lack_commit(&grant))
     };
     let mut backup = Backup::begin(&mut harness);
-    backup.excluded = ExcludedShards { shards: vec![GroupId(0)], total: SHARDS };
+    backup.excluded = ExcludedShards::new(vec![GroupId(0)], &SlotMap::even(SHARDS));
     backup.copy_page(&mut harness);
     harness.fail_over('b');
     assert!(!may_lack_commit(&mut harness, &backup.copy));
@@ -648,7 +648,7 @@ fn a_commit_that_a_partial_backup_meets_after_its_seal_is_not_shown_before_it_is
     let after = Position::end_of(lease(&mut harness).start);
     harness.delay(Resolve);
     assert_eq!(harness.run(TRANSFER), "ok");
-    let excluded = ExcludedShards { shards: vec![GroupId(0)], total: SHARDS };
+    let excluded = ExcludedShards::new(vec![GroupId(0)], &SlotMap::even(SHARDS));
     harness.shard('b').stalls.loads = true;
     let ticket = harness.submit(request(changes_request(after, harness.last_commit(), excluded)));
     harness.shard('b').stalls.log = true;
@@ -670,7 +670,7 @@ fn assert_holds_up_no_partial_backup(stuck: impl Fn(Position, Timestamp) -> Cont
     let last = lease(&mut harness).start;
     let control = stuck(after, last);
     let stuck = harness.submit(request(control.clone()));
-    let excluded = ExcludedShards { shards: vec![GroupId(0)], total: SHARDS };
+    let excluded = ExcludedShards::new(vec![GroupId(0)], &SlotMap::even(SHARDS));
     let partial = harness.submit(request(changes_request(after, last, excluded)));
     harness.pass(100);
     assert!(harness.answer(partial).contains("Records"), "the partial backup is held up");
@@ -806,7 +806,7 @@ fn a_snapshot_that_is_turned_away_does_not_pass_for_a_prompt_page() {
     harness.kill_coordinator();
     harness.shard('a').stalls.log = true;
     harness.pass(1200);
-    let excluded = ExcludedShards { shards: vec![GroupId(0)], total: SHARDS };
+    let excluded = ExcludedShards::new(vec![GroupId(0)], &SlotMap::even(SHARDS));
     let scan = request(changes_request(after, last, excluded));
     for (delay, at_once) in [(1200, 3), (10, 1)] {
         let (bookmark, excluded) = Default::default();

@@ -13,7 +13,7 @@ use std::{
 use tallyport_coordinator::{self as coordinator, Coordinator, Directory};
 use tallyport_model::{
     Address, Blob, Clock, Endpoint, GroupId, Instant, Message, NodeId, Pressure, ReplicaId,
-    Timestamp,
+    SlotMap, Timestamp,
     control::{ControlRequest, ControlResponse, Pin},
     history::QueryResult,
     protocol::{Commit, Confirmation, LeaderAck, RequestId, ToCoordinator, ToShard},
@@ -153,8 +153,8 @@ pub struct Tuning {
 struct Nodes(Vec<NodeId>);
 
 impl Directory for Nodes {
-    fn shards(&self) -> u16 {
-        SHARDS
+    fn slots(&self) -> SlotMap {
+        SlotMap::even(SHARDS)
     }
 
     fn replicas(&self, _: GroupId) -> Vec<NodeId> {

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
-    GroupId,
+    GroupId, SlotMap,
     quorum_recovery::{AttemptState, Audit, AuditRequest, PartState, TxnOutcome},
     rows::{Change, Changes},
 };
@@ -44,7 +44,7 @@ impl Replica {
         let (log, mut rows) = (&harness.shard(self.shard).log, BTreeMap::new());
         log[..self.first].iter().for_each(|entry| apply(&mut rows, entry));
         let txn_records = Leader::txn_records_query().answer(&rows);
-        let mut scan = LogScan::new(self.group(), SHARDS, txn_records);
+        let mut scan = LogScan::new(self.group(), SlotMap::even(SHARDS), txn_records);
         for (index, entry) in log[..self.end].iter().enumerate().skip(self.first) {
             scan.examine(entry, request).unwrap();
             scan.apply(entry, index < self.committed).unwrap();

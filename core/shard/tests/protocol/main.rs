@@ -26,6 +26,7 @@ mod model;
 mod once;
 mod overload;
 mod pins;
+mod ranges;
 mod reads;
 mod receipt_gc;
 mod reservations;

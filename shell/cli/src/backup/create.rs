@@ -25,7 +25,7 @@ use signal_hook::{
     iterator::Signals,
 };
 use tallyport_model::{
-    Blob, GroupId, Timestamp,
+    Blob, GroupId, SlotMap, Timestamp,
     backup::{
         ExcludedShards, Export, Lease, LeaseGrant, LogGap, PageFetch, ShardCopy, changes_request,
     },
@@ -171,10 +171,10 @@ impl Backup {
             id: manifest.id,
             writer,
             shards: (0..total).filter(|&shard| manifest.shards[shard].is_some()).collect(),
-            excluded: ExcludedShards {
-                shards: missing.into_iter().map(GroupId).collect(),
-                total: total as u16,
-            },
+            excluded: ExcludedShards::new(
+                missing.into_iter().map(GroupId).collect(),
+                &SlotMap::even(total as u16),
+            ),
             manifest: Mutex::new((manifest, Instant::now())),
             stored: Mutex::new(stored),
             paged_at: Mutex::new(Instant::now()),

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, path::PathBuf, sync::atomic::Ordering::Relaxed}
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use tallyport_model::{
-    Slot, codec,
+    Slot, SlotMap, codec,
     control::{ControlRequest, ControlResponse, Entry, RestorePhase},
     step::UnixMillis,
 };
@@ -100,10 +100,10 @@ fn restore_moment(args: &RestoreArgs, reader: &Reader, moment: &Moment) -> Resul
         true => reader.replay(moment, args.buffer.0, "counted", || Discard),
         false => reader.replay(moment, args.buffer.0, "restored", || Filler::new(&target)),
     };
-    let (totals, shards) = (totals.with_context(unfinished)?, target.shards);
+    let (totals, shards) = (totals.with_context(unfinished)?, target.slots.shard_count());
     let mut keys = vec![0; shards.into()];
     for (slot, count) in (0..Slot::COUNT).map(Slot).zip(&totals.keys_by_slot) {
-        keys[usize::from(slot.shard(shards).0)] += count.load(Relaxed);
+        keys[usize::from(target.slots.owner(slot).0)] += count.load(Relaxed);
     }
     let retention_cutoff = moment.retention_cutoff;
     let finish = |it| target.send(it, RestorePhase::Finish { keys: keys[it], retention_cutoff });
@@ -132,7 +132,7 @@ fn describe(reader: &Reader, moment: &Moment, totals: &Totals) -> String {
 struct Target {
     cluster: Cluster,
     id: u64,
-    shards: u16,
+    slots: SlotMap,
 }
 
 impl Target {
@@ -154,7 +154,7 @@ impl Target {
             send_to_all(RestorePhase::Cancel)?;
             bail!(NOT_EMPTY);
         }
-        Ok((Target { cluster, id, shards: responses.len() as u16 }, is_filled))
+        Ok((Target { cluster, id, slots: SlotMap::even(responses.len() as u16) }, is_filled))
     }
 
     fn send(&self, shard: usize, phase: RestorePhase) -> Result<()> {
@@ -216,7 +216,7 @@ impl Filler<'_> {
 
 impl Sink for Filler<'_> {
     fn add(&mut self, entry: Entry) -> Result<()> {
-        let shard = usize::from(entry.slot().shard(self.target.shards).0);
+        let shard = usize::from(self.target.slots.owner(entry.slot()).0);
         let full = self.batches.entry(shard).or_default().add(entry);
         full.map_or(Ok(()), |entries| self.target.fill(shard, &entries))
     }

@@ -320,7 +320,9 @@ impl Driver {
     /// Reads clients and starts their requests, while the turn's budget lasts. Says whether the
     /// worker was given anything.
     fn take_calls(&mut self, now: Instant) -> bool {
-        self.clients.shards = self.worker.shards().unwrap_or(self.clients.shards);
+        if let Some(slots) = self.worker.slots().filter(|it| !it.is_clone_of(&self.clients.slots)) {
+            self.clients.slots = slots.clone();
+        }
         let mut given = false;
         while self.clients.may_have_calls() && !self.intake.is_spent() {
             let began = self.dispatcher.node.now();

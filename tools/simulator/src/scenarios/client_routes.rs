@@ -1,6 +1,6 @@
 //! Where nodes send cluster-mode clients while other nodes fail.
 
-use tallyport_model::{GroupId, Instant, NodeId, Slot, disk::DiskEvent, request::Request};
+use tallyport_model::{GroupId, Instant, NodeId, SlotMap, disk::DiskEvent, request::Request};
 use tallyport_node::Worker;
 
 use super::{SHARDS, cluster};
@@ -21,7 +21,7 @@ fn named_by(run: &Run, machine: usize) -> Vec<NodeId> {
 }
 
 fn redirects(run: &Run, machine: usize) -> bool {
-    let slot = Slot::first_of(SHARD, SHARDS);
+    let slot = SlotMap::even(SHARDS).range(SHARD).expect("there is such a shard").first;
     workers(run, machine).any(|(worker, now)| worker.redirect(slot, now).is_some())
 }
 

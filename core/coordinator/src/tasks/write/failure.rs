@@ -81,7 +81,7 @@ impl Write {
             return Some(self.abort(error, context));
         }
         coverage::reached("a failure is checked for being out of date");
-        let read = Read::new(version_checks, context.routes.shards(), usize::MAX);
+        let read = Read::new(version_checks, &context.routes.slots, usize::MAX);
         self.unproven_failure = Some((error, Box::new(read)));
         None
     }
@@ -154,7 +154,7 @@ impl Write {
     /// Hands the transaction over to the shard that holds its receipt, if it has an ID.
     fn finalize(&self, purpose: Purpose, context: &TaskContext) -> Option<Progress> {
         let key = self.idempotency_key.as_ref()?;
-        let request = OutcomeRequest::for_transaction(key, purpose, context.routes.shards());
+        let request = OutcomeRequest::for_transaction(key, purpose, &context.routes.slots);
         Some(Progress::Finalizing(Box::new(OutcomeRequest { in_doubt: self.in_doubt, ..request })))
     }
 }
@@ -172,7 +172,8 @@ mod tests {
     #[test]
     fn a_transaction_whose_decide_is_under_way_cannot_be_shed() {
         let (context, first_start_ts) = (TaskContext::new(1, Tuning::default()), Timestamp(1));
-        let mut write = Write::new(Vec::new(), None, 2, Instant(0));
+        let mut write =
+            Write::new(Vec::new(), None, &tallyport_model::SlotMap::even(2), Instant(0));
         let txn_meta = TxnMeta { attempt: Attempt::default(), first_start_ts, anchor: Slot(0) };
         write.first_start_ts = Some(first_start_ts);
         write.phase = Phase::Deciding(write.decide(txn_meta, first_start_ts));

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterId, GroupId, NodeId, ReplicaId, codec,
+    ClusterId, GroupId, NodeId, ReplicaId, Slot, SlotMap, codec,
     disk::{Fork, Membership, Position},
     quorum_recovery::Rebuild,
     replication::TERMS_PER_GENERATION,
@@ -226,6 +226,11 @@ impl Delta {
 }
 
 impl ShardMap {
+    /// Which shard owns which slots. This builds a table, so keep it for as long as the map.
+    pub fn slots(&self) -> SlotMap {
+        SlotMap::even(self.shards)
+    }
+
     /// The version that `init` writes. Every later one was committed by the map's own group.
     pub const FIRST_VERSION: u64 = 1;
     /// No group for the map commits this many versions, and a fork's leap stays within them.
@@ -306,7 +311,7 @@ impl ShardMap {
             !group.target.is_empty()
                 && group.replicas().all(|replica| self.members.contains_key(&replica.node()))
         };
-        self.shards > 0
+        (1..=Slot::COUNT).contains(&self.shards)
             && self.groups.keys().copied().eq(expected)
             && self.groups.values().all(is_placed)
     }

@@ -26,7 +26,7 @@ use std::{
 };
 
 use tallyport_model::{
-    Blob, HashMap, Instant, Slot, Threshold, coverage,
+    Blob, HashMap, Instant, SlotMap, Threshold, coverage,
     request::{Answer, Outcome, Request},
     step::{Op, Output, Reason, Step},
 };
@@ -53,8 +53,8 @@ const MAX_SPANNING_BYTES: usize = 2 * BUFFER_BYTES;
 const MAX_QUEUED_APART: Threshold = Threshold::new(BULK_LOAD_DEPTH, 1);
 
 pub struct Batching {
-    /// How many shards the cluster has.
-    shards: u16,
+    /// Which shard owns which slots.
+    slots: SlotMap,
     /// Whether the pipeline has been long since it was last idle, and whether its transactions may
     /// therefore span shards by now.
     is_long: bool,
@@ -92,7 +92,7 @@ enum Retry {
 impl Default for Batching {
     fn default() -> Batching {
         Batching {
-            shards: 1,
+            slots: SlotMap::default(),
             is_long: false,
             may_span_shards: false,
             filled_at: None,
@@ -114,8 +114,10 @@ pub fn must_go_alone(steps: &[Step]) -> bool {
 }
 
 impl Pipeline {
-    pub fn set_shards(&mut self, shards: u16) {
-        self.batching.shards = shards;
+    pub fn set_slots(&mut self, slots: &SlotMap) {
+        if !self.batching.slots.is_clone_of(slots) {
+            self.batching.slots = slots.clone();
+        }
     }
 
     /// Decides whether transactions may span shards. `backlog` is the bytes that cannot be queued yet.
@@ -159,7 +161,7 @@ impl Pipeline {
     }
 
     fn spans_shards<'a>(&self, steps: impl Iterator<Item = &'a Step>) -> bool {
-        let mut shards = steps.map(|step| Slot::of(&step.key).shard(self.batching.shards));
+        let mut shards = steps.map(|step| self.batching.slots.owner_of_key(&step.key));
         shards.next().is_some_and(|first| shards.any(|shard| shard != first))
     }
 
@@ -327,7 +329,7 @@ impl Pipeline {
             Some(Retry::Survivors { count }) => width.min(count),
             _ => width,
         };
-        let shard_of = |key: &Blob| Slot::of(key).shard(self.batching.shards);
+        let shard_of = |key: &Blob| self.batching.slots.owner_of_key(key);
         let home = self.plain_entries().next().and_then(Entry::first_key).map(shard_of);
         let is_home =
             |step: &Step| self.batching.may_span_shards || Some(shard_of(&step.key)) == home;
