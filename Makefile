@@ -26,7 +26,7 @@ docs:
 faults: unprofiled
 	$(FAULTS) $(SCENARIOS)
 
-# Runs the reproductions of bugs, fixed and open, on real processes. Try DEFECTS='lost wrong'.
+# Runs the reproductions of bugs, fixed and open, on real processes. Try DEFECTS='clocks disks'.
 defects: unprofiled
 	scripts/defects $(DEFECTS)
 

@@ -60,4 +60,6 @@ def test_the_runbook_does_not_mix_a_backup_with_newer_shards():
 def test_the_known_issues_name_every_script_that_is_expected_to_fail_and_no_other():
     issues = (REPO / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
     scripts = {script.stem for script in REPO.glob("tools/defects/*.py")}
-    assert set(re.findall(r"`(\w+)`", issues)) & scripts - {"recover"} == set((REPO / "tools/defects/open.txt").read_text().split())
+    assert set(re.findall(r"`(\w+)`", issues)) & scripts - {"recover"} == {
+        name for subject in REPO.glob("tools/defects/subjects/*.txt") for name in re.findall(r"^(\w+) +open\b", subject.read_text(), re.MULTILINE)
+    }

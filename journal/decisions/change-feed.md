@@ -125,7 +125,7 @@ So each record and each page's name has a wall time as well, and `--since` is a 
 
 The simulator judges every page by itself, against the replay of the true commits, and reads the whole feed at the end of every seed. In four seeds of five, history is on from the start and consumers run through the faults.
 
-| rule taken out (see `scripts/mutants.toml`) | a scenario fails | seeds of 150 |
+| rule taken out (see `scripts/mutants.d`) | a scenario fails | seeds of 150 |
 |---|---|--:|
 | `feed_below_intents` | yes | 65 |
 | `feed_read_bound` | yes | 0 |

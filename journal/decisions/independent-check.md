@@ -202,7 +202,7 @@ Someone who wrote none of the changes read what every commit after 68ee86e, up t
 | The fault harness counts a pipelined command's 3 seconds from when it was sent. The simulator judges every Redis reply, takes the time from its own clock, and excuses no diverged replica. | Stricter. |
 | All other changes | As strict. They follow new names, types or messages. |
 
-The simulator's `seeds_that_once_failed` kept its numbers, but every change to the workload gave those seeds other runs, so it no longer replayed those bugs. It has since been replaced by the first group of faults in `scripts/mutants.toml`, which plant such bugs again.
+The simulator's `seeds_that_once_failed` kept its numbers, but every change to the workload gave those seeds other runs, so it no longer replayed those bugs. It has since been replaced by the first group of faults in `scripts/mutants.d`, which plant such bugs again.
 
 ## The first check
 

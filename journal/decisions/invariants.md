@@ -2,7 +2,7 @@
 
 **Conclusion.** `scripts/mutants` removes each rule that safety depends on, and shows that a test fails without it.
 The simulator alone noticed only about half of the rules, so both it and the short scenario tests are needed.
-[`mutants.toml`](../../scripts/mutants.toml) is the current list, and has more rules than the runs recorded below.
+[`mutants.d`](../../scripts/mutants.d) is the current list, and has more rules than the runs recorded below.
 
     scripts/mutants                  every rule; it took nine minutes with --jobs 6 --seeds 300
     scripts/mutants ceiling wound    only these
@@ -11,7 +11,7 @@ The simulator alone noticed only about half of the rules, so both it and the sho
 ## The problem
 
 Most of the commit protocol's rules matter only in a race, and code without them passes every ordinary test. So a test that passes
-says little until it has been seen to fail. `scripts/mutants` takes each rule in [`mutants.toml`](../../scripts/mutants.toml) out of a
+says little until it has been seen to fail. `scripts/mutants` takes each rule in [`mutants.d`](../../scripts/mutants.d) out of a
 scratch copy, runs that crate's tests and the simulator, and counts what fails. It first checks that nothing fails with nothing taken out.
 
 | option | what became of it |

@@ -153,7 +153,7 @@ by the same checks as ever. `scripts/mutants NAME` takes a rule out.
 | `incarnation_recorded` | and still is after its witness restarts | 6 of 200 |
 
 Those figures are for seeds that all use copies. [swarm-testing](swarm-testing.md) has them for the ordinary mix. The other rules need a race that is too narrow for a few hundred seeds,
-and each has a story in [`copies.rs`](../../core/replication/tests/group/copies.rs), which `scripts/mutants.toml` names.
+and each has a story in [`copies.rs`](../../core/replication/tests/group/copies.rs), which `scripts/mutants.d` names.
 
 ## What went wrong
 

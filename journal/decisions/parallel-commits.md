@@ -73,7 +73,7 @@ No protocol that answers after one round can avoid that, because the lost vote m
 garbage collection, twins, fences, readers and pins. It visits all 395,928 states of two shards and samples those of three, and finds no broken promise. It then leaves out each of 20 rules, and each breaks one.
 The rules were worked out on paper first, and the model and the code were written from them side by side. The model found no missing rule.
 
-It leaves out deposed leaders, shared locks and time. Stories cover those on the real code, with 19 entries in `scripts/mutants.toml`.
+It leaves out deposed leaders, shared locks and time. Stories cover those on the real code, with 19 entries in `scripts/mutants.d`.
 The simulator draws the protocol for each seed, and its single-fault drills give half of their writes IDs.
 
 ### What went wrong

@@ -167,7 +167,7 @@ and trades took about 3.5 ms either way. On a disk that other clusters were usin
 ## How it is checked
 
 - [`ordering.rs`](../../core/redis/tests/ordering.rs) states the rules in five lines, and holds a session to them against a node that answers in any order and fails in every way.
-- The transcripts `callers.txt` and `batches.txt` show each case. Five rules were taken out in turn (they are in `scripts/mutants.toml`), and these tests noticed each.
+- The transcripts `callers.txt` and `batches.txt` show each case. Five rules were taken out in turn (they are in `scripts/mutants.d`), and these tests noticed each.
 - The harness's *pipelines* scenario checks order on shared keys, and the 3 seconds, through crashes, partitions and lost majorities.
 - [A process test](../../shell/cli/tests/processes/pipelines.rs) checks that no snapshot shows a later plain write without an earlier one, while nodes die.
 - [`deadlines.rs`](../../core/redis/tests/deadlines.rs) checks the deadlines and the lifetimes against a clock that it controls.
