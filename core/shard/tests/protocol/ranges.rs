@@ -2,7 +2,10 @@
 
 use tallyport_model::{GroupId, SlotMap};
 
-use crate::harness::{Harness, SHARDS, TRANSFER};
+use crate::{
+    harness::{Harness, TRANSFER},
+    script::SHARDS,
+};
 
 #[test]
 fn a_shard_neither_reads_nor_writes_a_key_outside_its_range() {
