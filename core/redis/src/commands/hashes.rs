@@ -125,11 +125,10 @@ fn hsetnx(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
 }
 
 fn hincrbyfloat(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
-    let amount = step::float(&arguments[2]).ok_or(NOT_FLOAT)?;
-    if amount.is_infinite() {
+    if step::float::Float::parse(&arguments[2]).ok_or(NOT_FLOAT)?.is_infinite() {
         return Err("ERR value is NaN or Infinity".into());
     }
-    edit(arguments, WriteOp::AddFloat { amount: amount.to_bits() }, plan)?;
+    edit(arguments, WriteOp::AddFloat { amount: arguments[2].into() }, plan)?;
     Ok(ReplyFormat::FloatSum { of_field: true })
 }
 

@@ -232,8 +232,8 @@ fn setrange(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
 }
 
 fn incrbyfloat(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
-    let amount = step::float(&arguments[1]).ok_or(NOT_FLOAT)?.to_bits();
-    change(arguments, WriteOp::AddFloat { amount }, plan)?;
+    step::float::Float::parse(&arguments[1]).ok_or(NOT_FLOAT)?;
+    change(arguments, WriteOp::AddFloat { amount: arguments[1].into() }, plan)?;
     Ok(ReplyFormat::FloatSum { of_field: false })
 }
 

@@ -4,7 +4,7 @@ use tallyport_model::{
     Blob,
     step::{
         self, Conditions, Kind, Lifetime, MAX_COPY_BYTES, MAX_COPY_FIELDS, MAX_VALUE_BYTES, Op,
-        Output, ReadOp, Reason, WriteOp,
+        Output, ReadOp, Reason, WriteOp, float,
     },
 };
 
@@ -102,9 +102,12 @@ impl Overlay {
     }
 
     pub fn edit(&mut self, key: &Key, field: Option<&Blob>, edit: &WriteOp) -> Result {
-        use WriteOp::{AddFloat, Store};
+        use WriteOp::{AddDouble, AddFloat, Store};
         if field.is_some()
-            && !matches!(edit, Store { lifetime: Lifetime::Unchanged, .. } | AddFloat { .. })
+            && !matches!(
+                edit,
+                Store { lifetime: Lifetime::Unchanged, .. } | AddFloat { .. } | AddDouble { .. }
+            )
         {
             return Err(Reason::Error);
         }
@@ -138,11 +141,11 @@ impl Overlay {
                 }
                 flag(was.unwrap_or(0) & mask != 0)
             }
-            WriteOp::AddFloat { amount } => {
-                let value = self.get(key, field)?.map_or(Some(0.0), step::float);
-                let sum = add(value.ok_or(Reason::NotFloat)?, f64::from_bits(amount))?;
-                self.set(key, field, Some(sum.clone()));
-                Output::String(sum)
+            WriteOp::AddFloat { ref amount } => {
+                self.add(key, field, |value| float::add(value, amount))?
+            }
+            WriteOp::AddDouble { amount } => {
+                self.add(key, field, |value| float::add_double(value, f64::from_bits(amount)))?
             }
             WriteOp::Insert(ref member) => {
                 let is_new = !self.has_member(key, member)?;
@@ -171,6 +174,18 @@ impl Overlay {
                 flag(allowed)
             }
         })
+    }
+
+    /// A missing value counts as 0.
+    fn add(
+        &mut self,
+        key: &Key,
+        field: Option<&Blob>,
+        sum: impl Fn(&[u8]) -> Result<Blob>,
+    ) -> Result {
+        let sum = sum(self.get(key, field)?.unwrap_or(b"0"))?;
+        self.set(key, field, Some(sum.clone()));
+        Ok(Output::String(sum))
     }
 
     fn kind(&self) -> Kind {
@@ -301,14 +316,4 @@ pub fn end_of_slice<'a>(entries: impl Iterator<Item = Entry<'a>>, wanted: usize)
         }
     }
     None
-}
-
-/// The sum has no more decimals than its terms, so that 0.1 and 0.2 make 0.3 as they do in Redis,
-/// which hides such errors in the extra bits of a `long double`.
-fn add(value: f64, amount: f64) -> Result<Blob> {
-    let decimals = |term: f64| term.to_string().split_once('.').map_or(0, |(_, rest)| rest.len());
-    let decimals = decimals(value).max(decimals(amount)).min(17);
-    let sum: f64 = format!("{:.decimals$}", value + amount).parse().expect("a printed number");
-    // Adding zero turns -0 into 0.
-    sum.is_finite().then(|| (sum + 0.0).to_string().as_str().into()).ok_or(Reason::Overflow)
 }

@@ -91,7 +91,7 @@ pub enum ReadOp {
     },
 }
 
-/// A write. Only `Store` and `AddFloat` can act on a field.
+/// A write. Only `Store` and the two sums can act on a field.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WriteOp {
     /// Sets the key or field, unless whether it exists differs from `if_exists`. 1 if it did.
@@ -117,8 +117,8 @@ pub enum WriteOp {
         /// The bit's new value.
         bit: bool,
     },
-    /// The sum, as text. The amount is the bits of an `f64`.
-    AddFloat {
+    /// Only in old intents: as `AddFloat`, in double precision.
+    AddDouble {
         /// The result of [`f64::to_bits`], which unlike a float can be compared for equality.
         amount: u64,
     },
@@ -139,6 +139,11 @@ pub enum WriteOp {
         lifetime: Lifetime,
         /// The conditions.
         only: Conditions,
+    },
+    /// The [sum](super::float::add), as text.
+    AddFloat {
+        /// As the client spelled it.
+        amount: Blob,
     },
 }
 
@@ -178,11 +183,6 @@ pub fn substring(text: &[u8], first: i64, last: i64) -> &[u8] {
     }
     let index = |at: i64| if at < 0 { (text.len() as i64 + at).max(0) } else { at } as usize;
     text.get(index(first)..text.len().min(index(last) + 1)).unwrap_or_default()
-}
-
-/// The number that these bytes spell, which may be infinite.
-pub fn float(text: &[u8]) -> Option<f64> {
-    str::from_utf8(text).ok()?.parse().ok().filter(|number: &f64| !number.is_nan())
 }
 
 #[cfg(test)]
