@@ -11,6 +11,8 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [fast-reads](decisions/fast-reads.md) | Rounds, leases and leader acks, and a shortcut that went too far. |
 | [cpu-per-trade](decisions/cpu-per-trade.md) | Where the CPU went, and each try at getting it back. |
 | [cache-misses](decisions/cache-misses.md) | Winning back some of the CPU that admission control and the lock table cost. |
+| [performance-runs](decisions/performance-runs.md) | Later runs on three nodes, and what the fixes for correctness cost. |
+| [slot-map](decisions/slot-map.md) | One table of who owns which slots, and shards that know their ranges. |
 | [first-measurements](decisions/first-measurements.md) | The runs at the end of the first round of work, and other databases. |
 | [twice-the-trades](decisions/twice-the-trades.md) | Pinning, polling, huge pages and a profile for the compiler: what each gave, and what is left. |
 | [engine-lag](decisions/engine-lag.md) | Why a sustained `drop` collapsed, and what a node's return and an idle node cost. |
@@ -100,6 +102,8 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [larger-workloads](decisions/larger-workloads.md) | Large values, restores and commands that read first, in the simulator and on real processes. |
 | [cargo-mutants](decisions/cargo-mutants.md) | Every operator changed in turn, and the tests that were missing. |
 | [invariants](decisions/invariants.md) | Each rule taken out in turn, to see that a test fails. |
+| [audit-runs](decisions/audit-runs.md) | Each run of the check of the promises, and what it found. |
+| [changes-to-fd0a86f8](decisions/changes-to-fd0a86f8.md) | Every fix and change up to that commit, in a line each. |
 | [independent-check](decisions/independent-check.md) | The promises, checked from outside by people who had not written the code. |
 | [baseline](decisions/baseline.md) | The first complete commit, and its figures on the three workloads. |
 | [load-generator](decisions/load-generator.md) | Offering load without flattering the server. |

@@ -26,7 +26,7 @@ def test_every_link_leads_somewhere(page):
 
 def test_every_test_that_the_guarantees_cite_exists():
     code = "".join(file.read_text() for layer in ("core", "shell", "tools") for file in (REPO / layer).rglob("*.rs"))
-    cited = re.findall(r"`([a-z]+(?:_[a-z0-9]+){3,})`", (REPO / "docs/guarantees.md").read_text())
+    cited = re.findall(r"`([a-z]+(?:_[a-z0-9]+){3,})`", (REPO / "tools/PROMISES.md").read_text().partition("## Which test covers each guarantee")[2])
     assert cited and not [name for name in cited if f"fn {name}(" not in code]
 
 
@@ -57,8 +57,8 @@ def test_the_runbook_does_not_mix_a_backup_with_newer_shards():
     assert "as a whole" in advice and "copy" not in advice
 
 
-def test_the_known_issues_name_every_script_that_is_expected_to_fail_and_no_other():
-    issues = (REPO / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
+def test_the_known_bugs_name_every_script_that_is_expected_to_fail_and_no_other():
+    issues = (REPO / "docs/known-bugs.md").read_text()
     scripts = {script.stem for script in REPO.glob("tools/defects/*.py")}
     assert set(re.findall(r"`(\w+)`", issues)) & scripts - {"recover"} == {
         name for subject in REPO.glob("tools/defects/subjects/*.txt") for name in re.findall(r"^(\w+) +open\b", subject.read_text(), re.MULTILINE)

@@ -1,7 +1,7 @@
 # A lagging engine stopped the hottest shard
 
 **Conclusion.** A sustained `drop` collapsed because the engine fell half a second behind during a flush, and that was enough to stop the shard with the hottest key.
-A replica may now hold a longer backlog, and an engine that lags may use the workers' cores. It now [keeps its rate](../../docs/performance.md#drop) at 115,000 a second, but its p99 there could still be seconds.
+A replica may now hold a longer backlog, and an engine that lags may use the workers' cores. It now [keeps its rate](performance-runs.md#drop) at 115,000 a second, but its p99 there could still be seconds.
 [A later entry](background-work.md) found why, changed when the engine may use those cores, and removed the short time slices.
 
 ## The problem

@@ -22,6 +22,6 @@ where it had led two. That worker limits the cluster, and the planner deliberate
 The signal only moves a timer ([`election.rs`](../../core/replication/src/election.rs)), so no promise depends on its being true. Any message from the leader moves the timer back, and a pre-vote fails unless a majority had the same signal.
 It is given once for each outage, so a firewall that keeps rejecting connections cannot keep causing elections. A worker's shards take turns at which follower campaigns first, which shares them out evenly.
 
-The simulator gives the signal after half of its crashes, and falsely during a third of its pauses and isolations. [Performance](../../docs/performance.md#losing-a-node) has the runs at load.
+The simulator gives the signal after half of its crashes, and falsely during a third of its pauses and isolations. [Performance](performance-runs.md#losing-a-node) has the runs at load.
 
     OUTAGE="3 5" scripts/bench peak --async --rate 25000 --duration 16

@@ -1,0 +1,155 @@
+# Runs on three nodes, from `1e0e825` to `82919f8`
+
+**These figures are superseded.** [Performance](../../docs/performance.md) has the current ones. This entry keeps the runs and comparisons that it once held.
+
+
+Three nodes with four cores each commit about **49,000 mixed trades a second**, with five reads for each, within a p99 of 25 ms for trades and 5 ms for reads. That is with `ASYNC`.
+Expect about 35,000 if only reads are pipelined, 25,000 with no pipelining, and 99,000 purchases in an item drop. Each trade has three durable copies. One unreplicated PostgreSQL 15 on the same 12 cores commits about 12,500 simpler trades.
+
+Unless a section says otherwise, the runs were made on 2027-01-01 at `1e0e825`, optimised as `make build` does it, with default settings, over loopback on a 32-core AMD EPYC virtual machine that ran nothing else.
+The nodes had no right to raise their priority, as without root. [Benchmarking](../../docs/benchmarking.md) has the workloads and rules.
+Each of three rounds ran PostgreSQL (`swap`, 12 s), the earlier build `779f5c6`, and then this one. Every run was checked, with one ID in 50 looked up, and no answer was wrong.
+
+The runs that are marked *Intel* were made at `854f31f`, on 12 cores of an Intel virtual machine whose other cores were very busy.
+
+## What the fixes for correctness cost
+
+The rest of this page is from before the [fixes](../../CHANGELOG.md) that followed `dffd4bf`. On 2027-01-02, `dffd4bf` and `d342c2a` were run in turn, three times each, on a 32-core AMD EPYC virtual machine that ran nothing else.
+Both were built by `make unprofiled`, and each run of `scripts/bench` lasted 10 seconds, with three nodes on 12 cores. Later fixes are not in these figures. Each cell has the median, and then the range.
+
+| load | `dffd4bf` | `d342c2a` | change |
+|---|---|---|---|
+| `peak --closed-loop --async --connections 3072`, committed/s | 69,200 (63,300 to 70,700) | 62,600 (59,500 to 66,800) | 10% fewer |
+| `peak --closed-loop --multiplex --connections 1024`, which pipelines, committed/s | 43,500 (42,000 to 47,100) | 42,300 (38,500 to 42,900) | within the range |
+| `drop --closed-loop --connections 2048`, committed/s | 136,100 (128,600 to 144,800) | 141,700 (135,200 to 143,100) | within the range |
+| `peak --rate 15000`, p99 of trades in ms | 4.1 and 3.6 | 3.8 (3.6 to 4.1) | within the range |
+| 300,000 `SET`s through `redis-cli --pipe`, on nodes that shared all the cores, in seconds | 1.60 (1.58 to 1.72) | 2.22 and 2.21 | 39% longer |
+
+One run of `peak --rate 15000` at `dffd4bf` was void, and one timing of the `SET`s at `d342c2a` was not kept. Five of six runs of `drop --rate 30000` were void, since the generator fell behind, so they are left out.
+
+Later that day, `dffd4bf` and `a9385fc` were compared in the same way, on another such machine.
+
+| load | `dffd4bf` | `a9385fc` | change |
+|---|---|---|---|
+| `peak --closed-loop --async --connections 3072`, committed/s | 58,800 (54,900 to 62,300) | 55,600 (52,900 to 60,100) | 5% fewer, within the range |
+| `peak --closed-loop --multiplex --connections 1024`, committed/s | 41,100 (36,300 to 41,200) | 38,100 (38,000 to 39,900) | 7% fewer, within the range |
+| `drop --closed-loop --connections 2048`, committed/s | 120,900 (117,400 to 127,900) | 121,100 (101,500 to 132,000) | within the range |
+| 300,000 `SET`s through `redis-cli --pipe`, in seconds | 1.79 and 1.68 | 2.24 (2.09 to 2.33) | 29% longer |
+
+One timing of the `SET`s at `dffd4bf` was not kept.
+
+The last comparison, on a third such machine, was with `82919f8`, which has all of the fixes.
+
+| load | `dffd4bf` | `82919f8` | change |
+|---|---|---|---|
+| `peak --closed-loop --async --connections 3072`, committed/s | 59,100 (56,700 to 63,700) | 57,100 (53,800 to 58,900) | 3% fewer, within the range |
+| `peak --closed-loop --multiplex --connections 1024`, committed/s | 36,000 (34,100 to 41,900) | 38,400 (37,700 to 38,700) | within the range |
+| `drop --closed-loop --connections 2048`, committed/s | 124,900 (119,500 to 145,200) | 121,500 (116,200 to 135,400) | 3% fewer, within the range |
+| 300,000 `SET`s through `redis-cli --pipe`, in seconds | 1.73 (1.60 to 1.83) | 2.27 (2.27 to 2.33) | 31% longer |
+
+The host kept the machine waiting for its processors in the first two runs of `dffd4bf`, so those medians flatter the fixes. In the third pair of runs, which hardly waited, the three rates were 7%, 8% and 7% lower.
+
+Each bug's entry in the [journal](../README.md) has the cost of its own fix, which for faults, wrong clocks and hot keys can be far more than this.
+
+## The aims
+
+| aim | reached |
+|---|---|
+| `peak` with `ASYNC` at 4.5 times PostgreSQL's rate | **Missed.** It held 4 times, in one run. At 4.5 and 4.25 times the read p99 was 5.1 and 7.4 ms. |
+| `peak` with reads pipelined at 3 times | Held in three runs of three, but they took only 12 or 13 s. One run of 60 s at that rate **missed** (Intel). |
+| `peak` with no pipelining at 2 times | Held in three runs of three, but they took only 7 to 17 s. One run of 60 s at that rate held too (Intel). |
+| `swap` for 0.5 of PostgreSQL's CPU | **Missed:** 0.55, 0.58 and 0.55. |
+| `drop` at 11 times | **Missed.** It held 8 times, in one run. At 11 times it kept the rate, with a p99 of 72 ms. It was not run on 20 cores. |
+| a node's return keeps the budget | **Missed.** It breaks it in five to twelve of the following seconds. |
+| twice the workers give 1.8 times the rate, up to eight | Over 2 from one worker to two (Intel). **Missed** from there on, when it was last measured. |
+| an idle node takes under 1% of a core | Barely: 0.86% and 1.00%, where `74021df` took 1.32% and 1.24% (Intel). |
+| 15,000 a second with data larger than memory | **Missed.** See [below](#data-on-disk). |
+
+## peak
+
+Each run offers a multiple of that round's PostgreSQL rate. The multiple was lowered after a miss, so the highest rate within budget may lie between two rows. Bold figures are over budget.
+
+| | round | multiple | seconds | committed/s | trade p99, ms | read p99, ms | CPU µs a commit |
+|---|---|---|---|---|---|---|---|
+| PostgreSQL's `swap` | 1, 2, 3 | | 12 | 12,405; 12,887; 12,349 | 6.2; 5.8; 6.3 | | 849; 818; 855 |
+| `ASYNC` | 1 | 4.5 | 60 | 55,800 | 11.7 | **5.1** | 204 |
+| | 2 | 4.25 | 60 | 54,700 | 21.2 | **7.4** | 206 |
+| | 3 | 4 | 60 | 49,400 | 6.8 | 2.7 | 224 |
+| `779f5c6`, offered the same | 1, 2, 3 | | 5 | 49,300; 54,900; 49,600 | **1,012; 26.9; 46.8** | **971; 13.4; 23.4** | 196; 179; 191 |
+| reads pipelined | 1, 2, 3 | 3 | 13; 12; 12 | 37,200; 38,700; 37,100 | 6.1; 7.3; 6.4 | 3.8; 4.7; 3.5 | 294; 286; 298 |
+| no pipelining, plain IDs | 1, 2, 3 | 2 | 7; 10; 17 | 24,800; 25,700; 24,700 | 6.0; 7.3; 7.7 | 2.2; 2.7; 3.0 | 412; 407; 425 |
+
+The last two rows were cut short for want of machine time. A short run meets few flushes and compactions, so it flatters the tail.
+In single runs of 60 s (Intel), 25,000 a second with no pipelining had p99s of 5.3 and 1.4 ms, and 37,000 with reads pipelined had 8.7 and **9.9**.
+For 60 s, `fa93d59` held 33,200 to 36,700 a second with reads pipelined, in three runs of three. With no pipelining it held 20,400 and 22,600, and missed 22,200 on a disturbed host.
+
+Busy workers [poll](../../docs/reference/configuration.md#cores), so 10 to 11 cores are in use at all of these rates, which inflates the CPU for a commit. With no limit on latency (5 s, 3,072 `ASYNC` callers) it is lower:
+
+| committed/s (CPU µs) | round 1 | round 2 | round 3 |
+|---|---|---|---|
+| `779f5c6` | 75,400 (134) | 70,400 (143) | 74,900 (133) |
+| `1e0e825` | 77,300 (144) | 89,100 (128) | 94,000 (123) |
+
+On another machine of that kind, the median was 127 µs at `fa93d59` and 140 at `8c8665a`. [The journal](background-work.md#the-lower-ceiling) says what had been lost, and how it was found.
+
+## swap
+
+These runs had 320 workers and no pipelining, for 8 s. Tallyport's client reads both inventories and sends them back under guards, where PostgreSQL runs a stored procedure.
+
+| | round 1 | round 2 | round 3 |
+|---|---|---|---|
+| committed/s | 24,600 | 24,000 | 24,400 |
+| p99, ms | 16.2 | 17.7 | 22.1 |
+| CPU µs | 466 | 475 | 466 |
+
+[Earlier measurements](first-measurements.md#swap) compare PostgreSQL with FoundationDB, Redis, etcd and Ignite.
+
+## drop
+
+These runs took 60 s, with `ASYNC`. Each committed all that it was offered.
+
+| round | multiple | committed/s | p99, ms | CPU µs |
+|---|---|---|---|---|
+| 1 | 11 | 136,500 | **72** | 83 |
+| 2 | 9.5 | 122,400 | **291** | 93 |
+| 3 | 8 | 98,800 | 11.0 | 116 |
+
+`8c8665a` had a p99 of 179 to 3,293 ms at 115,000 a second. The limit is [the core that the log and the engine share](background-work.md#what-limits-drop), which is full from about 100,000 a second.
+[Hot keys](../../docs/learn/hot-keys.md) says what each pattern of purchase can sustain.
+
+## Losing a node
+
+One node was killed under `peak` with `ASYNC` at 30,000 a second, and started again 6 s later (Intel, with the files in memory). The answers of these runs were not recorded as checked.
+
+| | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| longest wait for a commit on the hottest key, ms | 81 | 98 | 242 |
+| p99 in the second of the death, trades / reads, ms | 122 / 105 | 116 / 95 | 289 / 268 |
+| p99 two seconds later | 6.1 / 2.7 | 8.2 / 3.2 | 5.7 / 2.1 |
+| seconds over budget, of the 16 after its return | 12 | 10 | 5 |
+| the worst of those, trades / reads, ms | 41 / 31 | 75 / 55 | 317 / 256 |
+
+A killed process is [noticed at once](refused-connections.md). A machine that loses power costs an election timeout of about a second as well, and was not measured at these rates.
+[The journal](background-work.md#a-nodes-return) has what is known of the return.
+
+## Cores
+
+These are closed-loop runs of `peak` with `ASYNC`, of 4 or 5 s. With eight workers the generator had only five cores, and the cause of that fall was not established.
+
+| workers (cores) a node | 1 (2) | 2 (3) | 3 (4) | 4 (5) | 6 (8) | 8 (9) |
+|---|---|---|---|---|---|---|
+| committed/s (Intel, files in memory) | 34,600; 28,900 | 75,200; 60,000 | 92,900; 81,700 | | | |
+| committed/s at `fa93d59` | 37,300 | 65,900 | 84,000 | 104,000 | 131,300 | 91,400 |
+| CPU µs a commit at `fa93d59` | 106 | 112 | 128 | 137 | 163 | 263 |
+
+The first row had 1,024 callers for each worker, so its larger nodes also had more to batch.
+
+## Overload
+
+[The journal](pressure.md) has five-minute surges, and runs on 9 and 22 machines. [Scaling](../../docs/scaling.md) has other runs on many machines.
+
+## Data on disk
+
+- When [wallets and inventories do not fit in memory](heads-and-fields.md), a trade takes two or three reads from files and 15,000/s is sustained, but **the read budget is missed from about 9,000/s.**
+- [Receipts](receipt-order.md) whose IDs end in a UUIDv7 cost the engine about as much after 120 million as after 40. With other IDs they get dearer as they pile up.
+- [Endurance](endurance.md) has the runs of half an hour.
