@@ -17,6 +17,8 @@ pub mod history;
 mod messages;
 pub mod rows;
 mod simulation;
+#[cfg(test)]
+mod stored_types;
 mod txn;
 mod types;
 pub mod users;

@@ -38,6 +38,9 @@ pub(crate) struct Record {
     pub declared_lost: bool,
 }
 
+#[cfg(test)]
+tallyport_golden::stored_types!(Record);
+
 impl Record {
     pub fn decode(saved: Option<&[u8]>) -> Result<Record, Malformed> {
         let record: Record = saved.map(codec::decode).transpose()?.unwrap_or_default();

@@ -108,6 +108,9 @@ pub enum ReplyFormat {
     Members(Vec<Blob>),
 }
 
+#[cfg(test)]
+tallyport_golden::stored_types!(ReplyFormat);
+
 impl ReplyFormat {
     /// Whether its command has a way to do without reading all of its sets.
     pub fn can_probe(&self) -> bool {

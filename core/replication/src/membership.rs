@@ -37,6 +37,9 @@ pub(crate) enum ConfChange {
     AdoptTarget(u16),
 }
 
+#[cfg(test)]
+tallyport_golden::stored_types!(ConfChange);
+
 impl ConfChange {
     /// The ordinary steps that a committed entry stands for. Every replica alike skips an entry that
     /// makes no sense.

@@ -91,6 +91,9 @@ struct Settings {
     spells_ended: Vec<(TimeBucket, UnixMillis)>,
 }
 
+#[cfg(test)]
+tallyport_golden::stored_types!(Settings);
+
 impl Settings {
     fn period(&self) -> Duration {
         Duration::from_secs(self.retain_seconds.into())

@@ -40,6 +40,8 @@ mod loss_scan;
 mod mvcc;
 mod outbox;
 mod row_keys;
+#[cfg(test)]
+mod stored_rows;
 mod transferee_warm_up;
 mod txn;
 

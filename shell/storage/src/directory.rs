@@ -38,6 +38,9 @@ struct Identity {
     secret: [u8; 16],
 }
 
+#[cfg(test)]
+tallyport_golden::stored_types!(Identity);
+
 pub(crate) struct Directory {
     path: PathBuf,
     identity: Identity,

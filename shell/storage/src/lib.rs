@@ -41,6 +41,8 @@ mod reader;
 mod salvage;
 pub mod set_aside;
 mod space;
+#[cfg(test)]
+mod stored_files;
 mod watermarks;
 
 use std::{

@@ -48,6 +48,9 @@ pub(crate) struct Header {
     pub trimmed: u64,
 }
 
+#[cfg(test)]
+tallyport_golden::stored_types!(Header);
+
 /// The last record of each write. Its key is the disk's secret, by which it can be found in a file that does not parse.
 #[derive(Debug, Clone, Copy, Default)]
 struct Trailer {
@@ -72,6 +75,12 @@ impl Trailer {
         };
         (trailer.encode() == bytes).then_some(trailer)
     }
+}
+
+#[test]
+fn the_trailer_matches_its_golden_bytes() {
+    let trailer = Trailer { sync_seq: 5, digest: digest(NODE, b"record") };
+    tallyport_golden::check_bytes("storage::log::Trailer", [("Trailer", trailer.encode())]);
 }
 
 fn digest(owner: u64, record: &[u8]) -> u64 {

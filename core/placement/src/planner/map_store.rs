@@ -44,6 +44,9 @@ enum Name {
     Lost,
 }
 
+#[cfg(test)]
+tallyport_golden::stored_types!(Name, SyncSeq, Delta);
+
 pub(super) struct MapStore {
     draft: ShardMap,
     /// Edits not yet proposed.

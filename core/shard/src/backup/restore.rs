@@ -44,6 +44,9 @@ enum State {
     Checking(Box<Check>),
 }
 
+#[cfg(test)]
+tallyport_golden::stored_types!(State);
+
 /// How far a restore has come in this shard.
 #[derive(Default)]
 pub struct Restoration {

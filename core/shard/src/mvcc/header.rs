@@ -112,6 +112,9 @@ pub struct KeyMeta {
     pub expires: Option<NonZeroI64>,
 }
 
+#[cfg(test)]
+tallyport_golden::stored_types!(Value, KeyMeta);
+
 impl KeyMeta {
     #[inline]
     pub fn is_overdue(&self, clock: &Clock) -> bool {

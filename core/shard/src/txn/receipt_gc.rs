@@ -44,6 +44,9 @@ struct Logged {
     resume: Option<Blob>,
 }
 
+#[cfg(test)]
+tallyport_golden::stored_types!(Logged);
+
 /// Raises the retention cutoff, and deletes the receipts that are behind it.
 #[derive(Default)]
 pub struct ReceiptGc {

@@ -133,6 +133,9 @@ pub struct Marks {
     first_unresolved: u64,
 }
 
+#[cfg(test)]
+tallyport_golden::stored_types!(Record, Marks);
+
 /// The commits that a logged row records, for tools that follow a shard's log.
 pub fn commits_in(row: &[u8], value: &[u8]) -> Vec<(Attempt, Timestamp)> {
     let requested =

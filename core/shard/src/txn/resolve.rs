@@ -119,6 +119,9 @@ pub struct NewIntent {
 pub type IntentRow =
     (Timestamp, Slot, Slot, Vec<Step>, Option<Blob>, Address, Option<Blob>, TiedKeys);
 
+#[cfg(test)]
+tallyport_golden::stored_types!(IntentRow);
+
 #[derive(Clone, Copy)]
 struct PendingLookup {
     serial: u64,

@@ -60,6 +60,9 @@ pub struct Manifest {
     pub seals: Vec<Seals>,
 }
 
+#[cfg(test)]
+tallyport_golden::stored_types!(Manifest, Segment, Pages);
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ShardFiles {
     pub copy: ShardCopy,

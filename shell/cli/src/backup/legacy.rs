@@ -64,6 +64,9 @@ struct SecondManifest {
     granted: Timestamp,
 }
 
+#[cfg(test)]
+tallyport_golden::stored_types!(LegacyManifest, SecondManifest);
+
 /// Reads a manifest of format 2 or later, in today's form.
 pub fn upgrade_manifest(text: &[u8]) -> Result<Manifest> {
     if version_of(text)? != 2 {

@@ -29,5 +29,6 @@ mod settings;
 mod slow_nodes;
 mod slowlog;
 mod tls;
+mod upgrades;
 mod users;
 mod workloads;

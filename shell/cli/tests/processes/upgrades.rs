@@ -1,0 +1,195 @@
+//! What earlier releases stored opens whole, and gives the answers that they gave.
+//!
+//! If one of these tests fails, the build has changed a stored format, and needs a migration. The
+//! archives are never written again.
+
+#![cfg(target_os = "linux")]
+
+mod fixture;
+
+use std::{collections::BTreeSet, sync::mpsc};
+
+use serde_json::{Value, json};
+use tallyport_model::{
+    disk::{DiskCompletion, DiskEvent, DiskOp, DiskRequest},
+    rows::{Change, Changes},
+};
+use tallyport_storage::{Config, Disk};
+
+use self::fixture::{Fixture, NODES, answers, ask, expect_replies, unpack};
+use crate::{
+    harness::{Cluster, TIMEOUT, eventually, tallyport},
+    session::Session,
+};
+
+/// The releases whose directories this build opens.
+const RELEASES: [&str; 1] = ["fd0a86f8"];
+
+#[test]
+fn a_cluster_that_was_killed_amid_transactions_opens_whole_in_place() {
+    for release in RELEASES {
+        expect_whole_in_place(Fixture::unpack(release, "killed"));
+    }
+}
+
+#[test]
+fn a_cluster_that_was_stopped_opens_whole_in_place() {
+    for release in RELEASES {
+        expect_whole_in_place(Fixture::unpack(release, "stopped"));
+    }
+}
+
+#[test]
+fn a_copy_of_a_stopped_cluster_opens_whole_at_new_addresses() {
+    for release in RELEASES {
+        let mut fixture = Fixture::unpack(release, "stopped");
+        fixture.move_elsewhere();
+        let status = fixture.start();
+        assert_ne!(status["cluster"], fixture.answers["status"]["cluster"]);
+        expect_data(&fixture);
+        expect_users(&fixture);
+    }
+}
+
+#[test]
+fn both_kinds_of_backup_restore_whole() {
+    for release in RELEASES {
+        let root = unpack(release);
+        let answers = answers(&root);
+        let until = format!("followed --until {}", answers["until"].as_str().unwrap());
+        for (moment, from) in [("once", "once"), ("followed", "followed"), ("until", &until)] {
+            let cluster = Cluster::start(1);
+            let mut restore =
+                tallyport(&format!("restore --host {} --from backups/{from}", cluster.host(0)));
+            let output = restore.current_dir(&root).output().unwrap();
+            assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+            expect_replies(&mut Session::open(cluster.host(0)), &answers["backups"][moment]);
+        }
+    }
+}
+
+/// The kill came at a moment that nobody chose, so this shows that it caught what it was meant to.
+#[test]
+fn a_killed_fixture_has_unapplied_entries_and_open_intents() {
+    const INTENT_ROWS: &[u8] = &[0, 1];
+    for release in RELEASES {
+        let root = unpack(release);
+        let (sender, events) = mpsc::channel();
+        let config = Config::new(root.path().join("killed/node1"), 64 << 20, 1);
+        let (disk, recovered) = Disk::open(&config, move |_, all| _ = sender.send(all)).unwrap();
+        let (mut unapplied, mut intents) = (0, BTreeSet::new());
+        for found in recovered.replicas.iter().filter(|it| it.group.0 < 4) {
+            let (group, replica) = (found.group, found.record.replica);
+            let first = found.applied.as_ref().unwrap().position.index + 1;
+            let last = found.record.commit;
+            let work = DiskOp::Fetch { fetch: 0, first, last, max_bytes: usize::MAX };
+            disk.submit([DiskRequest::Replica { group, replica, work }]);
+            let entries = loop {
+                let event = events.recv_timeout(TIMEOUT).unwrap().pop();
+                if let Some(DiskEvent::Replica { done, .. }) = event
+                    && let DiskCompletion::Fetched { entries, .. } = done
+                {
+                    break entries;
+                }
+            };
+            unapplied += entries.len();
+            for change in entries.iter().flat_map(|entry| Changes::decode(&entry.body)) {
+                match change.unwrap() {
+                    Change::Create { row, .. } if row.starts_with(INTENT_ROWS) => {
+                        intents.insert((group, row.to_vec()));
+                    }
+                    Change::Delete { row } => _ = intents.remove(&(group, row.to_vec())),
+                    _ => {}
+                }
+            }
+        }
+        assert!(unapplied > 100 && intents.len() > 3, "{unapplied} entries, {intents:?}");
+    }
+}
+
+/// Opens the cluster as an upgrade does, and then once more, from what this build has written.
+fn expect_whole_in_place(mut fixture: Fixture) {
+    for _ in 0..2 {
+        let status = fixture.start();
+        assert_eq!(members(&status), members(&fixture.answers["status"]));
+        expect_data(&fixture);
+        expect_users(&fixture);
+        expect_history(&fixture);
+        fixture.kill();
+    }
+}
+
+fn members(status: &Value) -> (&Value, BTreeSet<&str>) {
+    let nodes = status["nodes"].as_array().unwrap().iter();
+    (&status["cluster"], nodes.map(|node| node["id"].as_str().unwrap()).collect())
+}
+
+fn expect_data(fixture: &Fixture) {
+    let answers = &fixture.answers;
+    // Only reads come first, since a resend would make up for a transaction that had been lost.
+    expect_replies(&mut fixture.admin(1), &answers["acknowledged"]);
+    expect_replies(&mut fixture.admin(2), &answers["settled"]);
+    expect_replies(&mut fixture.admin(3), &answers["interrupted"]);
+    // `DBSIZE` counts an expired key until a shard has deleted it.
+    let (mut admin, count) = (fixture.admin(1), &answers["reads"][0]);
+    eventually("expired keys to go", || (ask(&mut admin, &count[0]) == count[1]).then_some(()));
+    expect_replies(&mut admin, &answers["reads"]);
+    admin.expect("TXN trade-1-0 SET another body", "-IDREUSED");
+}
+
+fn expect_users(fixture: &Fixture) {
+    for node in NODES {
+        let mut session = fixture.connect(node);
+        session.expect("AUTH retired retired", "-WRONGPASS");
+        session.expect("AUTH gone gone", "-WRONGPASS");
+        session.expect("AUTH shop sesame; EXISTS wallet:0", ":1");
+        session.expect("INCR wallet:0", "-NOPERM");
+    }
+}
+
+fn expect_history(fixture: &Fixture) {
+    let answers = &fixture.answers;
+    let seen = answers["feed"].as_array().unwrap();
+    let whole = lines(fixture, "changes");
+    assert!(whole.len() > seen.len());
+    seen.iter().zip(&whole).for_each(|(old, new)| expect_same_line(old, new));
+
+    let mut trades: Vec<_> =
+        whole[seen.len()..].iter().filter_map(|it| it["id"].as_str()).collect();
+    trades.sort_unstable();
+    assert_eq!(json!(trades), answers["trades"]);
+
+    for place in [0, seen.len() / 2, seen.len() - 1] {
+        let cursor = seen[place]["cursor"].as_str().unwrap();
+        let resumed = lines(fixture, &format!("changes --after {cursor}"));
+        assert!(resumed == whole[place + 1..], "the feed differs after line {place}");
+    }
+
+    let Value::Object(walk) = &answers["key_history"] else { panic!() };
+    let request = json!([["HISTORY", "KEY", walk["key"], "BEFORE", walk["before"]]]);
+    let [old, new] = [&walk["page"], &ask(&mut fixture.admin(2), &request)].map(|page| {
+        let lines = page[1].as_array().unwrap().iter();
+        lines.map(|it| serde_json::from_str(it.as_str().unwrap()).unwrap()).collect::<Vec<Value>>()
+    });
+    assert!(!old.is_empty() && old.len() == new.len());
+    old.iter().zip(&new).for_each(|(old, new)| expect_same_line(old, new));
+}
+
+fn lines(fixture: &Fixture, arguments: &str) -> Vec<Value> {
+    let output = fixture.as_admin(arguments).output().unwrap();
+    assert!(output.status.success(), "{arguments}: {}", String::from_utf8_lossy(&output.stderr));
+    let text = String::from_utf8(output.stdout).unwrap();
+    text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+/// A line may gain fields.
+fn expect_same_line(old: &Value, new: &Value) {
+    for (field, value) in old.as_object().unwrap() {
+        assert!(
+            new[field] == *value,
+            "{field} of {} is {:.300}",
+            old["cursor"],
+            new[field].to_string()
+        );
+    }
+}

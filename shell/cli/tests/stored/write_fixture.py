@@ -1,0 +1,337 @@
+#!/usr/bin/env python3
+"""Has a release write a small cluster, and packs its files with the answers that it gave.
+
+    write_fixture.py BINARY NAME.tar.xz
+
+The archive holds:
+
+    killed/node1..3    the directories as SIGKILL left them, in the middle of transactions
+    stopped/node1..3   the same after those were sent again, and the nodes were stopped with SIGTERM
+    backups/once       a backup
+    backups/followed   a continuous backup
+    answers.json       commands, each with the release's reply; one character stands for one byte
+
+A fixture is written once, by the release that it is named after, and is never written again.
+"""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack
+from datetime import UTC, datetime
+from pathlib import Path
+
+import redis
+
+Reply = None | int | str | dict[str, str] | list["Reply"]
+# Commands that are sent together, of which only the last one's reply counts.
+Request = list[list[str]]
+Exchange = tuple[Request, Reply]
+
+HOSTS = ["127.77.0.1", "127.77.0.2", "127.77.0.3"]
+PORT, PEER_PORT = 21990, 21991
+CENTURY = 100 * 365 * 86400
+YEAR_2100 = "4102444800000"
+WALLETS = [f"wallet:{number}" for number in range(12)]
+SENDERS = 12
+EVERY_BYTE = "".join(map(chr, range(256)))
+
+
+def request(text: str) -> Request:
+    return [command.split() for command in text.split(";")]
+
+
+def plain(reply: object) -> Reply:
+    if isinstance(reply, bytes):
+        return reply.decode("latin-1")
+    if isinstance(reply, list):
+        return [plain(item) for item in reply]
+    assert reply is None or isinstance(reply, int)
+    return reply
+
+
+class Client:
+    def __init__(self, root: Path, host: str) -> None:
+        self.connection = redis.SSLConnection(
+            host=host,
+            port=PORT,
+            ssl_ca_certs=str(root / "certs/ca.crt"),
+            username="admin",
+            password=(root / "certs/admin.password").read_text().strip(),
+            protocol=2,
+            socket_timeout=10,
+        )
+        self.connection.connect()
+
+    def send(self, commands: Request) -> Reply:
+        reply: Reply = None
+        for command in commands:
+            self.connection.send_command(*(word.encode("latin-1") for word in command))
+            try:
+                reply = plain(self.connection.read_response())
+            except redis.ResponseError as error:
+                reply = {"error": getattr(error, "status_code", None) or str(error).split()[0]}
+        return reply
+
+    def ask(self, commands: Request | str) -> Exchange:
+        commands = request(commands) if isinstance(commands, str) else commands
+        for _ in range(200):
+            reply = self.send(commands)
+            if reply not in ({"error": "UNAVAILABLE"}, {"error": "OVERLOADED"}):
+                assert reply not in ({"error": "ERR"}, {"error": "UNKNOWN"}), (commands, reply)
+                return commands, reply
+            time.sleep(0.1)
+        raise TimeoutError(commands)
+
+    def strings(self, commands: str) -> list[str]:
+        _, reply = self.ask(commands)
+        assert isinstance(reply, list)
+        return [str(item) for item in reply]
+
+    def read_everything(self, ids: list[str]) -> list[Exchange]:
+        keys = sorted(self.strings("KEYS *"))
+        reads = [request("DBSIZE")] + [[["PEEK", id_]] for id_ in ids]
+        for key in keys:
+            _, kind = self.ask([["TYPE", key]])
+            read = {"string": "GET", "hash": "HGETALL", "set": "SMEMBERS"}[str(kind)]
+            reads += [[["TYPE", key]], [[read, key]], [["PEXPIRETIME", key]]]
+        return [self.ask(read) for read in reads]
+
+
+class Cluster:
+    def __init__(self, binary: str, root: Path, run_dir: str) -> None:
+        self.binary, self.root, self.run_dir = binary, root, run_dir
+        self.nodes: list[subprocess.Popen[bytes]] = []
+        self.environment = os.environ | {
+            "LD_PRELOAD": str(root / "same_machine.so"),
+            "TALLYPORT_HOST": f"{HOSTS[0]}:{PORT}",
+            "TALLYPORT_TLS_CA": "certs/ca.crt",
+            "TALLYPORT_PASSWORD_FILE": "certs/admin.password",
+        }
+
+    def spawn(self, arguments: str) -> subprocess.Popen[bytes]:
+        command = [self.binary, *arguments.split()]
+        return subprocess.Popen(
+            command, cwd=self.root, env=self.environment, stdout=subprocess.PIPE
+        )
+
+    def run(self, arguments: str) -> str:
+        process = self.spawn(arguments)
+        output = process.communicate()[0].decode()
+        assert process.returncode == 0, arguments
+        return output
+
+    def start(self) -> None:
+        peers = ",".join(f"{host}:{PEER_PORT}" for host in HOSTS)
+        self.nodes = [
+            self.spawn(
+                f"node --dir node{number} --listen {host}:{PORT} --peer-listen {host}:{PEER_PORT} "
+                f"--join {peers} --certs certs/nodes/{host} --run-dir {self.run_dir}/{number} "
+                f"--zone zone{number} --threads 1 --memory 256MiB"
+            )
+            for number, host in enumerate(HOSTS, 1)
+        ]
+        time.sleep(3)
+
+    def stop(self, how: signal.Signals) -> None:
+        for node in self.nodes:
+            node.send_signal(how)
+        for node in self.nodes:
+            node.wait()
+
+    def keep(self, name: str) -> None:
+        for node in ("node1", "node2", "node3"):
+            # The ballast is only spare room, and a node makes it again.
+            ignore = shutil.ignore_patterns("BALLAST")
+            shutil.copytree(self.root / node, self.root / name / node, ignore=ignore)
+
+    def feed(self) -> list[dict[str, object]]:
+        return [json.loads(line) for line in self.run("changes").splitlines()]
+
+
+def values(tag: str) -> Iterator[Request]:
+    """Makes a key of every kind, in each of the ways that one is stored."""
+    yield [["SET", f"{tag}:bytes:{EVERY_BYTE}", EVERY_BYTE], ["SET", f"{tag}:empty", ""]]
+    yield [["SET", f"{tag}:long", EVERY_BYTE * 400], ["SET", f"{tag}:medium", "m" * 3000]]
+    yield request(f"SET {tag}:counter -9223372036854775807; INCRBYFLOAT {tag}:float 1.5")
+    yield request(f"HSET {tag}:hash a 1 b two; SADD {tag}:set x y z; HSET {tag}:dropped a 1")
+    for name in ("big", "big-dropped"):
+        yield [["HSET", f"{tag}:{name}", *(f"f{n // 2}" for n in range(2100))]]
+    yield [["HSET", f"{tag}:hash", "long", "h" * 70_000]]
+    yield request(f"SET {tag}:lease v PXAT {YEAR_2100}; SET {tag}:lapsed v PX 1")
+    yield request(f"HSET {tag}:hash-lease a 1; PEXPIREAT {tag}:hash-lease {YEAR_2100}")
+    yield request(f"SADD {tag}:set-lease a; PEXPIREAT {tag}:set-lease {YEAR_2100}")
+
+
+def outcomes(tag: str) -> dict[str, Request]:
+    """Has IDs end in every way, and commit with many kinds of reply."""
+    timed = f"{{{tag}}}019b76da-a800-7cc3-98c4-dc0c0c07398f"
+    transactions = {
+        timed: f"ADD wallet:0 -5 ADD wallet:1 5 GET wallet:0 HGET {tag}:hash b GET nothing",
+        f"{tag}-guard": "IF wallet:0 GE 1000000 ADD wallet:0 -1000000",
+        f"{tag}-overflow": f"ADD {tag}:counter -9",
+        f"{tag}-notinteger": f"HADD {tag}:hash b 1",
+        f"{tag}-wrongtype": f"ADD {tag}:set 1",
+        f"{tag}-toolarge": f"GET {tag}:long",
+    }
+    blocks = {
+        f"{tag}-block": f"INCR {tag}:n; APPEND {tag}:text ab; HGETALL {tag}:dropped; TYPE {tag}:n;"
+        f"SMEMBERS {tag}:set; MGET {tag}:n nothing; SETBIT {tag}:bits 9 1; SUNION {tag}:set s;"
+        f"LCS {tag}:text {tag}:text; HINCRBYFLOAT {tag}:hash f 0.5; EXISTS {tag}:n; PING;"
+        f"SPOP {tag}:set; PEXPIRETIME {tag}:lease; HSCAN {tag}:dropped 0; ECHO e",
+        f"{tag}-error": f"SET {tag}:never 1; INCR {tag}:hash",
+    }
+    return (
+        {id_: request(f"TXN {id_} {clauses}") for id_, clauses in transactions.items()}
+        | {id_: request(f"MULTI; TXID {id_}; {body}; EXEC") for id_, body in blocks.items()}
+        | {f"{tag}-fenced": request(f"OUTCOME {tag}-fenced; TXN {tag}-fenced SET {tag}:never 1")}
+    )
+
+
+def trade(sender: int, number: int) -> tuple[str, Request]:
+    """The trades commute, so the data does not depend on which of them a crash interrupted."""
+    id_ = f"trade-{sender}-{number}"
+    payer, payee = WALLETS[sender], WALLETS[(sender + 1 + number % 11) % len(WALLETS)]
+    if sender % 2:
+        return id_, request(
+            f"TXN {id_} IF {payer} GE 1 ADD {payer} -1 ADD {payee} 1 HIF bag:{id_} gem ABSENT "
+            f"HSET bag:{id_} gem {number} HADD tally {sender} 1 SET mark:{id_} 1 DEL nothing:{id_}"
+        )
+    return id_, request(
+        f"MULTI; TXID {id_}; SADD guild:{sender} {id_}; APPEND note:{id_} a; INCR count:{id_};"
+        f"SET pass:{id_} p PXAT {YEAR_2100}; SETRANGE range:{id_} 2 r; HSETNX bag:{id_} a b; EXEC"
+    )
+
+
+def trade_until_killed(cluster: Cluster) -> tuple[dict[str, Exchange], dict[str, Request]]:
+    """Returns the trades that were answered, and those that were under way at the end."""
+    answered: dict[str, Exchange] = {}
+    unanswered: dict[str, Request] = {}
+    clients = [Client(cluster.root, HOSTS[sender % 3]) for sender in range(SENDERS)]
+
+    def send(sender: int) -> None:
+        for number in range(1000):
+            id_, commands = trade(sender, number)
+            try:
+                answered[id_] = clients[sender].ask(commands)
+            except redis.ConnectionError:
+                unanswered[id_] = commands
+                return
+
+    senders = [threading.Thread(target=send, args=[sender]) for sender in range(SENDERS)]
+    for sender in senders:
+        sender.start()
+    while len(answered) < 60:
+        time.sleep(0.001)
+    cluster.stop(signal.SIGKILL)
+    for sender in senders:
+        sender.join()
+    return answered, unanswered
+
+
+def write(cluster: Cluster, stack: ExitStack) -> dict[str, object]:
+    root = cluster.root
+    cluster.run("certs --dir certs " + " ".join(f"--node {host}" for host in HOSTS))
+    cluster.start()
+    cluster.run("init --nodes 3 --shards 4")
+    cluster.run(f"history enable --retain {CENTURY}s")
+    client = Client(root, HOSTS[0])
+    client.ask(f"RETENTION {CENTURY}")
+    client.ask("ACL SETUSER keeper on >keeper-password ~* +@all")
+    client.ask("ACL SETUSER shop on >sesame ~shop:* %R~wallet:* +@read +@write")
+    client.ask("ACL SETUSER retired off >retired ~* +@read")
+    client.ask("MSET " + " ".join(f"{wallet} 1000" for wallet in WALLETS))
+    settled: dict[str, Exchange] = {}
+
+    def fill(tag: str) -> None:
+        for commands in values(tag):
+            client.ask(commands)
+        settled.update({id_: client.ask(commands) for id_, commands in outcomes(tag).items()})
+        time.sleep(3)
+
+    # A restart moves what is written so far from the log to the engine's tables.
+    fill("cold")
+    cluster.stop(signal.SIGTERM)
+    cluster.start()
+    client = Client(root, HOSTS[0])
+    backups = {"once": client.read_everything(list(settled))}
+    cluster.run("backup --to backups/once")
+
+    follower = cluster.spawn("backup --to backups/followed --follow")
+    stack.callback(follower.kill)
+    time.sleep(4)
+    fill("warm")
+    backups["until"] = client.read_everything(list(settled))
+    until = datetime.now(UTC).isoformat(timespec="milliseconds").replace("+00:00", "Z")
+    time.sleep(2)
+    client.ask("DEL cold:big-dropped cold:dropped warm:big-dropped warm:dropped cold:medium")
+    client.ask("HDEL cold:big f1 f2; APPEND cold:long tail; PERSIST cold:set-lease")
+    client.ask("ACL SETUSER gone on >gone ~* +@all; ACL DELUSER gone")
+    backups["followed"] = client.read_everything(list(settled))
+    follower.terminate()
+    assert follower.wait() == 0
+
+    feed = cluster.feed()
+    _, page = client.ask("HISTORY KEY wallet:0 COUNT 1")
+    assert isinstance(page, list)
+    _, older = client.ask(f"HISTORY KEY wallet:0 BEFORE {page[0]}")
+    # Its time passes while the cluster is down.
+    client.ask("SET lapses-while-down v PX 2500")
+    answered, unanswered = trade_until_killed(cluster)
+    cluster.keep("killed")
+    time.sleep(3)
+
+    cluster.start()
+    client = Client(root, HOSTS[0])
+    settled |= answered
+    interrupted = [client.ask(commands) for commands in unanswered.values()]
+    time.sleep(3)
+    assert all(client.ask(commands) == (commands, reply) for commands, reply in settled.values())
+    assert sum(map(int, client.strings("MGET " + " ".join(WALLETS)))) == 1000 * len(WALLETS)
+    reads = client.read_everything([*settled, *unanswered])
+    reads += [client.ask("RETENTION"), client.ask("ACL USERS"), client.ask("ACL GETUSER shop")]
+    status = json.loads(cluster.run("status --json"))
+    cluster.stop(signal.SIGTERM)
+    cluster.keep("stopped")
+    return {
+        "status": status,
+        "acknowledged": [peek_among(id_, reads) for id_ in settled],
+        "settled": list(settled.values()),
+        "interrupted": interrupted,
+        "reads": reads,
+        "feed": feed,
+        "trades": sorted([*answered, *unanswered]),
+        "key_history": {"key": "wallet:0", "before": page[0], "page": older},
+        "backups": backups,
+        "until": until,
+    }
+
+
+def peek_among(id_: str, reads: list[Exchange]) -> Exchange:
+    return next(read for read in reads if read[0] == [["PEEK", id_]])
+
+
+def main(binary: Path, archive: Path) -> None:
+    with ExitStack() as stack:
+        root = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        run_dir = stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
+        source = Path(__file__).with_name("same_machine.c")
+        library = root / "same_machine.so"
+        subprocess.run(["cc", "-shared", "-fPIC", source, "-ldl", "-o", library], check=True)
+        cluster = Cluster(str(binary), root, run_dir)
+        stack.callback(cluster.stop, signal.SIGKILL)
+        (root / "answers.json").write_text(json.dumps(write(cluster, stack)))
+        contents = ["answers.json", "backups", "killed", "stopped"]
+        pack = ["tar", "--sparse", "--sort=name", "--owner=0", "--group=0", "-I", "xz -9e", "-cf"]
+        subprocess.run([*pack, archive, *contents], cwd=root, check=True)
+
+
+if __name__ == "__main__":
+    main(*(Path(argument).resolve() for argument in sys.argv[1:]))

@@ -1,0 +1,36 @@
+//! Golden bytes for what this crate encodes by hand.
+
+use tallyport_golden::check_bytes;
+use tallyport_model::GroupId;
+
+use crate::{
+    engine::keys::{self, Family},
+    watermarks::Watermarks,
+};
+
+#[test]
+fn the_watermarks_match_their_golden_bytes() {
+    let file = Watermarks { sync_seq: 5, table: 7 }.encode();
+    check_bytes("storage::watermarks", [("WITNESS", file)]);
+}
+
+#[test]
+fn the_keys_in_the_engine_match_their_golden_bytes() {
+    let samples = [
+        ("a row", keys::row(GroupId(300), b"name").to_vec()),
+        ("applied", keys::applied(GroupId(300)).to_vec()),
+        ("owner", keys::OWNER.to_vec()),
+    ];
+    check_bytes("storage::engine::keys", samples);
+}
+
+/// A row that moved to another family would no longer be found.
+#[test]
+fn each_kind_of_row_stays_in_its_column_family() {
+    let head = b"\x01....\0\x01k";
+    let field = [&head[..], b"\0....f"].concat();
+    let names: [&[u8]; 8] =
+        [b"\0\0", head, &field, b"\x02\0", b"\x02\x01", b"\x03", b"\x04", b"\x05"];
+    let samples = names.map(|name| (Family::of(name).name(), name));
+    check_bytes("storage::engine::families", samples);
+}

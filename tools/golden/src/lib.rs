@@ -1,0 +1,128 @@
+//! Golden bytes for everything that Tallyport stores, so that a test notices a changed encoding.
+//!
+//! Each stored type has a file in `bytes/`, with a line for each of its variants. A line gives the
+//! variant's fields and the bytes of one sample. Whatever a stored type contains is found and checked
+//! with it.
+//!
+//! | you have | what to do |
+//! |---|---|
+//! | added a variant at the end of an enum, or a new type | Run the test with `GOLDEN=add`, which only ever adds lines. |
+//! | renamed a field or a variant, or moved a type | Rename it in its line, or rename the file. The bytes stay. |
+//! | changed any bytes | Stored data would no longer open. Undo that, or migrate the data. |
+
+#![warn(missing_docs)]
+
+mod sampler;
+
+use std::{collections::BTreeMap, fs, path::Path};
+
+use serde::{Serialize, de::DeserializeOwned};
+
+/// Declares that these types are stored, and makes a test of their golden bytes.
+#[macro_export]
+macro_rules! stored_types {
+    ($($stored:ty),+ $(,)?) => {
+        #[test]
+        fn stored_types_match_their_golden_bytes() {
+            $($crate::check_type::<$stored>(concat!(module_path!(), "::", stringify!($stored)));)+
+        }
+    };
+}
+
+/// Checks every variant of `T` and of the types inside it. `alias` names the file if `T` is only
+/// another name for a tuple or a list.
+pub fn check_type<T: Serialize + DeserializeOwned>(alias: &str) {
+    let mut files = BTreeMap::<String, Vec<_>>::new();
+    for sample in sampler::samples::<T>(alias) {
+        files.entry(sample.owner).or_default().push((sample.shape, sample.bytes));
+    }
+    files.into_iter().for_each(|(owner, samples)| check_bytes(&owner, samples));
+}
+
+/// Checks labelled bytes against the file of this name, which has the form of a Rust path. It is
+/// also for whatever is encoded by hand.
+pub fn check_bytes(
+    name: &str,
+    samples: impl IntoIterator<Item = (impl AsRef<str>, impl AsRef<[u8]>)>,
+) {
+    let hex = |bytes: &[u8]| bytes.iter().map(|byte| format!("{byte:02x}")).collect::<String>();
+    let lines = samples.into_iter().map(|it| format!("{} = {}", it.0.as_ref(), hex(it.1.as_ref())));
+    let lines: Vec<_> = lines.collect();
+    // The command-line crate is named `tallyport`.
+    let name = name.strip_prefix("tallyport_").unwrap_or(name).replacen("::", "/", 1);
+    let file = format!("{}/bytes/{}.txt", env!("CARGO_MANIFEST_DIR"), name.replace("::", "."));
+    let golden = fs::read_to_string(&file).unwrap_or_default();
+    match compare(&golden, &lines) {
+        Verdict::Same => {}
+        Verdict::Grown(new) if std::env::var("GOLDEN").is_ok_and(|it| it == "add") => {
+            fs::create_dir_all(Path::new(&file).parent().expect("it is in `bytes`")).unwrap();
+            fs::write(&file, format!("{golden}{}\n", new.join("\n"))).unwrap();
+        }
+        Verdict::Grown(new) => {
+            panic!("{file} lacks these lines. If they are new, run with GOLDEN=add: {new:#?}")
+        }
+        Verdict::Changed(lost) => {
+            panic!("a stored format has changed: {file} has {lost:#?}, but the code has {lines:#?}")
+        }
+    }
+}
+
+#[derive(Debug, PartialEq)]
+enum Verdict<'a> {
+    Same,
+    /// The code has all of the golden lines, and these too.
+    Grown(Vec<&'a str>),
+    /// The code does not have these golden lines.
+    Changed(Vec<&'a str>),
+}
+
+fn compare<'a>(golden: &'a str, lines: &'a [String]) -> Verdict<'a> {
+    let lines = || lines.iter().map(String::as_str);
+    let lost: Vec<_> = golden.lines().filter(|old| lines().all(|it| it != *old)).collect();
+    let new: Vec<_> = lines().filter(|new| golden.lines().all(|it| it != *new)).collect();
+    match (&lost[..], &new[..]) {
+        ([], []) => Verdict::Same,
+        ([], _) => Verdict::Grown(new),
+        _ => Verdict::Changed(lost),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde::Deserialize;
+
+    use super::*;
+
+    /// The lines of a struct that holds an enum with these variants, which holds another.
+    macro_rules! lines {
+        ($($variants:tt)*) => {{
+            #[derive(Serialize, Deserialize)]
+            struct Outer { kinds: Vec<Kind> }
+            #[derive(Serialize, Deserialize)]
+            enum Kind { $($variants)* }
+            #[derive(Serialize, Deserialize)]
+            enum Inner { Leaf, Branch(Box<Kind>) }
+            let samples = sampler::samples::<Outer>("").into_iter();
+            samples.map(|it| format!("{} = {:?}", it.shape, it.bytes)).collect::<Vec<_>>()
+        }};
+    }
+
+    #[test]
+    fn a_last_variant_adds_one_line_and_any_other_edit_is_a_change() {
+        let before = lines!(A, B { x: u8, y: u8 }, C(Inner));
+        assert!(before.contains(&"Branch(Kind) = [1, 0]".into()), "{before:?}");
+        let golden = before.join("\n");
+        assert_eq!(compare(&golden, &before), Verdict::Same);
+        let grown = lines!(A, B { x: u8, y: u8 }, C(Inner), D);
+        assert_eq!(compare(&golden, &grown), Verdict::Grown(vec!["D = [3]"]));
+        for changed in [
+            lines!(A, D, B { x: u8, y: u8 }, C(Inner)),
+            lines!(A, B { y: u8, x: u8 }, C(Inner)),
+            lines!(A, B { x: u8, y: u16 }, C(Inner)),
+            lines!(A, B { x: u8, y: u8, z: Option<u8> }, C(Inner)),
+            lines!(A, C(Inner)),
+        ] {
+            assert!(matches!(compare(&golden, &changed), Verdict::Changed(_)), "{changed:?}");
+        }
+    }
+}
