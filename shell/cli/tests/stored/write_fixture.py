@@ -27,6 +27,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack
 from datetime import UTC, datetime
 from pathlib import Path
+from typing import Any
 
 import redis
 
@@ -59,7 +60,7 @@ def plain(reply: object) -> Reply:
 
 class Client:
     def __init__(self, root: Path, host: str) -> None:
-        self.connection = redis.SSLConnection(
+        self.connection: Any = redis.SSLConnection(
             host=host,
             port=PORT,
             ssl_ca_certs=str(root / "certs/ca.crt"),
