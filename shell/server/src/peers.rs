@@ -16,6 +16,7 @@ mod handshake;
 mod identify;
 mod lanes;
 mod link;
+mod names;
 mod receive_budget;
 mod send_queue;
 #[cfg(test)]
@@ -23,7 +24,7 @@ mod tests;
 
 use std::{
     io,
-    net::{SocketAddr, ToSocketAddrs},
+    net::SocketAddr,
     sync::{Arc, Mutex, PoisonError},
     time::Duration,
 };
@@ -34,6 +35,7 @@ pub use identify::node_at;
 pub use lanes::Lane;
 use link::Link;
 use mio::{Registry, Token, event::Event, net::TcpStream};
+pub use names::resolve;
 use slab::Slab;
 use tallyport_model::{
     Envelope, HashMap, Instant, NodeId, health::PacketCount, transport::TokenBucket,
@@ -58,6 +60,9 @@ const FIRST_DIALS: TokenBucket = TokenBucket::new(1024, Duration::from_millis(10
 /// The dials to peers whose last dial failed. They have a bucket of their own, so that dead nodes
 /// cannot delay the dials to live ones.
 const REDIALS: TokenBucket = TokenBucket::new(128, Duration::from_millis(40));
+
+/// No name is looked up before it is needed while this many lookups are under way.
+const MAX_EARLY_LOOKUPS: usize = 16;
 
 /// The most unsent bytes that the kernel may hold for a link, since nothing can overtake them.
 const KERNEL_UNSENT: u32 = 256 << 10;
@@ -213,19 +218,37 @@ impl Peers {
 
     /// Takes over a link that a peer dialled.
     pub fn accept(&mut self, peer: AcceptedPeer, now: Instant) {
+        // This node may have to dial back when no name can be looked up.
+        let name = &peer.hello.address;
+        if name.parse::<SocketAddr>().is_err()
+            && self.resolving.len() < MAX_EARLY_LOOKUPS
+            && self.address_book.names.get(name).is_none()
+        {
+            self.resolve(name.clone());
+        }
         let key = self.links.insert(Link::accept(peer, &self.address_book, now));
         self.handle_handshake_done(key);
         self.list_to_read(key);
         self.register(key, now);
     }
 
-    /// Connects or closes the links that were waiting for a DNS lookup.
+    /// Connects or closes the links that were waiting for a DNS lookup, and closes those that are
+    /// still trying an address which the name has left.
     pub fn resolved(&mut self, Resolved { address, result }: Resolved, now: Instant) {
         self.resolving.retain(|name| *name != address);
-        let waits = |link: &Link| link.socket.is_none() && link.address == address;
+        if let Ok(found) = result {
+            self.address_book.names.remember(&address, found);
+        }
+        let is_misdirected = |link: &Link| {
+            link.peer.is_none() && result.as_ref().is_ok_and(|&found| link.sent_to != Some(found))
+        };
+        let waits = |link: &Link| {
+            link.address == address && (link.socket.is_none() || is_misdirected(link))
+        };
         while let Some((key, _)) = self.links.iter().find(|(_, link)| waits(link)) {
             match &result {
-                Ok(found) => self.connect(key, *found, now),
+                Ok(found) if self.links[key].socket.is_none() => self.connect(key, *found, now),
+                Ok(_) => self.close(key, io::Error::other("its address has changed").into(), now),
                 Err(error) => self.close(key, io::Error::other(error.to_string()).into(), now),
             }
         }
@@ -350,10 +373,16 @@ impl Peers {
         }
         let link = Link::dial(target.clone(), address.clone(), lane, &self.address_book, now);
         let key = self.links.insert(link);
+        let is_node = target.node().is_some();
         self.routes.insert((target, lane), key);
         match address.parse() {
             Ok(numeric) => self.connect(key, numeric, now),
-            Err(_) => self.resolve(address),
+            Err(_) => {
+                if let Some(last) = self.address_book.names.get(&address).filter(|_| is_node) {
+                    self.connect(key, last, now);
+                }
+                self.resolve(address);
+            }
         }
         self.links.contains(key).then_some(key)
     }
@@ -394,7 +423,7 @@ impl Peers {
         };
         match open() {
             Ok(socket) => {
-                self.links[key].socket = Some(socket);
+                (self.links[key].socket, self.links[key].sent_to) = (Some(socket), Some(address));
                 self.register(key, now);
             }
             Err(error) => self.close(key, error.into(), now),
@@ -494,10 +523,4 @@ impl Peers {
             self.to_flush.push(key);
         }
     }
-}
-
-/// Looks up `HOST:PORT`, which may block. Listeners and diallers both prefer IPv4, so they agree.
-pub fn resolve(address: &str) -> io::Result<SocketAddr> {
-    let found = address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
-    found.ok_or_else(|| io::Error::other("the name has no address"))
 }

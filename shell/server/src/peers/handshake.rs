@@ -15,6 +15,7 @@ use tallyport_model::{ClusterId, HashMap, NodeId, codec, transport::DEFAULT_PACK
 use super::{
     DialBudget, Lane, LinkError,
     frame::{self, Frame, Inbound, Outbound},
+    names::KnownNames,
     receive_budget::ReceiveBudget,
 };
 use crate::net::socket::Socket;
@@ -59,6 +60,7 @@ pub struct AddressBook {
     /// For huge pages of history that have yet to be sent.
     pub(super) page_budget: ReceiveBudget,
     pub(super) dial_budget: DialBudget,
+    pub(super) names: KnownNames,
 }
 
 struct PeerAddress {
@@ -88,6 +90,7 @@ impl AddressBook {
             fragment_budget,
             page_budget,
             dial_budget: DialBudget::default(),
+            names: KnownNames::default(),
         }
     }
 

@@ -3,7 +3,7 @@
 //! A link that has stopped working is noticed within about two seconds, whatever the kernel thinks
 //! of it: everything sent is followed by *something* coming back, if only an empty frame.
 
-use std::time::Duration;
+use std::{net::SocketAddr, time::Duration};
 
 use tallyport_model::{
     Envelope, Instant, NodeId, codec, health::PacketCount, transport::WritePacer,
@@ -31,6 +31,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct Link {
     /// Missing while a name is being resolved.
     pub socket: Option<Socket>,
+    /// Where the socket was connected to, if it was we that dialled.
+    pub sent_to: Option<SocketAddr>,
     /// Whom we dialled, if it was we that dialled.
     pub dialled: Option<Target>,
     /// Known once the other end's greeting has arrived.
@@ -93,6 +95,7 @@ impl Link {
             ),
             inbound_memory: address_book.frame_budget.empty_reservation(),
             fragments: Reassembly::new(&address_book.fragment_budget),
+            sent_to: None,
             dialled: None,
             peer: None,
             address,

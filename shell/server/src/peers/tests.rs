@@ -192,6 +192,37 @@ fn nothing_reaches_another_cluster_or_an_addresss_new_owner() {
     }
 }
 
+/// It has no port, so looking it up fails at once and asks no name service.
+const NAME: &str = "db2";
+
+fn answer_lookup(end: &mut End, found: Option<&End>) {
+    let found = found.map(|it| it.listener.local_addr().unwrap());
+    let result = found.ok_or_else(|| io::Error::other("the name service is down"));
+    end.peers.resolved(Resolved { address: NAME.into(), result }, end.now);
+}
+
+#[test]
+fn a_node_is_dialled_at_its_last_address_while_its_name_cannot_be_looked_up() {
+    let (mut a, mut b) = (End::new(1, 7), End::new(2, 7));
+    a.address_book.learn(NodeId(2), NAME);
+    answer_lookup(&mut a, Some(&b));
+    a.send(2, 1);
+    answer_lookup(&mut a, None);
+    run_until(&mut a, &mut b, |_, b| b.received == [1]);
+}
+
+#[test]
+fn a_dial_to_an_address_that_its_name_has_left_is_given_up_at_once() {
+    let (mut a, mut b, silent) = (End::new(1, 7), End::new(2, 7), End::new(3, 7));
+    a.address_book.learn(NodeId(2), NAME);
+    answer_lookup(&mut a, Some(&silent));
+    a.send(2, 1);
+    answer_lookup(&mut a, Some(&b));
+    a.now = a.now + MIN_BACKOFF;
+    a.send(2, 2);
+    run_until(&mut a, &mut b, |_, b| b.received == [2]);
+}
+
 #[test]
 fn a_silent_peer_is_given_up_within_two_seconds() {
     let (mut a, _silent) = linked();
