@@ -23,3 +23,8 @@ The leader's check costs one more CRC of a hash tag for each step. It shares the
 - A message for a slot that the shard does not own is dropped, which no correct cluster causes yet. It needs a refusal that makes the coordinator fetch a newer map.
 - The `backup`, `restore` and `recover` commands learn only the number of shards, and suppose the even division. A manifest must record its ranges.
 - `Write::new` divides its steps once for all attempts, and sessions group pipelined writes by the map that they were last given.
+
+## What went wrong
+
+The first range check passed every scripted test and failed 81 of 300 simulator seeds. A `Decide` carries the transaction's ID even when the receipt belongs on a participant, so the anchor dropped it as out of range.
+The scripted tests had given their leaders every slot, and now give them their own. Two more seeds panicked, because a coordinator with no map yet took the default map's one shard for real.

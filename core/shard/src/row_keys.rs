@@ -136,13 +136,17 @@ pub fn can_name(key: &Blob) -> bool {
     key.len() <= usize::from(u16::MAX)
 }
 
-/// Whether every key and ID that the message names can have rows in a shard that owns `range`.
+/// Whether every key and ID that the message is about can have rows in a shard that owns `range`.
 pub fn can_name_keys_of(message: &ToShard, range: SlotRange) -> bool {
-    let can_name = |key: &Blob| can_name(key) && range.contains(Slot::of(key));
+    let can_hold = |key: &Blob| can_name(key) && range.contains(Slot::of(key));
     let (steps, id) = match message {
         ToShard::Prepare { steps, id, .. } => (&steps[..], id.as_ref()),
         ToShard::Decide(decide) => {
-            (&decide.steps[..], decide.idempotency_key.as_ref().map(|it| &it.id))
+            let id = decide.idempotency_key.as_ref().map(|it| &it.id);
+            if !id.is_none_or(can_name) {
+                return false;
+            }
+            (&decide.steps[..], id.filter(|_| decide.receipt_at.is_none()))
         }
         ToShard::Read { steps, .. } => (&steps[..], None),
         ToShard::FinalizeOutcome { id, .. } | ToShard::CheckReceipt { id, .. } => {
@@ -153,14 +157,14 @@ pub fn can_name_keys_of(message: &ToShard, range: SlotRange) -> bool {
                 (&steps[..], None)
             }
             ControlRequest::Restore(_, RestorePhase::Fill(entries)) => {
-                return entries.iter().all(|it| can_name(&it.name));
+                return entries.iter().all(|it| can_hold(&it.name));
             }
-            ControlRequest::History(ShardQuery::Key(query)) => return can_name(&query.key),
+            ControlRequest::History(ShardQuery::Key(query)) => return can_hold(&query.key),
             _ => return true,
         },
         _ => return true,
     };
-    steps.iter().map(|step| &step.key).chain(id).all(can_name)
+    steps.iter().map(|step| &step.key).chain(id).all(can_hold)
 }
 
 pub fn head(space: Space, slot: Slot, key: &[u8]) -> RowName {

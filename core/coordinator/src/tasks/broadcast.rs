@@ -513,7 +513,7 @@ impl TaskContext {
     }
 
     fn send_to_all(&mut self, request_id: RequestId, control: ControlRequest, now: Instant) {
-        for shard in self.routes.slots.shards() {
+        for shard in (0..self.routes.shards()).map(GroupId) {
             self.send(
                 shard,
                 ToShard::Control { request_id, control: Box::new(control.clone()) },

@@ -212,6 +212,9 @@ impl Harness {
             follower_ack: Some(FOLLOWER_ACK),
             pressure: Pressure(0),
         };
+        for (shard, range) in SlotMap::even(SHARDS).ranges() {
+            harness.shards[usize::from(shard.0)].leader.set_range(range);
+        }
         harness.use_coordinator_ahead_by(0);
         for line in ["SET a 10", "SET b 10", "SET c 10"] {
             assert_eq!(harness.run(line), "ok");
