@@ -714,6 +714,32 @@ mod tests {
         }
     }
 
+    /// An expected failure: see journal/bugs/load/throttled-by-one-wait.md.
+    #[test]
+    #[should_panic(expected = "the next write is refused")]
+    fn expected_failure_a_slow_node_serves_a_key_for_which_one_write_has_waited() {
+        let (tuning, at) = (Tuning::default(), |millis| Instant(0) + Duration::from_millis(millis));
+        let mut admission = Admission::new(&tuning);
+        admission.set_slow(true);
+        let key = admission.note_key(b"stock", false, &tuning, at(0)).unwrap();
+        admission.note_contention(key, 1, at(0));
+        let permit = admission.acquire(key, 1);
+        admission.adjust(key, 0.0, &tuning, at(0));
+        admission.complete(permit, Duration::from_millis(8), &tuning, at(8));
+
+        if admission.bottleneck(&[key], 1, 0).is_some() {
+            let next = QueuedRequest {
+                arrived: at(100),
+                serial: 0,
+                call: 0,
+                cost: 1,
+                is_pipelined: false,
+            };
+            admission.enqueue(key, next, at(100));
+        }
+        assert_eq!(admission.sweep(&tuning, at(200), |_| None), [], "the next write is refused");
+    }
+
     #[test]
     fn an_overload_of_one_shard_refuses_no_burst_for_another() {
         let (tuning, now) = (Tuning::default(), Instant(0));

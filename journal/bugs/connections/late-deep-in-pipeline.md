@@ -13,4 +13,4 @@ Counting `disk full` as a failure in `Session::respond` should end such a run, a
 **Why it is open.** The same rule keeps a long pipeline from being refused while it is being served, and [too little of it](deep-pipelines.md) is a bug as well.
 A command that the node has read cannot have both more time and an answer within 3 seconds. Leaving it in the socket would give both, and that was tried for the other bug and failed. No further fix has been tried.
 
-**The test** is `expected_failure_a_command_behind_a_run_of_successes_is_answered_within_3_seconds_of_being_read`. `tools/simulator/tests/open_seeds.rs` replays seed 810058262 as another expected failure.
+**The test** is `expected_failure_a_command_behind_a_run_of_successes_is_answered_within_3_seconds_of_being_read`. It shows the same rule at work as seed 810058262 did at `fd0a86f8`.

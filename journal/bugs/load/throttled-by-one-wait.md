@@ -17,4 +17,6 @@ The throttling [ends 3 seconds after the last contention](throttled-key.md), at 
 
 **The fix that is still to be made** is to set `contended_at` in `note_contention` only if more than one request waits, so that a lone waiter throttles nothing. It has not been tried, and it needs a new measurement of hot keys beside a slow node.
 
-**The test** is `expected_failure_a_slow_node_serves_a_key_for_which_one_write_has_waited`, in `tools/simulator/tests/open_seeds.rs`, which replays the seed.
+**The test** is `expected_failure_a_slow_node_serves_a_key_for_which_one_write_has_waited`, in `core/coordinator/src/admission.rs`, which takes the limiter through the course above. The seed fails only at `fd0a86f8`.
+A shard reports a lone waiter only with the simulator's small thresholds. On a server four must wait, so the fix above would change nothing there.
+Four attempts to script the course on a whole simulated cluster did not get the second write refused, and why was not found out.

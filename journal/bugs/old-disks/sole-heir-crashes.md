@@ -21,4 +21,5 @@ Here a plain crash is enough, because `caught_up` lets a leader promote a learne
 **The fix that is still to be made** has two parts, and neither has been tried. The planner should not move a group of one voter for balance while that group can grow, which would avoid this seed's course.
 A decommission must still move such a group, so a leader should also make a learner the only voter only once that learner has said that its evidence is on its disk. That may need a new field in a message.
 
-**The test** is `expected_failure_a_shard_serves_after_a_crash_of_the_node_that_its_only_replica_moves_to`, in `tools/simulator/tests/open_seeds.rs`, which replays both seeds.
+**The test** is `expected_failure_a_shard_serves_after_a_crash_of_the_node_that_its_only_replica_moves_to`, in `tools/simulator/src/scenarios/sole_voters.rs`. It lets a cluster of one node grow, and crashes the new node at each millisecond of a move.
+The node must stay down for a moment, so that the leader logs the change meanwhile: with an instant restart none of 1,000 crashes showed the bug. The two seeds fail only at `fd0a86f8`.

@@ -1,6 +1,6 @@
 # The simulated operator asked only nodes that had no map
 
-This fault of the simulator is open: in seeds 810040452 and 810092748 its operator never ran `trust-disk`, because it asked for `status` only on nodes that had yet to learn that they had joined.
+This fault of the simulator is fixed: in seeds 810040452 and 810092748 its operator never ran `trust-disk`, because it asked for `status` only on nodes that had yet to learn that they had joined.
 
 **How it showed.** The first seed fails with `Recovers: after 60.00692s, decommissioning m0: Some(Refused("each shard needs 3 nodes; ..."))`. The decommission is only the first thing that the check asks about. No group had a leader.
 
@@ -17,6 +17,6 @@ This fault of the simulator is open: in seeds 810040452 and 810092748 its operat
 **The second seed** is a cluster of one node, m0, which admits m1 and m2 at 2.24 s and loses power at 2.37 s, before either has the map. As the only voter it waits for `trust-disk`, and its `status` says so.
 All 11 draws fell on m1 or m2, which has a chance of one in 86. With the question sent to m0 instead, the operator trusts the disk at 13.0 s, and the seed passes all of its checks.
 
-**The fix that is still to be made** is to draw only among members whose process holds a map, as `why_unhealthy` does to decide who has joined. That is as strict. It alters the course of other seeds, so it has been left out of the simulator with which they were checked.
+**The fix** is to draw only among members whose process holds a map, as `why_unhealthy` does to decide who has joined. That is as strict, since the operator still trusts only disks that wait in vain.
 
-**The test** is `expected_failure_the_simulated_operator_finds_the_disks_that_wait`, in `tools/simulator/tests/open_seeds.rs`, which replays both seeds.
+**The test** is `the_operator_finds_the_disk_that_waits_although_newcomers_have_no_map`, in `tools/simulator/src/scenarios/sole_voters.rs`. It failed at its first draw without the fix.

@@ -12,6 +12,7 @@ mod memory;
 mod moves;
 mod recoveries;
 mod slow_nodes;
+mod sole_voters;
 mod stalls;
 mod trial_reads;
 mod wrong_clocks;

@@ -208,7 +208,11 @@ impl Run {
     /// that is its group's only voter. After anything else, the cluster must recover by itself.
     pub fn trust_waiting_disks(&mut self) -> Verdict {
         let mut running = self.cluster.running();
-        running.retain(|&machine| self.cluster.is_member(machine));
+        // A member that has yet to hear of the map lists no nodes.
+        running.retain(|&machine| {
+            let process = self.cluster.machines[machine].process.as_ref();
+            self.cluster.is_member(machine) && process.is_some_and(|process| process.map.is_some())
+        });
         let is_needed = self.has_lost_disk || self.cluster.setup.nodes == 1;
         if running.is_empty() || !is_needed {
             return Ok(());
