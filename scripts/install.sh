@@ -1,5 +1,8 @@
 # Sourced by the scripts that install what they need.
 
+# What is slow to make, and the same for every checkout.
+cache=${XDG_CACHE_HOME:-$HOME/.cache}/tallyport
+
 has() { command -v "$1" >/dev/null; }
 
 # Installs these Debian packages, or says how to and exits.
