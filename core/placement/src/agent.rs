@@ -37,7 +37,7 @@ use crate::{
         redundancy::{self, RedundancyCheck},
         relocation::{self, Relocation},
     },
-    status::{self, requests::StatusRequests},
+    status::{self, readiness::ReadinessCheck, requests::StatusRequests},
     user_confirmations::UserConfirmations,
     users_check::UsersChecks,
 };
@@ -116,7 +116,12 @@ impl Agent {
             relocation,
             discovery: Discovery::new(join, tuning.discovery_interval, now),
             heartbeater,
-            status_requests: StatusRequests::new(tuning.status_timeout, rng.u64(..), now),
+            status_requests: StatusRequests::new(
+                tuning.status_timeout,
+                ReadinessCheck::new(node, disk.replicas.is_empty(), &tuning),
+                rng.u64(..),
+                now,
+            ),
             recoveries: Recoveries::default(),
             decommissions: Decommissions::new(tuning.report_interval * 2),
             user_confirmations: UserConfirmations::default(),
@@ -194,12 +199,12 @@ impl Agent {
         }
         match request {
             AdminRequest::Init { nodes, shards } => self.start_init(ticket, (nodes, shards), now),
-            AdminRequest::Status | AdminRequest::Overview
+            AdminRequest::Status | AdminRequest::Overview | AdminRequest::Readiness
                 if self.local_map_store.published().is_some() =>
             {
                 self.status_requests.request(ticket, request, &mut self.out);
             }
-            AdminRequest::Status | AdminRequest::Overview => {
+            AdminRequest::Status | AdminRequest::Overview | AdminRequest::Readiness => {
                 self.out.answer(ticket, status::answer(&request, &status::unformed()));
             }
             AdminRequest::Decommission { node } => {

@@ -4,6 +4,7 @@
 //! [`requests`] collects the answers, and [`summary`] decides which replicas count. A shard is
 //! healthy if all of its replicas count and its leader says that it is not stalled.
 
+pub(crate) mod readiness;
 pub(crate) mod requests;
 mod summary;
 mod verdict;
@@ -27,10 +28,11 @@ use self::{
 };
 use crate::layout::REPLICAS;
 
-/// Answers a request for a status or an overview.
+/// Answers a request for a status or an overview. A node's readiness does not follow from those.
 pub(crate) fn answer(request: &AdminRequest, overview: &Overview) -> AdminAnswer {
     match request {
         AdminRequest::Overview => AdminAnswer::Overview(Box::new(overview.clone())),
+        AdminRequest::Readiness => AdminAnswer::Waiting(overview.status.verdict.clone()),
         _ => AdminAnswer::Status(Box::new(overview.status.clone())),
     }
 }

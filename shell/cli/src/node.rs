@@ -57,7 +57,7 @@ pub struct Args {
     /// The address at which other nodes reach this one [default: --peer-listen]
     #[arg(long, value_name = "HOST:PORT", value_parser = address)]
     peer_advertise: Option<String>,
-    /// Serve the console, /metrics, /health and /ready here
+    /// Serve the console, /metrics, /health, /serving and /ready here
     #[arg(long, value_name = "HOST:PORT", value_parser = address)]
     http: Option<String>,
     /// Worker threads [default: three for every four cores, up to 16]

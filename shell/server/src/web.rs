@@ -5,6 +5,7 @@
 //! | module | contents |
 //! |---|---|
 //! | [`node_handle`] | how a page's thread reads the node, and sends it a request |
+//! | [`probes`] | whether the node is alive, can serve clients, and has caught up |
 //! | [`node_metrics`] | the node's metrics, for `INFO` and Prometheus |
 //! | [`console_metrics`] | the metrics that a node sends to other nodes' consoles |
 //! | [`console`] | the cluster's overview, the lookup of an ID, and a key's history |
@@ -13,12 +14,12 @@ mod console;
 mod console_metrics;
 mod node_handle;
 mod node_metrics;
+mod probes;
 
 use std::{
     io,
     net::{IpAddr, TcpListener},
     sync::Arc,
-    time::Duration,
 };
 
 use console::{OverviewCache, PageRoom};
@@ -31,11 +32,7 @@ use crate::{
     auth::Privilege,
     config::{Config, Security},
     net::http::{self, Reply, Request},
-    shared::Shared,
 };
-
-/// A worker publishes at least once a second, so one that has not for this long is stuck.
-const STUCK_TIMEOUT: Duration = Duration::from_secs(10);
 
 const PROMETHEUS: &str = "text/plain; version=0.0.4; charset=utf-8";
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
@@ -61,13 +58,14 @@ pub fn serve(listener: TcpListener, config: &Config) -> io::Result<Arc<NodeHandl
             .and_then(|()| page(request.url, &node, &cache, &room));
         page.unwrap_or_else(|refusal| refusal)
     })?;
+    probes::watch_readiness(node_handle.clone())?;
     Ok(node_handle)
 }
 
 /// Checks the request's credentials. A page that is not named here is for admins.
 fn authorize(request: &Request, config: &Config, node_handle: &NodeHandle) -> Result<(), Reply> {
     let required = match request.url {
-        "/health" | "/ready" => return Ok(()),
+        "/health" | "/serving" | "/ready" => return Ok(()),
         "/metrics" => Privilege::User,
         _ => Privilege::Admin,
     };
@@ -116,48 +114,15 @@ fn page(
         "/console.js" => Ok(Reply::found(JAVASCRIPT, SCRIPT)),
         "/history.js" => Ok(Reply::found(JAVASCRIPT, HISTORY)),
         "/draw.js" => Ok(Reply::found(JAVASCRIPT, DRAWING)),
-        "/health" => Ok(probe_reply(node_handle.with_node(why_unhealthy).unwrap_or(None))),
-        "/ready" => node_handle
-            .with_node(|node| probe_reply(why_unhealthy(node).or_else(|| why_unready(node)))),
+        "/health" => Ok(probes::health(node_handle)),
+        "/serving" => probes::serving(node_handle),
+        "/ready" => probes::ready(node_handle),
         "/metrics" => {
             node_handle.with_node(|node| Reply::found(PROMETHEUS, node_metrics::prometheus(node)))
         }
         "/api/overview" => console::overview(node_handle, cache),
         "/api/history" => console::history(node_handle, query, room),
         "/api/transaction" => console::transaction(node_handle, query),
-        _ => Err(Reply::text(404, "try /, /metrics, /health or /ready\n")),
-    }
-}
-
-fn probe_reply(problem: Option<&str>) -> Reply {
-    problem.map_or_else(|| Reply::text(200, "ok\n"), |why| Reply::text(503, format!("{why}\n")))
-}
-
-/// The liveness probe fails only for what a restart might cure. A node that is recovering or cut
-/// off is healthy.
-fn why_unhealthy(node: &Shared) -> Option<&'static str> {
-    let (worker_metrics, now) = (node.worker_metrics(), node.now());
-    worker_metrics
-        .iter()
-        .any(|metrics| now - metrics.at >= STUCK_TIMEOUT)
-        .then_some("a worker is stuck")
-}
-
-/// The readiness probe fails when clients would do better to ask another node.
-fn why_unready(node: &Shared) -> Option<&'static str> {
-    let worker_metrics = node.worker_metrics();
-    let holds_replicas = worker_metrics.iter().any(|metrics| metrics.replicas > 0);
-    if node.address_book.cluster().is_none() {
-        Some("not in a cluster yet")
-    } else if worker_metrics.iter().any(|metrics| metrics.draining) {
-        Some("shutting down")
-    } else if worker_metrics.iter().any(|metrics| metrics.slow) {
-        Some("much slower than its neighbours")
-    } else if holds_replicas
-        && worker_metrics.iter().all(|metrics| metrics.leaderless == metrics.replicas)
-    {
-        Some("in touch with no leader")
-    } else {
-        None
+        _ => Err(Reply::text(404, "try /, /metrics, /health, /serving or /ready\n")),
     }
 }

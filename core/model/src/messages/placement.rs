@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 
 pub use admin::{
     AdminAnswer, AdminRequest, Condition, Formed, IntentStatus, MapStatus, NodeStatus, Overview,
-    RecoverRequest, ShardDetail, ShardStatus, StalledShard, Status,
+    Readiness, RecoverRequest, ShardDetail, ShardStatus, StalledShard, Status,
 };
 use bytes::Bytes;
 pub use map::{Assignment, Delta, LostVersions, Member, Profile, Role, ShardMap};

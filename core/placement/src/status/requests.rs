@@ -3,7 +3,7 @@
 //! So an answer rests only on what nodes said after the question arrived, it needs no planner, and
 //! it costs nothing while nobody asks.
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{cell::LazyCell, collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tallyport_model::{
@@ -14,7 +14,7 @@ use tallyport_model::{
 
 use crate::{
     outbox::Outbox,
-    status::{self, summary::Responses},
+    status::{self, readiness::ReadinessCheck, summary::Responses},
 };
 
 /// Further requests are refused.
@@ -28,6 +28,7 @@ const LARGE_CLUSTER: u32 = 1000;
 
 pub(crate) struct StatusRequests {
     timeout: Duration,
+    readiness: ReadinessCheck,
     waiting: Vec<Requester>,
     rounds: BTreeMap<u64, Round>,
     last_round: u64,
@@ -44,22 +45,30 @@ struct Round {
     requesters: Vec<Requester>,
     map: Arc<ShardMap>,
     reports: Responses,
+    /// Whether every member is asked. A round that serves only a check of readiness may not need that.
+    asks_all: bool,
     silent: usize,
     sends: u32,
     send_at: Instant,
 }
 
 impl Round {
-    fn answer(&self, out: &mut Outbox) {
-        let overview = status::overview(&self.map, &self.reports);
-        let cluster = self.map.cluster;
-        let redundancy = status::redundancy(&self.map, &self.reports, &overview.status);
+    fn answer(&self, readiness: &mut ReadinessCheck, now: Instant, out: &mut Outbox) {
+        let Round { map, reports, .. } = self;
+        let overview = LazyCell::new(|| status::overview(map, reports));
+        let redundancy = LazyCell::new(|| status::redundancy(map, reports, &overview.status));
         for requester in &self.requesters {
             match requester {
+                Requester::Admin(ticket, AdminRequest::Readiness) => {
+                    let is_healthy = self.asks_all.then(|| overview.status.healthy);
+                    let found = readiness.judge(map, reports, is_healthy, now);
+                    out.answer(*ticket, AdminAnswer::Readiness(found));
+                }
                 Requester::Admin(ticket, request) => {
                     out.answer(*ticket, status::answer(request, &overview));
                 }
                 Requester::Peer(node) => {
+                    let (cluster, redundancy) = (map.cluster, *redundancy);
                     out.send(*node, Message::RedundancyResponse { cluster, redundancy });
                 }
             }
@@ -69,9 +78,15 @@ impl Round {
 
 impl StatusRequests {
     /// Calls are numbered on from `last_round`, which is random so that no earlier process's match.
-    pub fn new(timeout: Duration, last_round: u64, now: Instant) -> StatusRequests {
+    pub fn new(
+        timeout: Duration,
+        readiness: ReadinessCheck,
+        last_round: u64,
+        now: Instant,
+    ) -> StatusRequests {
         StatusRequests {
             timeout,
+            readiness,
             waiting: Vec::new(),
             rounds: BTreeMap::new(),
             last_round,
@@ -118,10 +133,23 @@ impl StatusRequests {
             self.next_round_at = now + ROUND_INTERVAL;
             self.last_round = self.last_round.wrapping_add(1);
             let members = map.members.iter().filter(|(_, member)| !member.role.is_gone());
-            let reports: BTreeMap<_, _> = members.map(|(&node, _)| (node, None)).collect();
+            let only_readiness = self
+                .waiting
+                .iter()
+                .all(|requester| matches!(requester, Requester::Admin(_, AdminRequest::Readiness)));
+            let few = only_readiness.then(|| self.readiness.nodes_to_ask(map)).flatten();
+            let asked = members.filter(|(node, _)| few.as_ref().is_none_or(|it| it.contains(node)));
+            let reports: BTreeMap<_, _> = asked.map(|(&node, _)| (node, None)).collect();
             let (requesters, silent) = (mem::take(&mut self.waiting), reports.len());
-            let call =
-                Round { requesters, map: map.clone(), reports, silent, sends: 0, send_at: now };
+            let call = Round {
+                requesters,
+                map: map.clone(),
+                reports,
+                asks_all: few.is_none(),
+                silent,
+                sends: 0,
+                send_at: now,
+            };
             self.rounds.insert(self.last_round, call);
         }
         self.rounds.retain(|&number, call| {
@@ -129,7 +157,7 @@ impl StatusRequests {
                 return true;
             }
             if call.sends == MAX_SENDS {
-                call.answer(out);
+                call.answer(&mut self.readiness, now, out);
                 return false;
             }
             let size = (call.reports.len() as u32).min(LARGE_CLUSTER);

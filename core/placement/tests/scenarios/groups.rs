@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
-    Instant, ReplicaId,
+    Instant, NodeId, ReplicaId,
     disk::{Fork, Membership},
     placement::{Assignment, LeaderStatus},
 };
@@ -24,6 +24,8 @@ pub struct Group {
     pub forks: Vec<Fork>,
     /// How long a copy takes, if not `COPY`.
     pub copy_time: Option<Duration>,
+    /// A node whose replica runs, but has not caught up.
+    pub lagging: Option<NodeId>,
     generation: u16,
     requests: u64,
     last_led: Instant,
@@ -88,6 +90,7 @@ impl Group {
     pub fn leading(&self, runs: impl Fn(ReplicaId) -> bool) -> LeaderStatus {
         let filled = self.learners.iter().filter(|(_, done)| **done <= self.last_led);
         let members = self.voters.iter().chain(filled.map(|(learner, _)| learner));
+        let members = members.filter(|member| Some(member.node()) != self.lagging);
         LeaderStatus {
             term: self.term,
             membership: self.membership(),

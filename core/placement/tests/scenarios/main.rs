@@ -8,6 +8,7 @@ mod growing;
 mod harness;
 mod healing;
 mod large;
+mod readiness;
 mod slow_nodes;
 mod status;
 mod users;

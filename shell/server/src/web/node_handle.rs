@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use tallyport_model::request::Ticket;
+use tallyport_model::{placement::Readiness, request::Ticket};
 use tallyport_node::Input;
 
 use crate::{
@@ -18,15 +18,33 @@ const TIMEOUT: Duration = Duration::from_secs(4);
 /// A weak reference to the running node. It is upgraded only under its lock, so a page never keeps
 /// the node from closing.
 #[derive(Default)]
-pub struct NodeHandle(Mutex<Weak<Shared>>);
+pub struct NodeHandle {
+    node: Mutex<Weak<Shared>>,
+    /// The number of the node's present run, and what that run last said of its readiness.
+    readiness: Mutex<(u64, Option<Readiness>)>,
+}
 
 impl NodeHandle {
     pub fn attach(&self, node: Weak<Shared>) {
-        *self.0.lock().expect("a panic stops the node") = node;
+        let mut readiness = self.readiness.lock().expect("a panic stops the node");
+        *readiness = (readiness.0 + 1, None);
+        *self.node.lock().expect("a panic stops the node") = node;
+    }
+
+    pub(super) fn readiness(&self) -> (u64, Option<Readiness>) {
+        self.readiness.lock().expect("a panic stops the node").clone()
+    }
+
+    /// Does nothing if the node has started again since that run, perhaps on an empty disk.
+    pub(super) fn set_readiness(&self, run: u64, found: Option<Readiness>) {
+        let mut readiness = self.readiness.lock().expect("a panic stops the node");
+        if readiness.0 == run {
+            readiness.1 = found;
+        }
     }
 
     pub fn with_node<T>(&self, read: impl FnOnce(&Shared) -> T) -> Result<T, Reply> {
-        let node = self.0.lock().expect("a panic stops the node");
+        let node = self.node.lock().expect("a panic stops the node");
         let seen = node.upgrade().as_deref().map(read);
         seen.ok_or_else(|| Reply::text(503, "opening its disk\n"))
     }

@@ -38,6 +38,8 @@ pub enum AdminRequest {
     /// A request that was let in under this edition of the users. It is refused if any member that
     /// answers within a second knows of a later one.
     UnderUsers(u64, Box<AdminRequest>),
+    /// Says whether the node that is asked has caught up since it started.
+    Readiness,
 }
 
 /// The arguments of `tallyport recover`.
@@ -77,6 +79,19 @@ pub enum AdminAnswer {
     },
     /// No shard will serve a node that goes by older users.
     UsersConfirmed,
+    /// The answer to [`AdminRequest::Readiness`].
+    Readiness(Readiness),
+}
+
+/// Whether a node has caught up, so that another may be stopped.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Readiness {
+    /// It has not, for this reason, which names no address since anybody may read it.
+    Behind(String),
+    /// It has, except in groups that cannot elect a leader. Ask again, since they may come back.
+    CaughtUpWherePossible,
+    /// Every replica that it should hold votes, and is up to date.
+    CaughtUp,
 }
 
 /// The cluster that `init` has made.
