@@ -11,6 +11,7 @@
 | [no-replica-is-down](no-replica-is-down.md) | `status` could say that no replica was down, and stop advising to bring one back, while the only node with the last commits was down. |
 | [ping-storm](ping-storm.md) | After a short outage of a limited network, idle nodes kept that network full for good with their pings, and shards with a majority refused work. |
 | [promoted-without-rows](promoted-without-rows.md) | A full learner that gave up its rows just as it was promoted refused every later snapshot as a learner must, and it now goes by the membership that comes with the offer. |
+| [ready-too-soon](ready-too-soon.md) | `/ready` said 200 on a node that was empty or far behind, so an orchestrator that went on to the next machine stopped every shard or erased the cluster. |
 | [second-slow-node](second-slow-node.md) | A node that was well again still counted as its copyset's one slow node, so a second that became slow kept its leaders for up to five minutes. |
 | [slow-disk-bursts](slow-disk-bursts.md) | A node with a slow disk could keep its leaders for over five seconds, because each large write made its disk look busy and not slow. |
 | [slow-node-gives-way](slow-node-gives-way.md) | A fix for too many slow nodes kept a second slow node from being found in a cluster that had grown, so it was undone. |

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tallyport_model::{
     GroupId, HashSet, Instant, NodeId, ReplicaId,
-    placement::{NodeReport, Participation, Readiness, ShardMap},
+    placement::{NodeReport, Participation, Readiness, Role, ShardMap},
 };
 
 use super::summary::{Responses, StatusSummary};
@@ -101,7 +101,7 @@ impl ReadinessCheck {
         }
 
         let is_empty = own.iter().all(|(group, _)| *group == GroupId::MAP);
-        self.is_newcomer |= is_empty;
+        self.is_newcomer |= is_empty || has_predecessor(map, self.me);
         let is_accepted = report_of(responses, self.me).is_some_and(|report| report.accepted);
         if behind > 0 {
             Readiness::Behind(format!("{behind} of {} replicas have not caught up", own.len()))
@@ -115,6 +115,12 @@ impl ReadinessCheck {
             Readiness::CaughtUp
         }
     }
+}
+
+/// Whether the node has taken the address of a member whose replicas have yet to be rebuilt.
+fn has_predecessor(map: &ShardMap, node: NodeId) -> bool {
+    let peer = map.profile(node).map(|profile| &profile.peer);
+    map.members.values().any(|it| it.role == Role::Replaced && Some(&it.profile.peer) == peer)
 }
 
 /// Whether most of the group's replicas run, and wait for no other node or operator.
