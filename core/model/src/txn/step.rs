@@ -367,7 +367,7 @@ pub fn weigh(steps: &[Step]) -> usize {
     let weight = |step: &Step| match &step.op {
         Op::Set { value, .. } => value.len(),
         Op::WriteOp { edit, .. } => match &**edit {
-            WriteOp::Store { value, .. } | WriteOp::AddFloat { amount: value } => value.len(),
+            WriteOp::Store { value, .. } | WriteOp::AddLongDouble { amount: value } => value.len(),
             WriteOp::Insert(member) | WriteOp::Remove(member) => member.len(),
             WriteOp::Splice { offset, text } => {
                 MAX_VALUE_BYTES.min(offset.unwrap_or(0) as usize + text.len())

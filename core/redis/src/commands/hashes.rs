@@ -128,7 +128,7 @@ fn hincrbyfloat(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     if step::float::Float::parse(&arguments[2]).ok_or(NOT_FLOAT)?.is_infinite() {
         return Err("ERR value is NaN or Infinity".into());
     }
-    edit(arguments, WriteOp::AddFloat { amount: arguments[2].into() }, plan)?;
+    edit(arguments, WriteOp::AddLongDouble { amount: arguments[2].into() }, plan)?;
     Ok(ReplyFormat::FloatSum { of_field: true })
 }
 

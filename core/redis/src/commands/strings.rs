@@ -233,7 +233,7 @@ fn setrange(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
 
 fn incrbyfloat(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     step::float::Float::parse(&arguments[1]).ok_or(NOT_FLOAT)?;
-    change(arguments, WriteOp::AddFloat { amount: arguments[1].into() }, plan)?;
+    change(arguments, WriteOp::AddLongDouble { amount: arguments[1].into() }, plan)?;
     Ok(ReplyFormat::FloatSum { of_field: false })
 }
 

@@ -102,11 +102,13 @@ impl Overlay {
     }
 
     pub fn edit(&mut self, key: &Key, field: Option<&Blob>, edit: &WriteOp) -> Result {
-        use WriteOp::{AddDouble, AddFloat, Store};
+        use WriteOp::{AddFloat, AddLongDouble, Store};
         if field.is_some()
             && !matches!(
                 edit,
-                Store { lifetime: Lifetime::Unchanged, .. } | AddFloat { .. } | AddDouble { .. }
+                Store { lifetime: Lifetime::Unchanged, .. }
+                    | AddLongDouble { .. }
+                    | AddFloat { .. }
             )
         {
             return Err(Reason::Error);
@@ -141,10 +143,10 @@ impl Overlay {
                 }
                 flag(was.unwrap_or(0) & mask != 0)
             }
-            WriteOp::AddFloat { ref amount } => {
+            WriteOp::AddLongDouble { ref amount } => {
                 self.add(key, field, |value| float::add(value, amount))?
             }
-            WriteOp::AddDouble { amount } => {
+            WriteOp::AddFloat { amount } => {
                 self.add(key, field, |value| float::add_double(value, f64::from_bits(amount)))?
             }
             WriteOp::Insert(ref member) => {

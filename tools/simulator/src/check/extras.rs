@@ -96,9 +96,9 @@ impl Value {
                 *self = Value::String(Blob::new(&bytes));
                 return Ok(Output::Integer(was.into()));
             }
-            WriteOp::AddDouble { .. } => panic!("the workload never sends {edit:?}"),
+            WriteOp::AddFloat { .. } => panic!("the workload never sends {edit:?}"),
             // The workload adds only quarters, so every sum is exact.
-            WriteOp::AddFloat { amount } => {
+            WriteOp::AddLongDouble { amount } => {
                 let old = match self.apply_plain(&Op::Get { field: field.clone() })? {
                     Output::String(text) => String::from_utf8_lossy(&text).parse(),
                     _ => Ok(0.0),

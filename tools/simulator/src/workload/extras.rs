@@ -114,8 +114,10 @@ impl Workload {
             false => (self.owned("meters"), self.item()),
         };
         let amount = (self.rng.between(-9, 9) as f64 / 4.0).to_string().as_str().into();
-        let add =
-            answered(&key, Op::WriteOp { field, edit: Box::new(WriteOp::AddFloat { amount }) });
+        let add = answered(
+            &key,
+            Op::WriteOp { field, edit: Box::new(WriteOp::AddLongDouble { amount }) },
+        );
         let elsewhere = set(&self.owned("flag"), None, self.fresh_value());
         self.write(vec![add, elsewhere])
     }

@@ -117,8 +117,8 @@ pub enum WriteOp {
         /// The bit's new value.
         bit: bool,
     },
-    /// Only in old intents: as `AddFloat`, in double precision.
-    AddDouble {
+    /// Only in old intents: as `AddLongDouble`, in double precision.
+    AddFloat {
         /// The result of [`f64::to_bits`], which unlike a float can be compared for equality.
         amount: u64,
     },
@@ -141,7 +141,7 @@ pub enum WriteOp {
         only: Conditions,
     },
     /// The [sum](super::float::add), as text.
-    AddFloat {
+    AddLongDouble {
         /// As the client spelled it.
         amount: Blob,
     },

@@ -105,7 +105,7 @@ pub fn add(value: &[u8], amount: &[u8]) -> Result<Blob, Reason> {
     Ok(text.as_str().into())
 }
 
-/// What a [`WriteOp::AddDouble`](super::WriteOp::AddDouble) told its client, and so must store. The
+/// What a [`WriteOp::AddFloat`](super::WriteOp::AddFloat) told its client, and so must store. The
 /// sum has no more decimals than its terms.
 pub fn add_double(value: &[u8], amount: f64) -> Result<Blob, Reason> {
     let value: Option<f64> = str::from_utf8(value).ok().and_then(|text| text.parse().ok());

@@ -86,7 +86,7 @@ impl Need<'_> {
                 Need::StringToEdit(offset.unwrap_or(0) as usize + text.len())
             }
             WriteOp::SetBit { offset, .. } => Need::StringToEdit(offset as usize / 8),
-            WriteOp::AddFloat { .. } | WriteOp::AddDouble { .. } => Need::StringInside,
+            WriteOp::AddLongDouble { .. } | WriteOp::AddFloat { .. } => Need::StringInside,
             WriteOp::Insert(ref member) | WriteOp::Remove(ref member) => Need::Field(member),
             WriteOp::Pop { count, .. } => Need::Draw(count.try_into().unwrap_or(i64::MAX)),
         }
