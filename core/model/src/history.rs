@@ -19,6 +19,7 @@ pub use self::{
 };
 use crate::{
     Blob, Slot,
+    collections::{CollectionKind, FieldKey},
     request::{Outcome, Receipt},
     step::UnixMillis,
 };
@@ -81,6 +82,43 @@ pub enum Target {
     Field(Blob),
     /// A member of a set. While it exists, its value is empty.
     Member(Blob),
+    /// A row of any other kind of collection.
+    Row {
+        /// The kind of the collection.
+        kind: CollectionKind,
+        /// See [`FieldKey`].
+        place: u32,
+        /// The rest of the row's name.
+        name: Blob,
+    },
+}
+
+impl Target {
+    /// One field of a collection of this kind.
+    pub fn of_field(kind: CollectionKind, field: &FieldKey) -> Target {
+        let name = field.name.clone();
+        match kind {
+            CollectionKind::HASH => Target::Field(name),
+            CollectionKind::SET => Target::Member(name),
+            kind => Target::Row { kind, place: field.place as u32, name },
+        }
+    }
+
+    /// Whether it is a row that its kind keeps for itself. A backup needs it, but no client sees it.
+    pub fn is_private(&self) -> bool {
+        matches!(self, Target::Row { .. })
+            && self.field().is_some_and(|(kind, row)| kind.member(&row).is_none())
+    }
+
+    /// The kind of the collection and the field, unless it is the key itself.
+    pub fn field(&self) -> Option<(CollectionKind, FieldKey)> {
+        match self {
+            Target::Key => None,
+            Target::Field(name) => Some((CollectionKind::HASH, FieldKey::of(name.clone()))),
+            Target::Member(name) => Some((CollectionKind::SET, FieldKey::of(name.clone()))),
+            Target::Row { kind, place, name } => Some((*kind, FieldKey::new(*place, name.clone()))),
+        }
+    }
 }
 
 /// How a value changed.
@@ -116,7 +154,7 @@ impl Change {
     fn bytes(&self) -> usize {
         let name = match &self.target {
             Target::Key => 0,
-            Target::Field(name) | Target::Member(name) => name.len(),
+            Target::Field(name) | Target::Member(name) | Target::Row { name, .. } => name.len(),
         };
         let Edit::Replace { before, after } = &self.edit else { return name };
         let before = if let OldValue::Value(value) = before { value.len() } else { 0 };

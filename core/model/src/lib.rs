@@ -11,6 +11,7 @@
 
 pub mod backup;
 pub mod codec;
+pub mod collections;
 mod diagnostics;
 pub mod disk;
 pub mod history;

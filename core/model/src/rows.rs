@@ -2,7 +2,9 @@
 //!
 //! A leader works out what a transaction does and logs only the resulting rows. Followers, the
 //! storage engine and catch-up therefore know nothing of transactions. Row names are private to
-//! their group.
+//! their group, except for [how they begin](names).
+
+pub mod names;
 
 use std::collections::BTreeMap;
 

@@ -9,7 +9,7 @@ mod set_operations;
 
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
-    Blob,
+    Blob, collections,
     request::MAX_RECEIPT_BYTES,
     step::{self, Kind, Output, Reason, UnixMillis},
 };
@@ -23,9 +23,6 @@ use crate::{
     glob::Pattern,
     resp::{Protocol, Replies},
 };
-
-/// What Redis calls each [`Kind`].
-pub const KIND_NAMES: [&str; 4] = ["none", "string", "hash", "set"];
 
 /// Receipts name these by number, so new ones go at the end.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -167,9 +164,7 @@ impl ReplyFormat {
             ReplyFormat::Substring(first, last) => {
                 replies.bulk(step::substring(text(&outputs[0]), *first, *last));
             }
-            ReplyFormat::Type => {
-                replies.status(KIND_NAMES.get(integer(&outputs[0]) as usize).unwrap_or(&"none"))
-            }
+            ReplyFormat::Type => replies.status(collections::type_name(integer(&outputs[0]))),
             ReplyFormat::FieldNames => list(pairs(&outputs[0]).map(|(name, _)| name), replies),
             ReplyFormat::FieldValues => list(pairs(&outputs[0]).map(|(_, value)| value), replies),
             ReplyFormat::Nil => replies.nil(),

@@ -8,13 +8,14 @@ use std::fmt::Arguments;
 use tallyport_model::{
     Blob,
     codec::{self, Malformed},
+    collections::CollectionKind,
     request::Receipt,
     rows::{Change, Changes},
 };
 
 use crate::{
     mvcc::header::{self, KeyMeta, Value},
-    row_keys::{self, KeyRow, RecordRow, Space},
+    row_keys::{self, FieldKey, KeyRow, RecordRow, Space},
     txn::{records::decisions_in, resolve::IntentRow},
 };
 
@@ -53,15 +54,16 @@ fn describe_change(change: Change, line: Lines) -> Result<(), Malformed> {
         }
         (_, KeyRow::Head, None) => line(format_args!("DEL {key:?}")),
         (_, KeyRow::Head, Some(value)) => {
-            let (_, value, KeyMeta { is_set, expires }) = header::decode(value)?;
+            let (_, value, KeyMeta { kind, expires }) = header::decode(value)?;
             match value {
                 Value::Missing => line(format_args!("DEL {key:?}")),
                 Value::String(text) => line(format_args!("SET {key:?} {text:?}")),
                 Value::LongString { length } => line(format_args!("STRING {key:?} {length}")),
-                Value::Hash { fields, .. } if is_set => {
-                    line(format_args!("MEMBERS {key:?} {fields}"))
-                }
-                Value::Hash { fields, .. } => line(format_args!("FIELDS {key:?} {fields}")),
+                Value::Hash { fields, .. } => match kind {
+                    CollectionKind::HASH => line(format_args!("FIELDS {key:?} {fields}")),
+                    CollectionKind::SET => line(format_args!("MEMBERS {key:?} {fields}")),
+                    _ => line(format_args!("ROWS {key:?} {} {fields}", kind.type_name())),
+                },
             }
             expires.into_iter().for_each(|at| line(format_args!("PEXPIREAT {key:?} {at}")));
         }
@@ -69,11 +71,16 @@ fn describe_change(change: Change, line: Lines) -> Result<(), Malformed> {
             line(format_args!("SET {key:?} \"{}\"", text.escape_ascii()))
         }
         (_, KeyRow::LongString, None) => line(format_args!("CLEAR {key:?}")),
-        (_, KeyRow::Field(field), Some(value)) => {
-            line(format_args!("HSET {key:?} {:?} \"{}\"", Blob::new(field), value.escape_ascii()))
-        }
-        (_, KeyRow::Field(field), None) => {
-            line(format_args!("HDEL {key:?} {:?}", Blob::new(field)))
+        (_, KeyRow::Field(field), value) => {
+            let (FieldKey { place, name }, value) = (&field, value.map(Blob::new));
+            match (field.is_hashed(), value) {
+                (true, Some(value)) => line(format_args!("HSET {key:?} {name:?} {value:?}")),
+                (true, None) => line(format_args!("HDEL {key:?} {name:?}")),
+                (false, Some(value)) => {
+                    line(format_args!("ROW {key:?} {place} {name:?} {value:?}"))
+                }
+                (false, None) => line(format_args!("DELROW {key:?} {place} {name:?}")),
+            }
         }
     }
     Ok(())
@@ -103,7 +110,6 @@ mod tests {
     use tallyport_model::{Slot, Timestamp};
 
     use super::*;
-    use crate::row_keys::FieldKey;
 
     fn lines(changes: &[Change]) -> Vec<String> {
         let (mut body, mut lines) = (Changes::default(), Vec::new());

@@ -3,5 +3,6 @@
 //! Evaluation works on overlays and takes no locks. It changes nothing until it is committed.
 
 mod edit;
+mod ordered;
 pub mod plan;
 pub mod sample;

@@ -14,7 +14,7 @@
 //!                              metadata if it has any
 //! 1 cursor length key 0        a string that is too long for its head
 //! 1 cursor length key 0 place field
-//!                              a field of a hash, or a member of a set
+//!                              a field of a collection
 //! 2 0 cursor length id         a receipt
 //! 2 1 time cursor length id    a receipt whose ID ends in a UUIDv7, which was made then
 //! 3 time head                  the key with that head expires then
@@ -22,7 +22,7 @@
 //! 5 cursor length key !bucket  that bucket of the change log has a record of the key
 //! ```
 //!
-//! Everything under 0 is read once, on election. The rest is read when it is wanted.
+//! The first byte is a [`Prefix`]. Everything under 0 is read once, on election. The rest is read when it is wanted.
 //!
 //! Receipts go by the time in their IDs so that new ones lie together. The engine then hardly ever
 //! rewrites old ones, or reads them to learn that an ID is new. The time comes from the ID alone, so
@@ -36,39 +36,39 @@ use tallyport_model::{
     history::{ShardQuery, TimeBucket},
     key_scan::Cursor,
     protocol::{Attempt, ToShard},
-    step::{self, UnixMillis},
+    rows::names::{self, Prefix, RECEIPT_TIME_BYTES, UNTIMED_RECEIPTS},
+    step::UnixMillis,
+};
+pub use tallyport_model::{
+    collections::FieldKey,
+    rows::names::{HISTORY_PAGES, TIMED_RECEIPTS},
 };
 
 pub type RowName = SmallVec<[u8; 96]>;
 
-pub const TXN_RECORDS: &[u8] = &[0];
-pub const MARKS: &[u8] = &[0, 0];
-pub const RETENTION: &[u8] = &[0, 3];
-pub const RESTORATION: &[u8] = &[0, 4];
-pub const HISTORY: &[u8] = &[0, 9];
-pub const ENDED_EPOCHS: &[u8] = &[0, 10];
-pub const LATEST_EPOCH: &[u8] = &[0, 11];
+const LEDGER: u8 = Prefix::Ledger as u8;
+pub const TXN_RECORDS: &[u8] = &[LEDGER];
+pub const MARKS: &[u8] = &[LEDGER, 0];
+pub const RETENTION: &[u8] = &[LEDGER, 3];
+pub const RESTORATION: &[u8] = &[LEDGER, 4];
+pub const HISTORY: &[u8] = &[LEDGER, 9];
+pub const ENDED_EPOCHS: &[u8] = &[LEDGER, 10];
+pub const LATEST_EPOCH: &[u8] = &[LEDGER, 11];
 /// This row never exists. Its deletion marks the place in the log where an intent's resolution begins.
 /// It is a name for the attempt zero, so every other reader of the log passes over it.
-pub const RESOLUTION: &[u8] = &[0, INTENT, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
-pub const EXPIRIES: &[u8] = &[3];
-pub const HISTORY_PAGES: &[u8] = &[4];
-const HISTORY_INDEX: &[u8] = &[5];
+pub const RESOLUTION: &[u8] = &[LEDGER, INTENT, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
+pub const EXPIRIES: &[u8] = &[Prefix::Expiries as u8];
+const HISTORY_INDEX: &[u8] = &[Prefix::HistoryIndex as u8];
 /// At least what a page of history takes in the log, besides its items.
 pub const HISTORY_PAGE_OVERHEAD: usize = 32;
-/// What the names of all receipts that have a time start with.
-pub const TIMED_RECEIPTS: &[u8] = &[Space::Receipts as u8, 1];
-const UNTIMED_RECEIPTS: &[u8] = &[Space::Receipts as u8, 0];
-/// A UUIDv7 has 48 bits of time.
-const TIME_BYTES: usize = 6;
 const INTENT: u8 = 1;
 const PAGE: u8 = 2;
 
 /// Receipts are kept apart from data, where no command can name them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Space {
-    Data = 1,
-    Receipts = 2,
+    Data = Prefix::Data as isize,
+    Receipts = Prefix::Receipts as isize,
 }
 
 impl Space {
@@ -111,16 +111,22 @@ impl RecordRow {
             RESTORATION => Ok(RecordRow::Restoration),
             HISTORY => Ok(RecordRow::History),
             ENDED_EPOCHS | LATEST_EPOCH => Ok(RecordRow::Epochs),
-            [0, PAGE, rest @ ..] => Ok(RecordRow::Page(number(rest)?)),
-            [0, INTENT, rest @ .., 0] if rest.len() == 16 => attempt(rest).map(RecordRow::Emptied),
-            [0, INTENT, rest @ ..] => attempt(rest).map(RecordRow::Intent),
+            [LEDGER, PAGE, rest @ ..] => Ok(RecordRow::Page(number(rest)?)),
+            [LEDGER, INTENT, rest @ .., 0] if rest.len() == 16 => {
+                attempt(rest).map(RecordRow::Emptied)
+            }
+            [LEDGER, INTENT, rest @ ..] => attempt(rest).map(RecordRow::Intent),
             _ => Err(bad_name(name)),
         }
     }
 }
 
 pub fn intent(attempt: Attempt) -> RowName {
-    join(&[&[0, INTENT], &attempt.start_ts.0.to_be_bytes(), &attempt.incarnation.to_be_bytes()])
+    join(&[
+        &[LEDGER, INTENT],
+        &attempt.start_ts.0.to_be_bytes(),
+        &attempt.incarnation.to_be_bytes(),
+    ])
 }
 
 pub fn emptied(attempt: Attempt) -> RowName {
@@ -128,7 +134,7 @@ pub fn emptied(attempt: Attempt) -> RowName {
 }
 
 pub fn page(number: u64) -> RowName {
-    join(&[&[0, PAGE], &number.to_be_bytes()])
+    join(&[&[LEDGER, PAGE], &number.to_be_bytes()])
 }
 
 /// No client may send a key too long for its length here, whose rows could pass for another's.
@@ -168,7 +174,9 @@ pub fn head(space: Space, slot: Slot, key: &[u8]) -> RowName {
     match space {
         Space::Data => join(&[&[space as u8], &place, key]),
         Space::Receipts => match made_at(key).map(UnixMillis::to_be_bytes) {
-            Some(time) => join(&[TIMED_RECEIPTS, &time[time.len() - TIME_BYTES..], &place, key]),
+            Some(time) => {
+                join(&[TIMED_RECEIPTS, &time[time.len() - RECEIPT_TIME_BYTES..], &place, key])
+            }
             None => join(&[UNTIMED_RECEIPTS, &place, key]),
         },
     }
@@ -177,13 +185,12 @@ pub fn head(space: Space, slot: Slot, key: &[u8]) -> RowName {
 /// Splits the name of any of a key's rows into its cursor, the key, and what follows that.
 fn split_name(name: &[u8]) -> Option<(Cursor, &[u8], &[u8])> {
     let before_cursor = match name {
-        _ if name.starts_with(TIMED_RECEIPTS) => TIMED_RECEIPTS.len() + TIME_BYTES,
+        _ if name.starts_with(TIMED_RECEIPTS) => TIMED_RECEIPTS.len() + RECEIPT_TIME_BYTES,
         _ if name.starts_with(UNTIMED_RECEIPTS) => UNTIMED_RECEIPTS.len(),
         _ => 1,
     };
-    let (&[a, b, c, d, high, low], rest) = name.get(before_cursor..)?.split_first_chunk()?;
-    let (key, rest) = rest.split_at_checked(u16::from_be_bytes([high, low]).into())?;
-    Some((Cursor(u32::from_be_bytes([a, b, c, d])), key, rest))
+    let (cursor, key, rest) = names::split_key(name.get(before_cursor..)?)?;
+    Some((Cursor(cursor), key, rest))
 }
 
 pub fn parse_head(name: &[u8]) -> Result<(Cursor, &[u8]), Malformed> {
@@ -192,19 +199,21 @@ pub fn parse_head(name: &[u8]) -> Result<(Cursor, &[u8]), Malformed> {
 }
 
 /// Which of a key's rows a name stands for.
-pub enum KeyRow<'a> {
+pub enum KeyRow {
     Head,
     LongString,
-    Field(&'a [u8]),
+    Field(FieldKey),
 }
 
 /// The key that a row belongs to, and which of its rows that is.
-pub fn parse_row(name: &[u8]) -> Result<(&[u8], KeyRow<'_>), Malformed> {
+pub fn parse_row(name: &[u8]) -> Result<(&[u8], KeyRow), Malformed> {
     let (_, key, rest) = split_name(name).ok_or_else(|| bad_name(name))?;
     match rest {
         [] => Ok((key, KeyRow::Head)),
         [0] => Ok((key, KeyRow::LongString)),
-        [0, _, _, _, _, field @ ..] => Ok((key, KeyRow::Field(field))),
+        [0, field @ ..] if let Some(field) = FieldKey::parse(field) => {
+            Ok((key, KeyRow::Field(field)))
+        }
         _ => Err(bad_name(name)),
     }
 }
@@ -270,13 +279,13 @@ pub fn parse_history_index(name: &[u8]) -> Result<TimeBucket, Malformed> {
     Ok(TimeBucket(!u64::from_be_bytes(*name.last_chunk().ok_or_else(|| bad_name(name))?)))
 }
 
-/// The row of a long string, and also what the rows of all of a hash's fields start with.
+/// The row of a long string, and also what the rows of all of a collection's fields start with.
 pub fn contents(head: &[u8]) -> RowName {
     join(&[head, &[0]])
 }
 
 pub fn field(head: &[u8], field: &FieldKey) -> RowName {
-    join(&[head, &[0], &(field.place as u32).to_be_bytes(), &field.name])
+    join(&[head, &[0], &field.place_bytes(), &field.name])
 }
 
 /// At least what a change to one of this key's rows takes in the log, besides field and value.
@@ -293,34 +302,6 @@ fn join(parts: &[&[u8]]) -> RowName {
 #[cold]
 fn bad_name(name: &[u8]) -> Malformed {
     Malformed::new("the row's name has no known form").in_row(name)
-}
-
-/// A field's name, ordered as its row is: by a hash of the name first. That lets a number stand for
-/// a position in a scan, and a random number for a random member.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct FieldKey {
-    pub place: u64,
-    pub name: Blob,
-}
-
-impl FieldKey {
-    /// Every field's place is below this.
-    pub const END: u64 = 1 << 32;
-
-    #[inline]
-    pub fn of(name: Blob) -> FieldKey {
-        FieldKey { place: step::place(&name).into(), name }
-    }
-
-    /// What comes before every field at this place.
-    pub fn at(place: u64) -> FieldKey {
-        FieldKey { place, name: Blob::default() }
-    }
-
-    /// What comes just after the field of this name.
-    pub fn after(name: &[u8]) -> FieldKey {
-        FieldKey { place: step::place(name).into(), name: Blob::new(&[name, &[0]].concat()) }
-    }
 }
 
 /// When the UUIDv7 that ends this ID was made, if one does, in its usual hyphenated form.

@@ -1,6 +1,6 @@
 //! Rolling one shard's pages forward by its changes.
 //!
-//! Each string and each field is rolled forward by itself, so even one hash may have been copied
+//! Each string and each field is rolled forward by itself, so even one collection may have been copied
 //! partly at one timestamp and partly at another. The changes begin before every page and end after
 //! every page, which leaves two cases:
 //!
@@ -14,9 +14,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::{
     Blob, Timestamp,
     codec::Malformed,
+    collections::{CollectionKind, FieldKey},
     control::{Content, Entry},
     coverage,
-    history::{Change, Edit, KeyChanges, Target, Transaction},
+    history::{Change, Edit, KeyChanges, Transaction},
     integer,
     step::UnixMillis,
 };
@@ -44,8 +45,9 @@ struct NetChange {
     /// Whether the whole key was set or deleted, so that nothing in the pages counts.
     is_replaced: bool,
     string: Option<ValueChange>,
-    fields: BTreeMap<Blob, ValueChange>,
-    is_set: Option<bool>,
+    /// By name and place.
+    fields: BTreeMap<(Blob, u64), ValueChange>,
+    kind: Option<CollectionKind>,
     expires: Option<Option<UnixMillis>>,
 }
 
@@ -65,7 +67,7 @@ struct CurrentKey {
     change: NetChange,
     /// Its string as it was copied, and the timestamp of that page.
     string: Option<(Blob, Timestamp)>,
-    is_set: bool,
+    kind: CollectionKind,
     expires: Option<UnixMillis>,
     /// The fields that it has been given so far, and the bytes in their names and values.
     size: u64,
@@ -138,20 +140,20 @@ impl RollForward {
 impl NetChange {
     /// Returns about how much more memory it now takes.
     fn apply(&mut self, Change { target, edit }: Change, lacking: Timestamp) -> usize {
-        let (mut growth, is_member) = (0, matches!(target, Target::Member(_)));
-        let value = match target {
-            Target::Key => {
+        let mut growth = 0;
+        let value = match target.field() {
+            None => {
                 if matches!(edit, Edit::Replace { .. }) {
                     self.is_replaced = true;
                     self.fields.clear();
                 }
                 self.string.get_or_insert_default()
             }
-            Target::Field(name) | Target::Member(name) => {
+            Some((kind, FieldKey { place, name })) => {
                 if !matches!(edit, Edit::Replace { after: None, .. }) {
-                    self.is_set = Some(is_member);
+                    self.kind = Some(kind);
                 }
-                self.fields.entry(name).or_insert_with_key(|name| {
+                self.fields.entry((name, place)).or_insert_with_key(|(name, _)| {
                     growth += name.len() + ENTRY_OVERHEAD;
                     ValueChange::default()
                 })
@@ -212,39 +214,55 @@ impl CurrentKey {
             Content::String { value, expires } => {
                 (self.string, self.expires) = (Some((value, at)), expires);
             }
-            Content::Collection { is_set, expires, .. }
-            | Content::UnweighedCollection { is_set, expires, .. } => {
-                (self.is_set, self.expires) = (is_set, expires);
+            Content::Collection { kind, expires, .. }
+            | Content::UnweighedCollection { kind, expires, .. } => {
+                (self.kind, self.expires) = (kind, expires);
             }
-            Content::Field { field, value } if !self.change.is_replaced => {
-                let change = self.change.fields.remove(&field).unwrap_or_default();
-                self.add_field(field, change.result(Some((value, at)))?, output);
+            Content::Field { field, value } => {
+                self.add_copy(FieldKey::of(field), (value, at), output)?
             }
-            Content::Field { .. } | Content::Receipt(_) => {}
+            Content::Row { place, name, value } => {
+                self.add_copy(FieldKey::new(place, name), (value, at), output)?
+            }
+            Content::Receipt(_) => {}
         }
         Ok(())
     }
 
-    fn add_field(&mut self, field: Blob, value: Option<Blob>, output: &mut Vec<Entry>) {
+    /// Takes a field as a page had it, with that page's timestamp.
+    fn add_copy(
+        &mut self,
+        field: FieldKey,
+        copy: (Blob, Timestamp),
+        output: &mut Vec<Entry>,
+    ) -> Result<(), Malformed> {
+        if !self.change.is_replaced {
+            let change = self.change.fields.remove(&(field.name.clone(), field.place));
+            self.add_field(field, change.unwrap_or_default().result(Some(copy))?, output);
+        }
+        Ok(())
+    }
+
+    fn add_field(&mut self, field: FieldKey, value: Option<Blob>, output: &mut Vec<Entry>) {
         if let Some(value) = value {
             self.size += 1;
-            self.bytes += (field.len() + value.len()) as u64;
+            self.bytes += (field.name.len() + value.len()) as u64;
             output
-                .push(Entry { name: self.name.clone(), content: Content::Field { field, value } });
+                .push(Entry { name: self.name.clone(), content: Content::of_field(field, value) });
         }
     }
 
     /// Adds the fields that no page had, and then the head, unless the key no longer exists.
     fn finish(mut self, output: &mut Vec<Entry>) -> Result<(), Malformed> {
-        while let Some((field, change)) = self.change.fields.pop_first() {
-            self.add_field(field, change.result(None)?, output);
+        while let Some(((name, place), change)) = self.change.fields.pop_first() {
+            self.add_field(FieldKey { place, name }, change.result(None)?, output);
         }
         let CurrentKey { name, change, size, bytes, .. } = self;
         let expires = change.expires.unwrap_or(self.expires);
-        let is_set = change.is_set.unwrap_or(self.is_set);
+        let kind = change.kind.unwrap_or(self.kind);
         let content = match (change.string.unwrap_or_default().result(self.string)?, size) {
             (None, 0) => return Ok(()),
-            (None, _) => Content::Collection { size, is_set, expires, bytes },
+            (None, _) => Content::Collection { size, kind, expires, bytes },
             (Some(value), 0) => Content::String { value, expires },
             (Some(_), _) => return Err(Malformed::new("a key has both a string and fields")),
         };
@@ -256,7 +274,7 @@ impl CurrentKey {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::history::{OldValue, Position};
+    use crate::history::{OldValue, Position, Target};
 
     fn entry(content: Content) -> Entry {
         Entry { name: "bag".into(), content }
@@ -267,7 +285,7 @@ mod tests {
     }
 
     fn head(size: u64, bytes: u64) -> Entry {
-        entry(Content::Collection { size, is_set: false, expires: Some(7), bytes })
+        entry(Content::Collection { size, kind: CollectionKind::HASH, expires: Some(7), bytes })
     }
 
     /// Rolls pages forward by changes to the fields of one hash. Each comes with its timestamp.
@@ -305,7 +323,11 @@ mod tests {
 
     #[test]
     fn a_hash_from_an_old_backup_gets_its_size_from_its_fields() {
-        let old = entry(Content::UnweighedCollection { size: 2, is_set: false, expires: Some(7) });
+        let old = entry(Content::UnweighedCollection {
+            size: 2,
+            kind: CollectionKind::HASH,
+            expires: Some(7),
+        });
         let new = roll(vec![(0, vec![old, field("axe", "+3"), field("sword", "+3")])], Vec::new());
         assert_eq!(new, [field("axe", "+3"), field("sword", "+3"), head(2, 12)]);
     }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Blob, Slot, Timestamp,
     backup::{ExcludedShards, Export, Lease, LeaseGrant},
+    collections::{CollectionKind, FieldKey, MAX_ROW_NAME_BYTES},
     history::{Epoch, Piece, PieceRequest, Position, Selection, ShardQuery, ShardReport},
     key_scan::{MAX_NAME_BYTES, Scope},
     rows::{MAX_ENTRY_BYTES, Range},
@@ -229,8 +230,8 @@ pub enum Content {
     UnweighedCollection {
         /// How many fields or members follow.
         size: u64,
-        /// Whether it is a set, rather than a hash.
-        is_set: bool,
+        /// What kind of collection it is.
+        kind: CollectionKind,
         /// When the key expires, if it ever does.
         expires: Option<UnixMillis>,
     },
@@ -243,17 +244,36 @@ pub enum Content {
     },
     /// A transaction's outcome.
     Receipt(Receipt),
-    /// A hash or a set. Its fields follow one by one, so it may be of any size.
+    /// A collection. Its fields follow one by one, so it may be of any size.
     Collection {
         /// How many fields or members follow.
         size: u64,
-        /// Whether it is a set, rather than a hash.
-        is_set: bool,
+        /// What kind of collection it is.
+        kind: CollectionKind,
         /// When the key expires, if it ever does.
         expires: Option<UnixMillis>,
         /// In the names and values of all its fields.
         bytes: u64,
     },
+    /// As `Field`, for a row that does not lie where its name hashes to.
+    Row {
+        /// See [`FieldKey`].
+        place: u32,
+        /// The rest of the row's name.
+        name: Blob,
+        /// The row's value.
+        value: Blob,
+    },
+}
+
+impl Content {
+    /// One of a collection's fields.
+    pub fn of_field(field: FieldKey, value: Blob) -> Content {
+        match field.is_hashed() && field.name.len() <= MAX_NAME_BYTES {
+            true => Content::Field { field: field.name, value },
+            false => Content::Row { place: field.place as u32, name: field.name, value },
+        }
+    }
 }
 
 impl Entry {
@@ -273,6 +293,9 @@ impl Entry {
                 Content::String { value, .. } => value.len() <= MAX_VALUE_BYTES,
                 Content::Field { field, value } => {
                     field.len() <= MAX_NAME_BYTES && value.len() <= MAX_VALUE_BYTES
+                }
+                Content::Row { name, value, .. } => {
+                    name.len() <= MAX_ROW_NAME_BYTES && value.len() <= MAX_VALUE_BYTES
                 }
                 Content::Receipt(Receipt {
                     outcome: Outcome::Committed { outputs, memo }, ..
@@ -294,6 +317,6 @@ impl Entry {
 
     /// Whether the entry counts as a key, which fields and receipts do not.
     pub fn is_key(&self) -> bool {
-        !matches!(self.content, Content::Field { .. } | Content::Receipt(_))
+        !matches!(self.content, Content::Field { .. } | Content::Row { .. } | Content::Receipt(_))
     }
 }

@@ -5,7 +5,10 @@ mod edit;
 use serde::{Deserialize, Serialize};
 
 pub use self::edit::*;
-use crate::{Blob, Timestamp, codec};
+use crate::{
+    Blob, Timestamp, codec,
+    collections::{Access, CollectionOp},
+};
 
 /// The most that a transaction without an ID may return, from all of its shards together.
 pub const MAX_WRITE_REPLY_BYTES: usize = 8 << 20;
@@ -116,6 +119,8 @@ pub enum Op {
         /// The change to make.
         edit: Box<WriteOp>,
     },
+    /// A step on a collection that is neither a hash nor a set.
+    Collection(Box<CollectionOp>),
 }
 
 impl Op {
@@ -134,7 +139,8 @@ impl Op {
             | Op::GetIfString
             | Op::Count
             | Op::Fields
-            | Op::ReadOp(_) => None,
+            | Op::ReadOp(_)
+            | Op::Collection(_) => None,
         }
     }
 
@@ -146,6 +152,7 @@ impl Op {
             Op::WriteOp { edit, .. } => {
                 !matches!(**edit, WriteOp::Remove(_) | WriteOp::Pop { .. } | WriteOp::Expire { .. })
             }
+            Op::Collection(op) => op.access() == Access::Write,
             other => other.writes(),
         }
     }
@@ -157,7 +164,11 @@ impl Op {
 
     /// Whether the operation may change its key.
     pub fn writes(&self) -> bool {
-        matches!(self, Op::Set { .. } | Op::Delete { .. } | Op::Add { .. } | Op::WriteOp { .. })
+        match self {
+            Op::Set { .. } | Op::Delete { .. } | Op::Add { .. } | Op::WriteOp { .. } => true,
+            Op::Collection(op) => op.access() != Access::Read,
+            _ => false,
+        }
     }
 }
 
@@ -374,6 +385,7 @@ pub fn weigh(steps: &[Step]) -> usize {
             WriteOp::SetBit { offset, .. } => MAX_VALUE_BYTES.min(*offset as usize / 8),
             _ => 0,
         },
+        Op::Collection(op) => op.size(),
         _ => 0,
     };
     let names = |step: &Step| step.key.len() + step.op.field().map_or(0, |field| field.len());

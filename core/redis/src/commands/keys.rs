@@ -1,13 +1,16 @@
 //! Commands on keys of any type.
 
-use tallyport_model::step::{Conditions, Kind, Lifetime, Op, Output, ReadOp, Test};
+use tallyport_model::{
+    collections::CollectionKind,
+    step::{Conditions, Kind, Lifetime, Op, Output, ReadOp, Test},
+};
 
 use super::{
     command::{
         Command, Keys,
         Run::{Read, Write},
     },
-    expiry, sets,
+    expiry,
 };
 use crate::{
     error::{Error, Result, SYNTAX},
@@ -115,13 +118,9 @@ fn duplicate(source: &[u8], destination: &[u8], replace: bool, plan: &mut Plan) 
             _ => Op::Delete { field: None },
         },
     )?;
+    let kind = CollectionKind::with_type_code(kind).unwrap_or_default();
     for (name, value) in reply::pairs(contents) {
-        let op = if kind == Kind::Set as i64 {
-            sets::insert(name.into())
-        } else {
-            Op::Set { field: Some(name.into()), value: value.into() }
-        };
-        plan.apply(destination, op)?;
+        plan.apply(destination, kind.op_to_copy(name.into(), value.into()))?;
     }
     if expires >= 0 {
         plan.apply(destination, expiry::change(Lifetime::Until(expires), Conditions::default()))?;

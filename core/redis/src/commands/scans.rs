@@ -4,7 +4,7 @@
 //! commands say of a key is true of one snapshot, but a key created while they run may be left out.
 
 use tallyport_model::{
-    Blob, Slot,
+    Blob, Slot, collections,
     key_scan::{CROWDED_COUNT, Cursor, Scope},
     step::{Kind, Op, Output, ReadOp},
 };
@@ -18,7 +18,7 @@ use crate::{
     glob::Pattern,
     limits::{MAX_LISTED_KEYS, MAX_SCAN_COUNT},
     plan::Plan,
-    reply::{KIND_NAMES, ReplyFormat},
+    reply::ReplyFormat,
     resp::{Arguments, integer, is},
 };
 
@@ -121,9 +121,8 @@ fn scan(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let from = cursor.unwrap_or(u32::MAX).min(Cursor::LIMIT - 1);
     let (names, next) = candidates(Cursor(from), count, plan)?;
     // No key has a type that Tallyport lacks.
-    let number = |kind| KIND_NAMES.iter().position(|name| is(kind, name)).unwrap_or(0) as i64;
     let (names, next) = (verify(names, pattern, plan)?, next.map_or(0, |next| next.0));
-    Ok(ReplyFormat::Keys { names, kind: kind.map(number), next: Some(next) })
+    Ok(ReplyFormat::Keys { names, kind: kind.map(collections::type_code), next: Some(next) })
 }
 
 fn keys(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tallyport_model::{
     Blob, Threshold,
     codec::Malformed,
+    collections::CollectionKind,
     rows::{Range, Row},
 };
 
@@ -30,7 +31,7 @@ pub struct Check {
     /// The latest head, and what it has promised that has yet to come.
     head: Blob,
     owed: Owed,
-    is_set: bool,
+    kind: CollectionKind,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,8 +43,8 @@ struct Owed {
 
 impl Check {
     pub fn new() -> Check {
-        let (keys, expiries, head, owed, is_set) = Default::default();
-        Check { next: Some(Space::Data.prefix()), keys, expiries, head, owed, is_set }
+        let (keys, expiries, head, owed, kind) = Default::default();
+        Check { next: Some(Space::Data.prefix()), keys, expiries, head, owed, kind }
     }
 
     /// The rows to read next, unless all have been read.
@@ -85,17 +86,17 @@ impl Check {
                     Value::LongString { length } => owed.long_string = Some(length),
                     Value::String(_) => {}
                 }
-                (self.head, self.is_set) = (row.name.clone(), meta.is_set);
+                (self.head, self.kind) = (row.name.clone(), meta.kind);
                 self.keys += 1;
                 self.expiries += u64::from(meta.expires.is_some());
                 true
             }
             _ if !row.name.starts_with(&self.head) => false,
             KeyRow::LongString => owed.long_string.take() == Some(row.value.len() as u32),
-            KeyRow::Field(name) => {
-                (!self.is_set || row.value.is_empty())
+            KeyRow::Field(field) => {
+                self.kind.can_hold(&field, &row.value)
                     && take(&mut owed.fields, 1)
-                    && take(&mut owed.bytes, name.len() + row.value.len())
+                    && take(&mut owed.bytes, field.name.len() + row.value.len())
             }
         })
     }

@@ -318,13 +318,13 @@ impl PinnedSnapshot {
 fn entry(row: &Row, rest: &mut impl Iterator<Item = Row>) -> Result<Option<Entry>, Malformed> {
     let (name, which) = row_keys::parse_row(&row.name)?;
     let content = match which {
-        KeyRow::Field(field) => Content::Field { field: field.into(), value: row.value.clone() },
+        KeyRow::Field(field) => Content::of_field(field, row.value.clone()),
         KeyRow::LongString => {
             return Err(Malformed::new("a long string has no header").in_row(&row.name));
         }
         KeyRow::Head => {
             let (_, value, meta) = header::decode(&row.value)?;
-            let (is_set, expires) = (meta.is_set, meta.expires.map(Into::into));
+            let (kind, expires) = (meta.kind, meta.expires.map(Into::into));
             match value {
                 Value::String(receipt) if row.name.starts_with(&Space::Receipts.prefix()) => {
                     Content::Receipt(codec::decode(&receipt)?)
@@ -335,7 +335,7 @@ fn entry(row: &Row, rest: &mut impl Iterator<Item = Row>) -> Result<Option<Entry
                     None => return Ok(None),
                 },
                 Value::Hash { fields, bytes } => {
-                    Content::Collection { size: fields, is_set, expires, bytes }
+                    Content::Collection { size: fields, kind, expires, bytes }
                 }
                 Value::Missing => {
                     return Err(Malformed::new("a header has no value").in_row(&row.name));

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tallyport_model::{
     Blob, Clock, Instant, Timestamp,
     codec::{self, Malformed},
+    collections::CollectionKind,
     control::{Content, ControlRequest, ControlResponse, Entry, RestorePhase},
     rows::{Change, Query, Range, Row},
     step::UnixMillis,
@@ -256,21 +257,26 @@ impl Restoration {
 fn write_entry(entry: Entry, at: Timestamp, outbox: &mut Outbox) {
     let space = if entry.is_receipt() { Space::Receipts } else { Space::Data };
     let head = row_keys::head(space, entry.slot(), &entry.name);
-    let meta = |is_set, expires: Option<UnixMillis>| KeyMeta {
-        is_set,
+    let meta = |kind, expires: Option<UnixMillis>| KeyMeta {
+        kind,
         expires: expires.and_then(|at| at.max(1).try_into().ok()),
     };
+    let mut put_field = |field: FieldKey, value: &[u8]| {
+        outbox.log(Change::Put { row: &row_keys::field(&head, &field), value })
+    };
     let (value, meta) = match entry.content {
-        Content::Field { field, value } => {
-            let row = &row_keys::field(&head, &FieldKey::of(field));
-            return outbox.log(Change::Put { row, value: &value });
+        Content::Field { field, value } => return put_field(FieldKey::of(field), &value),
+        Content::Row { place, name, value } => {
+            return put_field(FieldKey::new(place, name), &value);
         }
-        Content::String { value, expires } => (Value::String(value), meta(false, expires)),
-        Content::Collection { size, is_set, expires, bytes } => {
-            (Value::Hash { fields: size, bytes }, meta(is_set, expires))
+        Content::String { value, expires } => {
+            (Value::String(value), meta(CollectionKind::HASH, expires))
         }
-        Content::UnweighedCollection { size, is_set, expires } => {
-            (Value::Hash { fields: size, bytes: 0 }, meta(is_set, expires))
+        Content::Collection { size, kind, expires, bytes } => {
+            (Value::Hash { fields: size, bytes }, meta(kind, expires))
+        }
+        Content::UnweighedCollection { size, kind, expires } => {
+            (Value::Hash { fields: size, bytes: 0 }, meta(kind, expires))
         }
         Content::Receipt(receipt) => {
             (Value::String(Blob::new(&codec::encode(&receipt))), KeyMeta::default())

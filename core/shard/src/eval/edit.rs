@@ -2,6 +2,7 @@
 
 use tallyport_model::{
     Blob,
+    collections::CollectionKind,
     step::{
         self, Conditions, Kind, Lifetime, MAX_COPY_BYTES, MAX_COPY_FIELDS, MAX_VALUE_BYTES, Op,
         Output, ReadOp, Reason, WriteOp,
@@ -60,7 +61,7 @@ impl Overlay {
 
     pub fn look(&mut self, key: &Key, look: &ReadOp) -> Result {
         Ok(match *look {
-            ReadOp::Kind => Output::Integer(self.kind() as i64),
+            ReadOp::Kind => Output::Integer(self.type_code()),
             ReadOp::Expiry if self.value == Value::Missing => Output::Integer(-2),
             ReadOp::Expiry => Output::Integer(self.meta.expires.map_or(-1, |at| at.get())),
             ReadOp::Contents => self.contents(key)?,
@@ -148,7 +149,7 @@ impl Overlay {
                 let is_new = !self.has_member(key, member)?;
                 if is_new {
                     self.set(key, Some(member), Some(Blob::default()));
-                    self.meta.is_set = true;
+                    self.meta.kind = CollectionKind::SET;
                 }
                 flag(is_new)
             }
@@ -173,17 +174,17 @@ impl Overlay {
         })
     }
 
-    fn kind(&self) -> Kind {
+    fn type_code(&self) -> i64 {
         match self.value {
-            Value::Missing => Kind::Missing,
-            Value::String(_) | Value::LongString { .. } => Kind::String,
-            Value::Hash { .. } if self.meta.is_set => Kind::Set,
-            Value::Hash { .. } => Kind::Hash,
+            Value::Missing => Kind::Missing as i64,
+            Value::String(_) | Value::LongString { .. } => Kind::String as i64,
+            Value::Hash { .. } => self.meta.kind.type_code(),
         }
     }
 
     fn expect(&self, kind: Kind) -> Result<()> {
-        [kind, Kind::Missing].contains(&self.kind()).then_some(()).ok_or(Reason::WrongType)
+        let codes = [kind as i64, Kind::Missing as i64];
+        codes.contains(&self.type_code()).then_some(()).ok_or(Reason::WrongType)
     }
 
     fn bytes(&self) -> usize {

@@ -25,7 +25,10 @@ pub use self::{
 };
 use crate::{
     cost::{Cost, MAX_CHANGE_BYTES, MAX_OUTPUT_BYTES},
-    eval::sample::Draws,
+    eval::{
+        ordered::{self, RowWork},
+        sample::Draws,
+    },
     history::{self, MAX_OLD_VALUE_BYTES},
     ids::{BatchId, KeyId},
     locks::{LockId, LockRequest, LockTable, Mode, escrow::Escrow},
@@ -234,7 +237,10 @@ impl Plan {
             let field = step.op.field().filter(|_| !named_whole.contains(&key));
             locks.pending_write(key, field).is_none()
         };
-        let fault = self.excess().is_none().then(|| self.run(cache, is_settled).err())??;
+        let fault = self
+            .excess()
+            .is_none()
+            .then(|| self.run(cache, Spent::new(false), is_settled).err())??;
         matches!(fault.reason, Reason::Guard | Reason::Watch).then_some(fault)
     }
 
@@ -247,7 +253,7 @@ impl Plan {
         {
             return Err(too_large);
         }
-        let (mut evaluation, outputs) = self.run(cache, |_, _| true)?;
+        let (mut evaluation, outputs) = self.run(cache, Spent::new(false), |_, _| true)?;
         evaluation.outputs = Order::restore(self.order(), outputs);
         let is_too_large = self.is_too_large_to_log(&evaluation, cache.records_history, cache);
         if is_too_large { Err(too_large) } else { Ok(evaluation) }
@@ -289,19 +295,18 @@ impl Plan {
     /// Runs the writes of an intent. Its claims have kept its guards true, so they cannot fail, and
     /// have kept what it changes as it was, so they log no more than the evaluation allowed for.
     pub fn replay(&self, cache: &Cache) -> Evaluation {
-        self.run(cache, |step, _| step.op.writes()).expect("an intent's writes stay possible").0
+        let replayed = self.run(cache, Spent::new(true), |step, _| step.op.writes());
+        replayed.expect("an intent's writes stay possible").0
     }
 
     /// Runs the chosen steps. Their outputs are returned apart, in the order in which they ran.
     fn run(
         &self,
         cache: &Cache,
+        mut spent: Spent,
         chosen: impl Fn(&Step, KeyId) -> bool,
     ) -> Result<(Evaluation, Vec<Output>), StepError> {
-        let mut overlays: Overlays =
-            self.keys.iter().map(|&key| Overlay::of(&cache[key])).collect();
-        self.fit_to_keys(&mut overlays, cache);
-        let (mut outputs, mut size, mut spent) = (Vec::new(), 0, Spent::default());
+        let (mut overlays, mut outputs, mut size) = (self.overlays(cache), Vec::new(), 0);
         let steps = self.steps.iter().zip(&self.places);
         for (step, &place) in steps.filter(|&(step, &it)| chosen(step, self.keys[it as usize])) {
             let fault = |reason| StepError { reason, position: step.position };
@@ -323,6 +328,14 @@ impl Plan {
             edited_bytes: spent.built as u32,
         };
         Ok((evaluation, outputs))
+    }
+
+    /// The newest value of each key, ready for the steps.
+    #[inline]
+    fn overlays(&self, cache: &Cache) -> Overlays {
+        let mut overlays = self.keys.iter().map(|&key| Overlay::of(&cache[key])).collect();
+        self.fit_to_keys(&mut overlays, cache);
+        overlays
     }
 
     /// Tells each overlay what was not loaded of its key.
@@ -356,13 +369,15 @@ impl Plan {
         let mut overlays: Overlays = rewound.collect::<Option<_>>()?;
         // A block may try out its writes in a read, so these too must know what was not loaded.
         self.fit_to_keys(&mut overlays, cache);
-        let (mut outputs, mut size, mut spent) = (Vec::new(), 0, Spent::default());
+        let (mut outputs, mut size, mut spent) = (Vec::new(), 0, Spent::new(false));
         for (step, &place) in self.steps.iter().zip(&self.places) {
             let key = &cache[self.keys[place as usize]];
             let has_room = size <= MAX_OUTPUT_BYTES;
             let overlay = &mut overlays[place as usize];
             let output = match has_room.then(|| spent.run(overlay, key, step, &cache.cost)) {
                 Some(Err(Reason::Outdated)) if Draws::seed_of(&step.op).is_some() => return None,
+                // The rows that were loaded are those that the newest snapshot needs.
+                Some(Err(_)) if spent.rows.missing.is_some() => return None,
                 Some(output) => output.unwrap_or_else(Output::Failed),
                 None => too_large.clone(),
             };
@@ -422,14 +437,19 @@ impl Plan {
 }
 
 /// The work that a request's steps have done so far. Everything else on the thread waits for them.
-#[derive(Default)]
 struct Spent {
     effort: u64,
     /// The bytes that edits have copied or added to strings.
     built: usize,
+    rows: RowWork,
 }
 
 impl Spent {
+    #[inline]
+    fn new(is_replay: bool) -> Spent {
+        Spent { effort: 0, built: 0, rows: RowWork { is_replay, ..RowWork::default() } }
+    }
+
     /// Runs a step, and charges the turn for all that it went through or copied.
     #[inline]
     fn run(
@@ -439,6 +459,12 @@ impl Spent {
         step: &Step,
         cost: &Cost,
     ) -> Result<Output, Reason> {
+        if let Op::Collection(op) = &step.op {
+            let (rows, bytes) = (self.rows.rows, self.rows.bytes);
+            let output = ordered::run(op, overlay, key, &mut self.rows);
+            cost.charge(1 + self.rows.rows - rows, self.rows.bytes - bytes);
+            return output;
+        }
         let (effort, built) = (self.effort, self.built);
         let fields = overlay.fields_walked(&step.op);
         let output = self.run_within_limits(overlay, key, step);

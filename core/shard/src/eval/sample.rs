@@ -67,6 +67,8 @@ impl Draws {
                 _ => 0,
             },
             Op::Delete { .. } => 1,
+            // It may remove every row, after which the key can become a hash or a set.
+            Op::Collection(_) if op.writes() => u64::MAX,
             _ => 0,
         });
     }

@@ -56,8 +56,8 @@ pub fn recorded_bytes(key: &Key, overlay: &Overlay) -> usize {
     // The key's name is in its record, and twice more for each of two index rows.
     let names = 5 * (row_keys::row_overhead(&key.name) + row_keys::HISTORY_PAGE_OVERHEAD);
     let size = |value: Option<&Blob>| 32 + value.map_or(0, |it| it.len());
-    // When a hash becomes a set, a field may be both deleted and created.
-    let copies = 1 + usize::from(key.meta.is_set != overlay.meta.is_set);
+    // When a collection changes its kind, a field may be both deleted and created.
+    let copies = 1 + usize::from(key.meta.kind != overlay.meta.kind);
     let fields = overlay.fields.iter().map(|(field, new)| field.name.len() + size(new.as_ref()));
     names + size(overlay.text_to_log(key)) + copies * fields.sum::<usize>()
 }
@@ -214,18 +214,14 @@ fn key_changes(
     if (old_text.is_some() || new_text.is_some()) && !is_same {
         push(Target::Key, old_text, new_text, is_counter(None));
     }
-    let target = |is_set, name: &Blob| match is_set {
-        true => Target::Member(name.clone()),
-        false => Target::Field(name.clone()),
-    };
     for (field, after) in &new.fields {
         let (name, after) = (&field.name, after.as_ref());
-        let mut before = key.get(Some(name)).filter(|_| !new.deletes_all_fields);
-        if before.is_some() && (after.is_none() || key.meta.is_set != new.meta.is_set) {
-            push(target(key.meta.is_set, name), before.take(), None, false);
+        let mut before = key.fields.row(field).filter(|_| !new.deletes_all_fields);
+        if before.is_some() && (after.is_none() || key.meta.kind != new.meta.kind) {
+            push(Target::of_field(key.meta.kind, field), before.take(), None, false);
         }
         if after.is_some() {
-            push(target(new.meta.is_set, name), before, after, is_counter(Some(name)));
+            push(Target::of_field(new.meta.kind, field), before, after, is_counter(Some(name)));
         }
     }
 

@@ -223,9 +223,7 @@ impl Cache {
         let query = match &part {
             Part::Head => Query::Row(Blob::new(&head)),
             Part::LongString => Query::Row(Blob::new(&row_keys::contents(&head))),
-            Part::Field(name) => {
-                Query::Row(Blob::new(&row_keys::field(&head, &FieldKey::of(name.clone()))))
-            }
+            Part::Field(field) => Query::Row(Blob::new(&row_keys::field(&head, field))),
             Part::AllFields => Query::Prefix(Blob::new(&row_keys::contents(&head))),
             Part::Page { from, rows } => {
                 let (from, prefix) = (row_keys::field(&head, from), row_keys::contents(&head));
@@ -280,7 +278,9 @@ impl Cache {
                     }
                     key.set_head(version, value, meta);
                 }
-                Part::Field(name) => key.load_field(name.clone(), rows.pop().map(|row| row.value)),
+                Part::Field(field) => {
+                    key.load_field(field.clone(), rows.pop().map(|row| row.value))
+                }
                 Part::LongString if key.has(&Part::LongString) => {}
                 Part::LongString => {
                     let missing = || Malformed::new("a long string's row is missing");
@@ -292,8 +292,8 @@ impl Cache {
                 }
                 Part::Page { from, .. } => {
                     load_fields(key, rows)?;
-                    let last = last.as_deref().map(field_name).transpose()?.flatten();
-                    let end = last.map_or(FieldKey::at(FieldKey::END), FieldKey::after);
+                    let last = last.as_deref().map(field_of).transpose()?.flatten();
+                    let end = last.map_or(FieldKey::at(FieldKey::END), |it| it.successor());
                     key.fields.mark_known(from.clone(), end);
                 }
             }
@@ -477,14 +477,14 @@ impl Cache {
 }
 
 /// `None` for the row of a long string that has taken the hash's place since the load began.
-fn field_name(row: &[u8]) -> Result<Option<&[u8]>, Malformed> {
-    Ok(if let (_, KeyRow::Field(name)) = row_keys::parse_row(row)? { Some(name) } else { None })
+fn field_of(row: &[u8]) -> Result<Option<FieldKey>, Malformed> {
+    Ok(if let (_, KeyRow::Field(field)) = row_keys::parse_row(row)? { Some(field) } else { None })
 }
 
 fn load_fields(key: &mut Key, rows: Vec<Row>) -> Result<(), Malformed> {
     for row in rows {
-        if let Some(name) = field_name(&row.name)? {
-            key.load_field(name.into(), Some(row.value));
+        if let Some(field) = field_of(&row.name)? {
+            key.load_field(field, Some(row.value));
         }
     }
     Ok(())

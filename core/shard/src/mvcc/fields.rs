@@ -1,10 +1,10 @@
-//! The fields of one hash that are in memory.
+//! The fields of one collection that are in memory.
 //!
 //! A small hash is one buffer, already in the form in which it is sent: reading all of it costs
 //! nothing, and it takes a third of the room. A large one, or one that is only partly loaded, is a
 //! tree, so that changing a field costs the same however many there are. The tree is in the order of
 //! the engine's rows, and knows which ranges of them it holds in full, so a scan or a random draw
-//! loads only the range that it needs.
+//! loads only the range that it needs. The buffer holds no places, so ordered rows are always a tree.
 
 use std::{cell::OnceCell, collections::BTreeMap};
 
@@ -32,7 +32,7 @@ pub type Entry<'a> = (u64, &'a [u8], &'a [u8]);
 pub enum Fields {
     #[default]
     Unknown,
-    /// All of them.
+    /// All of them, each of which lies where its name hashes to.
     Packed(Pairs),
     Tree(Box<Tree>),
 }
@@ -84,6 +84,22 @@ impl Fields {
             || matches!(self, Fields::Tree(tree) if tree.knows(&FieldKey::of(name.clone())))
     }
 
+    /// As [`Fields::knows`], for a field at any place.
+    pub fn knows_row(&self, field: &FieldKey) -> bool {
+        self.is_complete() || matches!(self, Fields::Tree(tree) if tree.knows(field))
+    }
+
+    /// As [`Fields::get`], for a field at any place.
+    #[inline]
+    pub fn row(&self, field: &FieldKey) -> Option<&[u8]> {
+        match self {
+            Fields::Unknown => None,
+            Fields::Packed(pairs) => pairs.get(&field.name).filter(|_| field.is_hashed()),
+            Fields::Tree(tree) => Some(&tree.fields.get(field)?.value),
+        }
+    }
+
+    /// The value of the field that lies where this name hashes to.
     pub fn get(&self, name: &Blob) -> Option<&[u8]> {
         match self {
             Fields::Unknown => None,
@@ -105,7 +121,11 @@ impl Fields {
 
     /// Every field from this place up to the returned key is in memory.
     pub fn known_until(&self, place: u64) -> FieldKey {
-        let from = FieldKey::at(place);
+        self.known_from_until(FieldKey::at(place))
+    }
+
+    /// Every field from this one up to the returned key is in memory.
+    pub fn known_from_until(&self, from: FieldKey) -> FieldKey {
         match self {
             _ if self.is_complete() => FieldKey::at(FieldKey::END),
             Fields::Tree(tree) => tree.end_of_range(&from).cloned().unwrap_or(from),
@@ -115,16 +135,23 @@ impl Fields {
 
     /// The fields from this place on, in the order of their rows, for as far as all are in memory.
     pub fn entries_from(&self, place: u64) -> Box<dyn Iterator<Item = Entry<'_>> + '_> {
+        self.entries_from_key(FieldKey::at(place))
+    }
+
+    /// As [`Fields::entries_from`], from anywhere within a place.
+    pub fn entries_from_key(&self, from: FieldKey) -> Box<dyn Iterator<Item = Entry<'_>> + '_> {
         match self {
             Fields::Unknown => Box::new(std::iter::empty()),
             Fields::Packed(pairs) => {
                 let all = pairs.iter().map(|(name, value)| (step::place(name).into(), name, value));
-                let mut entries: Vec<Entry> = all.filter(|entry| entry.0 >= place).collect();
+                let mut entries: Vec<Entry> = all
+                    .filter(|&(place, name, _)| (place, name) >= (from.place, &*from.name))
+                    .collect();
                 entries.sort_unstable();
                 Box::new(entries.into_iter())
             }
             Fields::Tree(tree) => {
-                let known = tree.fields.range(FieldKey::at(place)..self.known_until(place));
+                let known = tree.fields.range(from.clone()..self.known_from_until(from));
                 Box::new(known.map(|(key, field)| (key.place, &*key.name, &*field.value)))
             }
         }
@@ -145,9 +172,11 @@ impl Fields {
     pub fn set(&mut self, key: FieldKey, value: Option<Blob>, written_in: BatchId) {
         match self {
             Fields::Unknown => *self = Fields::Tree(Box::default()),
+            Fields::Packed(_) if value.is_none() && !key.is_hashed() => {}
             Fields::Packed(pairs) => {
                 let growth = value.as_ref().map(|value| key.name.len() + value.len());
-                if growth.is_none_or(|bytes| is_small(pairs.len() + 1, pairs.size() + bytes)) {
+                let fits = |bytes| is_small(pairs.len() + 1, pairs.size() + bytes);
+                if growth.is_none_or(|bytes| fits(bytes) && key.is_hashed()) {
                     return *pairs = pairs.with(&key.name, value.as_deref());
                 }
                 // Any of them may be as new as this one, and so may a deletion.
@@ -189,7 +218,9 @@ impl Fields {
                 tree.ranges.clear();
                 let newest = tree.forget_absent(|_| true);
                 tree.forgot_in = tree.forgot_in.max(newest);
-                if is_small(tree.fields.len(), tree.bytes) {
+                if is_small(tree.fields.len(), tree.bytes)
+                    && tree.fields.keys().all(FieldKey::is_hashed)
+                {
                     *self = Fields::Packed(self.all());
                 }
             }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tallyport_model::{
     Blob, Clock, Threshold, Timestamp,
     codec::{self, Malformed},
+    collections::CollectionKind,
 };
 
 use crate::row_keys::Space;
@@ -20,6 +21,7 @@ pub enum Value {
     #[default]
     Missing,
     String(Blob),
+    /// A collection of any [kind](KeyMeta::kind).
     Hash {
         fields: u64,
         /// In the names and values of all its fields, so that a request's cost is known before
@@ -74,40 +76,43 @@ impl Value {
     /// This hash, or this absence of one, after a change to one field.
     pub fn grown(&self, growth: Growth) -> Value {
         let bytes = if let Value::Hash { bytes, .. } = *self { bytes } else { 0 };
-        match (self.fields() as u64).strict_add_signed(growth.fields.into()) {
+        match (self.fields() as u64).strict_add_signed(growth.fields()) {
             0 => Value::Missing,
-            fields => {
-                Value::Hash { fields, bytes: bytes.saturating_add_signed(growth.bytes.into()) }
-            }
+            fields => Value::Hash { fields, bytes: bytes.saturating_add_signed(growth.bytes()) },
         }
     }
 }
 
-/// What a change to one field adds to its hash.
+/// What a change to one field adds to its collection: four times the bytes, plus 1, 0 or -1 for the
+/// fields. Every entry of the undo log has room for one, so it is kept small.
 #[derive(Debug, Clone, Copy)]
-pub struct Growth {
-    fields: i8,
-    bytes: i32,
-}
+pub struct Growth(i32);
 
 impl Growth {
     #[inline]
     pub fn of(name: &[u8], was: Option<&[u8]>, now: Option<&[u8]>) -> Growth {
-        let bytes = |value: Option<&[u8]>| value.map_or(0, |it| (name.len() + it.len()) as i32);
-        let fields = i8::from(now.is_some()) - i8::from(was.is_some());
-        Growth { fields, bytes: bytes(now) - bytes(was) }
+        let size = |value: Option<&[u8]>| value.map_or(0, |it| 4 * (name.len() + it.len()) + 1);
+        Growth(size(now) as i32 - size(was) as i32)
     }
 
     pub fn reversed(self) -> Growth {
-        Growth { fields: -self.fields, bytes: -self.bytes }
+        Growth(-self.0)
+    }
+
+    fn bytes(self) -> i64 {
+        (i64::from(self.0) + 1) >> 2
+    }
+
+    fn fields(self) -> i64 {
+        i64::from(self.0) - 4 * self.bytes()
     }
 }
 
 /// What most keys lack, and a missing one always does. Their heads are stored without it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyMeta {
-    /// Its fields are the members of a set.
-    pub is_set: bool,
+    /// What its fields mean, if it has any.
+    pub kind: CollectionKind,
     /// In wall time, as milliseconds since 1970.
     pub expires: Option<NonZeroI64>,
 }

@@ -2,7 +2,7 @@
 
 mod versions;
 
-use tallyport_model::{Blob, Slot, Timestamp, integer, rows::Change};
+use tallyport_model::{Blob, Slot, Threshold, Timestamp, integer, rows::Change};
 
 use crate::{
     ids::BatchId,
@@ -16,20 +16,31 @@ use crate::{
     row_keys::{self, FieldKey, RowName, Space},
 };
 
+/// The fewest and the most rows that one page of a collection asks for.
+const MIN_PAGE_ROWS: usize = 2;
+const MAX_PAGE_ROWS: Threshold = Threshold::new(4096, 3);
+
 /// A part of a key that may have to be loaded.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub enum Part {
     Head,
     /// A string that is too long for its head.
     LongString,
-    Field(Blob),
-    /// Only of a hash that is not large.
+    Field(FieldKey),
+    /// Only of a collection that is not large.
     AllFields,
     /// Up to so many fields, in the order of their rows.
     Page {
         from: FieldKey,
         rows: usize,
     },
+}
+
+impl Part {
+    /// A page of about so many rows.
+    pub fn page(from: FieldKey, rows: usize) -> Part {
+        Part::Page { from, rows: rows.clamp(MIN_PAGE_ROWS, MAX_PAGE_ROWS.get()) }
+    }
 }
 
 pub struct Key {
@@ -96,7 +107,7 @@ impl Key {
         match part {
             Part::Head => self.loaded,
             Part::LongString => !matches!(self.value, Value::LongString { .. }),
-            Part::Field(name) => self.fields.knows(name),
+            Part::Field(field) => self.fields.knows_row(field),
             Part::AllFields | Part::Page { .. } => self.fields.is_complete(),
         }
     }
@@ -128,9 +139,9 @@ impl Key {
     }
 
     /// Whatever is already in memory is at least as new as what the engine returned.
-    pub fn load_field(&mut self, name: Blob, value: Option<Blob>) {
-        if !self.fields.knows(&name) {
-            self.fields.set(FieldKey::of(name), value, BatchId::NONE);
+    pub fn load_field(&mut self, field: FieldKey, value: Option<Blob>) {
+        if !self.fields.knows_row(&field) {
+            self.fields.set(field, value, BatchId::NONE);
         }
     }
 

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use tallyport_model::{
     Blob,
+    collections::CollectionKind,
     cpu_cost::CpuCost,
     integer,
     step::{Op, Output, Pairs, Reason, Test},
@@ -84,7 +85,8 @@ impl Overlay {
     pub fn run(&mut self, key: &Key, op: &Op) -> Result<Output, Reason> {
         CpuCost::Step.count();
         let field = op.field();
-        if self.meta.is_set && (field.is_some() || matches!(op, Op::Count | Op::Fields)) {
+        let is_hash = self.meta.kind == CollectionKind::HASH;
+        if !is_hash && (field.is_some() || matches!(op, Op::Count | Op::Fields)) {
             return Err(Reason::WrongType);
         }
         let flag = |set: bool| Output::Integer(set.into());
@@ -124,6 +126,7 @@ impl Overlay {
             }
             Op::ReadOp(look) => self.look(key, look)?,
             Op::WriteOp { edit, .. } => self.edit(key, field, edit)?,
+            Op::Collection(_) => unreachable!("a plan runs the steps on ordered rows"),
         })
     }
 
@@ -191,10 +194,10 @@ impl Overlay {
     pub fn undo(&mut self, key: &Key, undo: &Undo) {
         match undo {
             Undo::String { was } => self.value = was.clone().map_or(Value::Missing, Value::String),
-            Undo::Field { name, was, growth } => {
+            Undo::Field { place, name, was, growth } => {
                 self.value = self.value.grown(growth.reversed());
                 self.removed += effort_to_pass(name, was.as_ref());
-                self.fields.insert(FieldKey::of(name.clone()), was.clone());
+                self.fields.insert(FieldKey::new(*place, name.clone()), was.clone());
             }
             Undo::KeyMeta { was } => self.meta = *was,
             Undo::Added { field, amount } => {
@@ -241,6 +244,36 @@ impl Overlay {
         }
     }
 
+    /// The kind of collection that it is, if it is one.
+    pub fn collection_kind(&self) -> Option<CollectionKind> {
+        (self.value.fields() > 0).then_some(self.meta.kind)
+    }
+
+    /// Whether none of the key's own fields shows through.
+    fn hides_key(&self) -> bool {
+        self.deletes_all_fields || self.value.fields() == 0
+    }
+
+    /// Whether [`Overlay::row`] can tell this field's value, or that it has none.
+    pub fn knows_row(&self, key: &Key, field: &FieldKey) -> bool {
+        self.hides_key() || self.fields.contains_key(field) || key.fields.knows_row(field)
+    }
+
+    /// [`Overlay::rows_from`] misses no field from this one up to the returned key.
+    pub fn known_until(&self, key: &Key, from: &FieldKey) -> FieldKey {
+        match self.hides_key() {
+            true => FieldKey::at(FieldKey::END),
+            false => key.fields.known_from_until(from.clone()),
+        }
+    }
+
+    /// The value of a field at any place.
+    #[inline]
+    pub fn row<'a>(&'a self, key: &'a Key, field: &FieldKey) -> Option<&'a [u8]> {
+        let beneath = || key.fields.row(field).filter(|_| !self.hides_key());
+        self.fields.get(field).map_or_else(beneath, Option::as_deref)
+    }
+
     pub fn exists(&self, key: &Key, field: Option<&Blob>) -> Result<bool, Reason> {
         match field {
             None => Ok(self.value != Value::Missing),
@@ -260,7 +293,15 @@ impl Overlay {
         }
     }
 
+    /// All of its fields. The name of an ordered row begins with its place.
     pub fn pairs(&self, key: &Key) -> Pairs {
+        if !self.meta.kind.is_hashed() {
+            let placed = |(place, name, value): Entry<'_>| {
+                ([&FieldKey::at(place).place_bytes(), name].concat(), Blob::new(value))
+            };
+            let rows: Vec<_> = self.all_entries(key).map(placed).collect();
+            return rows.iter().map(|(name, value)| (&**name, &**value)).collect();
+        }
         if self.fields.is_empty() && !self.deletes_all_fields {
             return key.fields.all();
         }
@@ -278,26 +319,32 @@ impl Overlay {
     /// The fields from this place on, in the order of their rows. Past the point to which the key's
     /// are [known](fields::Fields::known_until), some may be missing.
     pub fn entries_from<'a>(&'a self, key: &'a Key, place: u64) -> impl Iterator<Item = Entry<'a>> {
-        let beneath = (!self.deletes_all_fields).then(|| key.fields.entries_from(place));
+        let rows = self.rows_from(key, FieldKey::at(place));
+        rows.filter_map(|(place, name, value)| Some((place, name, value?)))
+    }
+
+    /// As [`Overlay::entries_from`], from any field. The removals that it passes have no value.
+    pub fn rows_from<'a>(
+        &'a self,
+        key: &'a Key,
+        from: FieldKey,
+    ) -> impl Iterator<Item = (u64, &'a [u8], Option<&'a [u8]>)> + use<'a> {
+        let mut changes = self.fields.range(&from..).peekable();
+        let beneath = (!self.deletes_all_fields).then(|| key.fields.entries_from_key(from));
         let mut beneath = beneath.into_iter().flatten().peekable();
-        let mut changes = self.fields.range(FieldKey::at(place)..).peekable();
         std::iter::from_fn(move || {
-            loop {
-                let next = beneath.peek().map(|&(place, name, _)| (place, name));
-                let Some((field, value)) = changes.next_if(|(field, _)| {
-                    next.is_none_or(|next| (field.place, &*field.name) <= next)
-                }) else {
-                    return beneath.next();
-                };
-                beneath.next_if(|(_, name, _)| **name == *field.name);
-                if let Some(value) = value {
-                    return Some((field.place, &*field.name, &**value));
-                }
-            }
+            let next = beneath.peek().map(|&(place, name, _)| (place, name));
+            let Some((field, value)) = changes
+                .next_if(|(field, _)| next.is_none_or(|next| (field.place, &*field.name) <= next))
+            else {
+                return beneath.next().map(|(place, name, value)| (place, name, Some(value)));
+            };
+            beneath.next_if(|&(place, name, _)| (place, name) == (field.place, &*field.name));
+            Some((field.place, &*field.name, value.as_deref()))
         })
     }
 
-    /// As [`Overlay::set`], but a key starts afresh: it is no set, and does not expire.
+    /// As [`Overlay::set`], but a key starts afresh: it is no collection, and does not expire.
     pub fn replace(&mut self, key: &Key, field: Option<&Blob>, value: Blob) {
         self.set(key, field, Some(value));
         if field.is_none() {
@@ -306,25 +353,34 @@ impl Overlay {
     }
 
     pub fn set(&mut self, key: &Key, field: Option<&Blob>, value: Option<Blob>) {
-        self.written = true;
         if let Some(name) = field {
-            let growth = Growth::of(name, self.get(key, field).ok().flatten(), value.as_deref());
-            self.value = self.value.grown(growth);
-            self.removed += effort_to_pass(name, value.as_ref());
-            self.fields.insert(FieldKey::of(name.clone()), value);
-        } else {
-            // This counts even for a key that is deleted whole, since a replay may differ in that.
-            self.removed += (self.value.fields() as u64).min(MAX_REMOVED_AT_ONCE);
-            if self.huge {
-                (self.deletes_all_fields, self.fields) = (true, BTreeMap::new());
-            } else if let Value::Hash { .. } = self.value {
-                assert!(key.fields.is_complete(), "a hash is loaded before its fields are deleted");
-                let deletion = |(place, name, _)| (FieldKey { place, name: Blob::new(name) }, None);
-                self.fields = key.fields.entries_from(0).map(deletion).collect();
-            }
-            (self.edited, self.replaces_value) = (None, true);
-            self.value = value.map_or(Value::Missing, Value::String);
+            return self.set_row(key, FieldKey::of(name.clone()), value);
         }
+        // This counts even for a key that is deleted whole, since a replay may differ in that.
+        self.removed += (self.value.fields() as u64).min(MAX_REMOVED_AT_ONCE);
+        if self.huge {
+            (self.deletes_all_fields, self.fields) = (true, BTreeMap::new());
+        } else if let Value::Hash { .. } = self.value {
+            assert!(key.fields.is_complete(), "a hash is loaded before its fields are deleted");
+            let deletion = |(place, name, _)| (FieldKey { place, name: Blob::new(name) }, None);
+            self.fields = key.fields.entries_from(0).map(deletion).collect();
+        }
+        (self.edited, self.replaces_value) = (None, true);
+        self.write_value(value.map_or(Value::Missing, Value::String));
+    }
+
+    /// Sets or deletes a field at any place.
+    #[inline]
+    pub fn set_row(&mut self, key: &Key, field: FieldKey, value: Option<Blob>) {
+        let growth = Growth::of(&field.name, self.row(key, &field), value.as_deref());
+        self.removed += effort_to_pass(&field.name, value.as_ref());
+        self.fields.insert(field, value);
+        self.write_value(self.value.grown(growth));
+    }
+
+    #[inline]
+    fn write_value(&mut self, value: Value) {
+        (self.written, self.value) = (true, value);
         if let Value::Missing = self.value {
             self.meta = KeyMeta::default();
         }

@@ -22,6 +22,7 @@ pub enum Undo {
         was: Option<Blob>,
     },
     Field {
+        place: u32,
         name: Blob,
         was: Option<Blob>,
         growth: Growth,

@@ -2,6 +2,7 @@
 
 use tallyport_model::{
     Blob, GroupId,
+    collections::CollectionKind,
     control::{Content, ControlRequest, Entry, RestorePhase},
     request::{Outcome, Receipt, Request, Ticket},
     step::Output,
@@ -138,13 +139,14 @@ fn field(name: &str, value: &str) -> Content {
 }
 
 fn hash(size: u64, bytes: u64) -> Content {
-    Content::Collection { size, is_set: false, expires: None, bytes }
+    Content::Collection { size, kind: CollectionKind::HASH, expires: None, bytes }
 }
 
 #[test]
 fn a_shard_whose_entries_do_not_fit_together_stays_shut() {
-    let set = Content::Collection { size: 1, is_set: true, expires: None, bytes: 2 };
-    let unweighed = Content::UnweighedCollection { size: 1, is_set: false, expires: None };
+    let set = Content::Collection { size: 1, kind: CollectionKind::SET, expires: None, bytes: 2 };
+    let unweighed =
+        Content::UnweighedCollection { size: 1, kind: CollectionKind::HASH, expires: None };
     let expiring = Content::String { value: "7".into(), expires: Some(i64::MAX) };
     let forgeries = [
         vec![field("f", "v"), hash(u64::MAX, 2)],

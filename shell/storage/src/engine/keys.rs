@@ -7,10 +7,14 @@
 //! REMOVAL                 nothing; it is written whenever a group's rows are removed
 //! ```
 //!
-//! [`Family::of`] and [`stem`] follow the way that shards name their rows. Rows with any other
+//! [`Family::of`] and [`stem`] follow the way that shards [name their rows](names). Rows with any other
 //! names are stored just as faithfully.
 
-use tallyport_model::GroupId;
+pub use tallyport_model::rows::names::{HISTORY_PAGES, TIMED_RECEIPTS};
+use tallyport_model::{
+    GroupId,
+    rows::names::{self, Prefix, RECEIPT_TIME_BYTES},
+};
 
 const ROW: u8 = 0;
 pub const APPLIED: u8 = 1;
@@ -19,12 +23,6 @@ pub const REMOVAL: &[u8] = &[3];
 
 /// The bytes of a row's key that come before its name.
 pub const ROW_HEADER: usize = 3;
-
-/// What the names of receipts start with, if a time of six bytes follows.
-pub const TIMED_RECEIPTS: &[u8] = &[2, 1];
-
-/// What the names of the change log's pages start with.
-pub const HISTORY_PAGES: &[u8] = &[4];
 
 /// A column family.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -37,7 +35,8 @@ pub enum Family {
     Heads,
     /// The rows whose names extend a head's: fields, members and long strings.
     Contents,
-    /// Written once, kept for ever, and nearly always looked for in vain.
+    /// Written once, kept for ever, and nearly always looked for in vain. The rows whose names come
+    /// after the receipts' are here too, and are written once as well.
     Receipts,
 }
 
@@ -49,11 +48,16 @@ impl Family {
         [&[Family::Ledger], &[Family::Heads, Family::Contents], &[Family::Receipts]];
 
     pub fn of(name: &[u8]) -> Family {
-        match name {
-            [] | [0, ..] => Family::Ledger,
-            [1, ..] if stem_length(name).is_some() => Family::Contents,
-            [1, ..] => Family::Heads,
-            _ => Family::Receipts,
+        match Prefix::of(name) {
+            Some(Prefix::Ledger) => Family::Ledger,
+            Some(Prefix::Data) if stem_length(name).is_some() => Family::Contents,
+            Some(Prefix::Data) => Family::Heads,
+            Some(
+                Prefix::Receipts | Prefix::Expiries | Prefix::HistoryPages | Prefix::HistoryIndex,
+            ) => Family::Receipts,
+            // No shard has such a row. It comes before or after all that shards have, and must lie so.
+            None if name.is_empty() => Family::Ledger,
+            None => Family::Receipts,
         }
     }
 
@@ -99,7 +103,10 @@ pub fn parse_row(key: &[u8]) -> Option<(GroupId, &[u8])> {
 /// The time in a receipt's name, if it has one. It never falls from one such name to the next.
 pub fn receipt_time(name: &[u8]) -> Option<u64> {
     let rest = name.strip_prefix(TIMED_RECEIPTS)?;
-    Some((0..6).fold(0, |time, index| time << 8 | u64::from(*rest.get(index).unwrap_or(&0))))
+    Some(
+        (0..RECEIPT_TIME_BYTES)
+            .fold(0, |time, index| time << 8 | u64::from(*rest.get(index).unwrap_or(&0))),
+    )
 }
 
 /// The first key after all rows whose names start with `prefix`.
@@ -124,7 +131,19 @@ pub fn stem(key: &[u8]) -> Option<&[u8]> {
 
 /// If this name extends a head's, the length of that head's name and one byte more.
 fn stem_length(name: &[u8]) -> Option<usize> {
-    let [1, _, _, _, _, high, low, rest @ ..] = name else { return None };
-    let key_length = usize::from(u16::from_be_bytes([*high, *low]));
-    (rest.len() > key_length).then(|| name.len() - rest.len() + key_length + 1)
+    let (_, _, rest) = names::split_key(name.strip_prefix(&[Prefix::Data as u8])?)?;
+    (!rest.is_empty()).then(|| name.len() - rest.len() + 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_families_are_in_the_order_of_their_rows_names() {
+        let rank = |first: u8| {
+            Family::IN_ORDER.iter().position(|families| families.contains(&Family::of(&[first])))
+        };
+        assert!((0..=u8::MAX).map(rank).is_sorted() && rank(0) == Some(0));
+    }
 }

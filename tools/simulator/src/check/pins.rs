@@ -4,6 +4,7 @@
 use tallyport_model::{
     Blob, GroupId, HashMap, Slot, Timestamp,
     backup::Export,
+    collections::CollectionKind,
     control::{Content, ControlRequest, ControlResponse, Entry, Page, Pin},
     key_scan::{Cursor, KeyScan, Scope},
     request::{Answer, Outcome, Request},
@@ -263,9 +264,9 @@ fn place(entry: &Entry) -> (Blob, Option<Blob>) {
 
 /// What a backup must hold for one key.
 fn entries(key: &Blob, value: &Value, expires: Option<UnixMillis>) -> Vec<Entry> {
-    let collection = |is_set, size: usize, bytes: usize| Content::Collection {
+    let collection = |kind, size: usize, bytes: usize| Content::Collection {
         size: size as u64,
-        is_set,
+        kind,
         expires,
         bytes: bytes as u64,
     };
@@ -279,12 +280,19 @@ fn entries(key: &Blob, value: &Value, expires: Option<UnixMillis>) -> Vec<Entry>
         Value::String(value) => (Content::String { value: value.clone(), expires }, Vec::new()),
         Value::Hash(fields) => {
             let bytes = fields.iter().map(|(name, value)| name.len() + value.len()).sum();
-            (collection(false, fields.len(), bytes), fields.iter().map(field).collect())
+            (
+                collection(CollectionKind::HASH, fields.len(), bytes),
+                fields.iter().map(field).collect(),
+            )
         }
         Value::Set(members) => {
             let fields = members.iter().map(|member| field((member, &Blob::default())));
             (
-                collection(true, members.len(), members.iter().map(|it| it.len()).sum()),
+                collection(
+                    CollectionKind::SET,
+                    members.len(),
+                    members.iter().map(|it| it.len()).sum(),
+                ),
                 fields.collect(),
             )
         }

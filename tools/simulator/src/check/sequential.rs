@@ -24,7 +24,9 @@ impl Value {
         let truth = |holds| Output::Integer(i64::from(holds));
         let text = |text: Option<&Blob>| text.cloned().map_or(Output::Nil, Output::String);
         Ok(match op {
-            Op::ReadOp(_) | Op::WriteOp { .. } => unreachable!("these are not plain"),
+            Op::ReadOp(_) | Op::WriteOp { .. } | Op::Collection(_) => {
+                unreachable!("these are not plain")
+            }
             Op::Watch { .. } | Op::Unchanged { .. } => Output::Nil,
             Op::Guard { test, .. } if self.passes(field, test)? => Output::Nil,
             Op::Guard { .. } => return Err(Reason::Guard),

@@ -21,7 +21,7 @@ pub const MAX_SORTED_FIELDS: usize = 4096;
 /// Wall time, in milliseconds since 1970.
 pub type UnixMillis = i64;
 
-/// What a key holds. As an output it is its number.
+/// What a key holds, for the steps on strings, hashes and sets. As an output it is its number.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kind {
     /// The key does not exist.
@@ -37,12 +37,12 @@ pub enum Kind {
 /// A question about a whole key.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReadOp {
-    /// The key's [`Kind`].
+    /// The key's [`Kind`], or the [code](crate::collections::CollectionKind::type_code) of another.
     Kind,
     /// When it expires: -1 if never, and -2 if it is missing.
     Expiry,
     /// The string, the fields or the members, whichever it holds, or nil. It fails with `TooLarge`
-    /// beyond [`MAX_COPY_BYTES`] or [`MAX_COPY_FIELDS`].
+    /// beyond [`MAX_COPY_BYTES`] or [`MAX_COPY_FIELDS`]. An ordered row's name begins with its place.
     Contents,
     /// The bytes of its name and its contents, or nil.
     Weight,

@@ -7,7 +7,8 @@ use std::collections::VecDeque;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use tallyport_model::{
-    history::{Change, Cursor, Edit, OldValue, Target, Transaction},
+    collections::CollectionKind,
+    history::{Change, Cursor, Edit, OldValue, Transaction},
     step::UnixMillis,
 };
 
@@ -56,6 +57,7 @@ impl Line {
         let (is_visible, expected_bytes) = (transaction.is_visible(), transaction.text_bytes());
         let (count, keys) = (transaction.keys.len(), &mut transaction.keys);
         keys.retain(|it| may_read(&it.key));
+        keys.iter_mut().for_each(|it| it.changes.retain(|change| !change.target.is_private()));
         // A line is then the same whichever of its shards was asked first.
         keys.sort_unstable_by(|a, b| a.key.cmp(&b.key));
         let is_redacted = keys.len() < count;
@@ -178,11 +180,11 @@ struct Json<'a>(&'a mut Vec<u8>, bool);
 impl Json<'_> {
     fn change(&mut self, key: &[u8], Change { target, edit }: &Change) {
         self.begin_entry(key);
-        if let Target::Member(_) = target {
-            self.raw(r#","type":"set""#);
-        }
-        if let Target::Field(name) | Target::Member(name) = target {
-            self.raw(r#","field":"#).text(Some(name));
+        if let Some((kind, field)) = target.field() {
+            if kind != CollectionKind::HASH {
+                self.raw(r#","type":"#).text(Some(kind.type_name().as_bytes()));
+            }
+            self.raw(r#","field":"#).text(kind.member(&field));
         }
         match edit {
             Edit::Add(amount) => {
@@ -252,7 +254,7 @@ mod tests {
         let deletion = |number: i64| {
             let edit =
                 Edit::Replace { before: OldValue::Value(Blob::new(&[0; 1000])), after: None };
-            let changes = vec![Change { target: Target::Key, edit }];
+            let changes = vec![Change { target: tallyport_model::history::Target::Key, edit }];
             KeyChanges { key: number.into(), changes, expiry: None, previous: 0 }
         };
         let keys = (0..3000).map(deletion).collect();

@@ -4,14 +4,16 @@
 //! return too much is refused before it has. The rest is then loaded in *load batches*, each bounded in
 //! rows and in bytes, once the cache has set memory aside for it. Other requests run between those.
 
+use std::collections::BTreeSet;
+
 use smallvec::{SmallVec, smallvec};
 use tallyport_model::{
-    Threshold,
+    HashSet, Threshold,
     step::{MAX_VALUE_BYTES, MAX_WRITE_REPLY_BYTES, Op, Step},
 };
 
 use super::{
-    MAX_STEPS, Plan,
+    MAX_STEPS, Plan, Spent,
     need::{self, COPIES_OF_AN_EDIT, Need},
 };
 use crate::{
@@ -34,9 +36,6 @@ use crate::{
 /// A load batch ends with this many loads, or when they might return this many bytes.
 const LOAD_BATCH_ROWS: Threshold = Threshold::new(1024, 4);
 const LOAD_BATCH_BYTES: usize = 16 << 20;
-/// The fewest and the most rows that one page of a hash asks for.
-const MIN_PAGE_ROWS: usize = 2;
-const MAX_PAGE_ROWS: Threshold = Threshold::new(4096, 3);
 /// A request whose deletions would take more memory than this deletes in bulk.
 const BULK_DELETION_BYTES: Threshold = Threshold::new(8 << 20, 500);
 /// See [`Demand::room`].
@@ -179,6 +178,7 @@ impl Plan {
                         bytes += need::memory_for_all(&key.value);
                         key.has(&Part::LongString) && key.fields.is_complete()
                     }
+                    Need::Rows => key.fields.is_complete(),
                     _ => false,
                 }
             })
@@ -323,7 +323,44 @@ impl Loader<'_> {
         if self.exceeds(demand, limits, cache) {
             return LoadBatch::new();
         }
-        self.next_load_batch(limits, cache)
+        let wave = self.next_load_batch(limits, cache);
+        match wave.is_empty() && self.progress.excess.is_none() {
+            true => self.missing_rows(limits, cache),
+            false => wave,
+        }
+    }
+
+    /// Tries the steps on each large collection with ordered rows, to learn which of those they lack.
+    /// All else that the plan needs must be in memory.
+    fn missing_rows(&self, limits: Limits, cache: &Cache) -> LoadBatch {
+        let on_rows = self.needs_from(0).filter(|(.., need)| matches!(need, Need::Rows));
+        let keys = on_rows.map(|(_, place, _)| self.plan.keys[place]);
+        let partial: BTreeSet<_> = keys.filter(|&id| !cache[id].fields.is_complete()).collect();
+        let mut wave = LoadBatch::new();
+        if partial.is_empty() {
+            return wave;
+        }
+        let is_replay = matches!(limits, Limits::Replay);
+        let (mut overlays, mut spent) = (self.plan.overlays(cache), Spent::new(is_replay));
+        let (mut asked, mut bytes) = (HashSet::default(), 0);
+        for (step, place, _) in self.needs_from(0) {
+            let id = self.plan.keys[place];
+            if !partial.contains(&id) || is_replay && !step.op.writes() {
+                continue;
+            }
+            // The steps after one that lacks a row are tried without it, so that they load together.
+            _ = spent.run(&mut overlays[place], &cache[id], step, &cache.cost);
+            if let Some(part) = spent.rows.missing.take()
+                && asked.insert((id, part.clone()))
+            {
+                bytes += expected_bytes(&part, &cache[id]);
+                wave.push((id, part));
+                if wave.len() >= LOAD_BATCH_ROWS.get() || bytes >= LOAD_BATCH_BYTES {
+                    break;
+                }
+            }
+        }
+        wave
     }
 
     fn next_load_batch(&mut self, limits: Limits, cache: &Cache) -> LoadBatch {
@@ -387,7 +424,7 @@ impl Loader<'_> {
                 demand.reply += need.reply_bytes(value);
             }
             match need {
-                Need::Field(_) if cache.is_huge(id) => {
+                Need::Field(_) | Need::Rows if cache.is_huge(id) => {
                     demand.guessed_memory += need::memory_for_fields(value, 1);
                 }
                 Need::StringToEdit(end) => {
@@ -439,7 +476,7 @@ fn memory_for(need: Need, id: KeyId, in_bulk: bool, cache: &Cache) -> usize {
     let is_whole = match need {
         Need::Nothing | Need::Draw(_) | Need::StringToEdit(_) => false,
         Need::String | Need::StringInside => value.fields() == 0,
-        Need::AllFields => value.fields() > 0,
+        Need::AllFields | Need::Rows => value.fields() > 0,
         Need::Contents => edit::can_copy(value),
         Need::Deletion => part_to_delete(id, in_bulk, cache) != Part::Head,
         // Any one field of a hash that is not large may be nearly all of it.
@@ -453,20 +490,25 @@ fn memory_for(need: Need, id: KeyId, in_bulk: bool, cache: &Cache) -> usize {
     if is_whole { need::memory_for_all(value) } else { 0 }
 }
 
-/// The next thing to load for a step, if anything is missing. Pools are loaded apart.
+/// The next thing to load for a step, if anything is missing. Pools are loaded apart, and so are
+/// the ordered rows of a large collection.
 #[inline]
 fn missing_part(need: Need, id: KeyId, in_bulk: bool, cache: &Cache) -> Option<Part> {
     let key = &cache[id];
     let part = match need {
         Need::Nothing | Need::Draw(_) => return None,
         Need::String | Need::StringInside | Need::StringToEdit(_) => Part::LongString,
-        Need::Field(name) => return (!key.fields.knows(name)).then(|| Part::Field(name.clone())),
+        Need::Field(name) if key.fields.knows(name) => return None,
+        Need::Field(name) => return Some(Part::Field(FieldKey::of(name.clone()))),
+        Need::Rows if cache.is_huge(id) => return None,
         Need::Contents if key.value.fields() == 0 => Part::LongString,
         Need::Contents if !edit::can_copy(&key.value) => return None,
         Need::Slice { from, count, .. } if cache.is_huge(id) => {
             return missing_from_slice(key, from.into(), count);
         }
-        Need::AllFields | Need::Contents | Need::Slice { .. } => rest_of_hash(id, cache),
+        Need::AllFields | Need::Contents | Need::Slice { .. } | Need::Rows => {
+            rest_of_hash(id, cache)
+        }
         Need::Deletion => part_to_delete(id, in_bulk, cache),
     };
     (!key.has(&part)).then_some(part)
@@ -475,7 +517,7 @@ fn missing_part(need: Need, id: KeyId, in_bulk: bool, cache: &Cache) -> Option<P
 #[inline]
 fn rest_of_hash(id: KeyId, cache: &Cache) -> Part {
     match cache.is_huge(id) {
-        true => page(cache[id].fields.known_until(0), MAX_PAGE_ROWS.get()),
+        true => Part::page(cache[id].fields.known_until(0), usize::MAX),
         false => Part::AllFields,
     }
 }
@@ -489,7 +531,7 @@ fn missing_from_slice(key: &Key, from: u64, count: u32) -> Option<Part> {
         return None;
     }
     // One field more shows where the slice ends.
-    Some(page(known, (wanted + 1).saturating_sub(key.fields.entries_from(from).count())))
+    Some(Part::page(known, (wanted + 1).saturating_sub(key.fields.entries_from(from).count())))
 }
 
 fn missing_from_pool(id: KeyId, draws: &Draws, cache: &Cache) -> Option<Part> {
@@ -501,21 +543,22 @@ fn missing_from_pool(id: KeyId, draws: &Draws, cache: &Cache) -> Option<Part> {
         wanted -= fields.entries_from(from).take(wanted).count();
         let known = fields.known_until(from);
         if wanted > 0 && known.place < FieldKey::END {
-            return Some(page(known, wanted));
+            return Some(Part::page(known, wanted));
         }
     }
     None
 }
 
-fn page(from: FieldKey, rows: usize) -> Part {
-    Part::Page { from, rows: rows.clamp(MIN_PAGE_ROWS, MAX_PAGE_ROWS.get()) }
+/// About what some ordered rows will take in memory, if each is of the average size.
+fn expected_bytes(part: &Part, key: &Key) -> usize {
+    need::memory_for_fields(&key.value, if let Part::Page { rows, .. } = part { *rows } else { 1 })
 }
 
 /// The most that the engine may return for a part.
 fn most_bytes(part: &Part, key: &Key) -> usize {
     match part {
         Part::Head => 0,
-        Part::Field(name) if key.meta.is_set => name.len(),
+        Part::Field(field) if !key.meta.kind.has_values() => field.name.len(),
         Part::Field(_) | Part::Page { .. } => key.value.bytes().min(MAX_VALUE_BYTES),
         Part::LongString | Part::AllFields => {
             key.value.bytes() + key.value.fields() * key.name.len()

@@ -37,6 +37,8 @@ pub enum Need<'a> {
     },
     /// What deleting or replacing the key needs.
     Deletion,
+    /// Whichever [ordered rows](crate::eval::ordered) the step turns out to read.
+    Rows,
 }
 
 impl Need<'_> {
@@ -56,6 +58,7 @@ impl Need<'_> {
             Op::Fields => Need::AllFields,
             Op::ReadOp(look) => Need::of_look(look),
             Op::WriteOp { edit, .. } => Need::of_edit(edit),
+            Op::Collection(_) => Need::Rows,
         }
     }
 

@@ -16,7 +16,7 @@ use crate::{
         key::{Key, Part},
     },
     outbox::Outbox,
-    row_keys::{self, FieldKey, KeyRow, Space},
+    row_keys::{self, KeyRow, Space},
 };
 
 /// How many of the cache's places one list of warm-up keys covers.
@@ -78,8 +78,8 @@ impl Cache {
         if !matches!(which, KeyRow::Head) {
             self.change(id, |key| match (which, change, value) {
                 (_, Change::DeleteAll { .. }, _) => key.delete_all_fields(),
-                (KeyRow::Field(name), _, value) => {
-                    key.fields.set(FieldKey::of(name.into()), value.map(Blob::new), batch);
+                (KeyRow::Field(field), _, value) => {
+                    key.fields.set(field, value.map(Blob::new), batch)
                 }
                 (_, _, Some(text)) => key.value = Value::String(text.into()),
                 (_, _, None) => {}

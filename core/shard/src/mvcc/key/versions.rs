@@ -71,7 +71,7 @@ impl Key {
         }
         for (field, value) in overlay.fields {
             let (name, row) = (&field.name, &row_keys::field(&row, &field));
-            let was = self.fields.get(name).map(Blob::new);
+            let was = self.fields.row(&field).map(Blob::new);
             match (&was, &value) {
                 (None, None) => continue,
                 (_, None) => outbox.log(Change::Delete { row }),
@@ -81,7 +81,7 @@ impl Key {
             let growth = Growth::of(name, was.as_deref(), value.as_deref());
             let undo = match difference(was.as_ref(), value.as_ref(), shared(Some(name))) {
                 Some(amount) => Undo::Added { field: Some(name.clone()), amount },
-                None => Undo::Field { name: name.clone(), was, growth },
+                None => Undo::Field { place: field.place as u32, name: name.clone(), was, growth },
             };
             self.remember(at, undo, undo_log);
             self.fields.set(field, value, self.written_in);

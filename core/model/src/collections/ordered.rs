@@ -1,0 +1,172 @@
+//! What a kind with ordered rows must say, and how its steps run.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::{CollectionKind, FieldKey, Layout};
+use crate::{
+    Blob, codec,
+    key_scan::MAX_NAME_BYTES,
+    step::{Op, Output, Reason},
+};
+
+/// The longest name of an ordered row. It has room for a member, and for what that is sorted by.
+pub const MAX_ROW_NAME_BYTES: usize = 2 * MAX_NAME_BYTES;
+
+/// A kind's header is the row before all others, so it is undone, recorded and copied as they are.
+const HEADER_PLACE: u64 = 0;
+
+/// A kind of collection that names its own rows. Place 0 is its header's, and all others are its own.
+///
+/// A step locks its whole key. It may run several times, on any leader and on an old snapshot, so it
+/// must depend on nothing but itself, the header and the rows.
+pub trait OrderedKind {
+    /// Its number, which is its place in the table.
+    const KIND: CollectionKind;
+    /// What `TYPE` calls it.
+    const TYPE_NAME: &'static str;
+
+    /// What can be done with it. Intents store steps, so a new variant goes at the end.
+    type Step: Serialize + DeserializeOwned;
+    /// The few bytes that every step needs, such as the ends of a list. A missing collection has the
+    /// default, and a collection ends with its last row besides the header.
+    type Header: Default + Clone + PartialEq + Serialize + DeserializeOwned;
+
+    /// What the step may do to the rows.
+    fn access(step: &Self::Step) -> Access;
+
+    /// Runs a step. It must pass on any error from `rows`. A step that fails changes nothing.
+    fn run(
+        step: Self::Step,
+        header: &mut Self::Header,
+        rows: &mut dyn Rows,
+    ) -> Result<Output, Reason>;
+
+    /// The name under which the change feed shows this row. It leaves out one that has none, such as
+    /// a row of an index.
+    fn member(row: &FieldKey) -> Option<&[u8]>;
+
+    /// The step as an operation on a key.
+    fn op(step: &Self::Step) -> Op {
+        let (access, step) = (Self::access(step), Blob::new(&codec::encode(step)));
+        Op::Collection(Box::new(CollectionOp::Step { kind: Self::KIND, access, step }))
+    }
+}
+
+/// One collection's rows, as the request's earlier steps have left them.
+///
+/// A step need not say beforehand what it reads. If a row is not in memory, the call fails, and the
+/// shard loads that row and runs the step again. A call also fails once the request has gone through
+/// too many rows or bytes.
+pub trait Rows {
+    /// A row's value, if it exists.
+    fn get(&mut self, row: &FieldKey) -> Result<Option<Blob>, Reason>;
+
+    /// The first rows within these bounds, in order, and at most `limit` of them.
+    fn range(
+        &mut self,
+        bounds: Range<&FieldKey>,
+        limit: usize,
+    ) -> Result<Vec<(FieldKey, Blob)>, Reason>;
+
+    /// Sets or deletes a row, and returns the value that it had.
+    fn set(&mut self, row: FieldKey, value: Option<Blob>) -> Result<Option<Blob>, Reason>;
+
+    /// How many rows there are, with the header unless that is the default.
+    fn count(&self) -> u64;
+}
+
+/// What a step may do, which decides its lock and the rights that it needs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Access {
+    /// It changes nothing.
+    Read,
+    /// It only takes away from the collection, and so may run on a full disk.
+    Remove,
+    /// It may change anything.
+    Write,
+}
+
+/// An operation on a collection with ordered rows.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CollectionOp {
+    /// One of a kind's own steps, which [`OrderedKind::op`] makes.
+    Step {
+        /// The kind that the key must be of, unless it is missing.
+        kind: CollectionKind,
+        /// What the step may do.
+        access: Access,
+        /// The encoded step.
+        step: Blob,
+    },
+    /// Sets one row of a copy. It returns nil.
+    CopyRow {
+        /// The kind of the original.
+        kind: CollectionKind,
+        /// The row's place and then its name.
+        row: Blob,
+        /// The row's value.
+        value: Blob,
+    },
+}
+
+impl CollectionOp {
+    /// The kind that the key must be of, unless it is missing.
+    pub fn kind(&self) -> CollectionKind {
+        let (CollectionOp::Step { kind, .. } | CollectionOp::CopyRow { kind, .. }) = self;
+        *kind
+    }
+
+    /// What it may do.
+    pub fn access(&self) -> Access {
+        match self {
+            CollectionOp::Step { access, .. } => *access,
+            CollectionOp::CopyRow { .. } => Access::Write,
+        }
+    }
+
+    /// About how many bytes it takes in a message.
+    pub fn size(&self) -> usize {
+        match self {
+            CollectionOp::Step { step, .. } => step.len(),
+            CollectionOp::CopyRow { row, value, .. } => row.len() + value.len(),
+        }
+    }
+
+    /// Runs it on the rows of a collection of its kind. One that no kind could have made fails.
+    pub fn run(&self, rows: &mut dyn Rows) -> Result<Output, Reason> {
+        let Layout::Ordered { run, .. } = self.kind().definition().layout else {
+            return Err(Reason::Error);
+        };
+        match self {
+            CollectionOp::Step { step, .. } => run(step, rows),
+            CollectionOp::CopyRow { row, value, .. } => {
+                rows.set(FieldKey::parse(row).ok_or(Reason::Error)?, Some(value.clone()))?;
+                Ok(Output::Nil)
+            }
+        }
+    }
+}
+
+/// Decodes a step and the header, runs the step, and stores the header if that has changed.
+pub(super) fn run<K: OrderedKind>(step: &[u8], rows: &mut dyn Rows) -> Result<Output, Reason> {
+    let step = codec::decode(step).map_err(|_| Reason::Error)?;
+    let stored = rows.get(&FieldKey::at(HEADER_PLACE))?;
+    let decoded = stored.as_deref().map(codec::decode).transpose().map_err(|_| Reason::Error)?;
+    let before: K::Header = decoded.unwrap_or_default();
+    let mut header = before.clone();
+    let output = K::run(step, &mut header, rows)?;
+    if rows.count() == u64::from(stored.is_some()) {
+        header = K::Header::default();
+    }
+    if header != before {
+        let value = (header != K::Header::default()).then(|| Blob::new(&codec::encode(&header)));
+        rows.set(FieldKey::at(HEADER_PLACE), value)?;
+    }
+    Ok(output)
+}
+
+pub(super) fn member<K: OrderedKind>(row: &FieldKey) -> Option<&[u8]> {
+    K::member(row).filter(|_| row.place != HEADER_PLACE)
+}

@@ -1,0 +1,155 @@
+//! Running the steps of the kinds of collection that have [ordered rows](OrderedKind).
+//!
+//! Which rows such a step needs can depend on what is in other rows. So it says nothing beforehand. It
+//! stops at the first row that is not in memory, and its plan loads that and tries again.
+//!
+//! [OrderedKind]: tallyport_model::collections::OrderedKind
+
+use std::ops::Range;
+
+use tallyport_model::{
+    Blob, Threshold,
+    collections::{Access, CollectionOp, FieldKey, MAX_ROW_NAME_BYTES, Rows},
+    coverage,
+    step::{MAX_VALUE_BYTES, Output, Reason},
+};
+
+use crate::{
+    cost::MAX_OUTPUT_BYTES,
+    mvcc::{
+        header::{KeyMeta, Value},
+        key::{Key, Part},
+        overlay::Overlay,
+    },
+};
+
+/// One request may go through no more rows than this in one shard, nor more than a reply could hold.
+const MAX_ROWS: usize = 500_000;
+/// A page has this many rows more than its step wants, for the steps that will follow it.
+const READ_AHEAD_ROWS: Threshold = Threshold::new(64, 1);
+
+/// The rows that a request's steps have gone through.
+#[derive(Default)]
+pub struct RowWork {
+    pub rows: usize,
+    pub bytes: usize,
+    /// An intent's writes have kept within the limits once, and must not fail now.
+    pub is_replay: bool,
+    /// What the last step lacked, if it failed with [`Reason::Outdated`] for want of a row.
+    pub missing: Option<Part>,
+}
+
+impl RowWork {
+    fn count(&mut self, row: &FieldKey, value: Option<&[u8]>) -> Result<(), Reason> {
+        self.rows += 1;
+        self.bytes += row.name.len() + value.map_or(0, <[u8]>::len);
+        let is_within = self.rows <= MAX_ROWS && self.bytes <= MAX_OUTPUT_BYTES;
+        if is_within || self.is_replay { Ok(()) } else { Err(Reason::TooLarge) }
+    }
+
+    fn lack(&mut self, part: Part) -> Reason {
+        coverage::reached("a step lacks one of its ordered rows");
+        self.missing.get_or_insert(part);
+        Reason::Outdated
+    }
+}
+
+/// Runs a step. One that fails leaves the rows as they were, so that later steps can still be tried.
+pub fn run(
+    op: &CollectionOp,
+    overlay: &mut Overlay,
+    key: &Key,
+    work: &mut RowWork,
+) -> Result<Output, Reason> {
+    if overlay.value != Value::Missing && overlay.collection_kind() != Some(op.kind()) {
+        return Err(Reason::WrongType);
+    }
+    let meta = KeyMeta { kind: op.kind(), ..overlay.meta };
+    work.missing = None;
+    let mut rows = OverlaidRows { overlay, key, work, access: op.access(), replaced: Vec::new() };
+    let mut result = op.run(&mut rows);
+    let replaced = rows.replaced;
+    if work.missing.is_some() {
+        result = Err(Reason::Outdated);
+    }
+    if result.is_err() {
+        replaced.into_iter().rev().for_each(|(row, was)| overlay.set_row(key, row, was));
+    }
+    // A step may delete the last row before it adds another, and the key then keeps its expiry.
+    if overlay.value != Value::Missing {
+        overlay.meta = meta;
+    }
+    result
+}
+
+struct OverlaidRows<'a> {
+    overlay: &'a mut Overlay,
+    key: &'a Key,
+    work: &'a mut RowWork,
+    access: Access,
+    /// Each row that the step has set, with the value that it had.
+    replaced: Vec<(FieldKey, Option<Blob>)>,
+}
+
+impl Rows for OverlaidRows<'_> {
+    fn get(&mut self, row: &FieldKey) -> Result<Option<Blob>, Reason> {
+        if row.place >= FieldKey::END || row.name.len() > MAX_ROW_NAME_BYTES {
+            return Err(Reason::TooLarge);
+        }
+        if !self.overlay.knows_row(self.key, row) {
+            return Err(self.work.lack(Part::Field(row.clone())));
+        }
+        let value = self.overlay.row(self.key, row);
+        self.work.count(row, value)?;
+        Ok(value.map(Blob::new))
+    }
+
+    fn range(
+        &mut self,
+        Range { start, end }: Range<&FieldKey>,
+        limit: usize,
+    ) -> Result<Vec<(FieldKey, Blob)>, Reason> {
+        let mut found = Vec::new();
+        if start.place >= FieldKey::END {
+            return Ok(found);
+        }
+        let known = self.overlay.known_until(self.key, start);
+        let mut rows = self.overlay.rows_from(self.key, start.clone());
+        while found.len() < limit
+            && let Some((place, name, value)) = rows.next()
+        {
+            let row = FieldKey { place, name: name.into() };
+            if row >= *end || row >= known {
+                break;
+            }
+            self.work.count(&row, value)?;
+            found.extend(value.map(|value| (row, value.into())));
+        }
+        if found.len() < limit && known < *end && known.place < FieldKey::END {
+            let wanted = (limit - found.len()).saturating_add(READ_AHEAD_ROWS.get());
+            return Err(self.work.lack(Part::page(known, wanted)));
+        }
+        Ok(found)
+    }
+
+    fn set(&mut self, row: FieldKey, value: Option<Blob>) -> Result<Option<Blob>, Reason> {
+        if self.access == Access::Read {
+            return Err(Reason::Error);
+        }
+        if value.as_ref().is_some_and(|value| value.len() > MAX_VALUE_BYTES) {
+            return Err(Reason::TooLong);
+        }
+        // A commit must know whether it creates the row, and how to undo that.
+        let was = self.get(&row)?;
+        if was != value {
+            self.work.count(&row, value.as_deref())?;
+            self.replaced.push((row.clone(), was.clone()));
+            self.overlay.set_row(self.key, row, value);
+        }
+        Ok(was)
+    }
+
+    fn count(&self) -> u64 {
+        self.overlay.value.fields() as u64
+    }
+}
