@@ -376,7 +376,9 @@ impl Leader {
 
         // Load its keys. If it must wait for them or for a later turn, it starts again from the top.
         let (blocked_request, limits) = (BlockedRequest::Job(job.attempt), Limits::Write);
+        let is_tried = job.plan.is_tried_to_load();
         let loads = match job.task {
+            _ if is_tried && self.defer_if_over_budget(blocked_request, clock.now()) => Ok(1),
             Task::Expire => {
                 Ok(job.plan.load(blocked_request, limits, &mut self.cache, &mut self.outbox))
             }
@@ -399,7 +401,7 @@ impl Leader {
             job.loads = came_by.is_none().into();
         }
         // An expiry is never deferred, since the request that began it expects its key to be gone.
-        if job.loads == 0 && !matches!(job.task, Task::Expire) {
+        if job.loads == 0 && !is_tried && !matches!(job.task, Task::Expire) {
             job.loads = self.defer_if_over_budget(blocked_request, clock.now()).into();
         }
         let is_ready = job.loads == 0 && !matches!(job.task, Task::Expire);

@@ -107,12 +107,17 @@ impl Leader {
         // Load its keys. If it must wait for them or for a later turn, it starts again from the top.
         let room = if reader.request.large { usize::MAX } else { self.tuning.large };
         let blocked_request = BlockedRequest::Reader(reader.request.request_id);
+        let is_tried = reader.plan.is_tried_to_load();
+        if is_tried && self.defer_if_over_budget(blocked_request, clock.now()) {
+            self.readers.insert(reader.request.request_id, Reader { loads: 1, ..reader });
+            return;
+        }
         let (limits, arrival) = (Limits::Read { room }, &mut reader.arrival);
         match self.load_and_expire(&mut reader.plan, blocked_request, limits, arrival, clock) {
             Ok(loads) => reader.loads = loads,
             Err(refusal) => return self.refuse_read(reader, refusal),
         }
-        if reader.loads == 0 {
+        if reader.loads == 0 && !is_tried {
             reader.loads = self.defer_if_over_budget(blocked_request, clock.now()).into();
         }
 

@@ -7,7 +7,7 @@ use tallyport_model::{
     backup::{
         ExcludedShards, Export, Lease, LogGap, PageFetch, RollForward, ShardCopy, changes_request,
     },
-    control::{Content, ControlRequest, ControlResponse, Page, Pin, PinId},
+    control::{Content, ControlRequest, ControlResponse, Entry, Page, Pin, PinId},
     history::{Epoch, HistoryRequest, Position, QueryResult, Seals, Transaction},
     request::{Answer, Request},
 };
@@ -18,8 +18,8 @@ use crate::{
 };
 
 /// The backup of shard `b`.
-struct Backup {
-    copy: ShardCopy,
+pub struct Backup {
+    pub copy: ShardCopy,
     pages: Vec<Page>,
     excluded: ExcludedShards,
 }
@@ -46,11 +46,11 @@ fn lease(harness: &mut Harness) -> ShardCopy {
 }
 
 impl Backup {
-    fn begin(harness: &mut Harness) -> Backup {
+    pub fn begin(harness: &mut Harness) -> Backup {
         Backup { copy: lease(harness), pages: Vec::new(), excluded: ExcludedShards::default() }
     }
 
-    fn copy_page(&mut self, harness: &mut Harness) {
+    pub fn copy_page(&mut self, harness: &mut Harness) {
         let (bookmark, excluded) = (self.copy.bookmark().unwrap(), self.excluded.clone());
         let export = ControlRequest::Export(Export { backup: 1, bookmark, excluded });
         assert_eq!(ask(harness, export.clone()), ControlResponse::Done);
@@ -59,25 +59,30 @@ impl Backup {
         self.pages.push(page);
     }
 
-    fn changes(&self, harness: &mut Harness) -> Result<Vec<Transaction>, LogGap> {
+    pub fn changes(&self, harness: &mut Harness) -> Result<Vec<Transaction>, LogGap> {
         let (after, last) = (Position::end_of(self.copy.start), lease(harness).start);
         let response = ask(harness, changes_request(after, last, self.excluded.clone()));
         let ControlResponse::History(report) = response else { panic!("no changes") };
         self.copy.changes_in(*report, after).map(|(changes, _)| changes)
     }
 
-    /// The strings that a restore would write.
-    fn restore(&self, harness: &mut Harness) -> Vec<Blob> {
+    /// The entries that a restore would write.
+    pub fn entries(&self, harness: &mut Harness) -> Vec<Entry> {
         let mut roll_forward = RollForward::new(self.copy.copied_at.clone());
         self.changes(harness).unwrap().into_iter().for_each(|it| _ = roll_forward.add_change(it));
         let rolled = |page: &Page| roll_forward.add_page(page.at, page.entries.clone()).unwrap();
         let mut entries: Vec<_> = self.pages.iter().flat_map(rolled).collect();
         entries.extend(std::iter::from_fn(|| roll_forward.finish().unwrap()).flatten());
+        entries
+    }
+
+    /// The strings among those.
+    fn restore(&self, harness: &mut Harness) -> Vec<Blob> {
         let string = |content| match content {
             Content::String { value, .. } => Some(value),
             _ => None,
         };
-        entries.into_iter().filter_map(|entry| string(entry.content)).collect()
+        self.entries(harness).into_iter().filter_map(|entry| string(entry.content)).collect()
     }
 }
 

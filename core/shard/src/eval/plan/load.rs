@@ -151,6 +151,13 @@ impl Plan {
         bytes
     }
 
+    /// Whether loading it may [try its steps](crate::eval::ordered), which is charged to the turn. Such
+    /// a plan must wait for its turn before it loads, or its own trial could defer it for ever.
+    #[inline]
+    pub fn is_tried_to_load(&self) -> bool {
+        self.steps.iter().any(|step| matches!(step.op, Op::Collection(_)))
+    }
+
     /// The memory that is set aside for its loads.
     pub fn reserved(&self) -> usize {
         self.progress.as_ref().and_then(|progress| progress.reserved).unwrap_or(0)
