@@ -12,9 +12,9 @@
 mod field_key;
 mod ordered;
 
-use std::cell::Cell;
+use std::{cell::Cell, fmt};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 pub use self::{
     field_key::FieldKey,
@@ -22,7 +22,6 @@ pub use self::{
 };
 use crate::{
     Blob,
-    codec::Malformed,
     step::{Kind, Op, Output, Reason, WriteOp},
 };
 
@@ -63,8 +62,7 @@ impl Definition {
 }
 
 /// A kind of collection. It is stored as one byte, and a number that no kind has does not decode.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "u8")]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
 pub struct CollectionKind(u8);
 
 impl CollectionKind {
@@ -104,7 +102,8 @@ impl CollectionKind {
 
     /// The kind that has this [code](CollectionKind::type_code), if it is a collection's.
     pub fn with_type_code(code: i64) -> Option<CollectionKind> {
-        u8::try_from(code.checked_sub(Kind::Hash as i64)?).ok()?.try_into().ok()
+        let kind = CollectionKind(code.checked_sub(Kind::Hash as i64)?.try_into().ok()?);
+        kind.find().map(|_| kind)
     }
 
     /// What `TYPE` calls it.
@@ -150,12 +149,24 @@ impl CollectionKind {
     }
 }
 
-impl TryFrom<u8> for CollectionKind {
-    type Error = Malformed;
+impl<'de> Deserialize<'de> for CollectionKind {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<CollectionKind, D::Error> {
+        deserializer.deserialize_u8(KnownKind)
+    }
+}
+
+struct KnownKind;
+
+impl de::Visitor<'_> for KnownKind {
+    type Value = CollectionKind;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("the number of a kind of collection")
+    }
 
     #[inline]
-    fn try_from(number: u8) -> Result<CollectionKind, Malformed> {
-        let unknown = || Malformed::new(format_args!("no kind of collection is number {number}"));
+    fn visit_u8<E: de::Error>(self, number: u8) -> Result<CollectionKind, E> {
+        let unknown = || E::invalid_value(de::Unexpected::Unsigned(number.into()), &self);
         CollectionKind(number).find().map(|_| CollectionKind(number)).ok_or_else(unknown)
     }
 }

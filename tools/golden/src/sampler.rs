@@ -111,7 +111,8 @@ impl<'de> Deserializer<'de> for &mut Sampler {
 
     primitives! {
         deserialize_bool visit_bool bool true;
-        deserialize_u8 visit_u8 u8 7;
+        // A byte that is one of our own types numbers the entries of a table, which may have few.
+        deserialize_u8 visit_u8 u8 if is_ours(type_name::<V::Value>()) { 1 } else { 7 };
         deserialize_u16 visit_u16 u16 300;
         deserialize_u32 visit_u32 u32 70_000;
         deserialize_u64 visit_u64 u64 5_000_000_000;
