@@ -49,7 +49,7 @@ fn scan(scans: u64, name_bytes: usize) -> (usize, Vec<usize>) {
                 } => {
                     gathering += 1;
                     let (names, next) = (vec![name.clone(); PAGE], Some(Cursor(from.0 + 1)));
-                    let key_scan = KeyScan { names, others: 0, next };
+                    let key_scan = KeyScan { names, next, ..KeyScan::default() };
                     let reply = ToCoordinator::KeysScanned { request_id, key_scan };
                     coordinator.receive(leader, reply, Pressure(0), &mut clock);
                 }

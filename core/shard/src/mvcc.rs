@@ -5,6 +5,7 @@
 //! needs an older version starts again at a newer timestamp.
 
 pub mod cache;
+pub mod census;
 pub mod expiry_index;
 pub mod fields;
 pub mod header;

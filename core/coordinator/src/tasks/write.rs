@@ -27,7 +27,7 @@ use tallyport_model::{
     },
     request::{Answer, IdempotencyKey, Outcome, max_reply_bytes},
     request_stage::RequestStage,
-    step::{Output, Reason, SMALL_WRITE_BYTES, Step, StepError},
+    step::{Lifetimes, Output, Reason, SMALL_WRITE_BYTES, Step, StepError},
 };
 
 use self::{batch::Batch, cost::Cost};
@@ -55,6 +55,8 @@ pub struct Write {
     reply_bytes: usize,
     /// The size of the strings that those participants will edit, which they all do at once.
     edited_bytes: usize,
+    /// What they have seen of expiry.
+    lifetimes: Lifetimes,
     phase: Phase,
     /// When the first copy of this attempt's Decide left.
     first_decide: Option<Sent>,
@@ -136,6 +138,7 @@ impl Write {
             cost,
             reply_bytes: 0,
             edited_bytes: 0,
+            lifetimes: Lifetimes::default(),
             phase,
             first_decide: None,
             has_decide_waited: false,
@@ -393,6 +396,7 @@ impl Write {
         context.counters.retries += u64::from(self.first_start_ts.is_some());
         self.retries = self.retries.saturating_add(self.first_start_ts.is_some().into());
         (self.anchor, self.reply_bytes, self.edited_bytes) = (anchor, 0, 0);
+        self.lifetimes = Lifetimes::default();
         self.batch.iter_mut().for_each(|batch| batch.reset());
         let range = context.routes.slots.range(self.shard_batches.batches[anchor].shard);
         let txn_meta = TxnMeta {
@@ -545,6 +549,7 @@ impl Write {
             participants: self.participants().map(|batch| batch.slot).collect(),
             outputs: self.shard_batches.merge().collect(),
             above,
+            lifetimes: self.lifetimes,
             time_left: TimeLeft::default(),
         })
     }
@@ -612,7 +617,7 @@ impl Write {
             }
             // A participant's vote.
             (
-                ToCoordinator::Prepared { result, edited_bytes, .. },
+                ToCoordinator::Prepared { result, edited_bytes, lifetimes, .. },
                 Phase::Preparing { above, since, .. },
             ) if index != self.anchor && batch.outputs.is_none() => {
                 if std::mem::take(&mut batch.is_waiting) && !batch.is_next_in_line {
@@ -624,6 +629,7 @@ impl Write {
                         self.reply_bytes += outputs.iter().map(Output::size).sum::<usize>();
                         batch.outputs = Some(outputs);
                         self.edited_bytes += edited_bytes as usize;
+                        self.lifetimes.merge(lifetimes);
                         if self.reply_bytes <= max_reply_bytes(self.idempotency_key.as_ref())
                             && self.edited_bytes <= context.tuning.max_edited_bytes
                         {

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Blob, Slot, Timestamp,
     backup::{ExcludedShards, Export, Lease, LeaseGrant},
+    collections::{CollectionKind, FieldKey, MAX_ROW_NAME_BYTES},
     history::{Epoch, Piece, PieceRequest, Position, Selection, ShardQuery, ShardReport},
     key_scan::{MAX_NAME_BYTES, Scope},
     rows::{MAX_ENTRY_BYTES, Range},
@@ -45,6 +46,9 @@ pub struct Pin {
     pub id: PinId,
     /// The snapshot's timestamp.
     pub at: Timestamp,
+    /// The snapshot has no key whose time is this or earlier, even if it was deleted above `at`. Every
+    /// other key that had expired by then would be half of something, so a shard that has one fails.
+    pub expired_through: Option<UnixMillis>,
 }
 
 /// A request to a shard's leader. A pin is made in two rounds, `OpenPin` and then `FixPin`.
@@ -152,8 +156,9 @@ pub struct Retention {
 pub enum ControlResponse {
     /// The request has been carried out.
     Done,
-    /// The pin is open, and must be fixed at this timestamp or later.
-    Clock(Timestamp),
+    /// The pin is open, and must be fixed at this timestamp or later. No key with a later time than
+    /// this has expired.
+    Clock(Timestamp, UnixMillis),
     /// One output for each answered step of a pinned read.
     Outputs(Vec<Output>),
     /// The answer to an `Export`.
@@ -229,8 +234,8 @@ pub enum Content {
     UnweighedCollection {
         /// How many fields or members follow.
         size: u64,
-        /// Whether it is a set, rather than a hash.
-        is_set: bool,
+        /// What kind of collection it is.
+        kind: CollectionKind,
         /// When the key expires, if it ever does.
         expires: Option<UnixMillis>,
     },
@@ -243,17 +248,36 @@ pub enum Content {
     },
     /// A transaction's outcome.
     Receipt(Receipt),
-    /// A hash or a set. Its fields follow one by one, so it may be of any size.
+    /// A collection. Its fields follow one by one, so it may be of any size.
     Collection {
         /// How many fields or members follow.
         size: u64,
-        /// Whether it is a set, rather than a hash.
-        is_set: bool,
+        /// What kind of collection it is.
+        kind: CollectionKind,
         /// When the key expires, if it ever does.
         expires: Option<UnixMillis>,
         /// In the names and values of all its fields.
         bytes: u64,
     },
+    /// As `Field`, for a row that does not lie where its name hashes to.
+    Row {
+        /// See [`FieldKey`].
+        place: u32,
+        /// The rest of the row's name.
+        name: Blob,
+        /// The row's value.
+        value: Blob,
+    },
+}
+
+impl Content {
+    /// One of a collection's fields.
+    pub fn of_field(field: FieldKey, value: Blob) -> Content {
+        match field.is_hashed() && field.name.len() <= MAX_NAME_BYTES {
+            true => Content::Field { field: field.name, value },
+            false => Content::Row { place: field.place as u32, name: field.name, value },
+        }
+    }
 }
 
 impl Entry {
@@ -273,6 +297,9 @@ impl Entry {
                 Content::String { value, .. } => value.len() <= MAX_VALUE_BYTES,
                 Content::Field { field, value } => {
                     field.len() <= MAX_NAME_BYTES && value.len() <= MAX_VALUE_BYTES
+                }
+                Content::Row { name, value, .. } => {
+                    name.len() <= MAX_ROW_NAME_BYTES && value.len() <= MAX_VALUE_BYTES
                 }
                 Content::Receipt(Receipt {
                     outcome: Outcome::Committed { outputs, memo }, ..
@@ -294,6 +321,6 @@ impl Entry {
 
     /// Whether the entry counts as a key, which fields and receipts do not.
     pub fn is_key(&self) -> bool {
-        !matches!(self.content, Content::Field { .. } | Content::Receipt(_))
+        !matches!(self.content, Content::Field { .. } | Content::Row { .. } | Content::Receipt(_))
     }
 }

@@ -2,11 +2,15 @@
 
 mod edit;
 pub mod float;
+mod keyspace;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::edit::*;
-use crate::{Blob, Timestamp, codec};
+pub use self::{edit::*, keyspace::*};
+use crate::{
+    Blob, Timestamp, codec,
+    collections::{Access, CollectionOp},
+};
 
 /// The most that a transaction without an ID may return, from all of its shards together.
 pub const MAX_WRITE_REPLY_BYTES: usize = 8 << 20;
@@ -117,6 +121,10 @@ pub enum Op {
         /// The change to make.
         edit: Box<WriteOp>,
     },
+    /// A step on a collection that is neither a hash nor a set.
+    Collection(Box<CollectionOp>),
+    /// A step on all of the keys of its key's shard.
+    Keyspace(KeyspaceOp),
 }
 
 impl Op {
@@ -135,7 +143,9 @@ impl Op {
             | Op::GetIfString
             | Op::Count
             | Op::Fields
-            | Op::ReadOp(_) => None,
+            | Op::ReadOp(_)
+            | Op::Collection(_)
+            | Op::Keyspace(_) => None,
         }
     }
 
@@ -143,10 +153,11 @@ impl Op {
     /// to live does not count, because that is a way to delete it.
     pub fn may_add_data(&self) -> bool {
         match self {
-            Op::Delete { .. } => false,
+            Op::Delete { .. } | Op::Keyspace(_) => false,
             Op::WriteOp { edit, .. } => {
                 !matches!(**edit, WriteOp::Remove(_) | WriteOp::Pop { .. } | WriteOp::Expire { .. })
             }
+            Op::Collection(op) => op.access() == Access::Write,
             other => other.writes(),
         }
     }
@@ -158,7 +169,12 @@ impl Op {
 
     /// Whether the operation may change its key.
     pub fn writes(&self) -> bool {
-        matches!(self, Op::Set { .. } | Op::Delete { .. } | Op::Add { .. } | Op::WriteOp { .. })
+        match self {
+            Op::Set { .. } | Op::Delete { .. } | Op::Add { .. } | Op::WriteOp { .. } => true,
+            Op::Collection(op) => op.access() != Access::Read,
+            Op::Keyspace(op) => matches!(op, KeyspaceOp::Flush { .. }),
+            _ => false,
+        }
     }
 }
 
@@ -375,6 +391,7 @@ pub fn weigh(steps: &[Step]) -> usize {
             WriteOp::SetBit { offset, .. } => MAX_VALUE_BYTES.min(*offset as usize / 8),
             _ => 0,
         },
+        Op::Collection(op) => op.size(),
         _ => 0,
     };
     let names = |step: &Step| step.key.len() + step.op.field().map_or(0, |field| field.len());

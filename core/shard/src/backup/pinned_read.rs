@@ -24,6 +24,7 @@ use crate::{
     ids::{CacheLoad, LoadFor, LoadId},
     mvcc::{
         cache::{BlockedRequest, Cache},
+        census::ReadPoint,
         header::{self, Value},
     },
     outbox::Outbox,
@@ -243,7 +244,7 @@ fn report_of(plan: &Plan, cache: &Cache, room: usize) -> ControlResponse {
     if let Some(bytes) = plan.excess().filter(|&bytes| bytes > room) {
         return large(bytes);
     }
-    let Some(outputs) = plan.read(Timestamp(u64::MAX), cache) else { return ControlResponse::Lost };
+    let Some(outputs) = plan.read(ReadPoint::NEWEST, cache) else { return ControlResponse::Lost };
     match outputs.size() {
         bytes if bytes > room => large(bytes),
         _ => ControlResponse::Outputs(outputs.into_reply()),
@@ -318,13 +319,13 @@ impl PinnedSnapshot {
 fn entry(row: &Row, rest: &mut impl Iterator<Item = Row>) -> Result<Option<Entry>, Malformed> {
     let (name, which) = row_keys::parse_row(&row.name)?;
     let content = match which {
-        KeyRow::Field(field) => Content::Field { field: field.into(), value: row.value.clone() },
+        KeyRow::Field(field) => Content::of_field(field, row.value.clone()),
         KeyRow::LongString => {
             return Err(Malformed::new("a long string has no header").in_row(&row.name));
         }
         KeyRow::Head => {
             let (_, value, meta) = header::decode(&row.value)?;
-            let (is_set, expires) = (meta.is_set, meta.expires.map(Into::into));
+            let (kind, expires) = (meta.kind, meta.expires.map(Into::into));
             match value {
                 Value::String(receipt) if row.name.starts_with(&Space::Receipts.prefix()) => {
                     Content::Receipt(codec::decode(&receipt)?)
@@ -335,7 +336,7 @@ fn entry(row: &Row, rest: &mut impl Iterator<Item = Row>) -> Result<Option<Entry
                     None => return Ok(None),
                 },
                 Value::Hash { fields, bytes } => {
-                    Content::Collection { size: fields, is_set, expires, bytes }
+                    Content::Collection { size: fields, kind, expires, bytes }
                 }
                 Value::Missing => {
                     return Err(Malformed::new("a header has no value").in_row(&row.name));

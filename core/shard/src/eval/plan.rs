@@ -10,12 +10,12 @@ use std::collections::BTreeMap;
 
 use smallvec::{SmallVec, smallvec};
 use tallyport_model::{
-    Blob, HashSet, Threshold, Timestamp,
+    Blob, HashSet, Threshold,
     activity::{self, Action, RequestName, Scope},
     codec,
     protocol::Attempt,
     request::Receipt,
-    step::{MAX_WRITE_REPLY_BYTES, Op, Output, Reason, Step, StepError},
+    step::{KeyspaceOp, MAX_WRITE_REPLY_BYTES, Op, Output, Reason, Step, StepError},
 };
 
 use self::order::{Order, PlanIndex};
@@ -25,12 +25,17 @@ pub use self::{
 };
 use crate::{
     cost::{Cost, MAX_CHANGE_BYTES, MAX_OUTPUT_BYTES},
-    eval::sample::Draws,
+    eval::{
+        ordered::{self, RowWork},
+        sample::Draws,
+    },
     history::{self, MAX_OLD_VALUE_BYTES},
     ids::{BatchId, KeyId},
+    keyspace::steps::Keyspace,
     locks::{LockId, LockRequest, LockTable, Mode, escrow::Escrow},
     mvcc::{
         cache::{Cache, Stamp},
+        census::ReadPoint,
         key::Key,
         overlay::{Overlay, Pool},
     },
@@ -234,7 +239,10 @@ impl Plan {
             let field = step.op.field().filter(|_| !named_whole.contains(&key));
             locks.pending_write(key, field).is_none()
         };
-        let fault = self.excess().is_none().then(|| self.run(cache, is_settled).err())??;
+        let fault = self
+            .excess()
+            .is_none()
+            .then(|| self.run(cache, Spent::new(false), is_settled).err())??;
         matches!(fault.reason, Reason::Guard | Reason::Watch).then_some(fault)
     }
 
@@ -247,7 +255,7 @@ impl Plan {
         {
             return Err(too_large);
         }
-        let (mut evaluation, outputs) = self.run(cache, |_, _| true)?;
+        let (mut evaluation, outputs) = self.run(cache, Spent::new(false), |_, _| true)?;
         evaluation.outputs = Order::restore(self.order(), outputs);
         let is_too_large = self.is_too_large_to_log(&evaluation, cache.records_history, cache);
         if is_too_large { Err(too_large) } else { Ok(evaluation) }
@@ -289,25 +297,30 @@ impl Plan {
     /// Runs the writes of an intent. Its claims have kept its guards true, so they cannot fail, and
     /// have kept what it changes as it was, so they log no more than the evaluation allowed for.
     pub fn replay(&self, cache: &Cache) -> Evaluation {
-        self.run(cache, |step, _| step.op.writes()).expect("an intent's writes stay possible").0
+        let writes = |step: &Step, _| step.op.writes() && !matches!(step.op, Op::Keyspace(_));
+        let replayed = self.run(cache, Spent::new(true), writes);
+        replayed.expect("an intent's writes stay possible").0
     }
 
     /// Runs the chosen steps. Their outputs are returned apart, in the order in which they ran.
     fn run(
         &self,
         cache: &Cache,
+        mut spent: Spent,
         chosen: impl Fn(&Step, KeyId) -> bool,
     ) -> Result<(Evaluation, Vec<Output>), StepError> {
-        let mut overlays: Overlays =
-            self.keys.iter().map(|&key| Overlay::of(&cache[key])).collect();
-        self.fit_to_keys(&mut overlays, cache);
-        let (mut outputs, mut size, mut spent) = (Vec::new(), 0, Spent::default());
+        let (mut overlays, mut outputs, mut size) = (self.overlays(cache), Vec::new(), 0);
         let steps = self.steps.iter().zip(&self.places);
         for (step, &place) in steps.filter(|&(step, &it)| chosen(step, self.keys[it as usize])) {
             let fault = |reason| StepError { reason, position: step.position };
             let key = &cache[self.keys[place as usize]];
-            let output =
-                spent.run(&mut overlays[place as usize], key, step, &cache.cost).map_err(fault)?;
+            let output = match step.op {
+                Op::Keyspace(op) => spent
+                    .run_on_all(op, self.keyspace(&overlays, ReadPoint::NEWEST, cache))
+                    .expect("the newest snapshot is never too old"),
+                _ => spent.run(&mut overlays[place as usize], key, step, &cache.cost),
+            };
+            let output = output.map_err(fault)?;
             if step.answered {
                 size += output.size();
                 if size > MAX_WRITE_REPLY_BYTES {
@@ -323,6 +336,14 @@ impl Plan {
             edited_bytes: spent.built as u32,
         };
         Ok((evaluation, outputs))
+    }
+
+    /// The newest value of each key, ready for the steps.
+    #[inline]
+    fn overlays(&self, cache: &Cache) -> Overlays {
+        let mut overlays = self.keys.iter().map(|&key| Overlay::of(&cache[key])).collect();
+        self.fit_to_keys(&mut overlays, cache);
+        overlays
     }
 
     /// Tells each overlay what was not loaded of its key.
@@ -343,8 +364,17 @@ impl Plan {
         }
     }
 
-    /// Runs the steps on the snapshot at `at`, unless that is too long ago.
-    pub fn read(&self, at: Timestamp, cache: &Cache) -> Option<RequestOutputs> {
+    fn keyspace<'a>(
+        &'a self,
+        overlays: &'a [Overlay],
+        point: ReadPoint,
+        cache: &'a Cache,
+    ) -> Keyspace<'a> {
+        Keyspace { cache, point, keys: &self.keys, overlays }
+    }
+
+    /// Runs the steps on a snapshot, unless that is too long ago.
+    pub fn read(&self, point: ReadPoint, cache: &Cache) -> Option<RequestOutputs> {
         let too_large = Output::Failed(Reason::TooLarge);
         if self.excess().is_some() {
             return Some(Order::restore(
@@ -352,17 +382,25 @@ impl Plan {
                 vec![too_large; self.answered_steps().count()],
             ));
         }
-        let rewound = self.keys.iter().map(|&key| cache.rewind(key, at));
+        let rewound = self.keys.iter().map(|&key| cache.rewind_to(key, point));
         let mut overlays: Overlays = rewound.collect::<Option<_>>()?;
         // A block may try out its writes in a read, so these too must know what was not loaded.
         self.fit_to_keys(&mut overlays, cache);
-        let (mut outputs, mut size, mut spent) = (Vec::new(), 0, Spent::default());
+        let (mut outputs, mut size, mut spent) = (Vec::new(), 0, Spent::new(false));
         for (step, &place) in self.steps.iter().zip(&self.places) {
             let key = &cache[self.keys[place as usize]];
             let has_room = size <= MAX_OUTPUT_BYTES;
-            let overlay = &mut overlays[place as usize];
-            let output = match has_room.then(|| spent.run(overlay, key, step, &cache.cost)) {
+            let output = match step.op {
+                _ if !has_room => None,
+                Op::Keyspace(op) => {
+                    Some(spent.run_on_all(op, self.keyspace(&overlays, point, cache))?)
+                }
+                _ => Some(spent.run(&mut overlays[place as usize], key, step, &cache.cost)),
+            };
+            let output = match output {
                 Some(Err(Reason::Outdated)) if Draws::seed_of(&step.op).is_some() => return None,
+                // The rows that were loaded are those that the newest snapshot needs.
+                Some(Err(_)) if spent.rows.missing.is_some() => return None,
                 Some(output) => output.unwrap_or_else(Output::Failed),
                 None => too_large.clone(),
             };
@@ -422,14 +460,19 @@ impl Plan {
 }
 
 /// The work that a request's steps have done so far. Everything else on the thread waits for them.
-#[derive(Default)]
 struct Spent {
     effort: u64,
     /// The bytes that edits have copied or added to strings.
     built: usize,
+    rows: RowWork,
 }
 
 impl Spent {
+    #[inline]
+    fn new(is_replay: bool) -> Spent {
+        Spent { effort: 0, built: 0, rows: RowWork { is_replay, ..RowWork::default() } }
+    }
+
     /// Runs a step, and charges the turn for all that it went through or copied.
     #[inline]
     fn run(
@@ -439,6 +482,12 @@ impl Spent {
         step: &Step,
         cost: &Cost,
     ) -> Result<Output, Reason> {
+        if let Op::Collection(op) = &step.op {
+            let (rows, bytes) = (self.rows.rows, self.rows.bytes);
+            let output = ordered::run(op, overlay, key, &mut self.rows);
+            cost.charge(1 + self.rows.rows - rows, self.rows.bytes - bytes);
+            return output;
+        }
         let (effort, built) = (self.effort, self.built);
         let fields = overlay.fields_walked(&step.op);
         let output = self.run_within_limits(overlay, key, step);
@@ -446,6 +495,17 @@ impl Spent {
         let units = (self.effort - effort).saturating_add(1 + fields as u64);
         cost.charge(units as usize, returned + self.built - built);
         output
+    }
+
+    /// The same for a step on all keys, unless its snapshot is too long ago.
+    fn run_on_all(&mut self, op: KeyspaceOp, keyspace: Keyspace) -> Option<Result<Output, Reason>> {
+        if self.effort > MAX_EFFORT {
+            return Some(Err(Reason::TooLarge));
+        }
+        let (output, work) = keyspace.run(op)?;
+        self.effort += work as u64;
+        keyspace.cache.cost.charge(1 + work, output.as_ref().map_or(0, Output::size));
+        Some(output)
     }
 
     #[inline]

@@ -13,7 +13,10 @@
 //! if they differ about that key. This machine may have slept without knowing it, so a request that
 //! meets a key with a lifetime first waits to [hear from another](Arrival).
 //!
-//! Nothing can be deleted from a pinned snapshot, so a pin waits for a whole pass over that index.
+//! Keys with one time are deleted by different commits. So each request reports what it has
+//! [seen of expiry](tallyport_model::step::Lifetimes), and one that has seen half looks again.
+//!
+//! A count of the keys, and a pinned snapshot, [wait](super::sweep) for a whole pass over that index.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -35,6 +38,7 @@ use crate::{
     locks::{LockId, LockRequest, Mode},
     mvcc::{
         cache::{BlockedRequest, Cache},
+        census::Expiry,
         header,
     },
     outbox::Outbox,
@@ -324,6 +328,12 @@ impl Leader {
             coverage::reached("a key expires");
             let stamp = self.stamp(clock);
             self.txn_records.note_commit(stamp.at);
+            for id in plan.keys() {
+                let key = &self.cache[id];
+                let time = key.meta.expires.expect("it is overdue").get();
+                let expiry = Expiry { time, at: stamp.at, version: key.version };
+                self.cache.census.note_expiry(id, expiry);
+            }
             // Every shard's expiries have one incarnation, so in the feed the slot tells them apart.
             let incarnation = u64::from(Slot::of(&plan.steps[0].key).0) << 48;
             let origin = Origin {
@@ -352,7 +362,11 @@ impl Leader {
     /// The deletion of a large hash cannot be undone, and would lose the pins that are being made.
     fn expiry_awaits_pins(&self, clock: &Clock) -> bool {
         let is_recent = |(opened, _)| clock.now() < opened + MAX_HOLD_BACK;
-        self.cache.held_since.is_some_and(is_recent) && !self.pins.await_expiry()
+        self.cache.held_since.is_some_and(is_recent) && !self.is_expiry_awaited(clock)
+    }
+
+    fn is_expiry_awaited(&self, clock: &Clock) -> bool {
+        self.pins.await_expiry() || self.polled.awaits_expiry(clock.now())
     }
 
     /// Asks for the next page of the index, if it is due and the shard has time for it.
@@ -371,12 +385,20 @@ impl Leader {
         rows: &[Row],
         clock: &mut Clock,
     ) -> Result<(), Malformed> {
-        let interval = if self.pins.await_expiry() { Duration::ZERO } else { self.tuning.sweep };
+        let interval =
+            if self.is_expiry_awaited(clock) { Duration::ZERO } else { self.tuning.sweep };
         for key in self.cache.expiry_index.loaded(rows, clock, interval)? {
             self.start_expiry(key, clock);
         }
         Ok(())
     }
+}
+
+/// The latest time with which a key can have expired so far, under any leader. While the clocks differ
+/// too widely to say, it is the latest that has surely passed.
+pub fn latest_passed(clock: &Clock) -> UnixMillis {
+    let now = if clock.is_time_sure() { clock.wall() } else { clock.wall_earliest() };
+    now.max(clock.wall_reached()) - 1
 }
 
 fn expiry_times<'a>(plan: &'a Plan, cache: &'a Cache) -> impl Iterator<Item = UnixMillis> + 'a {

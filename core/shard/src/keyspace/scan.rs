@@ -1,14 +1,15 @@
-//! Listing and counting a shard's keys.
+//! Listing a shard's keys, and counting those of a pinned snapshot.
 //!
 //! A key that exists is in the engine, or was created in a batch that the engine lacks, or is being
 //! created by an intent. A scan notes the last two kinds first and then reads the engine, so a
 //! key that moves from one kind to the next meanwhile is not missed. Only a hash can move the other
 //! way, when it loses its last field before the commit that gave it another is resolved. The scans
-//! that are waiting for the engine are told of those.
+//! that are waiting for the engine are told of those. Any other key is created above the timestamp
+//! that the scan reports.
 
 use slab::Slab;
 use tallyport_model::{
-    Blob, HashSet, Threshold,
+    Blob, Threshold, Timestamp,
     codec::Malformed,
     control::{ControlResponse, Pin},
     coverage,
@@ -22,10 +23,7 @@ use crate::{
     backup::pin::Pins,
     context::{Caller, Context},
     ids::{BatchId, KeyId, LoadFor, LoadId},
-    mvcc::{
-        header::Value,
-        key::{Key, Part},
-    },
+    mvcc::key::Key,
     outbox::Outbox,
     row_keys::{self, Space},
 };
@@ -46,6 +44,8 @@ pub struct Scans {
 struct Scan {
     caller: Caller,
     pin: Option<Pin>,
+    /// See [`Scans::scan`].
+    since: Option<(Timestamp, BatchId)>,
     start: Cursor,
     count: usize,
     /// What the keys that share its first cursor may take. Its coordinator has room for no more.
@@ -60,26 +60,26 @@ impl Scans {
         self.waiting.is_empty()
     }
 
-    /// Lists or counts the shard's keys as they are now. `locked` are the keys that intents will
-    /// write. Such an intent may create or delete its key, and may have been acknowledged already.
+    /// Lists the shard's keys as they are now. `locked` are the keys that intents will write. Such an
+    /// intent may create or delete its key, and may have been acknowledged already. No other commit
+    /// can come at or below `since`, once its batch has committed.
     pub fn scan(
         &mut self,
         caller: Caller,
-        scope: Scope,
+        (from, count): (Cursor, u32),
+        since: (Timestamp, BatchId),
         locked: impl Iterator<Item = KeyId>,
         ctx: &mut Context,
     ) {
         let cache = &*ctx.cache;
         let in_doubt = locked.filter(|&id| cache[id].space == Space::Data);
-        let Scope::Names { from, count } = scope else {
-            return count_keys(caller, in_doubt.collect(), ctx);
-        };
         let unstored = in_doubt.chain(cache.unstored_keys()).map(|id| {
             coverage::reached("a scan meets a key that the engine may lack");
             (Cursor::of(cache[id].slot, &cache[id].name), cache[id].name.clone())
         });
         let found = unstored.filter(|(cursor, _)| *cursor >= from).collect();
-        self.start(Scan::new(caller, None, from, count, found), None, ctx.outbox);
+        let scan = Scan { since: Some(since), ..Scan::new(caller, None, from, count, found) };
+        self.start(scan, None, ctx.outbox);
     }
 
     /// Takes a hash that has vanished under an intent, and so may leave the engine without having ended.
@@ -170,24 +170,10 @@ impl Scans {
                 return Ok(());
             }
         }
-        outbox.send_confirmed(BatchId::NONE, reply(scan.caller, scan.finish(next)));
+        let batch = scan.since.map_or(BatchId::NONE, |(_, batch)| batch);
+        outbox.send_confirmed(batch, reply(scan.caller, scan.finish(next)));
         Ok(())
     }
-}
-
-/// Counts the keys that are certain, and names those in doubt, for the coordinator to read.
-fn count_keys(caller: Caller, in_doubt: HashSet<KeyId>, ctx: &mut Context) {
-    let mut key_scan = KeyScan { others: ctx.cache.key_count, ..KeyScan::default() };
-    for id in in_doubt {
-        let key = &ctx.cache[id];
-        // An inherited intent is soon resolved, and the coordinator will ask again.
-        if !key.has(&Part::Head) {
-            return;
-        }
-        key_scan.others = key_scan.others.saturating_sub((key.value != Value::Missing).into());
-        key_scan.names.push(key.name.clone());
-    }
-    ctx.outbox.send_confirmed(ctx.outbox.open_batch(), reply(caller, key_scan));
 }
 
 fn reply(Caller { from: to, request_id }: Caller, key_scan: KeyScan) -> Effect {
@@ -204,7 +190,7 @@ impl Scan {
     ) -> Scan {
         let room = count.clamp(FEW_NAMES, CROWDED_COUNT) as usize * MAX_NAME_BYTES;
         let count = (count as usize).clamp(1, MAX_NAMES.get());
-        Scan { caller, pin, start, count, room, extra_rows: 0, found }
+        Scan { caller, pin, since: None, start, count, room, extra_rows: 0, found }
     }
 
     /// One more than is wanted, to learn where to go on.
@@ -219,6 +205,8 @@ impl Scan {
         let enough_below = surplus.into_iter().find(|&cursor| cursor > self.start);
         let next = whole_below.into_iter().chain(enough_below).min();
         self.found.retain(|(cursor, _)| next.is_none_or(|next| *cursor < next));
-        KeyScan { names: self.found.into_iter().map(|(_, name)| name).collect(), others: 0, next }
+        let shards = Vec::from_iter(self.since.map(|(since, _)| (self.start.slot(), since)));
+        let names = self.found.into_iter().map(|(_, name)| name).collect();
+        KeyScan { names, others: 0, next, shards }
     }
 }

@@ -13,7 +13,7 @@ use tallyport_model::{
     cpu_cost::CpuCost,
     protocol::{Attempt, Decide, Refusal, RequestId, ToCoordinator, TxnMeta, WriteResult},
     request::{Outcome, Receipt, max_reply_bytes},
-    step::{Output, Reason, SMALL_WRITE_BYTES, Step, StepError, weigh},
+    step::{Lifetimes, Output, Reason, SMALL_WRITE_BYTES, Step, StepError, UnixMillis, weigh},
 };
 
 use crate::{
@@ -21,10 +21,18 @@ use crate::{
     backup::pin::MAX_HOLD_BACK,
     eval::plan::{Evaluation, Limits, Plan},
     history::Origin,
-    keyspace::expiry::Arrival,
+    keyspace::{
+        expiry::Arrival,
+        gate::Passage,
+        steps::{self, keyspace_ops},
+        sweep::Sweep,
+    },
     limits::log_queue::Verdict,
     locks::{EXPIRY_PRIORITY, Lock, LockRequest, LockWaiter, Mode, Owner},
-    mvcc::cache::{BlockedRequest, Cache, Stamp},
+    mvcc::{
+        cache::{BlockedRequest, Cache, Stamp},
+        census::ReadPoint,
+    },
     txn::{
         delegation,
         loose::TiedKeys,
@@ -87,6 +95,13 @@ impl Job {
     /// Whether it is the deletion of an overdue key, and waits only for that key to be loaded.
     pub fn is_loading_to_expire(&self) -> bool {
         matches!(self.task, Task::Expire) && self.loads > 0
+    }
+
+    /// Whether it is the deletion of a key whose time is before this, or is not yet known.
+    pub fn may_expire_before(&self, time: UnixMillis, cache: &Cache) -> bool {
+        let is_due = |id| cache[id].meta.expires.is_some_and(|at| at.get() < time);
+        self.is_loading_to_expire()
+            || matches!(self.task, Task::Expire) && self.plan.keys().any(is_due)
     }
 
     fn new(
@@ -180,7 +195,10 @@ impl Leader {
         if self.intents.contains_key(&attempt) || self.txn_records.has_resolved(attempt) {
             return coverage::reached("a Prepare comes again, or after its Resolve");
         }
-        let plan = self.plan_unless_busy(steps, id.as_ref());
+        if self.jobs.contains_key(&attempt) {
+            return;
+        }
+        let plan = self.plan_unless_busy(Owner { priority, attempt }, steps, id.as_ref());
         self.begin(requester, attempt, priority, Task::Prepare(prepare), plan, clock);
     }
 
@@ -203,8 +221,8 @@ impl Leader {
         let steps = std::mem::take(&mut decide.steps);
         let idempotency_key =
             decide.idempotency_key.as_ref().filter(|_| decide.receipt_at.is_none());
-        let plan = self
-            .plan_unless_busy(steps, idempotency_key.map(|idempotency_key| &idempotency_key.id));
+        let id = idempotency_key.map(|idempotency_key| &idempotency_key.id);
+        let plan = self.plan_unless_busy(Owner { priority, attempt }, steps, id);
         self.begin(requester, attempt, priority, Task::Decide(decide), plan, clock);
     }
 
@@ -291,11 +309,40 @@ impl Leader {
     }
 
     /// Planning many steps takes long, so those of a write that [`Leader::begin`] is about to refuse
-    /// are left out.
+    /// are left out. Those of a write on all keys are left at the gate.
     #[inline]
-    fn plan_unless_busy(&mut self, steps: Vec<Step>, id: Option<&Blob>) -> Plan {
-        let steps = if self.is_busy() { Vec::new() } else { steps };
+    fn plan_unless_busy(&mut self, owner: Owner, mut steps: Vec<Step>, id: Option<&Blob>) -> Plan {
+        if self.is_busy() {
+            steps = Vec::new();
+        } else if keyspace_ops(&steps).next().is_some() {
+            self.gate.close(owner, Some(std::mem::take(&mut steps)));
+        }
         Plan::new(steps, id, &mut self.cache)
+    }
+
+    /// Returns whether the job may go on past the [gate](crate::keyspace::gate), which is closed. If
+    /// not, it will be woken once.
+    fn approach_gate(&mut self, job: &mut Job, now: Instant) -> Result<bool, Refusal> {
+        if matches!(job.task, Task::Expire) {
+            return if self.gate.is_held(&self.intents) { Err(Refusal::Busy) } else { Ok(true) };
+        }
+        let (owner, has_steps) = (job.waiter().owner, !job.plan.steps.is_empty());
+        let is_parked = |attempt| self.jobs.contains_key(&attempt);
+        match self.gate.approach(owner, has_steps, is_parked, &mut self.intents) {
+            Passage::Pass => {}
+            Passage::Enter(steps) => {
+                let id = job.plan.receipt.map(|id| self.cache[id].name.clone());
+                let steps = steps::complete_flushes(steps, &self.cache);
+                let plan = Plan::new(steps, id.as_ref(), &mut self.cache);
+                std::mem::replace(&mut job.plan, plan).finish(&mut self.cache);
+            }
+            Passage::Wait => {
+                self.polled.add(BlockedRequest::Job(job.attempt), now);
+                return Ok(false);
+            }
+            Passage::Refuse(refusal) => return Err(refusal),
+        }
+        Ok(true)
     }
 
     fn is_busy(&self) -> bool {
@@ -370,13 +417,22 @@ impl Leader {
         if self.receipt_gc.has_expired(&job.plan, &mut self.cache, &self.locks) {
             return self.refuse(job, Refusal::Expired, clock);
         }
+        if !self.gate.is_open() {
+            match self.approach_gate(&mut job, clock.now()) {
+                Ok(true) => {}
+                Ok(false) => return drop(self.jobs.insert(job.attempt, Job { loads: 1, ..job })),
+                Err(refusal) => return self.refuse(job, refusal, clock),
+            }
+        }
         if !self.admit_edits(job.attempt, &job.plan) {
             return self.refuse(job, Refusal::Busy, clock);
         }
 
         // Load its keys. If it must wait for them or for a later turn, it starts again from the top.
         let (blocked_request, limits) = (BlockedRequest::Job(job.attempt), Limits::Write);
+        let is_tried = job.plan.is_tried_to_load();
         let loads = match job.task {
+            _ if is_tried && self.defer_if_over_budget(blocked_request, clock.now()) => Ok(1),
             Task::Expire => {
                 Ok(job.plan.load(blocked_request, limits, &mut self.cache, &mut self.outbox))
             }
@@ -392,6 +448,13 @@ impl Leader {
             Ok(loads) => loads,
             Err(refusal) => return self.refuse(job, refusal, clock),
         };
+        let mut swept = None;
+        if job.loads == 0 {
+            match self.sweep_for(&job.plan, blocked_request, &mut job.arrival, clock) {
+                Sweep::UnderWay => job.loads = 1,
+                Sweep::Done(time) => swept = time,
+            }
+        }
         // A commit that is recorded must not be dated from before its request came.
         let is_dated = matches!(job.task, Task::Decide(_) | Task::FinalizeOutcome(Some(_)));
         if job.loads == 0 && is_dated && self.history.is_recording() {
@@ -399,7 +462,7 @@ impl Leader {
             job.loads = came_by.is_none().into();
         }
         // An expiry is never deferred, since the request that began it expects its key to be gone.
-        if job.loads == 0 && !matches!(job.task, Task::Expire) {
+        if job.loads == 0 && !is_tried && !matches!(job.task, Task::Expire) {
             job.loads = self.defer_if_over_budget(blocked_request, clock.now()).into();
         }
         let is_ready = job.loads == 0 && !matches!(job.task, Task::Expire);
@@ -444,6 +507,15 @@ impl Leader {
             coverage::reached("a job wakes to a full batch");
             return self.refuse(job, Refusal::Busy, clock);
         }
+        let mut lifetimes =
+            steps::lifetimes(&job.plan, ReadPoint::NEWEST, swept, &self.cache, clock);
+        if let Task::Decide(decide) = &job.task {
+            lifetimes.merge(decide.lifetimes);
+            if lifetimes.is_torn() {
+                coverage::reached("an attempt falls between keys that expire together");
+                return self.refuse(job, Refusal::Busy, clock);
+            }
+        }
         let evaluation = job.plan.evaluate(&self.cache);
         if !self.may_store_receipt(&job.plan, evaluation.as_ref().ok(), clock.now()) {
             return self.refuse(job, Refusal::DiskFull, clock);
@@ -459,10 +531,10 @@ impl Leader {
             }
             Ok(evaluation) if is_sizeable => {
                 let before = self.unlogged_bytes();
-                self.run(job, evaluation, clock);
+                self.run(job, evaluation, lifetimes, clock);
                 self.note_sizeable_write(self.unlogged_bytes().saturating_sub(before));
             }
-            Ok(evaluation) => self.run(job, evaluation, clock),
+            Ok(evaluation) => self.run(job, evaluation, lifetimes, clock),
             Err(fault) => self.refuse(job, Refusal::Failed(fault), clock),
         }
     }
@@ -482,7 +554,13 @@ impl Leader {
             && self.txn_records.is_forgotten(job.attempt)
     }
 
-    fn run(&mut self, mut job: Job, mut evaluation: Evaluation, clock: &mut Clock) {
+    fn run(
+        &mut self,
+        mut job: Job,
+        mut evaluation: Evaluation,
+        lifetimes: Lifetimes,
+        clock: &mut Clock,
+    ) {
         self.report_hot_keys(&job, false);
         self.leave_queues(&mut job);
         self.reservations.note_passed(&job.plan.steps, job.deadline, clock.now());
@@ -512,6 +590,7 @@ impl Leader {
                     attempt,
                     result: Ok(done),
                     edited_bytes: evaluation.edited_bytes,
+                    lifetimes,
                 }
             }
             Task::Decide(decide) => {
@@ -630,8 +709,12 @@ impl Leader {
         match (&job.task, refusal) {
             (Task::Prepare(..), refusal) => {
                 // A failed guard is a read, so it must come from a leader that still leads.
-                let message =
-                    ToCoordinator::Prepared { attempt, result: Err(refusal), edited_bytes: 0 };
+                let message = ToCoordinator::Prepared {
+                    attempt,
+                    result: Err(refusal),
+                    edited_bytes: 0,
+                    lifetimes: Lifetimes::default(),
+                };
                 self.outbox.send_confirmed(batch, reply(message));
             }
             (Task::Decide(decide), refusal) => {
@@ -639,13 +722,13 @@ impl Leader {
                 let message = ToCoordinator::Decided { attempt, result: Err(refusal) };
                 self.outbox.send_after(self.outbox.open_batch(), reply(message));
             }
-            (Task::Expire, Refusal::Busy) => {
+            (Task::Expire, _) => {
                 self.cache.expiry_index.note_missed_key(clock.now() + self.tuning.sweep)
             }
             (&Task::CheckReceipt { attempt, asker }, Refusal::Settled(_)) => {
                 self.send_status_by_receipt(attempt, asker)
             }
-            (Task::Expire | Task::CheckReceipt { .. }, _) => {}
+            (Task::CheckReceipt { .. }, _) => {}
             (Task::FinalizeOutcome(_), Refusal::Settled(receipt)) => {
                 // A receipt never changes, but a successor may have called its ID expired.
                 let outcome = ToCoordinator::OutcomeFinalized {

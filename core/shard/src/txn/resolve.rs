@@ -27,6 +27,7 @@ use crate::{
     eval::plan::{Limits, Plan},
     history::Origin,
     ids::BatchId,
+    keyspace::steps::keyspace_ops,
     locks::{HolderStatus, LockHolder, LockId, LockRequest, LockTable, Mode, Owner},
     mvcc::{
         cache::{BlockedRequest, Stamp},
@@ -189,6 +190,9 @@ impl Leader {
         let _activity = plan.enter(Action::Inherit, attempt, id.as_deref());
         let requests = plan.lock_requests(|_, _| false);
         let txn_meta = TxnMeta { attempt, first_start_ts, anchor };
+        if keyspace_ops(&plan.steps).next().is_some() {
+            self.gate.close(Owner { priority: txn_meta.priority(), attempt }, None);
+        }
         let new = NewIntent { coordinator, txn_meta, participant, far_id, tied, plan, requests };
         self.hold(new, clock.now(), BatchId::NONE);
         Ok(())

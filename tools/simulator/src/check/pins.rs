@@ -4,13 +4,14 @@
 use tallyport_model::{
     Blob, GroupId, HashMap, Slot, Timestamp,
     backup::Export,
+    collections::CollectionKind,
     control::{Content, ControlRequest, ControlResponse, Entry, Page, Pin},
     key_scan::{Cursor, KeyScan, Scope},
     request::{Answer, Outcome, Request},
     step::UnixMillis,
 };
 
-use super::{Replay, sequential::Value};
+use super::{Replay, keyspace::Moment, sequential::Value};
 use crate::{
     backup::RestoredState,
     history::Call,
@@ -28,7 +29,7 @@ impl Replay<'_> {
         Some(match (&call.request, answer) {
             (Request::Pin, Answer::Pinned(pin)) => self.check_pin(number, *pin),
             (Request::ReadPinned(pin, steps), Answer::Snapshot { outputs, .. }) => {
-                self.check_snapshot(number, steps, pin.at, outputs)
+                self.check_snapshot(number, steps, moment_of(*pin), outputs)
             }
             (Request::KeyScanPinned(pin, scope), Answer::KeyScan(key_scan)) => {
                 self.check_pinned_key_scan(number, *pin, *scope, key_scan)
@@ -62,11 +63,11 @@ impl Replay<'_> {
             let missed = timeline.missed(None, pin.at, self.calls[number].sent);
             ensure!(missed.is_none(), FreshReads, "call {number} got {pin:?}, below {missed:?}");
         }
-        Ok(())
+        self.check_expire_together(number, &self.keys.keys().copied().collect(), moment_of(pin))
     }
 
-    fn state_at(&self, at: Timestamp) -> impl Iterator<Item = (&Blob, &Value)> {
-        let all = self.keys.iter().map(move |(&key, timeline)| (key, timeline.value_at(at)));
+    fn state_at(&self, moment: Moment) -> impl Iterator<Item = (&Blob, &Value)> {
+        let all = self.keys.keys().map(move |&key| (key, self.seen(key, moment).0));
         all.filter(|(_, value)| **value != Value::Missing)
     }
 
@@ -77,8 +78,10 @@ impl Replay<'_> {
         scope: Scope,
         key_scan: &KeyScan,
     ) -> Verdict {
-        let unnamed =
-            self.state_at(pin.at).map(|(key, _)| key).filter(|key| !key_scan.names.contains(key));
+        let unnamed = self
+            .state_at(moment_of(pin))
+            .map(|(key, _)| key)
+            .filter(|key| !key_scan.names.contains(key));
         let is_right = match scope {
             Scope::Count => unnamed.count() as u64 == key_scan.others,
             Scope::Names { from, .. } => {
@@ -94,7 +97,7 @@ impl Replay<'_> {
     /// first to the last, then together they must hold each entry once, with fields after their key.
     fn check_keys(&self, number: usize, shard: GroupId, from: &Blob, page: &Page) -> Verdict {
         let at = page.at;
-        let own = self.state_at(at).filter(|(key, _)| self.shard_of(key) == shard);
+        let own = self.state_at(Moment::at(at)).filter(|(key, _)| self.shard_of(key) == shard);
         let mut unseen: HashMap<_, _> = own
             .flat_map(|(key, value)| entries(key, value, None))
             .map(|it| (place(&it), it))
@@ -142,7 +145,8 @@ impl Replay<'_> {
     /// A restore has exactly the keys of its moment, and the outcomes of exactly the commits up to it.
     pub(super) fn check_restored(&self, state: &RestoredState) -> Verdict {
         let RestoredState { at, entries: restored, retention_cutoff } = state;
-        let expected = self.state_at(*at).flat_map(|(key, value)| entries(key, value, None));
+        let expected =
+            self.state_at(Moment::at(*at)).flat_map(|(key, value)| entries(key, value, None));
         let mut unseen: HashMap<_, _> = expected.map(|it| (place(&it), it)).collect();
         let mut outcomes = HashMap::default();
         for entry in restored {
@@ -235,6 +239,10 @@ impl Replay<'_> {
     }
 }
 
+fn moment_of(Pin { at, expired_through, .. }: Pin) -> Moment {
+    Moment { at, expired_through }
+}
+
 /// Receipts without a time come first, and the rest follow in the order of their times.
 fn place_among_receipts(id: &Blob) -> Vec<u8> {
     let time = made_at(id).map_or(vec![0], |made| [&[1], &made.to_be_bytes()[2..]].concat());
@@ -263,9 +271,9 @@ fn place(entry: &Entry) -> (Blob, Option<Blob>) {
 
 /// What a backup must hold for one key.
 fn entries(key: &Blob, value: &Value, expires: Option<UnixMillis>) -> Vec<Entry> {
-    let collection = |is_set, size: usize, bytes: usize| Content::Collection {
+    let collection = |kind, size: usize, bytes: usize| Content::Collection {
         size: size as u64,
-        is_set,
+        kind,
         expires,
         bytes: bytes as u64,
     };
@@ -279,12 +287,19 @@ fn entries(key: &Blob, value: &Value, expires: Option<UnixMillis>) -> Vec<Entry>
         Value::String(value) => (Content::String { value: value.clone(), expires }, Vec::new()),
         Value::Hash(fields) => {
             let bytes = fields.iter().map(|(name, value)| name.len() + value.len()).sum();
-            (collection(false, fields.len(), bytes), fields.iter().map(field).collect())
+            (
+                collection(CollectionKind::HASH, fields.len(), bytes),
+                fields.iter().map(field).collect(),
+            )
         }
         Value::Set(members) => {
             let fields = members.iter().map(|member| field((member, &Blob::default())));
             (
-                collection(true, members.len(), members.iter().map(|it| it.len()).sum()),
+                collection(
+                    CollectionKind::SET,
+                    members.len(),
+                    members.iter().map(|it| it.len()).sum(),
+                ),
                 fields.collect(),
             )
         }

@@ -34,7 +34,7 @@ impl Replay<'_> {
     /// The keys of a call's statements, after all the commits that have been replayed so far.
     pub(super) fn latest_model(&self, call: &Call) -> Model {
         let statements = call.exchanges.iter().map(|&it| &self.history.exchanges[it].statement);
-        self.model(statements.flat_map(Statement::keys), 0, Timeline::latest)
+        self.model(statements.flat_map(|it| self.keys_for(it)), 0, |key| self.latest(key))
     }
 
     /// Runs the statements of a call that has just committed, on a model of its keys as they were.
@@ -132,11 +132,19 @@ impl Replay<'_> {
             _ if committed.is_some() && !statement.is_read() => committed,
             // A command that finds nothing to do takes effect when it reads, as a read does.
             Some(Answer::Snapshot { at, .. }) if statement.watched().is_empty() => {
-                let before = self.model(statement.keys(), *wall, |timeline| timeline.value_at(*at));
-                let mut after = before.clone();
-                let reply = after.run(statement).ok().filter(|_| after.values == before.values);
-                // An error may come from several reads, of which the last proves nothing by itself.
+                let keys = BTreeSet::from_iter(self.keys_for(statement));
                 let heard = self.history.exchanges[number].replies.last();
+                let number = *calls.last()?;
+                let mut moments = self.moments(&self.keys_of(last), *at);
+                moments.retain(|&it| self.check_expire_together(number, &keys, it).is_ok());
+                let replies = moments.into_iter().map(|moment| {
+                    let before =
+                        self.model(keys.iter().copied(), *wall, |it| self.seen(it, moment).0);
+                    let mut after = before.clone();
+                    after.run(statement).ok().filter(|_| after.values == before.values)
+                });
+                let reply = replies.min_by_key(|reply| reply.as_ref() != heard)?;
+                // An error may come from several reads, of which the last proves nothing by itself.
                 reply.filter(|_| statement.is_read() || heard.and_then(Reply::error_code).is_none())
             }
             _ => committed,
@@ -178,8 +186,8 @@ impl Replay<'_> {
             return false;
         };
         let keys = Vec::from_iter(keys_that_decide(commands));
-        let mut model =
-            self.model(commands.iter().flat_map(Command::keys), exchange.wall, Timeline::latest);
+        let mut model = self
+            .model(commands.iter().flat_map(Command::keys), exchange.wall, |key| self.latest(key));
         self.any_values(&keys, (first.sent, heard), &mut model, &|model| {
             // Any command at fault may be blamed, so an earlier one may have failed too.
             let mut model = model.clone();
@@ -206,15 +214,18 @@ impl Replay<'_> {
         })
     }
 
-    fn model<'k>(
+    fn latest(&self, key: &Blob) -> &super::Value {
+        self.keys.get(key).map_or(&super::Value::Missing, Timeline::latest)
+    }
+
+    fn model<'k, 'v>(
         &self,
         keys: impl Iterator<Item = &'k Blob>,
         wall: UnixMillis,
-        pick: impl Fn(&Timeline) -> &super::Value,
+        pick: impl Fn(&Blob) -> &'v super::Value,
     ) -> Model {
-        let value = |key: &Blob| self.keys.get(key).map(&pick).cloned().unwrap_or_default();
         let keys = BTreeSet::from_iter(keys).into_iter();
-        Model { values: keys.map(|key| (key.clone(), value(key))).collect(), wall }
+        Model { values: keys.map(|key| (key.clone(), pick(key).clone())).collect(), wall }
     }
 }
 

@@ -37,6 +37,8 @@ pub enum Need<'a> {
     },
     /// What deleting or replacing the key needs.
     Deletion,
+    /// Whichever [ordered rows](crate::eval::ordered) the step turns out to read.
+    Rows,
 }
 
 impl Need<'_> {
@@ -53,9 +55,11 @@ impl Need<'_> {
                 Need::Nothing
             }
             Op::Set { .. } | Op::Delete { .. } => Need::Deletion,
+            Op::Keyspace(_) => Need::Nothing,
             Op::Fields => Need::AllFields,
             Op::ReadOp(look) => Need::of_look(look),
             Op::WriteOp { edit, .. } => Need::of_edit(edit),
+            Op::Collection(_) => Need::Rows,
         }
     }
 

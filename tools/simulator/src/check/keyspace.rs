@@ -1,0 +1,133 @@
+//! Requests on all keys at once, and keys that expire together.
+//!
+//! The steps on all of a shard's keys are judged through the replies that their commands get, for which
+//! the [model](super::commands) is given every key.
+
+use std::collections::BTreeSet;
+
+use tallyport_model::{
+    Blob, Timestamp,
+    step::{KeyspaceOp, Op, Step, UnixMillis},
+};
+
+use super::{Replay, sequential::Value, timeline::Version};
+use crate::{
+    history::Call,
+    promise::{Verdict, ensure},
+    statement::Statement,
+};
+
+/// A timestamp, together with the later expiries that a snapshot includes.
+#[derive(Debug, Clone, Copy)]
+pub struct Moment {
+    pub at: Timestamp,
+    pub expired_through: Option<UnixMillis>,
+}
+
+impl Moment {
+    pub fn at(at: Timestamp) -> Moment {
+        Moment { at, expired_through: None }
+    }
+}
+
+pub fn is_flush(step: &Step) -> bool {
+    matches!(step.op, Op::Keyspace(KeyspaceOp::Flush { .. }))
+}
+
+impl<'a> Replay<'a> {
+    /// The keys that a call may write or read.
+    pub(super) fn keys_of(&self, call: &'a Call) -> BTreeSet<&'a Blob> {
+        match call.steps().iter().any(|step| matches!(step.op, Op::Keyspace(_))) {
+            true => self.keys.keys().copied().collect(),
+            false => call.steps().iter().map(|step| &step.key).collect(),
+        }
+    }
+
+    /// The keys that the model needs in order to run a statement.
+    pub(super) fn keys_for(&self, statement: &'a Statement) -> Vec<&'a Blob> {
+        let all = statement.spans_keyspace().then(|| self.keys.keys().copied());
+        statement.keys().chain(all.into_iter().flatten()).collect()
+    }
+
+    /// A key's value in a snapshot, and the time with which it has expired if that is why it is missing.
+    pub(super) fn seen(&self, key: &Blob, moment: Moment) -> (&Value, Option<UnixMillis>) {
+        let Some(timeline) = self.keys.get(key) else { return (&Value::Missing, None) };
+        let (all, later) = (timeline.later_than(Timestamp(0)), timeline.later_than(moment.at));
+        let is_expiry = |version: &Version| self.calls[version.call].expiry.is_some();
+        let value = timeline.value_at(moment.at);
+        match &all[..all.len() - later.len()] {
+            [.., before, last] if is_expiry(last) => (value, before.value.expires()),
+            _ if value.expires() <= moment.expired_through
+                && later.first().is_some_and(is_expiry) =>
+            {
+                (&Value::Missing, value.expires())
+            }
+            _ => (value, None),
+        }
+    }
+
+    /// Each snapshot that a read of these keys at this timestamp may have been given.
+    pub(super) fn moments(&self, keys: &BTreeSet<&Blob>, at: Timestamp) -> Vec<Moment> {
+        let is_lone = keys.len() == 1;
+        let latest = Moment { at, expired_through: Some(UnixMillis::MAX) };
+        let times = keys.iter().filter(|key| *self.seen(key, Moment::at(at)).0 != Value::Missing);
+        let times = times.filter(|_| !is_lone).map(|key| self.seen(key, latest).1);
+        let times: BTreeSet<_> = times.chain([None]).collect();
+        times.into_iter().map(|expired_through| Moment { at, expired_through }).collect()
+    }
+
+    /// None of these keys may be there if another with the same time has gone.
+    pub(super) fn check_expire_together(
+        &self,
+        number: usize,
+        keys: &BTreeSet<&Blob>,
+        moment: Moment,
+    ) -> Verdict {
+        let gone: BTreeSet<_> = keys.iter().filter_map(|key| self.seen(key, moment).1).collect();
+        let has_outlived =
+            |key: &&&Blob| self.seen(key, moment).0.expires().is_some_and(|it| gone.contains(&it));
+        let left = keys.iter().filter(|_| !gone.is_empty()).find(has_outlived);
+        ensure!(
+            left.is_none(),
+            WholeReads,
+            "call {number} at {moment:?} saw {left:?} outlive its twin"
+        );
+        Ok(())
+    }
+
+    /// The same for a transaction that is about to be replayed. A blind write sees nothing of its key.
+    pub(super) fn check_commit_sees_whole_expiries(&self, number: usize) -> Verdict {
+        let call = &self.calls[number];
+        let is_blind = |step: &&Step| {
+            let replaces =
+                matches!(step.op, Op::Set { field: None, .. } | Op::Delete { field: None });
+            replaces && !step.answered || is_flush(step)
+        };
+        let seeing = || call.steps().iter().filter(|step| !is_blind(step));
+        let keys = match seeing().any(|step| step.op == Op::Keyspace(KeyspaceOp::Count)) {
+            true => self.keys_of(call),
+            false => seeing().map(|step| &step.key).collect(),
+        };
+        self.check_expire_together(number, &keys, Moment::at(Timestamp(u64::MAX)))
+    }
+
+    /// A read of all keys must come after every known commit that created or deleted one.
+    pub(super) fn check_keyspace_recency(&self, number: usize, at: Timestamp) -> Verdict {
+        let call = &self.calls[number];
+        if !call.steps().iter().any(|step| matches!(step.op, Op::Keyspace(_))) {
+            return Ok(());
+        }
+        for (key, timeline) in &self.keys {
+            let missed = timeline.later_than(at).iter().find(|version| {
+                let (old, new) = timeline.around(version.at, version.call);
+                version.known < call.sent && (*old == Value::Missing) != (*new == Value::Missing)
+            });
+            ensure!(
+                missed.is_none(),
+                FreshReads,
+                "call {number} at {at:?} missed {missed:?} of {key:?}"
+            );
+        }
+        Ok(())
+    }
+}
