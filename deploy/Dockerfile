@@ -8,7 +8,10 @@ RUN --mount=type=cache,target=/src/target --mount=type=cache,target=/usr/local/c
     cargo build --release --locked -p tallyport-cli && cp target/release/tallyport /
 
 FROM debian:bookworm-slim
-RUN useradd --uid 10001 tallyport \
+# Backups to S3 need the root certificates.
+RUN apt-get update && apt-get install -y --no-install-recommends ca-certificates \
+    && rm -rf /var/lib/apt/lists/* \
+    && useradd --uid 10001 tallyport \
     && install -d -o tallyport /data /certs
 COPY --from=build /tallyport /usr/local/bin/
 USER tallyport

@@ -17,6 +17,7 @@
 | [forged-restore](forged-restore.md) | An admin could fill an empty cluster with a hash whose counts were false, and a shard now checks all that it was given before it serves. |
 | [late-lease](late-lease.md) | A late request hid what a shard had granted since, and the check that it confused has been removed. |
 | [lease-never-lapses](lease-never-lapses.md) | Each new leader gave a lease its full five minutes again, so leaders now log what is left. |
+| [lost-hosts](lost-hosts.md) | A continuous backup or a feed stopped for good when the few nodes that it knew were gone, and the backup then answered SIGTERM with status 0. |
 | [partial-backup-late-commit](partial-backup-late-commit.md) | A partial backup could hold a change without the commit on which it was built, and now fails instead of reporting success. |
 | [partial-backup-stuck](partial-backup-stuck.md) | A backup of the healthy shards never ended, if one of them held a vote of a transaction that also touched a lost shard. |
 | [restore-beside-snapshot](restore-beside-snapshot.md) | A restore waited until each empty shard was idle, which a client could prevent for ever, so a claim now ends the shard's snapshots and turns new requests away. |
@@ -25,6 +26,7 @@
 | [restore-slow-link](restore-slow-link.md) | A restore failed every time if a batch could not reach a majority within a deadline, so it now sends smaller ones once its requests fail. |
 | [restore-until-again](restore-until-again.md) | A restore was named by a position that moved with every checkpoint, and is now named by its last transaction. |
 | [restored-over](restored-over.md) | raft-engine panicked at a gap between two log files, so the files are now checked to follow on from each other first, and a gap is reported as damage. |
+| [s3-errors](s3-errors.md) | A restore died after five seconds of 503s, and a continuous backup retried for ever with a token that had expired. |
 | [s3-late-manifest](s3-late-manifest.md) | An upload that a gateway had held landed on top of the last manifest, so the manifest is now replaced only by compare-and-swap. |
 | [s3-leaked-leases](s3-leaked-leases.md) | Each start that could not write its manifest left a lease under a new ID, so the ID is now stored first. |
 | [s3-outage](s3-outage.md) | A failed upload ended the command within seconds, and is now tried again for as long as an outage of the cluster is waited out. |

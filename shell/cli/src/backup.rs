@@ -6,6 +6,7 @@
 //! | [`restore`](mod@restore), [`replay`] | filling a cluster, and reading a backup as of one moment |
 //! | [`format`](mod@format), [`legacy`] | the files of a backup, and those of older formats |
 //! | [`store`] | a directory, or a bucket of S3-compatible storage |
+//! | [`patience`] | how long an outage of either is waited out |
 //! | [`cluster`], [`jobs`] | requests to the shards, and the threads that send them |
 
 mod cluster;
@@ -14,6 +15,7 @@ mod format;
 mod jobs;
 mod legacy;
 mod pace;
+mod patience;
 mod replay;
 mod restore;
 mod store;
@@ -25,12 +27,12 @@ pub use self::{
     create::{BackupArgs, Partial, backup},
     restore::{RestoreArgs, restore},
 };
-use crate::options::Host;
+use crate::options::Hosts;
 
 #[derive(clap::Args)]
 struct ClusterArgs {
     #[command(flatten)]
-    host: Host,
+    host: Hosts,
     /// How many shards to copy at once
     #[arg(long, default_value = "4", value_parser = value_parser!(u8).range(1..))]
     jobs: u8,

@@ -6,12 +6,11 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use tallyport_client::Client;
-use tallyport_model::placement::{AdminAnswer, Role};
+use tallyport_model::placement::AdminAnswer;
 
 use crate::{
     admin::{Admin, POLL_INTERVAL, reason_to_wait},
-    options::{Host, address},
+    options::{Hosts, address},
     progress::Progress,
     status::LOST_MAJORITY,
 };
@@ -25,21 +24,14 @@ pub struct Args {
     #[arg(value_name = "NODE_ADDR", value_parser = address)]
     node: String,
     #[command(flatten)]
-    host: Host,
+    host: Hosts,
 }
 
 pub fn run(Args { node, host }: Args) -> Result<()> {
-    // The node exits when it is done, so it cannot be the one to say so.
-    let status = Admin::without_retries(host.client()?).status()?;
+    let members = host.follow()?;
+    let status = Admin::without_retries(members.client()).status()?;
     ensure!(!status.lost_majority, "no node can be decommissioned now, because {LOST_MAJORITY}");
-    let stays = status.nodes.into_iter().filter(|other| other.up && other.role == Role::Active);
-    let mut hosts: Vec<_> = stays.map(|other| other.addr).collect();
-    let credentials = host.credentials.load()?;
-    hosts.insert(0, host.host);
-    if hosts.iter().any(|host| *host != node) {
-        hosts.retain(|host| *host != node);
-    }
-    let mut admin = Admin::with_retries(Client::new(hosts).with_credentials(credentials));
+    let mut admin = Admin::with_retries(members.client());
     let mut progress = Progress::new();
     let (mut checked, mut lost_majority) = (Instant::now(), false);
     loop {

@@ -16,7 +16,7 @@ use tallyport_client::{
     redis::{self, Cmd, FromRedisValue},
 };
 
-use crate::options::Host;
+use crate::options::{Host, Hosts};
 
 /// How long a consumer that has caught up waits before it asks again.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -52,7 +52,7 @@ pub struct KeyArgs {
     #[arg(long, value_name = "COUNT")]
     limit: Option<usize>,
     #[command(flatten)]
-    host: Host,
+    host: Hosts,
 }
 
 #[derive(clap::Args)]
@@ -70,7 +70,7 @@ pub struct ChangesArgs {
     #[arg(long, value_name = "I/N", value_parser = part)]
     part: Option<(u16, u16)>,
     #[command(flatten)]
-    host: Host,
+    host: Hosts,
 }
 
 fn period(text: &str) -> Result<u32, &'static str> {
@@ -115,7 +115,7 @@ fn print_status(host: &Host) -> Result<()> {
 }
 
 fn print_key(KeyArgs { key, json, limit, host }: KeyArgs) -> Result<()> {
-    let (mut client, mut output) = (host.client()?, BufWriter::new(io::stdout().lock()));
+    let (mut client, mut output) = (host.follow()?.client(), BufWriter::new(io::stdout().lock()));
     let (mut cursor, mut left) = (None::<String>, limit.unwrap_or(usize::MAX));
     while left > 0 {
         let mut command = redis::cmd("HISTORY");
@@ -163,7 +163,7 @@ pub fn changes(args: ChangesArgs) -> Result<()> {
 }
 
 fn print_changes(ChangesArgs { since, after, follow, part, host }: ChangesArgs) -> Result<()> {
-    let (mut client, mut output) = (host.client()?, io::stdout().lock());
+    let (mut client, mut output) = (host.follow()?.client(), io::stdout().lock());
     let mut start = after.map(|it| ("AFTER", it)).or(since.map(|it| ("SINCE", it)));
     let (mut end, mut has_begun) = (None, false);
     loop {
@@ -171,8 +171,10 @@ fn print_changes(ChangesArgs { since, after, follow, part, host }: ChangesArgs) 
         command.arg(&start).arg(part.map(|(index, count)| ("PART", index, count)));
         let (next, lines, head): (String, Vec<String>, String) = match client.insist(&command) {
             // A follower that has begun waits out any outage, since it would only resume here.
-            Err(Error::Unreachable { .. } | Error::Unsettled { .. }) if follow && has_begun => {
-                eprintln!("... the feed is not available; still trying");
+            Err(error @ (Error::Unreachable { .. } | Error::Unsettled { .. }))
+                if follow && has_begun =>
+            {
+                eprintln!("... the feed is not available ({error}); still trying");
                 continue;
             }
             reply => reply.map_err(add_advice)?,

@@ -7,10 +7,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use redis::{Arg, Cmd, Connection, FromRedisValue, RedisError, RedisResult, Value};
+use redis::{Arg, Cmd, Connection, ErrorKind, FromRedisValue, RedisError, RedisResult, Value};
 
 use crate::{
-    Credentials, Outcome, RetryBudget, SlotRange, Transaction, retry::Backoff, slot_map::SlotMap,
+    Credentials, Members, Outcome, RetryBudget, SlotRange, Transaction, members, retry::Backoff,
+    slot_map::SlotMap,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -36,6 +37,8 @@ pub struct Client {
     current: usize,
     /// Only if the client routes.
     slot_map: Option<SlotMap>,
+    /// Only if it follows the cluster's members, from which `hosts` is then taken.
+    members: Option<Members>,
     reply_timeout: Duration,
     timeout: Duration,
     retry_budget: RetryBudget,
@@ -112,6 +115,7 @@ impl Client {
             credentials: Credentials::default(),
             current: 0,
             slot_map: None,
+            members: None,
             reply_timeout: REPLY_TIMEOUT,
             timeout: TIMEOUT,
             retry_budget: RetryBudget::default(),
@@ -143,6 +147,10 @@ impl Client {
     /// ports, from which the client learns the other nodes. It then keeps a connection to each leader.
     pub fn with_routing(self) -> Client {
         Client { slot_map: Some(SlotMap::default()), ..self }
+    }
+
+    pub(crate) fn following(self, members: Members) -> Client {
+        Client { members: Some(members), ..self }
     }
 
     fn disconnected(mut self) -> Client {
@@ -279,21 +287,53 @@ impl Client {
     }
 
     fn connect(&mut self) -> Result<(), Error> {
-        let mut hosts_left = self.hosts.len();
-        while self.hosts[self.current].connection.is_none() {
-            match self.open() {
-                Ok(connection) => self.hosts[self.current].connection = Some(connection),
-                Err(cause) => {
-                    refusal(&cause).map_or(Ok(()), Err)?;
-                    let host = self.leave_host(&cause);
-                    hosts_left -= 1;
-                    if hosts_left == 0 {
-                        return Err(Error::Unreachable { host, cause });
-                    }
+        if self.hosts[self.current].connection.is_some() {
+            return Ok(());
+        }
+        self.adopt_members();
+        let (mut hosts_left, mut refused) = (self.hosts.len(), None);
+        loop {
+            let cause = match self.open().and_then(|it| self.check_cluster(it)) {
+                Ok(connection) => {
+                    self.hosts[self.current].connection = Some(connection);
+                    return Ok(());
                 }
+                Err(cause) => cause,
+            };
+            // A stranger may have taken a member's address, so its refusal counts only if no member answers.
+            refused = refused.or(refusal(&cause));
+            refused.take_if(|_| self.members.is_none()).map_or(Ok(()), Err)?;
+            let host = self.leave_host(&cause);
+            hosts_left -= 1;
+            if hosts_left == 0 {
+                return Err(refused.unwrap_or(Error::Unreachable { host, cause }));
             }
         }
-        Ok(())
+    }
+
+    /// Takes the latest list of members. The turn stays with the same host, if that is still listed.
+    fn adopt_members(&mut self) {
+        let Some(members) = &self.members else { return };
+        let latest = members.addresses();
+        let next = &self.hosts[self.current].address;
+        self.current = latest.iter().position(|it| it == next).unwrap_or(0);
+        self.hosts = latest.into_iter().map(Host::new).collect();
+    }
+
+    fn check_cluster(&self, mut connection: Connection) -> RedisResult<Connection> {
+        let Some(expected) = self.members.as_ref().and_then(Members::cluster) else {
+            return Ok(connection);
+        };
+        match members::cluster_in(&members::cluster_query().query(&mut connection)?) {
+            Some(cluster) if cluster == expected => Ok(connection),
+            Some(_) => {
+                let host = &self.hosts[self.current].address;
+                let detail =
+                    format!("another cluster, or a copy of this one, now answers at {host}");
+                Err(redis::make_extension_error("ERR".into(), Some(detail)))
+            }
+            None => Err((ErrorKind::Client, "it is in no cluster").into()),
+        }
     }
 
     fn open(&self) -> RedisResult<Connection> {

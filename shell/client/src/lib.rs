@@ -26,6 +26,7 @@
 
 mod client;
 mod credentials;
+mod members;
 mod retry;
 mod slot_map;
 mod transaction;
@@ -34,6 +35,7 @@ pub use client::{Client, Error, Location};
 #[cfg(feature = "clap")]
 pub use credentials::CredentialOptions;
 pub use credentials::Credentials;
+pub use members::Members;
 pub use redis;
 pub use retry::RetryBudget;
 pub use slot_map::SlotRange;

@@ -1,13 +1,12 @@
 //! Sending control requests to a cluster's shards, through whichever node answers.
 
 use std::{
-    sync::{Mutex, OnceLock},
-    thread,
+    sync::Mutex,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use tallyport_client::{Client, Credentials, Error, redis};
+use tallyport_client::{Client, Error, Members, redis};
 use tallyport_model::{
     GroupId,
     backup::PageFetch,
@@ -17,67 +16,35 @@ use tallyport_model::{
     step::MAX_VALUE_BYTES,
 };
 
-use super::pace::Pace;
-use crate::{admin::Admin, options::Host};
+use super::{
+    pace::Pace,
+    patience::{Patience, Stopped, TIMEOUT},
+};
 
-/// How long one shard or a bucket may fail to answer, unless the command runs until it is stopped.
-pub const TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a client resends by itself, before the command looks at its deadline.
 const RETRY_PERIOD: Duration = Duration::from_secs(2);
-/// How many other nodes are used if the one given by `--host` fails.
-const FALLBACK_HOSTS: usize = 4;
 
 pub struct Cluster {
     /// Every request names it, since another cluster may come to answer at the same addresses.
     id: Option<String>,
-    hosts: Vec<String>,
-    credentials: Credentials,
+    members: Members,
     idle_clients: Mutex<Vec<Client>>,
     /// When any job last had an answer.
     answered_at: Mutex<Instant>,
     pace: Mutex<Pace>,
-    /// Whether to wait out an outage of any length.
-    pub waits_for_ever: bool,
-    /// Once this is set, no request is sent after that time.
-    pub stop_at: OnceLock<Instant>,
+    pub patience: Patience,
 }
 
-/// The command ran out of time after it was told to stop.
-#[derive(Debug, thiserror::Error)]
-#[error("it was stopped")]
-pub struct Stopped;
-
 impl Cluster {
-    pub fn new(host: &Host, status: &Status) -> Result<Cluster> {
-        let mut cluster = Cluster {
+    pub fn new(members: Members, status: &Status, patience: Patience) -> Cluster {
+        Cluster {
             id: status.cluster.clone(),
-            hosts: vec![host.host.clone()],
-            credentials: host.credentials.load()?,
+            members,
             idle_clients: Mutex::default(),
             answered_at: Mutex::new(Instant::now()),
             pace: Mutex::default(),
-            waits_for_ever: false,
-            stop_at: OnceLock::new(),
-        };
-        cluster.add_fallback_hosts(status);
-        Ok(cluster)
-    }
-
-    /// Adds a few more nodes to send requests through. From here, an address that a node advertises
-    /// may lead nowhere or to another cluster, so each is asked which cluster it is in.
-    fn add_fallback_hosts(&mut self, status: &Status) {
-        let others = status.nodes.iter().filter(|node| node.up && node.addr != self.hosts[0]);
-        let verify = |host: &String| {
-            let client = Client::new([host]).with_credentials(self.credentials.clone());
-            let cluster = Admin::without_retries(client).status().ok()?.cluster;
-            (cluster == status.cluster).then(|| host.clone())
-        };
-        let verified: Vec<_> = thread::scope(|scope| {
-            let asked = others.take(FALLBACK_HOSTS).map(|node| scope.spawn(|| verify(&node.addr)));
-            let asked: Vec<_> = asked.collect();
-            asked.into_iter().filter_map(|it| it.join().expect("it does not panic")).collect()
-        });
-        self.hosts.extend(verified);
+            patience,
+        }
     }
 
     /// Sends a request to one shard, until it responds. Every such request is idempotent.
@@ -151,7 +118,7 @@ impl Cluster {
     ) -> Result<Vec<ControlResponse>> {
         let (mut command, mut deadline) = (next_try(false), Instant::now() + TIMEOUT);
         loop {
-            if self.stop_at.get().is_some_and(|at| *at <= Instant::now()) {
+            if self.patience.has_run_out() {
                 bail!(Stopped);
             }
             let answered_at = || self.answered_at.lock().expect("no holder panics");
@@ -169,7 +136,7 @@ impl Cluster {
                 deadline = deadline.max(*answered_at() + TIMEOUT);
             }
             if deadline <= Instant::now() {
-                if !self.waits_for_ever {
+                if !self.patience.waits_for_ever {
                     return Err(add_advice(error));
                 }
                 eprintln!("... {error}; still trying");
@@ -182,10 +149,7 @@ impl Cluster {
     fn with_client<T>(&self, work: impl FnOnce(&mut Client) -> T) -> T {
         let idle_clients = || self.idle_clients.lock().expect("no holder panics");
         let idle = idle_clients().pop();
-        let mut client = idle.unwrap_or_else(|| {
-            let client = Client::new(&self.hosts).with_credentials(self.credentials.clone());
-            client.with_timeout(RETRY_PERIOD)
-        });
+        let mut client = idle.unwrap_or_else(|| self.members.client().with_timeout(RETRY_PERIOD));
         let result = work(&mut client);
         idle_clients().push(client);
         result

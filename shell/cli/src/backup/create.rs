@@ -24,6 +24,7 @@ use signal_hook::{
     flag,
     iterator::Signals,
 };
+use tallyport_client::Members;
 use tallyport_model::{
     Blob, GroupId, SlotMap, Timestamp,
     backup::{
@@ -38,13 +39,14 @@ use tallyport_model::{
 
 use super::{
     ClusterArgs,
-    cluster::{Cluster, Stopped, TIMEOUT},
+    cluster::Cluster,
     format::{
         self, CHANGES, Checkpoint, FILE_BYTES, MANIFEST, Manifest, PARTIAL, Pages, Segment, Series,
         ShardFiles,
     },
     format_time,
     jobs::{Semaphore, Stage},
+    patience::{Patience, Stopped, TIMEOUT},
     store::{Outage, Store, Version},
 };
 use crate::{
@@ -61,8 +63,6 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(20);
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 /// A shard takes tenths of a second to make its pin, so each job asks so many shards ahead.
 const PINS_PER_JOB: u8 = 8;
-/// How long to pause before a bucket that has failed is tried again.
-const STORE_PAUSE: Duration = Duration::from_secs(1);
 /// After a signal, a continuous backup has this long to reach a last checkpoint.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 /// Nodes can read each other's clocks in this time.
@@ -137,17 +137,18 @@ pub fn backup(args: BackupArgs) -> Result<()> {
 impl Backup {
     /// Begins a new backup, or finds the one to resume.
     fn open(args: &BackupArgs) -> Result<Backup> {
-        let store = Store::open(args.to.clone())?;
+        let patience = Patience::new(args.follow);
+        let store = Store::open(args.to.clone())?.with_patience(patience.clone());
         let (existing, stored) = find_backup_to_resume(&store, args.follow)?.unzip();
         store.check_conditions()?;
         let is_new = !existing.as_ref().is_some_and(Manifest::has_begun);
-        let (overview, down) = find_down_shards(&args.cluster, is_new)?;
+        let members = args.cluster.host.follow()?;
+        let (overview, down) = find_down_shards(&members, is_new)?;
         ensure!(
             existing.as_ref().is_none_or(|it| it.cluster == overview.status.cluster),
             "{store} is not empty, and holds a backup of another cluster; give --to a new one"
         );
-        let mut cluster = Cluster::new(&args.cluster.host, &overview.status)?;
-        cluster.waits_for_ever = args.follow;
+        let cluster = Cluster::new(members, &overview.status, patience);
         let (writer, id) = (random() as u32, existing.as_ref().map_or_else(random, |it| it.id));
         let manifest = existing.filter(Manifest::has_begun).unwrap_or_else(|| {
             let files = ShardFiles { copy: ShardCopy::default(), pages: Series::default() };
@@ -185,7 +186,7 @@ impl Backup {
             backup.resume()?
         }
         if let Some(warning) = backup.manifest().0.warning() {
-            backup.retry(|| backup.store.write(PARTIAL, format!("{warning}\n").as_bytes()))?;
+            backup.store.write(PARTIAL, format!("{warning}\n").as_bytes())?;
         }
         Ok(backup)
     }
@@ -230,9 +231,9 @@ impl Backup {
         }
     }
 
-    /// Makes checkpoints until one has been begun after a signal, or until there is no time left.
+    /// Makes checkpoints until one has been begun after a signal. It fails if there is no time for that one.
     fn follow(&self, interval: Duration) -> Result<()> {
-        let is_stopping = || self.cluster.stop_at.get().is_some();
+        let is_stopping = || self.cluster.patience.is_stopping();
         let (mut progress, mut began, mut is_last) = (Progress::new(), Instant::now(), false);
         while !is_last {
             while began.elapsed() < interval && !is_stopping() {
@@ -241,7 +242,11 @@ impl Backup {
             (began, is_last) = (Instant::now(), is_stopping());
             let clocks_read = if is_last { self.await_clocks() } else { Ok(()) };
             match clocks_read.and_then(|()| self.make_checkpoint()) {
-                Err(error) if error.is::<Stopped>() => break,
+                Err(error) if error.is::<Stopped>() => bail!(
+                    "it was stopped before it could make a last checkpoint, and has only {}; run the \
+                     same command to resume it",
+                    self.describe()
+                ),
                 result => result?,
             }
             progress.show(format!("following, with {}", self.describe()));
@@ -262,7 +267,7 @@ impl Backup {
     fn stop(&self) {
         let is_following = self.manifest().0.checkpoints.is_some();
         let timeout = if is_following { STOP_TIMEOUT } else { Duration::ZERO };
-        self.cluster.stop_at.get_or_init(|| Instant::now() + timeout);
+        self.cluster.patience.stop_after(timeout);
     }
 
     fn describe(&self) -> String {
@@ -319,7 +324,7 @@ impl Backup {
         let mut fetch = PageFetch::new(self.export_request(bookmark));
         let on_piece = || *self.paged_at.lock().expect("no holder panics") = Instant::now();
         let ask = || self.cluster.fetch(shard, &mut fetch, on_piece);
-        await_page(shard, ask, &self.paged_at, self.cluster.waits_for_ever, Instant::now)
+        await_page(shard, ask, &self.paged_at, self.cluster.patience.waits_for_ever, Instant::now)
     }
 
     fn record_pages(&self, shard: usize, files: ShardFiles) -> Result<()> {
@@ -422,7 +427,7 @@ impl Backup {
     /// Returns the file's size.
     fn write_file(&self, name: &str, value: &impl Serialize) -> Result<u64> {
         let contents = format::encode_file(self.id, name, value);
-        self.retry(|| self.store.write(name, &contents)).map(|()| contents.len() as u64)
+        self.store.write(name, &contents).map(|()| contents.len() as u64)
     }
 
     /// Writes the manifest with a change, which takes effect here only once it is durable.
@@ -431,30 +436,9 @@ impl Backup {
         let mut next = self.manifest().0.clone();
         change(&mut next);
         let contents = next.encode();
-        let replace = || self.store.replace(MANIFEST, stored.as_ref(), self.writer, &contents);
-        *stored = Some(self.retry(replace)?);
+        *stored = Some(self.store.replace(MANIFEST, stored.as_ref(), self.writer, &contents)?);
         change(&mut self.manifest().0);
         Ok(())
-    }
-
-    /// Waits out an outage of the storage for as long as one of the cluster.
-    fn retry<T>(&self, write: impl Fn() -> Result<T>) -> Result<T> {
-        let deadline = Instant::now() + TIMEOUT;
-        loop {
-            match write() {
-                Err(error) if error.is::<Outage>() => {
-                    if self.cluster.stop_at.get().is_some_and(|at| *at <= Instant::now()) {
-                        return Err(error.context(Stopped));
-                    }
-                    if !self.cluster.waits_for_ever && deadline <= Instant::now() {
-                        return Err(error);
-                    }
-                    eprintln!("... {error:#}; still trying");
-                    sleep(STORE_PAUSE);
-                }
-                result => return result,
-            }
-        }
     }
 
     /// Takes or renews a lease, and checks that the shard still continues what has been copied.
@@ -587,8 +571,8 @@ fn find_backup_to_resume(store: &Store, follow: bool) -> Result<Option<(Manifest
 }
 
 /// Returns the cluster's state and, for a new backup, the shards that stay without a leader.
-fn find_down_shards(cluster: &ClusterArgs, is_new: bool) -> Result<(Overview, Vec<usize>)> {
-    let (mut admin, began) = (Admin::with_retries(cluster.host.client()?), Instant::now());
+fn find_down_shards(members: &Members, is_new: bool) -> Result<(Overview, Vec<usize>)> {
+    let (mut admin, began) = (Admin::with_retries(members.client()), Instant::now());
     loop {
         let overview = admin.overview()?;
         let Overview { status, shards, .. } = &overview;

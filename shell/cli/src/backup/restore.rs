@@ -6,6 +6,7 @@ use std::{collections::BTreeMap, path::PathBuf, sync::atomic::Ordering::Relaxed}
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
+use tallyport_client::Members;
 use tallyport_model::{
     Slot, SlotMap, codec,
     control::{ControlRequest, ControlResponse, Entry, RestorePhase},
@@ -18,6 +19,7 @@ use super::{
     cluster::Cluster,
     format_time,
     jobs::Stage,
+    patience::Patience,
     replay::{Moment, Reader, Sink, Totals},
     store::Store,
 };
@@ -57,7 +59,11 @@ fn time(text: &str) -> Result<UnixMillis, &'static str> {
 
 pub fn restore(args: RestoreArgs) -> Result<()> {
     let refused = || format!("nothing was restored from {}", args.from.display());
-    let store = Store::open(args.from.clone());
+    // Checking a large backup takes long enough for --host to be gone afterwards.
+    let members = (!args.check).then(|| args.cluster.host.follow()).transpose()?;
+    // A second run would begin again, so a restore waits for its bucket as long as it takes.
+    let patience = Patience::new(!args.check);
+    let store = Store::open(args.from.clone()).map(|store| store.with_patience(patience));
     let reader = store.and_then(|it| Reader::open(it, args.cluster.jobs)).with_context(refused)?;
     let moment = reader.verify(args.until).with_context(refused)?;
     let warning = reader.manifest.warning();
@@ -68,8 +74,8 @@ pub fn restore(args: RestoreArgs) -> Result<()> {
             "the backup is undamaged but PARTIAL; give --allow-partial to use it"
         );
     }
-    if !args.check {
-        return restore_moment(&args, &reader, &moment);
+    if let Some(members) = members {
+        return restore_moment(&args, members, &reader, &moment);
     }
     let totals = reader.replay(&moment, args.buffer.0, "replayed", || Discard)?;
     let state = if warning.is_some() { "undamaged but PARTIAL" } else { "whole" };
@@ -83,9 +89,14 @@ pub fn restore(args: RestoreArgs) -> Result<()> {
     Ok(())
 }
 
-fn restore_moment(args: &RestoreArgs, reader: &Reader, moment: &Moment) -> Result<()> {
-    let status = Admin::with_retries(args.cluster.host.client()?).status()?;
-    let cluster = Cluster::new(&args.cluster.host, &status)?;
+fn restore_moment(
+    args: &RestoreArgs,
+    members: Members,
+    reader: &Reader,
+    moment: &Moment,
+) -> Result<()> {
+    let status = Admin::with_retries(members.client()).status()?;
+    let cluster = Cluster::new(members, &status, Patience::new(false));
     let (target, is_filled) = Target::claim(cluster, restore_id(reader, moment))?;
     let unfinished = || {
         let until = args.until.map(|_| "").unwrap_or(" (if the backup has not grown meanwhile)");

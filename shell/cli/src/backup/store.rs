@@ -12,24 +12,38 @@ use std::{
     io::{self, ErrorKind, Write},
     os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    thread::sleep,
+    time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Chain, Context, Result, anyhow, ensure};
 use object_store::{
-    Error, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion,
+    Error, ObjectStore, ObjectStoreExt, PutMode, RetryError, UpdateVersion,
     aws::{AmazonS3, AmazonS3Builder},
     path::Path as ObjectPath,
 };
 use tokio::runtime::{self, Runtime};
 
+use super::patience::{Patience, Stopped, TIMEOUT};
+
 /// How the name of a file ends until it is put in its place.
 const DRAFT: &str = ".draft";
 /// The object with which a bucket is tested. Most servers never store it.
 const PROBE: &str = "probe.draft";
+/// How long to pause before a bucket that has failed is tried again.
+const PAUSE: Duration = Duration::from_secs(1);
+/// S3's names for errors that come with the status 400.
+const EXPIRED_CODES: [&str; 2] = ["ExpiredToken", "TokenRefreshRequired"];
+const PASSING_CODES: [&str; 3] = ["RequestTimeout", "IncompleteBody", "Throttling"];
 
 pub struct Store {
     location: PathBuf,
     bucket: Option<Bucket>,
+    /// Without this, an [`Outage`] is returned at once.
+    patience: Option<Patience>,
+    /// Until something has answered, its address is more likely wrong than down.
+    has_answered: AtomicBool,
 }
 
 struct Bucket {
@@ -52,8 +66,12 @@ pub struct Superseded;
 
 /// A bucket failed in a way that may pass. The same request may be made again.
 #[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct Outage(String);
+#[error("{message}")]
+pub struct Outage {
+    message: String,
+    /// Whether the server said so itself.
+    is_reply: bool,
+}
 
 impl Store {
     /// `location` is a directory or `s3://BUCKET/PREFIX`.
@@ -63,7 +81,34 @@ impl Store {
             ensure!(scheme == "s3", "give a directory or s3://BUCKET/PREFIX, and not {scheme}://");
             Bucket::open(AmazonS3Builder::from_env(), rest)
         });
-        Ok(Store { bucket: bucket.transpose()?, location })
+        let (bucket, has_answered) = (bucket.transpose()?, AtomicBool::new(false));
+        Ok(Store { bucket, location, patience: None, has_answered })
+    }
+
+    /// Has every call wait out an outage, for as long as one of the cluster.
+    pub fn with_patience(self, patience: Patience) -> Store {
+        Store { patience: Some(patience), ..self }
+    }
+
+    fn retry<T>(&self, request: impl Fn() -> Result<T>) -> Result<T> {
+        let deadline = Instant::now() + TIMEOUT;
+        loop {
+            let result = request();
+            let outage = result.as_ref().err().and_then(|error| error.downcast_ref::<Outage>());
+            self.has_answered.fetch_or(outage.is_none_or(|it| it.is_reply), Relaxed);
+            let Some((outage, patience)) = outage.zip(self.patience.as_ref()) else {
+                return result;
+            };
+            if patience.has_run_out() {
+                return result.context(Stopped);
+            }
+            let is_too_long = !patience.waits_for_ever && deadline <= Instant::now();
+            if is_too_long || !self.has_answered.load(Relaxed) {
+                return result;
+            }
+            eprintln!("... {self}: {outage}; still trying");
+            sleep(PAUSE);
+        }
     }
 
     pub fn directory(&self) -> Option<&Path> {
@@ -86,12 +131,13 @@ impl Store {
                 Ok(files.iter().all(|it| it.file_name().to_string_lossy().ends_with(DRAFT)))
             }
         };
-        is_empty().with_context(|| format!("cannot write to {self}"))
+        self.retry(is_empty).with_context(|| format!("cannot write to {self}"))
     }
 
     /// Refuses a server that ignores the conditions on which [`Store::replace`] depends.
     pub fn check_conditions(&self) -> Result<()> {
-        let checked = self.bucket.as_ref().map_or(Ok(()), Bucket::check_conditions);
+        let checked =
+            self.bucket.as_ref().map_or(Ok(()), |it| self.retry(|| it.check_conditions()));
         checked.with_context(|| format!("cannot write to {self}"))
     }
 
@@ -103,7 +149,7 @@ impl Store {
     /// As [`Store::read`], for a file that may then be replaced.
     pub fn read_version(&self, name: &str) -> Result<Option<Version>> {
         let version = match &self.bucket {
-            Some(bucket) => bucket.read(name),
+            Some(bucket) => self.retry(|| bucket.read(name)),
             None => match fs::read(self.location.join(name)) {
                 Ok(contents) => Ok(Some(Version { contents, e_tag: None })),
                 Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
@@ -117,9 +163,9 @@ impl Store {
     /// An upload may arrive late, so one name must never be given two different contents.
     pub fn write(&self, name: &str, contents: &[u8]) -> Result<()> {
         let written = match &self.bucket {
-            Some(bucket) => {
+            Some(bucket) => self.retry(|| {
                 bucket.put(name, contents, PutMode::Overwrite).map(drop).map_err(classify)
-            }
+            }),
             None => write_private(&self.location.join(name), contents),
         };
         written.with_context(|| format!("cannot write {self}/{name}"))
@@ -139,7 +185,7 @@ impl Store {
             return Ok(old.clone());
         }
         let replaced = match &self.bucket {
-            Some(bucket) => bucket.replace(name, old, contents),
+            Some(bucket) => self.retry(|| bucket.replace(name, old, contents)),
             None => {
                 let draft = self.location.join(format!("{name}.{writer:08x}{DRAFT}"));
                 let swapped = write_private(&draft, contents).and_then(|()| {
@@ -206,7 +252,11 @@ impl Bucket {
                 match self.read(name)? {
                     Some(found) if found.contents == contents => Ok(found.e_tag),
                     found if found.as_ref().map(|it| &it.e_tag) == old.map(|it| &it.e_tag) => {
-                        Err(Outage("it is being uploaded already".into()).into())
+                        Err(Outage {
+                            message: "it is being uploaded already".into(),
+                            is_reply: true,
+                        }
+                        .into())
                     }
                     _ => Err(Superseded.into()),
                 }
@@ -235,11 +285,26 @@ fn if_tag_is(e_tag: Option<String>) -> PutMode {
     PutMode::Update(UpdateVersion { e_tag, version: None })
 }
 
-/// The message of such an error already repeats those of its causes.
+/// Tells the failures that may pass from those that would only be repeated. The message of such an
+/// error already repeats those of its causes.
 fn classify(error: Error) -> anyhow::Error {
+    let reply = Chain::new(&error).find_map(|cause| cause.downcast_ref::<RetryError>());
+    let status = reply.and_then(RetryError::status).map(|status| status.as_u16());
+    let body = reply.and_then(RetryError::body).unwrap_or_default();
+    let has_code = |code: &&str| body.contains(&format!("<Code>{code}</Code>"));
+    if EXPIRED_CODES.iter().any(has_code) {
+        return anyhow!(
+            "the credentials have expired; renew them, and run the same command again ({error})"
+        );
+    }
+    let is_final = matches!(status, Some(400..=499))
+        && !matches!(status, Some(408 | 429))
+        && !PASSING_CODES.iter().any(has_code);
     match error {
-        Error::Generic { .. } => Outage(error.to_string()).into(),
-        _ => anyhow::anyhow!("{error}"),
+        Error::Generic { .. } if !is_final => {
+            Outage { message: error.to_string(), is_reply: status.is_some() }.into()
+        }
+        _ => anyhow!("{error}"),
     }
 }
 

@@ -78,6 +78,11 @@ pub fn info_fields(node: &Shared) -> Vec<InfoField> {
             value: format!("{:?}", node.address_book.node),
         },
     ];
+    info_fields.extend(node.address_book.cluster().map(|cluster| InfoField {
+        section: "Server",
+        name: "cluster_id",
+        value: format!("{:016x}", cluster.0),
+    }));
     let node_metrics = node_metrics(node, &node.worker_metrics()).into_iter();
     info_fields.extend(node_metrics.map(|(section, name, value)| InfoField {
         section,

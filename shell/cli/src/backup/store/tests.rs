@@ -21,6 +21,8 @@ struct Server {
     /// Whether to fail the next upload, and keep it in `held`.
     holds_next: bool,
     held: Option<Request>,
+    /// The status and the code of the errors with which to answer the next requests.
+    errors: Vec<(u16, &'static str)>,
 }
 
 struct Request {
@@ -31,6 +33,9 @@ struct Request {
 
 impl Server {
     fn answer(&mut self, request: Request) -> (u16, Vec<u8>) {
+        if let Some((status, code)) = self.errors.pop() {
+            return (status, format!("<Error><Code>{code}</Code></Error>").into());
+        }
         let path = request.line.split(' ').nth(1).unwrap().to_owned();
         let old = self.objects.get(&path);
         if request.line.starts_with("GET") {
@@ -92,7 +97,10 @@ fn bucket() -> (Store, Arc<Mutex<Server>>) {
     let shared = Arc::clone(&server);
     thread::spawn(move || listener.incoming().for_each(|it| serve(it.unwrap(), &shared)));
     let bucket = Some(Bucket::open(builder, "backups/monday").unwrap());
-    (Store { location: "s3://backups/monday".into(), bucket }, server)
+    (
+        Store { bucket, location: "s3://backups/monday".into(), ..Store::open("".into()).unwrap() },
+        server,
+    )
 }
 
 #[test]
@@ -118,6 +126,25 @@ fn an_upload_that_seemed_to_fail_is_not_taken_for_another_run() {
     server.lock().unwrap().complete_held_upload();
     let version = store.replace(NAME, None, 1, b"1").unwrap();
     store.replace(NAME, Some(&version), 1, b"2").unwrap();
+}
+
+#[test]
+fn a_read_outlasts_a_bucket_that_asks_it_to_slow_down() {
+    let (store, server) = bucket();
+    store.write(NAME, b"1").unwrap();
+    server.lock().unwrap().errors = vec![(503, "SlowDown"), (400, "RequestTimeout")];
+    assert_eq!(store.with_patience(Patience::new(false)).read(NAME).unwrap().unwrap(), b"1");
+}
+
+#[test]
+fn an_expired_token_or_another_final_refusal_is_reported_and_not_waited_out() {
+    let (store, server) = bucket();
+    let store = store.with_patience(Patience::new(true));
+    for (code, words) in [("ExpiredToken", "credentials have expired"), ("InvalidToken", "400")] {
+        server.lock().unwrap().errors = vec![(400, code)];
+        let error = format!("{:#}", store.write(NAME, b"1").unwrap_err());
+        assert!(error.contains(words), "{error}");
+    }
 }
 
 #[test]
