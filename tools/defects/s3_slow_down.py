@@ -29,13 +29,13 @@ def check():
         require(any(said.startswith("backed up") for said in backup.stdout), "the backup failed")
 
         done = target.command("restore", "--from", "s3://backups/monday")
-        require(done.returncode == 0, f"the restore said {done.stdout.strip():.200}")
+        require(done.returncode == 0, f"the restore said {done.stdout.strip()!r:.200}")
         require(target.client().insist("GET", "sword") == b"ann", "the key was not restored")
 
         is_expired = True
         eventually(20, lambda: backup.poll() is None and "the backup still runs", "with an expired token")
         said = backup.stderr.read()
-        require(backup.returncode != 0 and "credentials have expired" in said, f"the backup said {said:.200}")
+        require(backup.returncode != 0 and "credentials have expired" in said, f"the backup said {said!r:.200}")
 
 
 judge(check)
