@@ -53,9 +53,14 @@ pub const MAX_UNAUTHENTICATED_BYTES: usize = 16 << 10;
 pub const MAX_IN_FLIGHT_BYTES: usize = 4 << 20;
 /// A pipeline has at most this many steps in a batch, and this many other requests in flight.
 pub const PIPELINE_WIDTH: Threshold = Threshold::new(1000, 9);
-/// When the oldest command has been served this many times in a row, with no failure, the commands
-/// behind them count as having been read no earlier than the first of those times.
+/// A pipeline with more commands than this is long. So many successes in a row show that one is being served.
 pub const PROMPT_RUN: usize = 128;
+/// This much input that cannot be queued yet may hold as many commands as a long pipeline.
+pub const LONG_BACKLOG_BYTES: usize = 16 * PROMPT_RUN;
+/// A command in a long pipeline that has used its time behind successes still has this long at the head.
+pub const TIME_AT_HEAD: Duration = Duration::from_millis(500);
+/// A node lets a request wait for this long from when its time began to run.
+pub const REQUEST_TIME: Duration = Duration::from_secs(2);
 /// With more commands than this queued, a connection that is not shared carries a bulk load. Each of
 /// its commands counts towards such a run, even if many are served at once.
 pub const BULK_LOAD_DEPTH: usize = 1024;
@@ -72,9 +77,6 @@ pub const MAX_ASYNC: usize = 16_384;
 /// The unit in which a connection is served. It is the most that is read at once, that is read ahead,
 /// that is run between two writes, that goes in most batches, and that may be unsent before commands stop.
 pub const BUFFER_BYTES: usize = 64 << 10;
-/// How much is read ahead while output is stuck. Many clients send a whole pipeline before they
-/// read any reply, and would wait for us while we waited for them.
-pub const MAX_STALLED_INPUT_BYTES: usize = 32 << 20;
 /// A command of this size or more is large: the node reads it only when it has the memory.
 pub const LARGE_COMMAND_BYTES: Threshold = Threshold::new(32 << 10, 250);
 /// An empty buffer gives back what it holds beyond this.

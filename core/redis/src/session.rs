@@ -14,6 +14,7 @@ mod flow_control;
 mod overload;
 mod pipeline;
 mod redirects;
+mod refusals;
 mod resume;
 #[cfg(test)]
 mod tests;
@@ -33,6 +34,7 @@ use crate::{
         overload::Overload,
         pipeline::{Pipeline, Source},
         redirects::Redirects,
+        refusals::Refusals,
     },
 };
 
@@ -66,6 +68,7 @@ pub struct Session {
     arrivals: Arrivals,
     overload: Overload,
     redirects: Redirects,
+    refusals: Refusals,
     /// Whether something has happened since a poll last found nothing to do.
     needs_poll: bool,
     /// Whether the oldest command has been served since the last poll.
@@ -81,6 +84,8 @@ pub struct Session {
     has_refused_stale_input: bool,
     /// No more commands run while this much output is unsent.
     output_limit: usize,
+    /// No more is read while this much input is waiting.
+    input_limit: usize,
 }
 
 impl Session {
@@ -98,6 +103,7 @@ impl Session {
             arrivals: Arrivals::default(),
             overload: Overload::default(),
             redirects: Redirects::default(),
+            refusals: Refusals::default(),
             has_served: false,
             served_at_poll: 0,
             needs_poll: false,
@@ -106,6 +112,7 @@ impl Session {
             run_bytes: 0,
             has_refused_stale_input: false,
             output_limit: BUFFER_BYTES,
+            input_limit: BUFFER_BYTES,
         }
     }
 
@@ -206,6 +213,14 @@ impl Session {
         self.needs_poll &= !self.is_output_full() || self.client.call.is_some();
     }
 
+    /// Gives up all of [`Session::output`], for the caller to send.
+    pub fn take_output(&mut self) -> Vec<u8> {
+        self.needs_poll |= self.must_yield();
+        self.note_sent(self.output().len());
+        self.is_client_stalled = true;
+        self.client.replies.take_unsent()
+    }
+
     /// When the node read the command whose call [`Session::poll`] has just returned.
     pub fn read_at(&self) -> Instant {
         self.client.read_at
@@ -234,6 +249,10 @@ impl Session {
 
     /// Whether any command has been run or queued, and has yet to be answered.
     pub fn is_waiting(&self) -> bool {
+        self.has_commands_under_way() || !self.refusals.is_empty()
+    }
+
+    fn has_commands_under_way(&self) -> bool {
         self.client.awaited.is_some()
             || self.client.async_requests.len() > 0
             || self.redirects.asked.is_some()

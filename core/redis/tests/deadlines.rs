@@ -444,16 +444,40 @@ fn a_shared_connection_is_not_refused_for_writing_to_more_than_one_shard_in_a_ro
     }
 }
 
-/// An expected failure: journal/bugs/connections/deep-pipelines.md says why its fix was undone.
-#[test]
-#[should_panic(expected = "right: Some(2000)")]
-fn a_command_far_behind_the_last_success_has_all_its_time_however_few_have_succeeded() {
-    let mut harness = Harness::new(&on_one_key(500));
-    (0..50).for_each(|_| assert_eq!(harness.answer(40, success), Some(0)));
-    for _ in 0..PROMPT_RUN {
-        assert!(harness.answer(0, |_| Answer::Overloaded).unwrap() < 2000);
+/// Serves a pipeline on one key, at 40 ms for each request that has the time. Returns how many were
+/// refused, and when the last reply came.
+fn serve_slowly(commands: &str) -> (usize, u64) {
+    let (mut harness, mut refused) = (Harness::new(commands), 0);
+    loop {
+        let next = harness.poll();
+        refused += String::from_utf8_lossy(harness.session.output()).matches("-OVERLOADED").count();
+        harness.take_replies();
+        let Some((id, request, begun)) = next else { return (refused, harness.now) };
+        let has_time = harness.now + 40 <= begun + REQUEST_TIME.as_millis() as u64;
+        harness.now += if has_time { 40 } else { 0 };
+        let answer = if has_time { success(&request) } else { Answer::Overloaded };
+        harness.session.respond(id, Response::Answer(answer));
     }
-    assert_eq!(harness.answer(0, success), Some(2000));
+}
+
+#[test]
+fn a_long_pipeline_with_ids_is_not_refused_however_slowly_it_succeeds() {
+    assert_eq!(serve_slowly(&on_one_key(500)), (0, 20_000));
+}
+
+#[test]
+fn a_slow_pipeline_that_is_short_or_has_a_write_without_an_id_is_answered_within_3_seconds() {
+    let (long, short) = (on_one_key(500), on_one_key(PROMPT_RUN));
+    for commands in [
+        format!("INCR k|{long}"),
+        format!("{long}INCR k|"),
+        format!("{long}SET k v EX 5|"),
+        format!("{long}WATCH k|INCR k|"),
+        short,
+    ] {
+        let (refused, ended) = serve_slowly(&commands);
+        assert!(refused > 0 && ended <= 3000, "{refused} were refused, by {ended} ms");
+    }
 }
 
 #[test]
@@ -539,11 +563,8 @@ fn a_pipeline_of_large_scattered_writes_is_finished_before_its_client_would_repe
     assert!(unsent.next().is_none() && harness.now < 2000, "it took {} ms", harness.now);
 }
 
-/// An expected failure: see journal/bugs/connections/late-deep-in-pipeline.md.
 #[test]
-#[should_panic(expected = "the last reply came at")]
-fn expected_failure_a_command_behind_a_run_of_successes_is_answered_within_3_seconds_of_being_read()
-{
+fn a_command_behind_a_run_of_successes_is_answered_within_3_seconds_of_being_read() {
     let mut harness = Harness::new(&on_one_key(PROMPT_RUN + 1));
     harness.answer(1900, success);
     (1..PROMPT_RUN).for_each(|_| _ = harness.answer(0, success));
@@ -552,4 +573,81 @@ fn expected_failure_a_command_behind_a_run_of_successes_is_answered_within_3_sec
     harness.now = harness.now.max(begun + 2000);
     harness.session.respond(id, Response::Answer(Answer::Unavailable));
     assert!(harness.now <= 3000, "the last reply came at {} ms", harness.now);
+}
+
+/// A loader writes so many commands at a time, so many microseconds apart, unless the node is not reading.
+/// The node takes 3 ms for each request. Returns how many commands were refused.
+fn refused_of_lone_load(at_once: usize, micros: u64) -> usize {
+    let pair = |n| format!("GET {n}\r\nSET {n} {}\r\n", "x".repeat(1000));
+    let mut pieces =
+        (0..10_000).step_by(at_once).map(|n| (n..n + at_once).map(pair).collect::<String>());
+    let (mut session, mut socket, mut in_flight) = (Session::new(1), Vec::new(), None);
+    let (mut replies, mut refused) = (0, 0);
+    for tick in 0.. {
+        let now = Instant(0) + Duration::from_micros(tick * micros);
+        if socket.len() < 1 << 20 {
+            socket.extend(pieces.next().unwrap_or_default().bytes());
+        }
+        if session.wants_input() {
+            session.receive(socket.drain(..socket.len().min(BUFFER_BYTES)).as_slice(), now);
+        }
+        if let Some((id, request, _)) = in_flight.take_if(|(_, _, due)| *due <= now) {
+            session.respond(id, Response::Answer(success(&request)));
+        }
+        while let Some((id, Call::Request(mut request))) = session.poll(now) {
+            while let Request::Continuation { request: inner, .. } = request {
+                request = *inner;
+            }
+            in_flight = Some((id, request, now + Duration::from_millis(3)));
+        }
+        let output = String::from_utf8_lossy(session.output());
+        replies += output.lines().count();
+        refused += output.matches("-OVERLOADED").count();
+        session.written(session.output().len());
+        if replies >= 20_000 {
+            break;
+        }
+    }
+    refused
+}
+
+#[test]
+fn a_lone_pipeline_is_not_taken_for_many_callers_however_it_is_cut_up() {
+    for (at_once, micros) in [(5, 100), (5, 1000), (5, 20), (1, 10), (1, 25)] {
+        assert_eq!(refused_of_lone_load(at_once, micros), 0, "{at_once} every {micros} µs");
+    }
+}
+
+/// The first word of each reply to these commands, of which the middle ones are refused unread.
+fn replies_around_refusals(before: &str, refused: &str, after: &str) -> String {
+    let mut harness = Harness::new(before);
+    let first = harness.poll();
+    harness.send(refused);
+    harness.session.refuse_input();
+    harness.send(after);
+    if let Some((id, request, _)) = first {
+        harness.session.respond(id, Response::Answer(success(&request)));
+    }
+    assert!(harness.poll().is_none(), "a command of {after} was run");
+    let replies = String::from_utf8_lossy(harness.session.output());
+    Vec::from_iter(replies.lines().filter_map(|line| line.split(' ').next())).join(" ")
+}
+
+#[test]
+fn refusals_of_unread_input_keep_their_place_and_leave_no_part_of_a_block_to_run() {
+    for (before, refused, after, expected) in [
+        ("GET a|", "DEL a|DEL b|", "PING|", "$-1 -OVERLOADED -OVERLOADED +PONG"),
+        ("", "MULTI|DEL a|", "DEL b|EXEC|", "-OVERLOADED -OVERLOADED +QUEUED -OVERLOADED"),
+        ("MULTI|DEL a|", "DEL b|", "EXEC|", "+OK +QUEUED -OVERLOADED -OVERLOADED"),
+        ("MULTI|DEL a|", "EXEC|", "PING|", "+OK +QUEUED -OVERLOADED +PONG"),
+        ("", "WATCH a|", "MULTI|DEL a|EXEC|", "-OVERLOADED +OK +QUEUED *-1"),
+        (
+            "",
+            "ASYNC 7 GET a|ASYNC 8 GET a|ASYNC 2 GET a|",
+            "",
+            "*2 :7 -OVERLOADED *2 :8 -OVERLOADED *2 :2 -OVERLOADED",
+        ),
+    ] {
+        assert_eq!(replies_around_refusals(before, refused, after), expected);
+    }
 }

@@ -408,14 +408,14 @@ fn a_client_that_sends_faster_than_it_is_served_is_held_back() {
             session.poll(NOW);
             session.written(0);
             accepted += burst.len();
-            assert!(accepted < 2 * MAX_STALLED_INPUT_BYTES);
+            assert!(accepted < MAX_IN_FLIGHT_BYTES);
         }
         (accepted, session.output().len(), session.buffered_bytes())
     };
     let (accepted, _, held) = fill(b"INCR unanswered\r\n");
     assert!(accepted < MAX_IN_FLIGHT_BYTES / 8 && held < 2 * MAX_IN_FLIGHT_BYTES);
     let (accepted, unsent, _) = fill(b"ECHO unread\r\n");
-    assert!(accepted >= MAX_STALLED_INPUT_BYTES && unsent < BUFFER_BYTES + 100);
+    assert!(accepted < 3 * BUFFER_BYTES && unsent < BUFFER_BYTES + 100);
 }
 
 #[test]

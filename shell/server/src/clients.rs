@@ -1,13 +1,14 @@
 //! One worker's client connections.
 //!
-//! A connection gets at most one read and one write in a turn, however much it has pipelined,
-//! and is not read at all while its replies go untaken. Connections are served in
-//! rotation, so no client delays another even when a turn has no time for all of them.
+//! A connection gets at most one read and one write in a turn, however much it has pipelined.
+//! Connections are served in rotation, so no client delays another even when a turn has no time for all.
 //! What has been read must be answered in time, so reads are small while much is waiting; see [`rotation`].
 //! Large commands wait in their sockets until there is memory for them; see [`large_requests`].
-//! When a node's connections together hold nearly all of their memory, a block that would grow is
-//! refused. When they hold too much, those that hold most are closed. One page of history may
-//! exceed that; see [`large_pages`].
+//! The connections share a budget of [`memory`], which one page of history may exceed; see [`large_pages`].
+//!
+//! No command runs while a client leaves its replies untaken. Many clients take none until they have sent
+//! their whole pipeline, so the input of one that has stalled is moved to the disk, where it waits as if
+//! it were in the socket. If the disk has no room, the rest of that pipeline is refused.
 //!
 //! A connection with many requests in flight is written only now and then, so that its replies share
 //! packets. How its commands are ordered, batched and timed is up to its [`Session`].
@@ -19,11 +20,14 @@ mod backlog;
 pub mod console_requests;
 mod large_pages;
 mod large_requests;
+mod memory;
 mod rotation;
 mod timing;
 
 use std::{
-    io::ErrorKind,
+    cmp::Reverse,
+    collections::BinaryHeap,
+    io::{self, ErrorKind},
     net::{IpAddr, SocketAddr},
     sync::{
         Arc,
@@ -44,7 +48,14 @@ use self::backlog::{Backlog, LOOK_INTERVAL};
 use self::large_requests::{Arriving, LargeRequests};
 use self::rotation::{Rotation, Visit};
 use self::timing::RequestTimes;
-use crate::{mail::NewClient, net::socket::Socket, observe::slowlog::SlowLog};
+use crate::{
+    mail::NewClient,
+    net::{
+        spool::{OnProgress, Progress, Spooler},
+        wire::{Spools, Wire},
+    },
+    observe::slowlog::SlowLog,
+};
 
 /// A connection goes to the back of the rotation after this many calls. While it has this many in
 /// flight, more replies will soon be ready, and are worth waiting for.
@@ -56,13 +67,13 @@ const LARGE_REQUESTS_DIVISOR: usize = 4;
 /// The connections that are pipelining share this fraction of it for the commands that they have
 /// compiled ahead. It is small because each keeps what it has compiled while its share shrinks.
 const PIPELINES_DIVISOR: usize = 16;
-/// Blocks leave this fraction of it free, so that they are refused before any connection is closed.
-const HEADROOM_DIVISOR: usize = 8;
-/// When memory is short, the connections that have not logged in may keep this fraction of it.
-const UNAUTHENTICATED_DIVISOR: usize = 16;
-/// Until a turn ends, connections may hold this many times their memory, since much is about to be sent.
-const TURN_FACTOR: usize = 2;
-/// Output of no more than this is not counted until then.
+/// A client that has taken none of its replies for this long has stalled, and its input is spooled.
+const STALL: Duration = Duration::from_millis(50);
+/// If the spool is full, its input is refused after this long.
+const LONG_STALL: Duration = Duration::from_millis(500);
+/// A client that was sent a reply more lately than this may be in the middle of a pipeline.
+const IDLE_TIME: Duration = Duration::from_secs(1);
+/// Output of no more than this is not counted until the turn ends.
 const UNCOUNTED_BYTES: usize = 4 << 10;
 /// A thread that has not looked at its sockets for this long has stood still. One that is idle looks
 /// at least twice as often.
@@ -100,13 +111,14 @@ pub struct ClientLoad {
     pub buffered: AtomicUsize,
     max_buffered: usize,
     has_large_page: AtomicBool,
+    pub spooler: Spooler,
 }
 
 impl ClientLoad {
-    pub fn new(workers: u16, max_buffered: usize) -> ClientLoad {
+    pub fn new(workers: u16, max_buffered: usize, spooler: Spooler) -> ClientLoad {
         let connections = (0..workers).map(|_| AtomicUsize::new(0)).collect();
         let (buffered, has_large_page) = Default::default();
-        ClientLoad { connections, buffered, max_buffered, has_large_page }
+        ClientLoad { connections, buffered, max_buffered, has_large_page, spooler }
     }
 
     pub fn total_connections(&self) -> usize {
@@ -114,16 +126,26 @@ impl ClientLoad {
     }
 }
 
+/// What becomes of the input for which a session has no room.
+#[derive(Clone, Copy, PartialEq)]
+enum Excess {
+    Left,
+    Spooled,
+    Refused,
+}
+
 /// One client: its socket, its session, and its places in the lists of [`Clients`].
 struct Connection {
-    socket: Socket,
+    wire: Wire,
     session: Session,
     address: Option<SocketAddr>,
     /// The calls in flight.
     calls: HashMap<Ticket, CallId>,
-    /// When their replies may next be written, and whether some are waiting for that.
-    write_at: Instant,
-    coalescing: bool,
+    /// When the client last took any output, if it ever has.
+    written_at: Option<Instant>,
+    /// Its earliest place in `Clients::timers`.
+    timer: Option<Instant>,
+    excess: Excess,
     /// Whether it is in `Clients::to_flush`, and in `Clients::rotation`.
     to_flush: bool,
     in_rotation: bool,
@@ -156,16 +178,70 @@ impl Connection {
             && self.arriving.as_ref().is_none_or(|arriving| arriving.may_read)
     }
 
+    fn may_spool(&self) -> bool {
+        self.excess == Excess::Spooled && !self.ended && self.wire.can_spool_input()
+    }
+
+    /// The end of so long a time in which the client has taken nothing.
+    fn after_last_write(&self, time: Duration) -> Instant {
+        self.written_at.map_or(Instant(0), |at| at + time)
+    }
+
+    /// Decides what becomes of excess input. Returns when to decide again, if no event will say so.
+    fn review_stall(&mut self, now: Instant) -> Option<Instant> {
+        let is_stuck = self.is_backed_up && self.session.is_logged_in() && !self.ended;
+        if !is_stuck || now < self.after_last_write(STALL) {
+            self.excess = Excess::Left;
+            return (is_stuck && self.wire.is_sending()).then(|| self.after_last_write(STALL));
+        }
+        let must_refuse = self.wire.is_input_full() && self.wire.is_sending();
+        if self.excess == Excess::Refused || must_refuse && now >= self.after_last_write(LONG_STALL)
+        {
+            self.excess = Excess::Refused;
+            self.session.refuse_input();
+            return None;
+        }
+        self.excess = Excess::Spooled;
+        must_refuse.then(|| self.after_last_write(LONG_STALL))
+    }
+
+    /// Writes once, and says whether more could be written at once.
+    fn write(&mut self, now: Instant) -> io::Result<bool> {
+        let Connection { wire, session, withheld, .. } = self;
+        let offered = &session.output()[..session.output().len().saturating_sub(*withheld)];
+        let written = wire.write(offered)?;
+        self.is_backed_up = written < offered.len() || wire.has_spooled_output();
+        session.written(written);
+        if written > 0 {
+            self.written_at = Some(now);
+        }
+        // If the socket takes all of a stream that is ready, no event will ask for the rest.
+        Ok(!self.is_backed_up && session.output().len() > *withheld)
+    }
+
+    /// Whether it may be closed without cutting a pipeline short, as far as the node can tell.
+    fn is_idle(&self, now: Instant) -> bool {
+        let Connection { wire, session, .. } = self;
+        !session.is_waiting()
+            && session.output().is_empty()
+            && session.is_between_commands()
+            && !wire.has_spooled_output()
+            && !wire.has_spooled_input()
+            && !wire.is_sending()
+            && now >= self.after_last_write(IDLE_TIME)
+    }
+
     /// Ends the backlog if there is evidence for that. Otherwise says how much of the output to withhold.
-    fn review_backlog(&mut self, spare: usize) -> usize {
-        let Connection { socket, session, backlog, .. } = self;
+    fn review_backlog(&mut self, unit: usize, spare: usize) -> usize {
+        let Connection { wire, session, backlog, .. } = self;
         backlog.take_if(|backlog| {
-            !socket.is_readable()
-                && backlog.has_ended(socket.received(), session, || socket.inflow())
+            !wire.socket.is_readable()
+                && !wire.has_spooled_input()
+                && backlog.has_ended(wire.socket.received(), session, || wire.socket.inflow())
         });
         let backlog = backlog.as_ref().filter(|_| !self.ended && !self.is_backed_up);
-        let limit = backlog.map_or(BUFFER_BYTES, |it| it.output_limit(session, spare));
-        session.limit_output(limit);
+        let limit = backlog.map_or(unit, |it| it.output_limit(session, spare));
+        session.limit_output(if wire.has_spooled_output() { 0 } else { limit });
         backlog.map_or(0, |it| it.withheld_bytes(session, limit))
     }
 
@@ -174,10 +250,10 @@ impl Connection {
     fn update_buffered(&mut self, sum: &mut usize) {
         let own = match self.session.is_logged_in() {
             true => 0,
-            false => size_of::<Connection>() + self.socket.tls_state_bytes(),
+            false => size_of::<Connection>() + self.wire.socket.tls_state_bytes(),
         };
         let spared = if self.has_large_page { self.session.stream_bytes() } else { 0 };
-        let bytes = own + self.session.buffered_bytes() + self.socket.buffered_bytes() - spared;
+        let bytes = own + self.session.buffered_bytes() + self.wire.buffered_bytes() - spared;
         *sum = *sum + bytes - std::mem::replace(&mut self.buffered, bytes);
     }
 
@@ -204,8 +280,9 @@ pub struct Clients {
     to_flush: Vec<usize>,
     /// Connections that may have input to read or a call to make.
     rotation: Rotation,
-    /// Connections whose replies are being coalesced, and until when.
-    coalescing: Vec<(Instant, usize)>,
+    /// When to flush the connections whose replies are being coalesced, or which are about to stall.
+    timers: BinaryHeap<Reverse<(Instant, usize)>>,
+    on_progress: OnProgress,
     /// Releases of the snapshots of clients that have gone. There is at most one for each pin.
     pending_unpins: Vec<Request>,
     large_requests: LargeRequests,
@@ -236,6 +313,7 @@ impl Clients {
         worker: u16,
         policy: Arc<Policy>,
         slow_log: Arc<SlowLog>,
+        on_progress: OnProgress,
     ) -> Clients {
         let large_budget = load.max_buffered / LARGE_REQUESTS_DIVISOR / load.connections.len();
         Clients {
@@ -253,7 +331,8 @@ impl Clients {
             connections: Slab::new(),
             to_flush: Vec::new(),
             rotation: Rotation::default(),
-            coalescing: Vec::new(),
+            timers: BinaryHeap::new(),
+            on_progress,
             pending_unpins: Vec::new(),
             awake_at: None,
             backlogs: 0,
@@ -267,13 +346,16 @@ impl Clients {
     }
 
     pub fn accept(&mut self, NewClient { socket, id, is_cluster_mode, not_before }: NewClient) {
+        let (spooler, on_progress) = (self.load.spooler.clone(), self.on_progress.clone());
+        let spools = Spools { spooler, on_progress, key: self.connections.vacant_key() };
         let key = self.connections.insert(Connection {
             address: socket.peer_address(),
-            socket,
+            wire: Wire::new(socket, spools),
             session: Session::new(id).under(self.policy.clone()).in_cluster_mode(is_cluster_mode),
             calls: HashMap::default(),
-            write_at: Instant(0),
-            coalescing: false,
+            written_at: None,
+            timer: None,
+            excess: Excess::Left,
             to_flush: false,
             in_rotation: false,
             was_read: false,
@@ -287,7 +369,7 @@ impl Clients {
             arriving: None,
             is_pipelining: false,
         });
-        let socket = &mut self.connections[key].socket;
+        let socket = &mut self.connections[key].wire.socket;
         socket.inflow();
         if self.closing || socket.register(&self.registry, Token(key)).is_err() {
             self.close(key);
@@ -305,7 +387,7 @@ impl Clients {
                 connection.session.mark_input_stale(now);
                 // A read since the time was last taken may have come after the standstill.
                 let (awake_at, earlier) = connection.last_read;
-                let received = connection.socket.received();
+                let received = connection.wire.socket.received();
                 self.begin_backlog(key, if awake_at == before { earlier } else { received });
             }
         }
@@ -320,7 +402,7 @@ impl Clients {
         self.backlogs += usize::from(connection.backlog.is_none());
         connection.backlog = Some(Backlog::new(received, connection.backlog.is_none()));
         // The event that says so may not have been collected yet.
-        connection.socket.presume_readable();
+        connection.wire.socket.presume_readable();
         self.look_at.get_or_insert(Instant(0));
         self.add_to_rotation(key);
     }
@@ -328,9 +410,10 @@ impl Clients {
     fn look(&mut self, now: Instant) {
         for key in 0..self.connections.capacity() {
             let Some(connection) = self.connections.get_mut(key) else { continue };
-            let Connection { socket, session, backlog, .. } = connection;
+            let Connection { wire, session, backlog, .. } = connection;
             if let Some(backlog) = backlog {
-                backlog.note_look(socket.received(), socket.has_input());
+                let has_input = wire.has_spooled_input() || wire.socket.has_input();
+                backlog.note_look(wire.socket.received(), has_input);
             } else if !session.is_redirected() {
                 continue;
             }
@@ -368,7 +451,7 @@ impl Clients {
     pub fn handle_event(&mut self, event: &Event) {
         let key = event.token().0;
         let Some(connection) = self.connections.get_mut(key) else { return };
-        connection.socket.handle_event(event);
+        connection.wire.socket.handle_event(event);
         // The end of the input does not show that a client has gone, since it may still be reading.
         // One that has gone resets the connection at the first reply, and nothing more is run for it.
         if event.is_error() || event.is_write_closed() {
@@ -376,6 +459,16 @@ impl Clients {
         } else {
             self.add_to_rotation(key);
         }
+    }
+
+    pub fn note_spooled(&mut self, progress: Progress) {
+        let key = progress.key;
+        let Some(connection) = self.connections.get_mut(key) else { return };
+        if let Err(error) = connection.wire.note_progress(progress) {
+            tracing::warn!("closed a client, whose bytes the disk did not give back: {error}");
+            return self.close(key);
+        }
+        self.add_to_rotation(key);
     }
 
     /// Whether [`Clients::next_call`] has any connection left to try.
@@ -435,11 +528,6 @@ impl Clients {
         Some((ticket, call))
     }
 
-    fn room_for_blocks(&self) -> usize {
-        let ClientLoad { max_buffered, buffered, .. } = &*self.load;
-        (max_buffered - max_buffered / HEADROOM_DIVISOR).saturating_sub(buffered.load(Relaxed))
-    }
-
     /// What each connection with a backlog may add to its output, although a buffer may double as it grows.
     fn spare_share(&self) -> usize {
         self.room_for_blocks() / self.load.connections.len() / self.backlogs.max(1) / 4
@@ -470,24 +558,33 @@ impl Clients {
     /// Reads a connection, if it has room for input and has not been read in this turn. Returns
     /// nothing if it had to be closed.
     fn read(&mut self, key: usize, scratch: &mut [u8], now: Instant) -> Option<()> {
+        let unit = self.unit();
         let connection = &mut self.connections[key];
+        connection.session.limit_input(unit);
         let most = match self.rotation.reduced_read() {
             Some(_) if connection.session.has_input_to_run() => return Some(()),
-            Some(bytes) if connection.arriving.is_none() => bytes,
-            _ => BUFFER_BYTES,
+            _ if connection.arriving.is_some() => BUFFER_BYTES,
+            bytes => bytes.unwrap_or(BUFFER_BYTES).min(unit),
         };
-        if connection.may_read() && !std::mem::replace(&mut connection.was_read, true) {
-            connection.last_read = (self.awake_at, connection.socket.received());
-            match connection.socket.read(&mut scratch[..most]) {
-                Ok(bytes) => connection.session.receive(bytes, now),
-                Err(error) if error.kind() == ErrorKind::UnexpectedEof => connection.ended = true,
-                Err(_) => {
-                    self.close(key);
-                    return None;
-                }
-            }
-            if connection.backlog.is_some() {
-                connection.session.mark_input_stale(now);
+        let may_read = connection.may_read();
+        if !(may_read || connection.may_spool())
+            || std::mem::replace(&mut connection.was_read, true)
+        {
+            return Some(());
+        }
+        let Connection { wire, session, .. } = connection;
+        connection.last_read = (self.awake_at, wire.socket.received());
+        let read = match may_read {
+            true => wire.read(&mut scratch[..most]).map(|bytes| session.receive(bytes, now)),
+            false => wire.spool_input(&mut scratch[..BUFFER_BYTES]),
+        };
+        match read {
+            Ok(()) if connection.backlog.is_some() => session.mark_input_stale(now),
+            Ok(()) => {}
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => connection.ended = true,
+            Err(_) => {
+                self.close(key);
+                return None;
             }
         }
         Some(())
@@ -504,7 +601,7 @@ impl Clients {
             }
             return;
         };
-        let response = self.admit_page(key, response);
+        let response = self.admit_page(key, self.admit_read(response));
         // One answer can let a block work out megabytes of steps, or end and free them.
         let room =
             self.connections[key].session.is_working_out_steps().then(|| self.room_for_blocks());
@@ -522,17 +619,17 @@ impl Clients {
         self.add_to_rotation(key);
         self.schedule_flush(key);
         // One turn can answer thousands of requests, each with far more than was expected.
-        if is_counted && self.load.buffered.load(Relaxed) / TURN_FACTOR > self.load.max_buffered {
+        if is_counted && self.load.is_far_over_budget() {
             self.keep_within_budget();
         }
     }
 
     /// Ends the turn: writes once to each connection that has something.
     pub fn flush(&mut self, now: Instant) {
-        while let Some(place) = self.coalescing.iter().position(|&(until, _)| until <= now) {
-            let (_, key) = self.coalescing.swap_remove(place);
+        while let Some(&Reverse((at, key))) = self.timers.peek().filter(|it| it.0.0 <= now) {
+            self.timers.pop();
             if let Some(connection) = self.connections.get_mut(key) {
-                connection.coalescing = false;
+                connection.timer.take_if(|timer| *timer == at);
                 self.schedule_flush(key);
             }
         }
@@ -567,7 +664,7 @@ impl Clients {
     /// When some replies or a large command will have waited for long enough, or a look is due.
     pub fn deadline(&self) -> Option<Instant> {
         let others = [self.large_requests.recheck_at, self.look_at].into_iter().flatten();
-        self.coalescing.iter().map(|&(until, _)| until).chain(others).min()
+        self.timers.peek().map(|it| it.0.0).into_iter().chain(others).min()
     }
 
     /// Reads no more, and closes each connection once the commands that were read from it have been
@@ -585,42 +682,46 @@ impl Clients {
 
     fn flush_one(&mut self, key: usize, now: Instant) {
         let has_backlog = self.connections.get(key).is_some_and(|it| it.backlog.is_some());
-        let spare = if has_backlog { self.spare_share() } else { 0 };
+        let (unit, spare) = (self.unit(), if has_backlog { self.spare_share() } else { 0 });
         let Some(connection) = self.connections.get_mut(key) else { return };
-        let withheld = connection.review_backlog(spare);
-        connection.withheld = withheld;
+        match connection.wire.send_spooled(unit) {
+            Ok(0) => {}
+            Ok(_) => connection.written_at = Some(now),
+            Err(_) => return self.close(key),
+        }
+        connection.withheld = connection.review_backlog(unit, spare);
         self.backlogs -= usize::from(has_backlog && connection.backlog.is_none());
-        let Connection { socket, session, .. } = connection;
+        let write_at = connection.after_last_write(COALESCE_DELAY);
         let coalesces = connection.calls.len() >= BURST
-            && now < connection.write_at
-            && (1..BUFFER_BYTES).contains(&session.output().len());
-        // If the socket takes all of a stream that is ready, no event will ask for the rest.
-        let mut may_write = false;
-        if !coalesces {
-            let offered = &session.output()[..session.output().len().saturating_sub(withheld)];
-            let Ok(written) = socket.write(offered) else { return self.close(key) };
-            connection.is_backed_up = written < offered.len();
-            session.written(written);
-            may_write = !connection.is_backed_up && session.output().len() > withheld;
-            if written > 0 {
-                connection.write_at = now + COALESCE_DELAY;
-            }
-        } else if !std::mem::replace(&mut connection.coalescing, true) {
-            self.coalescing.push((connection.write_at, key));
+            && now < write_at
+            && (1..unit).contains(&connection.session.output().len());
+        let Ok(may_write) = (if coalesces { Ok(false) } else { connection.write(now) }) else {
+            return self.close(key);
+        };
+        if let Some(at) = if coalesces { Some(write_at) } else { connection.review_stall(now) }
+            && connection.timer.is_none_or(|timer| at < timer)
+        {
+            connection.timer = Some(at);
+            self.timers.push(Reverse((at, key)));
         }
 
         // The session may have stopped for want of room, and no event will say so.
-        let has_more = session.needs_poll();
-        match session.large_command() {
+        let has_more = connection.session.needs_poll();
+        match connection.session.large_command() {
             None => self.large_requests.dequeue(key, &mut connection.arriving),
             Some(_) if connection.arriving.is_some() => {}
             Some(_) => connection.arriving = Some(self.large_requests.enqueue(key, now)),
         }
-        let may_read = socket.is_readable() && connection.may_read();
+        let may_read = match connection.may_read() {
+            true => connection.wire.is_readable(),
+            false => connection.may_spool(),
+        };
         connection.update_count(&mut self.pipelining);
         let session = &connection.session;
         let idle = !has_more && !session.is_waiting() && session.output().is_empty();
-        if session.is_finished() || connection.ended && idle {
+        if (session.is_finished() || connection.ended && idle)
+            && !connection.wire.has_spooled_output()
+        {
             return self.close(key);
         }
         connection.update_buffered(&mut self.buffered);
@@ -630,54 +731,15 @@ impl Clients {
         }
     }
 
-    /// While the node is over its budget, closes connections that hold more than an even share.
-    fn keep_within_budget(&mut self) {
-        loop {
-            self.report_buffered();
-            if self.load.buffered.load(Relaxed) <= self.load.max_buffered {
-                return;
-            }
-            let Some((bytes, key)) = self.next_to_evict() else { return };
-            self.evicted += 1;
-            if self.evicted.is_power_of_two() {
-                let so_far = self.evicted;
-                tracing::warn!(bytes, so_far, "closed a client: buffers are full; raise --memory");
-            }
-            self.close(key);
-        }
-    }
-
-    /// Closes up to `count` connections that are owed no reply. Those that have not logged in go
-    /// first, and then those that have gone longest without a reply.
-    pub fn close_idle(&mut self, count: usize) {
-        let idle = self.connections.iter().filter(|(_, connection)| {
-            let session = &connection.session;
-            !session.is_logged_in() || !session.is_waiting() && session.output().is_empty()
-        });
+    /// Closes up to `count` connections that are idle. Those that have not logged in go first, and then
+    /// those that have gone longest without a reply.
+    pub fn close_idle(&mut self, count: usize, now: Instant) {
+        let idle =
+            self.connections.iter().filter(|(_, it)| !it.session.is_logged_in() || it.is_idle(now));
         let mut idle: Vec<_> =
-            idle.map(|(key, it)| (it.session.is_logged_in(), it.write_at, key)).collect();
+            idle.map(|(key, it)| (it.session.is_logged_in(), it.written_at, key)).collect();
         idle.sort_unstable();
         idle.into_iter().take(count).for_each(|(.., key)| self.close(key));
-    }
-
-    /// The connection to close for want of memory, and how much it holds. Those that have not logged
-    /// in go first if they hold much together, or enough of them could have any user closed.
-    fn next_to_evict(&self) -> Option<(usize, usize)> {
-        let holdings = |is_logged_in| {
-            let all = self.connections.iter();
-            let chosen = all
-                .filter(move |(_, connection)| connection.session.is_logged_in() == is_logged_in);
-            // What is withheld is no fault of a user's, and its buffer may be twice as large.
-            let excused = move |it: &Connection| if is_logged_in { 2 * it.withheld } else { 0 };
-            chosen.map(move |(key, it)| (it.buffered.saturating_sub(excused(it)), key))
-        };
-        let allowed =
-            self.load.max_buffered / UNAUTHENTICATED_DIVISOR / self.load.connections.len();
-        if holdings(false).map(|(bytes, _)| bytes).sum::<usize>() > allowed {
-            return holdings(false).max();
-        }
-        let share = self.load.max_buffered / self.load.total_connections().max(1);
-        holdings(true).max().filter(|&(bytes, _)| bytes > share)
     }
 
     fn add_to_rotation(&mut self, key: usize) {

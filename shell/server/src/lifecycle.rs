@@ -25,6 +25,7 @@ use crate::{
     data_files::{self, DataFiles},
     mail::{Mail, Notice},
     mailbox::{Mailbox, MailboxReceiver},
+    net::spool::Spooler,
     observe::{events::EventLog, slowlog::SlowLog},
     peers::{AddressBook, CopyBudget},
     resources::{
@@ -78,7 +79,11 @@ pub fn run_once(
         copying: CopyBudget::new(config.copy_rate, chunk_bytes),
         readings: Mutex::new(Readings::first(&disk, config)),
         disk,
-        clients: Arc::new(ClientLoad::new(config.threads, shares.clients)),
+        clients: Arc::new(ClientLoad::new(
+            config.threads,
+            shares.clients,
+            Spooler::start(&config.dir)?,
+        )),
         acceptor: acceptor.mailbox(),
         tls_handshaker: tls_handshaker.mailbox(),
         authenticator: Arc::new(Authenticator::start(config, mailboxes.clone())?),

@@ -12,7 +12,7 @@ use tallyport_node::{Input, Stop};
 use tallyport_redis::Response;
 
 use crate::{
-    net::socket::Socket,
+    net::{socket::Socket, spool::Progress},
     peers::{AcceptedPeer, Lane, Resolved},
 };
 
@@ -28,6 +28,8 @@ pub enum Mail {
     Response(Ticket, Box<Response>),
     /// A new connection.
     Client(NewClient),
+    /// The spooler has done something for a client of this worker.
+    Spooled(Box<Progress>),
     /// The users have changed.
     PolicyChanged,
     /// The bytes that this worker's caches may now hold.

@@ -2,3 +2,5 @@
 
 pub mod http;
 pub mod socket;
+pub mod spool;
+pub mod wire;

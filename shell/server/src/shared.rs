@@ -111,6 +111,7 @@ impl Shared {
     #[expect(clippy::disallowed_methods, reason = "only the meter may call this")]
     pub fn publish_disk_usage(&self, last: &mut Option<Arc<DiskUsage>>) {
         let usage = Arc::new(self.disk.space_usage());
+        self.clients.spooler.set_room(usage.room);
         if last.replace(usage.clone()).as_ref() != Some(&usage) {
             self.broadcast(|| Mail::Input(Input::DiskUsage(usage.clone())));
         }

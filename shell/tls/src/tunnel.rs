@@ -153,7 +153,9 @@ impl Tunnel {
             if self.is_blocked() || self.is_handshaking() {
                 return Ok(written);
             }
-            written += std::mem::take(&mut self.encrypted);
+            // The caller may offer the same bytes again in smaller pieces.
+            let sent = self.encrypted.min(bytes.len() - written);
+            (written, self.encrypted) = (written + sent, self.encrypted - sent);
             if written == bytes.len() {
                 return Ok(written);
             }

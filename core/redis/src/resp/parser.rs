@@ -168,6 +168,16 @@ impl Parser {
         self.buffer.len() - self.start
     }
 
+    /// Gives back its spare room, unless a large command is about to need it.
+    pub fn shrink(&mut self) {
+        if self.large_command().is_none() {
+            self.drop_spent();
+            self.buffer.shrink_to_fit();
+            self.words.shrink_to_fit();
+            self.spans.shrink_to_fit();
+        }
+    }
+
     pub fn memory(&self) -> usize {
         self.buffer.capacity()
             + self.words.capacity()
@@ -296,11 +306,13 @@ impl Parser {
 
     /// Drops spent bytes once they outnumber the rest, so that moving the rest is paid for.
     fn compact(&mut self) {
-        let spent = self.start;
-        if spent > 0 && spent >= self.buffer.len() - spent {
-            self.buffer.drain(..spent);
-            self.start -= spent;
-            self.cursor -= spent;
+        if self.start > 0 && self.start >= self.backlog() {
+            self.drop_spent();
         }
+    }
+
+    fn drop_spent(&mut self) {
+        self.buffer.drain(..self.start);
+        self.cursor -= std::mem::take(&mut self.start);
     }
 }

@@ -89,6 +89,19 @@ impl Replies {
         }
     }
 
+    /// Removes what can be sent now, without copying it.
+    pub fn take_unsent(&mut self) -> Vec<u8> {
+        let ready = self.stream.as_mut().map_or(&mut self.buffer, |stream| &mut stream.ready);
+        let mut unsent = std::mem::take(ready);
+        unsent.drain(..std::mem::take(&mut self.sent));
+        self.refill();
+        unsent
+    }
+
+    pub fn shrink(&mut self) {
+        self.buffer.shrink_to_fit();
+    }
+
     /// Removes what was written since so many bytes were unsent, to be appended later.
     pub fn take_back(&mut self, unsent: usize) -> Vec<u8> {
         self.buffer.drain(self.sent + unsent..).as_slice().to_vec()

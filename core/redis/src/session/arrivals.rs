@@ -2,9 +2,13 @@
 //!
 //! A command has one deadline, which runs from when the node read its last byte, so the waits along
 //! a pipeline do not add up. That must not make commands fail merely because their client sends far
-//! ahead, as a bulk load does. In two cases, therefore, input that the node holds counts as if it
-//! were still in the socket: while the client is not taking its replies, and while it lies far behind
-//! commands that are all being served promptly.
+//! ahead. In two cases, therefore, input that the node holds counts as if it were still in the socket:
+//! while the client is not taking its replies, and while it is part of a bulk load that is being served.
+//!
+//! In any other long pipeline, a command that has used its time behind successes is not refused for that.
+//! It has [a moment](TIME_AT_HEAD) at the head, so it is answered soon after the command before it.
+//! A failure ends that, and those behind it are refused at once. Some clients send a slow pipeline
+//! again, so one that may have a write without an ID gets this only if it is being served quickly.
 //!
 //! Input that the node leaves in the socket waits too. If it was left there behind a request that took
 //! long and then failed, it counts as read that much earlier, or such waits would add up after all.
@@ -16,13 +20,23 @@ use std::{collections::VecDeque, time::Duration};
 
 use tallyport_model::Instant;
 
-use crate::limits::{BUFFER_BYTES, MAX_REQUEST_BYTES, PROMPT_RUN};
+use crate::limits::{BUFFER_BYTES, MAX_REQUEST_BYTES, PROMPT_RUN, REQUEST_TIME, TIME_AT_HEAD};
 
 /// A shorter wait for a failure is not charged to the input in the socket. And input that comes after
 /// a longer pause was not in the socket.
 const MOMENT: Duration = Duration::from_millis(100);
 /// About the most that can have been waiting in the buffers of a connection's two sockets.
 const SOCKET_BYTES: u64 = MAX_REQUEST_BYTES as u64;
+
+/// How far ahead a client has sent, at most, since the node last caught up with it.
+#[derive(Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Depth {
+    #[default]
+    Short,
+    Long,
+    /// A bulk load, whose input counts as unread for as long as whole runs of it succeed.
+    Bulk,
+}
 
 #[derive(Default)]
 pub struct Arrivals {
@@ -35,6 +49,12 @@ pub struct Arrivals {
     /// How many times in a row the oldest command has been served, and when that run began.
     run: usize,
     run_began: Instant,
+    depth: Depth,
+    /// How many times it has been served since the last failure, or since the node last caught up.
+    successes: usize,
+    /// Whether the pipeline has had a failure, and whether a write without an ID.
+    has_failed: bool,
+    pub has_write_without_id: bool,
     /// When the node last read, or the oldest command was last served, or a wait was last charged.
     progressed_at: Instant,
     /// Whether a request has just failed while the node was leaving input in the socket.
@@ -51,8 +71,7 @@ impl Arrivals {
         self.charge_held_up_input(now);
         let wait = self.held_up.map_or(Duration::ZERO, |(_, wait)| wait);
         self.received += bytes.len() as u64;
-        self.reads
-            .push_back((self.received, Instant(now.0.saturating_sub(wait.as_nanos() as u64))));
+        self.reads.push_back((self.received, before(now, wait)));
         let is_socket_empty = bytes.len() < BUFFER_BYTES && bytes.ends_with(b"\r\n");
         self.held_up.take_if(|(end, _)| is_socket_empty || self.received >= *end);
         self.progressed_at = now;
@@ -60,8 +79,9 @@ impl Arrivals {
 
     /// Input has come when all that was read before it has been answered.
     pub fn note_caught_up(&mut self, now: Instant) {
+        (self.depth, self.successes, self.has_failed) = (Depth::Short, 0, false);
         if now - self.progressed_at >= MOMENT && !self.has_held_up_input {
-            self.held_up = None;
+            (self.held_up, self.has_write_without_id) = (None, false);
         }
     }
 
@@ -118,28 +138,51 @@ impl Arrivals {
         self.floor = now;
     }
 
-    /// The oldest `count` commands have been served. After a whole run of those, the commands that are still
-    /// waiting count as read when the run began. `is_far_ahead` says that the node holds more input
-    /// than it would have read by choice, in which case a single command makes a run.
-    pub fn note_served(&mut self, count: usize, is_far_ahead: bool, now: Instant) {
+    pub fn note_depth(&mut self, depth: Depth) {
+        self.depth = self.depth.max(depth);
+    }
+
+    /// The oldest `count` commands have been served. After a whole run of those, the rest of a bulk load
+    /// counts as read when the run began. `is_far_ahead` says that the node holds more input than it
+    /// would have read by choice, in which case a single command makes a run. `is_all_seen` says that
+    /// every command of the input has been looked at.
+    pub fn note_served(
+        &mut self,
+        count: usize,
+        is_far_ahead: bool,
+        is_all_seen: bool,
+        now: Instant,
+    ) {
         self.progressed_at = now;
         if self.run == 0 {
             self.run_began = now;
         }
-        self.run += count;
-        if self.run >= PROMPT_RUN || is_far_ahead {
+        (self.run, self.successes) = (self.run + count, self.successes + count);
+        if self.run >= PROMPT_RUN && self.depth == Depth::Bulk || is_far_ahead {
             (self.floor, self.run) = (self.floor.max(self.run_began), 0);
+        }
+        let needed = match self.has_write_without_id || !is_all_seen {
+            true => 2 * PROMPT_RUN,
+            false if self.has_failed => PROMPT_RUN,
+            false => 0,
+        };
+        if self.depth >= Depth::Long && self.successes >= needed {
+            self.floor = self.floor.max(before(now, REQUEST_TIME - TIME_AT_HEAD));
         }
     }
 
     /// A request has failed for want of time or of a shard, so those behind it get no extra time.
     /// `is_input_held` says that the node is leaving input in the socket.
     pub fn note_failure(&mut self, is_input_held: bool) {
-        self.run = 0;
+        (self.run, self.successes, self.has_failed) = (0, 0, true);
         self.has_held_up_input |= is_input_held;
     }
 
     pub fn memory(&self) -> usize {
         self.reads.capacity() * size_of::<(u64, Instant)>()
     }
+}
+
+fn before(now: Instant, time: Duration) -> Instant {
+    Instant(now.0.saturating_sub(time.as_nanos() as u64))
 }

@@ -8,6 +8,7 @@ use tallyport_model::{
 
 use super::{
     Session,
+    arrivals::Depth,
     pipeline::{has_succeeded, lacks_shard},
 };
 use crate::{
@@ -15,9 +16,14 @@ use crate::{
     client::{Awaited, read_modify_write::ReadModifyWrite},
     commands::async_requests,
     error::{REDIRECTED, STALE, is_not_final},
-    limits::{BUFFER_BYTES, BULK_LOAD_DEPTH, MAX_CALL_WAIT, MAX_EDIT_WAIT, PROMPT_RUN},
+    limits::{
+        BUFFER_BYTES, BULK_LOAD_DEPTH, LONG_BACKLOG_BYTES, MAX_CALL_WAIT, MAX_EDIT_WAIT, PROMPT_RUN,
+    },
     reply::outcome::OVERLOADED,
 };
+
+/// Commands that go alone are not queued, so they make a bulk load when this much input is waiting.
+const BULK_BACKLOG_BYTES: usize = BUFFER_BYTES / 4;
 
 impl Session {
     /// Runs commands until one needs the node. After each `receive`, `respond` and `written`, call it
@@ -68,11 +74,21 @@ impl Session {
         self.overload.advance(self.pipeline.served, self.parser.backlog() >= BUFFER_BYTES, now);
         let served = self.pipeline.served
             - std::mem::replace(&mut self.served_at_poll, self.pipeline.served);
+        // Input that has only just come may be about to be queued.
+        let waiting_bytes =
+            if self.has_served && !self.needs_input() { self.parser.backlog() } else { 0 };
+        self.arrivals.note_depth(match self.pipeline.len() {
+            queued if queued > BULK_LOAD_DEPTH || self.pipeline.is_full() => Depth::Bulk,
+            _ if waiting_bytes > BULK_BACKLOG_BYTES => Depth::Bulk,
+            queued if queued > PROMPT_RUN || waiting_bytes > LONG_BACKLOG_BYTES => Depth::Long,
+            _ => Depth::Short,
+        });
         if std::mem::take(&mut self.has_served) {
             // A busy node answers hundreds of a bulk load's commands between two polls.
             let count = if self.is_bulk_load() { served.max(1) as usize } else { 1 };
             let is_far_ahead = self.is_loading || self.parser.backlog() > 2 * BUFFER_BYTES;
-            self.arrivals.note_served(count, is_far_ahead, now);
+            let is_all_seen = self.needs_input() && self.client.awaited.is_none();
+            self.arrivals.note_served(count, is_far_ahead, is_all_seen, now);
         }
         if self.is_client_stalled {
             self.arrivals.restart(now);
@@ -101,6 +117,7 @@ impl Session {
         if let Some(slot) = self.sample_route(now) {
             return Some((Caller::Redirects, Call::Redirect(slot)));
         }
+        self.write_refusals();
         let is_held = self.redirects.asked.is_some();
         while !is_held
             && self.client.awaited.is_none()
@@ -252,7 +269,9 @@ impl Session {
     ) -> Option<Box<ReadModifyWrite>> {
         let client = &mut self.client;
         if let Some((request, ending)) = read_modify_write.compile_at(moment) {
-            (client.call, client.awaited) = (Some(Call::Request(request)), Some(ending.into()));
+            let call = Call::Request(request);
+            self.arrivals.has_write_without_id |= must_be_fresh(&call);
+            (client.call, client.awaited) = (Some(call), Some(ending.into()));
             self.pipeline.enqueue(client, self.current);
             self.pipeline.attach_read_modify_write(read_modify_write);
             return None;

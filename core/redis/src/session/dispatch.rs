@@ -5,7 +5,7 @@ use tallyport_model::{
     request::{Answer, Request},
 };
 
-use super::{Session, pipeline::Source};
+use super::{Session, calls::must_be_fresh, pipeline::Source};
 use crate::{
     acl::NOT_LOGGED_IN,
     api::Response,
@@ -122,6 +122,7 @@ impl Session {
         if is_behind_others && self.output().len() > unsent {
             self.pipeline.enqueue_reply(&self.client.replies.take_back(unsent));
         }
+        self.arrivals.has_write_without_id |= self.client.call.as_ref().is_some_and(must_be_fresh);
         if !self.is_current_alone {
             self.pipeline.enqueue(&mut self.client, self.current);
         }

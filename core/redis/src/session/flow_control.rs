@@ -4,10 +4,10 @@
 use super::Session;
 use crate::{
     api::LoadShedder,
-    client::{Awaited, Client},
+    client::{Awaited, Client, multi::Block},
     commands::{async_requests, table::TABLE},
     error::Limit,
-    limits::{BUFFER_BYTES, MAX_STALLED_INPUT_BYTES, MAX_UNAUTHENTICATED_BYTES},
+    limits::{BUFFER_BYTES, MAX_UNAUTHENTICATED_BYTES},
     resp::{Frame, is},
 };
 
@@ -25,6 +25,31 @@ impl Session {
     /// Says how much output may be unsent before commands stop running. At first it is one buffer.
     pub fn limit_output(&mut self, bytes: usize) {
         self.needs_poll |= std::mem::replace(&mut self.output_limit, bytes) < bytes;
+    }
+
+    /// Says how much input it may hold before it wants no more. At first it is one buffer.
+    pub fn limit_input(&mut self, bytes: usize) {
+        self.input_limit = bytes;
+    }
+
+    /// Gives back the room that its buffers are not using.
+    pub fn shrink(&mut self) {
+        self.parser.shrink();
+        self.client.replies.shrink();
+        self.client.async_requests.unanswered.shrink_to_fit();
+    }
+
+    /// Drops a large block, or many watches. The next `EXEC` then fails, and has no effect.
+    pub fn shed_block(&mut self) {
+        match &mut self.client.block {
+            block if block.memory() <= BUFFER_BYTES => {}
+            block if block.open => block.shed(),
+            block => {
+                let watch_was_invalid = block.watch_was_invalid;
+                *block = Block::default();
+                (block.watch_failed, block.watch_was_invalid) = (true, watch_was_invalid);
+            }
+        }
     }
 
     /// Says how much more memory a block may take, while it is open or its steps are worked out. One
@@ -46,19 +71,20 @@ impl Session {
 
     /// Whether to read from the client. Ask again after each [`Session::poll`].
     pub fn wants_input(&self) -> bool {
-        let room = match self.is_logged_in() {
-            false => MAX_UNAUTHENTICATED_BYTES,
-            true if self.is_output_full() => MAX_STALLED_INPUT_BYTES,
-            true => BUFFER_BYTES,
-        };
-        // A large command runs when the pipeline is empty, and until then it waits in the socket.
-        let is_early = !self.pipeline.is_empty() && self.parser.large_command().is_some();
+        let room = if self.is_logged_in() { self.input_limit } else { MAX_UNAUTHENTICATED_BYTES };
+        let is_early = self.parser.large_command().is_some() && !self.may_take_large_command();
         let is_needed = self.parser.is_starved() && !is_early;
         !self.client.closing && (is_needed || self.parser.backlog() < room)
     }
 
+    /// A large command runs with nothing else under way, and until it can, it waits in the socket.
+    fn may_take_large_command(&self) -> bool {
+        self.pipeline.is_empty() && !self.is_output_full()
+    }
+
     pub(super) fn may_run(&self) -> bool {
-        !(self.client.closing || self.must_yield() || self.pipeline.is_full())
+        let is_held_up = self.must_yield() || self.pipeline.is_full() || !self.refusals.is_empty();
+        !self.client.closing && !is_held_up
     }
 
     pub(super) fn must_yield(&self) -> bool {
@@ -88,7 +114,8 @@ impl Session {
         let commands = self.pipeline.memory()
             + self.block_bytes()
             + self.exec_bytes()
-            + async_requests.memory();
+            + async_requests.memory()
+            + self.refusals.memory();
         self.parser.memory() + self.arrivals.memory() + replies.memory() + commands
     }
 
@@ -119,7 +146,7 @@ impl Session {
 
     /// If a large command is arriving: how many of its bytes are here, and at least how many are not.
     pub fn large_command(&self) -> Option<(usize, usize)> {
-        self.parser.large_command().filter(|_| self.pipeline.is_empty() && self.is_logged_in())
+        self.parser.large_command().filter(|_| self.may_take_large_command() && self.is_logged_in())
     }
 
     /// The bytes of the large commands that have been run or queued since this was last asked.
@@ -134,6 +161,8 @@ impl Session {
             || self.client.async_requests.len() > 0 && is(self.parser.name(), "async");
         if can {
             self.parser.refuse(Limit::Memory);
+            // This drops what has arrived of it.
+            self.parser.peek();
             self.needs_poll = true;
         }
         can
@@ -148,7 +177,8 @@ impl Session {
     /// says so, and returns how many. Calling it is optional, and only makes those answers cheaper.
     pub fn shed_async(&mut self, most: usize, refuses: &mut LoadShedder) -> usize {
         let client = &self.client;
-        let is_busy = client.awaited.is_some() || !self.pipeline.is_empty();
+        let is_busy =
+            client.awaited.is_some() || !self.pipeline.is_empty() || !self.refusals.is_empty();
         if is_busy || client.closing || client.block.open || client.access.user_name().is_none() {
             return 0;
         }

@@ -5,7 +5,8 @@
 //! as it sends, and what does not fit into a short pipeline is answered `OVERLOADED`.
 //!
 //! A bulk load has a backlog too, but must be slowed down instead. The two differ in how they arrive.
-//! Independent callers make many small writes of whole commands, whatever is still unanswered.
+//! Independent callers make small writes of whole commands, at a pace of their own, whatever is still
+//! unanswered. A loader writes large pieces, or else so quickly that it soon fills the socket.
 
 use std::time::Duration;
 
@@ -20,12 +21,19 @@ const INTERVALS_TO_CHANGE: u32 = 6;
 /// In an overload, the pipeline holds what is served in this many intervals, or else the least.
 const INTERVALS_QUEUED: usize = 2;
 const LEAST_QUEUED: usize = 32;
-/// A connection is shared once about this many small writes have overlapped earlier commands.
+/// A connection is shared once about this many small writes, so far apart, have overlapped earlier commands.
 const OVERLAPS_OF_SHARED: u32 = 16;
+const OVERLAP_SPACING: Duration = Duration::from_millis(10);
+/// Client libraries gather a pipeline into larger pieces than this, which may end with whole commands.
+const SMALL_WRITE_BYTES: usize = 4 << 10;
 
 #[derive(Default)]
 pub struct Overload {
     overlaps: u32,
+    /// No overlap counts before this.
+    next_overlap_at: Instant,
+    /// The bytes since a read last ended with a whole line.
+    piece_bytes: usize,
     /// Whether the last read may have left input in the socket.
     is_behind: bool,
     is_overloaded: bool,
@@ -63,10 +71,14 @@ impl Overload {
             self.overlaps = 0;
         }
         self.is_behind = bytes.len() >= BUFFER_BYTES;
-        match (self.is_behind, bytes.ends_with(b"\r\n")) {
-            (true, _) => {}
-            (false, true) => self.overlaps += u32::from(is_waiting),
-            (false, false) => self.overlaps -= self.overlaps.div_ceil(8),
+        self.piece_bytes += bytes.len();
+        let is_whole = bytes.ends_with(b"\r\n");
+        let is_small = is_whole && std::mem::take(&mut self.piece_bytes) <= SMALL_WRITE_BYTES;
+        if is_small && is_waiting && now >= self.next_overlap_at {
+            (self.overlaps, self.next_overlap_at) = (self.overlaps + 1, now + OVERLAP_SPACING);
+        } else if !is_small && !self.is_behind && !(is_whole && self.is_shared()) {
+            // The writes of many callers run together too, while the node is busy.
+            self.overlaps -= self.overlaps.div_ceil(8);
         }
         self.overlaps = self.overlaps.min(8 * OVERLAPS_OF_SHARED);
     }

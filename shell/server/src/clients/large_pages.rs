@@ -38,7 +38,8 @@ impl Clients {
     pub(super) fn check_large_page(&mut self, now: Instant) {
         let Some((key, since)) = &mut self.large_page else { return };
         let connection = &mut self.connections[*key];
-        let progress_at = connection.write_at.max(*since.get_or_insert(now));
+        let progress_at =
+            connection.after_last_write(Duration::ZERO).max(*since.get_or_insert(now));
         if connection.session.stream_bytes() == 0 || progress_at + READER_TIMEOUT <= now {
             connection.has_large_page = false;
             connection.update_buffered(&mut self.buffered);

@@ -83,7 +83,7 @@ impl Clients {
             if received != arriving.received.0 {
                 arriving.received = (received, now);
             }
-            let is_readable = connection.socket.is_readable() && !connection.ended;
+            let is_readable = connection.wire.is_readable() && !connection.ended;
             // One request at a time always goes ahead, however large, and whoever else has stalled.
             arriving.may_read = taken < large.budget || !any_active;
             let mut stays = true;

@@ -3,11 +3,12 @@
 use std::{
     io::{Read, Write},
     net::{Shutdown, TcpListener, TcpStream},
+    sync::mpsc::{Receiver, channel},
     thread::{JoinHandle, spawn},
     time::Duration,
 };
 
-use mio::{Events, Poll};
+use mio::{Events, Poll, Waker};
 use tallyport_model::{
     Timestamp,
     request::{Answer, Request},
@@ -15,25 +16,34 @@ use tallyport_model::{
 };
 
 use super::*;
+use crate::net::socket::Socket;
+
+mod unread;
 
 struct Node {
     poll: Poll,
     clients: Clients,
     scratch: Vec<u8>,
+    progress: Receiver<Progress>,
 }
 
 impl Node {
     fn new(max_buffered: usize) -> Node {
         let poll = Poll::new().unwrap();
-        let load = Arc::new(ClientLoad::new(1, max_buffered));
+        let spooler = Spooler::start(&std::env::temp_dir()).unwrap();
+        spooler.set_room(u64::MAX);
+        let load = Arc::new(ClientLoad::new(1, max_buffered, spooler));
+        let waker = Waker::new(poll.registry(), Token(usize::MAX - 1)).unwrap();
+        let (sender, progress) = channel();
         let clients = Clients::new(
             poll.registry().try_clone().unwrap(),
             load,
             0,
             Arc::default(),
             Arc::new(SlowLog::new(1)),
+            Arc::new(move |progress| _ = (sender.send(progress), waker.wake())),
         );
-        Node { poll, clients, scratch: vec![0; BUFFER_BYTES] }
+        Node { poll, clients, scratch: vec![0; BUFFER_BYTES], progress }
     }
 
     fn connect(&mut self) -> TcpStream {
@@ -54,6 +64,7 @@ impl Node {
     }
 
     fn next_call(&mut self, now: Instant) -> Option<(Ticket, Call)> {
+        self.progress.try_iter().for_each(|progress| self.clients.note_spooled(progress));
         while self.clients.may_have_calls() {
             if let Some(call) = self.clients.next_call(&mut self.scratch, None, now) {
                 return Some(call);
@@ -109,16 +120,15 @@ fn a_huge_pipeline_is_answered_in_full_after_its_sender_has_finished() {
 }
 
 #[test]
-fn when_memory_runs_out_only_the_hoarder_is_closed() {
+fn when_memory_runs_out_only_the_hoarder_is_refused_and_nobody_is_closed() {
     let mut node = Node::new(256 << 10);
-    let (modest, mut hoarder) = (node.connect(), node.connect());
-    let unfinished = format!("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$900000\r\n{}", "x".repeat(800_000));
-    let hoarding = spawn(move || (hoarder.write_all(unfinished.as_bytes()), hoarder));
-    node.serve_until_only(1);
-    let replies = converse(modest, "PING\r\n".into());
+    let large = format!("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$900000\r\n{}\r\n", "x".repeat(900_000));
+    let modest = converse(node.connect(), "PING\r\n".into());
+    let hoarder = converse(node.connect(), large + "PING\r\n");
     node.serve_until_only(0);
-    assert_eq!(replies.join().unwrap(), "+PONG\r\n");
-    drop(hoarding.join());
+    assert_eq!(modest.join().unwrap(), "+PONG\r\n");
+    let replies = hoarder.join().unwrap();
+    assert!(replies.starts_with("-OVERLOADED") && replies.ends_with("\r\n+PONG\r\n"), "{replies}");
 }
 
 #[test]
@@ -299,8 +309,9 @@ fn the_replies_of_one_turn_cannot_take_many_times_the_clients_memory() {
         let mut connections = node.clients.connections.iter();
         assert!(connections.all(|(_, it)| it.session.buffered_bytes() < 3 << 20));
     }
-    node.turn(Instant(0));
-    assert_eq!((node.clients.evicted, node.clients.load.buffered.load(Relaxed)), (1, 0));
+    client.shutdown(Shutdown::Write).unwrap();
+    assert_eq!(node.replies_to(client, 0).matches("*2\r\n:1\r\n").count(), 100);
+    assert_eq!((node.clients.evicted, node.clients.load.buffered.load(Relaxed)), (0, 0));
 }
 
 #[test]
@@ -447,7 +458,7 @@ fn a_client_that_awaits_a_reply_is_not_closed_to_free_a_descriptor() {
         node.poll.poll(&mut events, Some(Duration::from_millis(10))).unwrap();
         events.iter().for_each(|event| node.clients.handle_event(event));
     }
-    node.clients.close_idle(2);
+    node.clients.close_idle(2, Instant(0));
     assert_eq!(node.clients.connection_count(), 1);
     assert_eq!(idle.read(&mut [0]).unwrap(), 0);
 }
@@ -536,7 +547,7 @@ impl Resumed {
         client.set_nodelay(true).unwrap();
         let mut resumed = Resumed { node, client, now: Instant(0) + STANDSTILL, sent: 0 };
         let write = format!("SET other {}\r\n", "v".repeat(1000));
-        let socket = &mut resumed.node.clients.connections[0].socket;
+        let socket = &mut resumed.node.clients.connections[0].wire.socket;
         while resumed.sent < socket.inflow().window / 3 {
             resumed.client.write_all(write.as_bytes()).unwrap();
             resumed.sent += write.len() as u64;
@@ -552,12 +563,12 @@ impl Resumed {
     fn runs(&mut self, commands: &str) -> bool {
         self.client.write_all(commands.as_bytes()).unwrap();
         self.sent += commands.len() as u64;
-        while self.node.clients.connections[0].socket.peek_length() < commands.len() {
+        while self.node.clients.connections[0].wire.socket.peek_length() < commands.len() {
             std::thread::yield_now();
         }
         self.node.clients.note_time(self.now);
         let mut is_run = false;
-        while self.node.clients.connections[0].socket.received() < self.sent
+        while self.node.clients.connections[0].wire.socket.received() < self.sent
             || self.node.clients.is_busy()
         {
             is_run |= !self.node.turn(self.now).is_empty();
@@ -598,7 +609,7 @@ fn writes_that_a_closed_window_held_back_during_a_standstill_are_refused() {
 fn so_are_those_whose_connection_waits_long_for_its_turn() {
     let mut resumed = Resumed::with_backlog();
     resumed.client.write_all(b"SET owner ann\r\n").unwrap();
-    while !resumed.node.clients.connections[0].socket.has_input() {
+    while !resumed.node.clients.connections[0].wire.socket.has_input() {
         std::thread::yield_now();
     }
     // Not even its event is collected.
@@ -714,12 +725,12 @@ fn a_backlog_that_arrives_in_whole_commands_is_neither_run_nor_hung_up_on() {
 fn a_window_that_a_backlog_has_raised_is_not_taken_for_the_one_that_it_filled() {
     let mut node = Node::new(usize::MAX);
     let mut client = node.connect();
-    let first = node.clients.connections[0].socket.inflow().window;
+    let first = node.clients.connections[0].wire.socket.inflow().window;
     let sender = spawn(move || client.write_all(&b"\r\n".repeat(1 << 20)).map(|()| client));
-    while node.clients.connections[0].socket.received() < 2 << 20 {
+    while node.clients.connections[0].wire.socket.received() < 2 << 20 {
         node.turn(Instant(0));
     }
-    assert!(node.clients.connections[0].socket.inflow().window <= first);
+    assert!(node.clients.connections[0].wire.socket.inflow().window <= first);
     sender.join().unwrap().unwrap();
 }
 
@@ -729,12 +740,12 @@ fn stale_input_is_read_no_faster_than_any_other_in_a_crowd() {
     let (node, commands) = (&mut resumed.node, "PING\r\n".repeat(1000));
     resumed.client.write_all(commands.as_bytes()).unwrap();
     node.clients.note_time(resumed.now + STANDSTILL);
-    while node.clients.connections[0].socket.peek_length() < commands.len() {
+    while node.clients.connections[0].wire.socket.peek_length() < commands.len() {
         std::thread::yield_now();
     }
     (100..3000).for_each(|key| node.clients.rotation.push(key, true));
     node.clients.read(0, &mut node.scratch, resumed.now + STANDSTILL);
-    assert!(node.clients.connections[0].socket.received() - resumed.sent < 1000);
+    assert!(node.clients.connections[0].wire.socket.received() - resumed.sent < 1000);
 }
 
 /// A page of the feed with one transaction, which wrote 40 strings of 1 MiB and gave each a lifetime.
@@ -793,7 +804,7 @@ fn a_line_of_the_feed_is_sent_whole_although_it_exceeds_the_memory_for_clients()
 #[test]
 fn a_node_holds_one_large_page_at_a_time_and_not_for_a_client_that_has_stalled() {
     let mut node = Node::new(32 << 20);
-    let _stalled = node.ask_for_large_page(Instant(0));
+    let stalled = node.ask_for_large_page(Instant(0));
     let refused = node.ask_for_large_page(Instant(0));
     assert!(node.replies_to(refused, 1).starts_with("-OVERLOADED"));
     // The sockets may yet take a little more.
@@ -802,7 +813,10 @@ fn a_node_holds_one_large_page_at_a_time_and_not_for_a_client_that_has_stalled()
         now = now + large_pages::READER_TIMEOUT;
         node.turn(now);
     }
-    assert_eq!(node.clients.connection_count(), 0);
+    while node.clients.buffered > 1 << 20 {
+        node.turn(now);
+    }
     let next = node.ask_for_large_page(now);
-    assert!(node.replies_to(next, 0).len() > 40 << 20);
+    assert!(node.replies_to(next, 1).len() > 40 << 20);
+    assert!(node.replies_to(stalled, 0).len() > 40 << 20);
 }

@@ -174,6 +174,10 @@ impl Socket {
         self.readable || self.has_plaintext()
     }
 
+    pub fn is_writable(&self) -> bool {
+        self.writable
+    }
+
     /// Reads at most once. The end of the stream is [`ErrorKind::UnexpectedEof`].
     pub fn read<'a>(&mut self, scratch: &'a mut [u8]) -> io::Result<&'a [u8]> {
         let count = if self.readable && !self.has_plaintext() { self.receive(scratch)? } else { 0 };

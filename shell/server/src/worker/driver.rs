@@ -86,12 +86,15 @@ impl Driver {
     ) -> io::Result<Driver> {
         let mailbox = receiver.mailbox();
         let on_resolved = move |resolved| mailbox.send(Mail::Resolved(Box::new(resolved)));
+        let mailbox = receiver.mailbox();
+        let on_progress = move |progress| mailbox.send(Mail::Spooled(Box::new(progress)));
         let mut clients = Clients::new(
             receiver.registry().try_clone()?,
             node.clients.clone(),
             index,
             node.authenticator.policy(),
             node.slow_log.clone(),
+            Arc::new(on_progress),
         );
         clients.max_requests = Shares::of(node.config.memory).small_requests(node.config.threads);
         Ok(Driver {
@@ -296,6 +299,7 @@ impl Driver {
                     self.clients.respond(ticket, *response);
                 }
                 Mail::Client(client) => self.clients.accept(client),
+                Mail::Spooled(progress) => self.clients.note_spooled(*progress),
                 Mail::PolicyChanged => {
                     let policy = self.dispatcher.node.authenticator.policy();
                     let edition = policy.users.edition;
@@ -311,7 +315,7 @@ impl Driver {
                     self.worker.handle(now, Input::Unreachable(peer));
                 }
                 Mail::CloseClients => self.closing_clients = true,
-                Mail::CloseIdleClients(count) => self.clients.close_idle(count),
+                Mail::CloseIdleClients(count) => self.clients.close_idle(count, now),
                 Mail::Exit => self.exiting = true,
             }
         }

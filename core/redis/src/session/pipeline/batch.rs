@@ -35,7 +35,10 @@ use super::{Entry, Pipeline, Source, id_and_steps};
 use crate::{
     api::{Response, Sequence},
     client::{Awaited, Client},
-    limits::{BUFFER_BYTES, BULK_LOAD_DEPTH, MAX_COMPARISONS, PIPELINE_WIDTH, PROMPT_RUN},
+    limits::{
+        BUFFER_BYTES, BULK_LOAD_DEPTH, LONG_BACKLOG_BYTES, MAX_COMPARISONS, PIPELINE_WIDTH,
+        PROMPT_RUN,
+    },
     reply::ReplyFormat,
 };
 
@@ -44,8 +47,6 @@ const MAX_FAILING_KEYS: usize = 16;
 /// A long pipeline goes shard by shard until one of its commands has waited this long, or until this
 /// long after it first filled the queue.
 const MAX_WAIT_APART: Duration = Duration::from_millis(500);
-/// This much input that cannot be queued yet may hold as many commands as a long pipeline.
-const LONG_BACKLOG_BYTES: usize = 16 * PROMPT_RUN;
 /// A batch that spans shards takes a third round, so it must carry more to finish its pipeline as soon.
 /// Any more would make it a large write.
 const MAX_SPANNING_BYTES: usize = 2 * BUFFER_BYTES;

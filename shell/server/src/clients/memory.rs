@@ -1,0 +1,160 @@
+//! Keeps the clients within their memory, without hanging up on a user.
+//!
+//! A client that loses its connection may send its whole pipeline again, and so repeat the writes that
+//! have committed. So as memory runs short, connections read and write in smaller units. Over the budget,
+//! those that hold most have their replies moved to the disk, and then their unfinished blocks and large
+//! commands refused. Further over it, large answers to reads are refused too. A user's connection is closed
+//! only at twice the budget, which takes a disk that has no room for its replies.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use tallyport_model::{request::Answer, step::Output};
+use tallyport_redis::{Response, limits::BUFFER_BYTES};
+
+use super::{ClientLoad, Clients, Connection};
+
+/// Blocks leave this fraction of the memory free, so that they are refused before anything else is.
+const HEADROOM_DIVISOR: usize = 8;
+/// When memory is short, the connections that have not logged in may keep this fraction of it.
+const UNAUTHENTICATED_DIVISOR: usize = 16;
+/// No more than this many times the budget is held, not even in the middle of a turn.
+const HARD_FACTOR: usize = 2;
+/// The smallest unit in which a connection is read and written.
+const LEAST_UNIT_BYTES: usize = 4 << 10;
+/// No smaller output is moved to the disk.
+const LEAST_SPOOLED_BYTES: usize = 16 << 10;
+
+impl ClientLoad {
+    /// What the clients hold, with the replies that are on their way to the disk.
+    fn held(&self) -> usize {
+        self.buffered.load(Relaxed) + self.spooler.unwritten_bytes()
+    }
+
+    pub(super) fn is_far_over_budget(&self) -> bool {
+        self.buffered.load(Relaxed) / HARD_FACTOR > self.max_buffered
+    }
+
+    fn is_over_budget(&self) -> bool {
+        self.buffered.load(Relaxed) > self.max_buffered
+    }
+}
+
+impl Clients {
+    pub(super) fn room_for_blocks(&self) -> usize {
+        let ClientLoad { max_buffered, buffered, .. } = &*self.load;
+        (max_buffered - max_buffered / HEADROOM_DIVISOR).saturating_sub(buffered.load(Relaxed))
+    }
+
+    /// How much a connection may read ahead, and leave unsent. It has a few buffers, and each may double.
+    pub(super) fn unit(&self) -> usize {
+        let free = self.load.max_buffered.saturating_sub(self.load.buffered.load(Relaxed));
+        let sharers = self.load.connections.len() * (self.pipelining + 1);
+        if free >= 4 * BUFFER_BYTES * sharers {
+            return BUFFER_BYTES;
+        }
+        (free / 4 / sharers).max(LEAST_UNIT_BYTES)
+    }
+
+    /// Returns the response that a connection is to get. A read has no effect, so it can still be refused.
+    pub(super) fn admit_read(&self, response: Response) -> Response {
+        let Response::Answer(Answer::Snapshot { outputs, .. }) = &response else { return response };
+        let max = self.load.max_buffered;
+        if self.load.held() > max.saturating_add(max / 2)
+            && outputs.iter().map(Output::size).sum::<usize>() > LEAST_SPOOLED_BYTES
+        {
+            return Response::Answer(Answer::Overloaded);
+        }
+        response
+    }
+
+    /// While the node is over its budget, takes memory from connections that hold more than an even share.
+    pub(super) fn keep_within_budget(&mut self) {
+        self.report_buffered();
+        if !self.load.is_over_budget() {
+            return;
+        }
+        self.close_strangers();
+        let steps: [fn(&mut Clients, usize); 3] =
+            [Clients::spool_replies, Clients::shed_unfinished, Clients::close_hoarder];
+        for step in steps {
+            let share = self.load.max_buffered / self.load.total_connections().max(1);
+            for (_, key) in self.holdings(true).into_iter().take_while(|it| it.0 > share) {
+                if !self.load.is_over_budget() {
+                    return;
+                }
+                step(self, key);
+                if let Some(connection) = self.connections.get_mut(key) {
+                    connection.update_buffered(&mut self.buffered);
+                }
+                self.report_buffered();
+            }
+        }
+    }
+
+    /// What each connection that has logged in holds, or each that has not, with the largest first.
+    fn holdings(&self, is_logged_in: bool) -> Vec<(usize, usize)> {
+        let chosen =
+            self.connections.iter().filter(|it| it.1.session.is_logged_in() == is_logged_in);
+        // What is withheld is no fault of a user's, and its buffer may be twice as large.
+        let excused = |it: &Connection| if is_logged_in { 2 * it.withheld } else { 0 };
+        let mut holdings: Vec<_> =
+            chosen.map(|(key, it)| (it.buffered.saturating_sub(excused(it)), key)).collect();
+        holdings.sort_unstable_by(|a, b| b.cmp(a));
+        holdings
+    }
+
+    /// Those that have not logged in go first if they hold much together, or they could crowd out any user.
+    fn close_strangers(&mut self) {
+        let allowed =
+            self.load.max_buffered / UNAUTHENTICATED_DIVISOR / self.load.connections.len();
+        let holdings = self.holdings(false);
+        let mut held: usize = holdings.iter().map(|it| it.0).sum();
+        for (bytes, key) in holdings {
+            if held <= allowed || !self.load.is_over_budget() {
+                return;
+            }
+            held -= bytes;
+            self.evict(key);
+        }
+    }
+
+    fn spool_replies(&mut self, key: usize) {
+        let Connection { wire, session, withheld, .. } = &mut self.connections[key];
+        if session.output().len() >= LEAST_SPOOLED_BYTES
+            && *withheld == 0
+            && wire.can_spool_output()
+            && self.load.spooler.unwritten_bytes() < self.load.max_buffered
+        {
+            wire.spool_output(session.take_output());
+            session.limit_output(0);
+            self.schedule_flush(key);
+        }
+        self.connections[key].session.shrink();
+    }
+
+    fn shed_unfinished(&mut self, key: usize) {
+        let connection = &mut self.connections[key];
+        connection.session.shed_block();
+        if connection.session.large_command().is_some() && connection.session.shed_large_command() {
+            connection.session.shrink();
+            self.large_requests.dequeue(key, &mut connection.arriving);
+            self.add_to_rotation(key);
+        }
+    }
+
+    fn close_hoarder(&mut self, key: usize) {
+        if self.load.is_far_over_budget() {
+            self.evict(key);
+        }
+    }
+
+    fn evict(&mut self, key: usize) {
+        self.evicted += 1;
+        if self.evicted.is_power_of_two() {
+            let (bytes, so_far) = (self.connections[key].buffered, self.evicted);
+            tracing::warn!(bytes, so_far, "closed a client: buffers are full; raise --memory");
+        }
+        self.close(key);
+        self.report_buffered();
+    }
+}
