@@ -17,6 +17,8 @@ pub mod history;
 mod messages;
 pub mod rows;
 mod simulation;
+#[cfg(test)]
+mod stored_types;
 mod txn;
 mod types;
 pub mod users;
@@ -36,6 +38,7 @@ pub use types::{
     overload::{OverloadDetector, TOLERABLE_WAIT},
     pressure::Pressure,
     slot::Slot,
+    slot_map::{SlotMap, SlotRange},
     time::{Clock, Instant, Mark, TimeLeft, Timestamp},
     wall_time,
 };
