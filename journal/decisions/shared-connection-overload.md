@@ -1,6 +1,6 @@
 # Overload on shared connections
 
-**Conclusion.** A session now measures its own backlog. On a connection that callers share, it keeps 100 ms of work in its pipeline and refuses the rest, and goodput no longer collapses. A bulk load is told apart by how its bytes arrive, and is slowed down instead.
+**Conclusion.** A session now measures its own backlog. On a connection that callers share, it keeps 100 ms of work in its pipeline and refuses the rest, and goodput no longer collapses. A bulk load is told apart by [how its bytes arrive](../bugs/connections/lone-pipeline-refused.md), and is slowed down instead.
 Refusals there take about 100 ms, since they wait for the replies before them, and the p99 is 150 to 900 ms.
 
 **The problem.** With `workload run --multiplex` past capacity, goodput fell to nothing within six seconds. A connection has at most 1,000 requests in flight, so the coordinator's queue did not grow, and [admission control](pressure.md) saw no overload.

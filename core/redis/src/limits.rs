@@ -58,7 +58,7 @@ pub const PROMPT_RUN: usize = 128;
 /// This much input that cannot be queued yet may hold as many commands as a long pipeline.
 pub const LONG_BACKLOG_BYTES: usize = 16 * PROMPT_RUN;
 /// A command in a long pipeline that has used its time behind successes still has this long at the head.
-pub const TIME_AT_HEAD: Duration = Duration::from_millis(500);
+pub const TIME_AT_HEAD: Duration = Duration::from_millis(1100);
 /// A node lets a request wait for this long from when its time began to run.
 pub const REQUEST_TIME: Duration = Duration::from_secs(2);
 /// With more commands than this queued, a connection that is not shared carries a bulk load. Each of

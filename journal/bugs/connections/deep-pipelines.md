@@ -1,6 +1,6 @@
 # Deep pipelines are refused while they are being served
 
-This bug is open: a connection that gets fewer than 256 commits in two seconds has its whole pipeline refused, although its commands are succeeding.
+A connection that got fewer than 256 commits in two seconds had its whole pipeline refused, although its commands were succeeding. A command in a long pipeline [now has 1.1 seconds at the head](../../decisions/time-at-the-head.md), unless a resend of that pipeline could repeat a write. The rest of this entry is from before that.
 
 **How it showed.** In `tools/defects/deep_pipelines.py`, 32 connections each pipeline 500 transactions on the same two keys. 10,373 were refused that should still have counted as unread.
 

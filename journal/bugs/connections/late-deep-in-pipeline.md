@@ -1,6 +1,6 @@
 # A reply deep in a pipeline can come late
 
-This bug is open: a command that lies more than 128 requests deep in a pipeline can be answered more than 3 seconds after the node read it.
+A command more than 128 requests deep in a pipeline was given a whole new deadline, and so could be answered 2.6 seconds after the command before it and over 3 after it was read. It [now has only 1.1 seconds at the head](../../decisions/time-at-the-head.md), except in a bulk load, whose input counts as unread. The rest of this entry is from before that.
 
 **How it showed.** In simulator seed 590013592, at an earlier commit, a reply took 3.011 seconds under repeated partitions. No answer was wrong. That seed has not been traced, and the test is built from the rule below.
 
