@@ -76,7 +76,7 @@ impl Overload {
         let is_small = is_whole && std::mem::take(&mut self.piece_bytes) <= SMALL_WRITE_BYTES;
         if is_small && is_waiting && now >= self.next_overlap_at {
             (self.overlaps, self.next_overlap_at) = (self.overlaps + 1, now + OVERLAP_SPACING);
-        } else if !is_small && !self.is_behind && !(is_whole && self.is_shared()) {
+        } else if !(is_small || self.is_behind || is_whole && self.is_shared()) {
             // The writes of many callers run together too, while the node is busy.
             self.overlaps -= self.overlaps.div_ceil(8);
         }
