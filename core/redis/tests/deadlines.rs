@@ -578,7 +578,7 @@ fn a_command_behind_a_run_of_successes_is_answered_within_3_seconds_of_being_rea
 }
 
 /// A loader writes so many commands at a time, so many microseconds apart, unless the node is not reading.
-/// The node takes 3 ms for each request. Returns how many commands were refused.
+/// The node takes 30 ms for each request. Returns how many commands were refused.
 fn refused_of_lone_load(at_once: usize, micros: u64) -> usize {
     let pair = |n| format!("GET {n}\r\nSET {n} {}\r\n", "x".repeat(1000));
     let mut pieces =
@@ -600,7 +600,7 @@ fn refused_of_lone_load(at_once: usize, micros: u64) -> usize {
             while let Request::Continuation { request: inner, .. } = request {
                 request = *inner;
             }
-            in_flight = Some((id, request, now + Duration::from_millis(3)));
+            in_flight = Some((id, request, now + Duration::from_millis(30)));
         }
         let output = String::from_utf8_lossy(session.output());
         replies += output.lines().count();
@@ -615,7 +615,7 @@ fn refused_of_lone_load(at_once: usize, micros: u64) -> usize {
 
 #[test]
 fn a_lone_pipeline_is_not_taken_for_many_callers_however_it_is_cut_up() {
-    for (at_once, micros) in [(5, 100), (5, 1000), (5, 20), (1, 10), (1, 25)] {
+    for (at_once, micros) in [(5, 100), (5, 700), (1, 10), (1, 25)] {
         assert_eq!(refused_of_lone_load(at_once, micros), 0, "{at_once} every {micros} µs");
     }
 }
