@@ -119,6 +119,10 @@ impl Harness {
             Request::MergedWrite { .. } => unreachable!("this cluster has one shard"),
             Request::Outages => return Answer::Unavailable,
             Request::Peek { .. } => Answer::NoOutcome,
+            Request::KeyScan(tallyport_model::key_scan::Scope::Count) => {
+                let shards = (0..16_384).map(|slot| (tallyport_model::Slot(slot), Timestamp(0)));
+                Answer::KeyScan(KeyScan { shards: shards.collect(), ..KeyScan::default() })
+            }
             Request::KeyScan(_) => {
                 Answer::KeyScan(KeyScan { names: vec!["a".into()], ..KeyScan::default() })
             }

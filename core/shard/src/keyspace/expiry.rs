@@ -401,7 +401,7 @@ pub fn latest_passed(clock: &Clock) -> UnixMillis {
     now.max(clock.wall_reached()) - 1
 }
 
-fn expiry_times<'a>(plan: &'a Plan, cache: &'a Cache) -> impl Iterator<Item = UnixMillis> + 'a {
+pub fn expiry_times<'a>(plan: &'a Plan, cache: &'a Cache) -> impl Iterator<Item = UnixMillis> + 'a {
     plan.keys().filter_map(|id| cache[id].meta.expires).map(|at| at.get())
 }
 

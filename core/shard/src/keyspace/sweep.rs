@@ -10,7 +10,10 @@ use tallyport_model::{
 use crate::{
     Effect, Leader,
     eval::plan::Plan,
-    keyspace::{expiry::Arrival, steps::keyspace_ops},
+    keyspace::{
+        expiry::{Arrival, expiry_times},
+        steps::keyspace_ops,
+    },
     mvcc::cache::BlockedRequest,
 };
 
@@ -58,24 +61,35 @@ pub enum Sweep {
 
 impl Leader {
     /// If the plan counts keys, sees that those which were overdue when it came are deleted first.
+    /// So are all of its keys whose time is no later than `expired_through`, even if intents hold them.
     #[inline]
     pub(crate) fn sweep_for(
         &mut self,
         plan: &Plan,
         blocked_request: BlockedRequest,
         arrival: &mut Arrival,
+        expired_through: Option<UnixMillis>,
         clock: &Clock,
     ) -> Sweep {
-        if !self.cache.expiry_index.may_have_rows()
-            || !keyspace_ops(&plan.steps).any(|op| op == KeyspaceOp::Count)
+        if !self.cache.expiry_index.may_have_rows() {
+            return Sweep::Done(None);
+        }
+        if let Some(time) = expired_through
+            && expiry_times(plan, &self.cache).any(|at| at <= time)
         {
+            coverage::reached("a read waits for a key whose twin has expired");
+            self.polled.add(blocked_request, clock.now());
+            return Sweep::UnderWay;
+        }
+        if !keyspace_ops(&plan.steps).any(|op| op == KeyspaceOp::Count) {
             return Sweep::Done(None);
         }
         let Some(came_by) = self.await_arrival(blocked_request, arrival, clock) else {
             return Sweep::UnderWay;
         };
-        if self.sweep_until(came_by, clock) {
-            return Sweep::Done(Some(came_by));
+        let time = expired_through.map_or(came_by, |time| time.saturating_add(1));
+        if self.sweep_until(time, clock) {
+            return Sweep::Done(Some(time));
         }
         coverage::reached("a count waits for overdue keys to be deleted");
         self.polled.add(blocked_request, clock.now());

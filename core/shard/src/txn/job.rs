@@ -450,7 +450,7 @@ impl Leader {
         };
         let mut swept = None;
         if job.loads == 0 {
-            match self.sweep_for(&job.plan, blocked_request, &mut job.arrival, clock) {
+            match self.sweep_for(&job.plan, blocked_request, &mut job.arrival, None, clock) {
                 Sweep::UnderWay => job.loads = 1,
                 Sweep::Done(time) => swept = time,
             }

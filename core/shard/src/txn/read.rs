@@ -129,9 +129,15 @@ impl Leader {
             Ok(loads) => reader.loads = loads,
             Err(refusal) => return self.refuse_read(reader, refusal),
         }
+        if reader.expired_through.is_some()
+            && self.refusal_for_overdue_key(&reader.plan, clock) == Some(Refusal::Blocked)
+        {
+            return self.refuse_read(reader, Refusal::Blocked);
+        }
         let mut swept = None;
         if reader.loads == 0 {
-            match self.sweep_for(&reader.plan, blocked_request, &mut reader.arrival, clock) {
+            let (arrival, through) = (&mut reader.arrival, reader.expired_through);
+            match self.sweep_for(&reader.plan, blocked_request, arrival, through, clock) {
                 Sweep::UnderWay => reader.loads = 1,
                 Sweep::Done(time) => swept = time,
             }

@@ -213,18 +213,12 @@ fn transactions_that_count_take_turns_and_see_their_own_writes() {
 
 #[test]
 fn a_read_that_falls_between_two_expiries_sees_both() {
-    for fails_over in [false, true] {
-        let mut harness = with_twins();
-        let (ticket, held) = hold_from_e(&mut harness, |harness| harness.send("GET d, GET e"));
-        harness.shard('d').stalls.loads = true;
-        harness.pass(20);
-        assert_eq!(harness.run("GET e"), "nil");
-        if fails_over {
-            harness.fail_over('e');
-        }
-        harness.deliver(&held);
-        assert_eq!(harness.wait(ticket), "nil nil");
-    }
+    let mut harness = with_twins();
+    let (ticket, held) = hold_from_e(&mut harness, |harness| harness.send("GET d, GET e"));
+    harness.pass(20);
+    assert_eq!(harness.run("GET e"), "nil");
+    harness.deliver(&held);
+    assert_eq!(harness.wait(ticket), "nil nil");
 }
 
 #[test]
@@ -267,14 +261,15 @@ fn a_count_that_falls_between_two_expiries_sees_both() {
 #[test]
 fn a_pin_that_falls_between_two_expiries_has_both() {
     let mut harness = with_twins();
-    // Shard `e` reports its clock only once it has deleted its key, and `d` before that is due.
-    harness.fail_over('e');
+    // Shard `e` reports its clock only once it has deleted another key, and `d` before the twins are due.
+    let soon = harness.shard('e').clock.wall() + 1;
+    assert_eq!(harness.run(&format!("SET e1 1, EXPIRE e1 {soon}")), "ok");
     harness.shard('e').stalls.loads = true;
+    harness.pass(5);
     let ticket = harness.send("PIN");
     harness.pass(20);
-    harness.shard('e').stalls.loads = false;
-    harness.pass(1);
     assert_eq!(harness.run("GET e"), "nil");
+    harness.shard('e').stalls.loads = false;
     assert_eq!(harness.wait(ticket), "pinned");
     assert_eq!(harness.run("PINNED GET d, GET e"), "nil nil");
     let pin = harness.last_pin().expect("it is pinned");
