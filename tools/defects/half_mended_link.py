@@ -21,10 +21,7 @@ class Marked(Cluster):
         return {"group": 3000 + node}
 
     def lose_packets_over(self, size):
-        marks = [
-            f"meta skgid {3000 + a} tcp dport {self.peer_port(b)} ct mark set 1"
-            for a, b in [(A, B), (B, A)]
-        ]
+        marks = [f"meta skgid {3000 + a} tcp dport {self.peer_port(b)} ct mark set 1" for a, b in [(A, B), (B, A)]]
         rules = [
             "flush ruleset\ntable ip mtu {\nchain out {\ntype filter hook output priority 0",
             *marks,
@@ -60,10 +57,7 @@ def check():
             time.sleep(5)
             before = cluster.returns()
             time.sleep(8)
-            require(
-                cluster.returns() == before,
-                "a node went back to a link that had lost large packets for 5 s",
-            )
+            require(cluster.returns() == before, "a node went back to a link that had lost large packets for 5 s")
             cluster.lose_packets_over(1 << 20)
             time.sleep(5)
 
