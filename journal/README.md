@@ -50,6 +50,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [cluster-mode](decisions/cluster-mode.md) | Looking like a Redis Cluster without its restrictions: whom to name as a leader, and when to say `MOVED`. |
 | [commands-that-read-first](decisions/commands-that-read-first.md) | `RENAME` and its kind, across shards. |
 | [expiry](decisions/expiry.md) | Keys that expire and never come back, whatever the clocks do. |
+| [whole-keyspace](decisions/whole-keyspace.md) | Counting, listing and flushing every key at one snapshot, and keys that expire together. |
 | [scanning](decisions/scanning.md) | A 64-bit cursor that works on any node after any failure. |
 | [large-values](decisions/large-values.md) | Knowing a request's cost before paying it: a million members, long strings and large hashes. |
 | [large-requests](decisions/large-requests.md) | Admitting requests by their cost, so that a crowd of large ones stalls nobody. |

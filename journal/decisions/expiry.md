@@ -2,6 +2,7 @@
 
 **Conclusion.** A key is gone only once its deletion has been committed, so no clock and no change of leader can bring it back. An index by time finds the keys that nobody touches.
 One rule below has been narrowed since: on a hash that has an expiry, only a write that removes a field now locks the whole key.
+Keys that share a time now go together: see [whole-keyspace](whole-keyspace.md#keys-that-expire-together), which overturns the section about them below.
 
 **Problem.** Redis treats a key as gone the moment the clock passes its time. With replicas and clocks that
 jump, that lets a key come back: a leader with a fast clock says "missing", fails, and its successor says

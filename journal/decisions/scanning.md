@@ -2,6 +2,7 @@
 
 **Conclusion.** A `SCAN` cursor is a slot and 16 bits of a key's hash, so it works on any node after any failure.
 A scan lists candidate keys, and an ordinary snapshot read then says which of them exist.
+That read also asks each shard for the keys that it has created since, and `DBSIZE` is such a read too: see [whole-keyspace](whole-keyspace.md), which overturns what is said below of counts and of missed keys.
 Two details below are superseded: fields are now [ordered by a hash of their names](large-values.md), and keys' headers are stored apart from their fields.
 
 **Problem.** `SCAN`'s cursor must fit in 64 bits, since clients parse it, and must work on any node after any

@@ -8,6 +8,7 @@
 | [crowded-cursor](crowded-cursor.md) | This bug is open: a writer can crowd one cursor so that `SCAN`, `HSCAN` or `SSCAN` gets an error there. |
 | [crowded-scans](crowded-scans.md) | A scan now returns no more keys from one cursor than it has taken room for. |
 | [float-changes-whole-numbers](float-changes-whole-numbers.md) | `INCRBYFLOAT` added in double precision, and so rounded a whole balance above 2^53. |
+| [half-in-keyspace](half-in-keyspace.md) | With no fault, `DBSIZE`, `KEYS`, `FLUSHALL` and keys that expire together each showed half of a transaction. |
 | [scan-emptied-hash](scan-emptied-hash.md) | A scan could miss a hash that existed throughout, if its shard removed the last field before it heard of the commit that had added another. |
 | [snapshot-writes](snapshot-writes.md) | Inside a snapshot, a write that reads first was answered from the old moment if it found nothing to do there, so `FLUSHALL` could say `OK` and delete nothing. |
 | [spop-then-copy](spop-then-copy.md) | A block that popped from a large set and then copied it duplicated one member and lost another, because its trial read and its transaction each made their own draw. |

@@ -1,0 +1,50 @@
+# Commands on the whole keyspace
+
+**Conclusion.** `DBSIZE`, `KEYS`, a page of `SCAN` and `FLUSHALL` each have one step on every shard concerned, inside an ordinary read or transaction. So they get its snapshot, its freshness and its atomicity.
+A transaction with such a step closes the shard to other writes while it runs. A request that has seen half of some keys that expire together looks again. A flush stays limited to 50,000 keys.
+
+**Problem.** These commands [showed half a transaction](../bugs/commands/half-in-keyspace.md) with no fault. The rejected options were argued, and not built.
+
+## Counting and listing
+
+| option | verdict |
+|---|---|
+| Pin a snapshot for each command. | It is exact, but a pin waits for the engine, a shard holds only eight, and a block that also writes cannot use one. |
+| Scan, read, and start again if any key was created meanwhile. | It never ends in a cluster that creates keys all the time. |
+| **A step on each shard, which rewinds a census of recent commits.** | Chosen. It costs what the read's own few milliseconds of commits cost, whatever the number of keys. |
+
+The census has an entry for each recent commit that changed a key's size, or touched a key with a lifetime. It is forgotten with the undo log.
+My first plan listed only the commits that created or deleted a key. That is wrong: writes to different fields commute, and may be applied out of order. If a hash gains a field at 10 and then hears that it lost its only other one at 5, no commit has removed it, and yet it was missing at 7. Sizes add up in any order.
+
+A listing still scans first, since names come from the engine. The scan reports a timestamp for each shard, and the read's step returns the keys created above it. A shard that has forgotten some of those says so, and the command starts again.
+
+## Flushing
+
+A flush must conflict with the creation of a key that nobody has named.
+
+| option | verdict |
+|---|---|
+| An intention lock on the shard, shared by every write. | It is the textbook's answer, and every trade would pay for one more crowded lock on each of its shards. |
+| Fail if any key has been created since the scan. | It starves under load, as above. It is kept as the last check: the step fails unless the shard is left empty. |
+| **A gate.** Other writes are refused as busy, the shard's intents drain, and the shard adds a deletion for each key that the scan missed. | Chosen. An open gate costs a trade one test of an empty list. |
+| Delete each shard's rows by one range deletion, for a flush of any size. | The feed and continuous backups promise a record of each key, the undo log could not rewind it, and every follower's cache would have to be dropped. |
+
+So the flush is an ordinary transaction of deletions, and history, backups, recovery and a dead coordinator need nothing new. Beyond 50,000 keys it is refused with no effect.
+The cost is that all other writes wait for it, and that they are blocked with it if its anchor loses its majority at that moment. A count or a listing in a block that writes needs the same gate.
+
+## Keys that expire together
+
+Each request reports the soonest time of any key that it found, and the latest time with which any of its keys has expired. If the first is no later than the second, it is *torn*.
+
+| option | verdict |
+|---|---|
+| Read again at a later timestamp. | It suits an `MGET`, but a count spans every key. With thousands of keys expiring each second, each new pass is torn in a new place. |
+| Hide overdue keys without deleting them. | A transaction that held such a key could still save it, and the key would come back. |
+| Refuse to commit if any key that was seen has passed its time. | It needs no memory of expiries. But a batch of 1,000 rate limiters nearly always has one such key, and would starve. |
+| **Read the same timestamp again, together with the later deletions of every key that is as old.** | Chosen for reads and pins. The timestamp and the time are both fixed, so it ends. |
+| **The anchor refuses a torn attempt.** | Chosen for transactions, which cannot read the past. Blind writes are left out, so a flush is never torn. |
+
+A new leader supposes that anything that is due may have expired, so nothing more is stored. A transaction that sees thousands of keys, or counts them, can keep being torn while they expire in a dense stream, and is then answered `OVERLOADED`.
+A count waits until the overdue keys have been deleted, so a million keys that expire at once hold `DBSIZE` up for as long as that takes.
+
+**What went wrong.** A read whose key was held by an intent past its time went round between the coordinator and the shard without a pause. The scenario for it found that, and the read now waits at the shard.
