@@ -16,3 +16,14 @@ install_packages() {
   "${as_root[@]}" apt-get update -qq
   "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends "$@"
 }
+
+# Calls the script's `prepare`, which may need the network, and leaves the other arguments in `arguments`.
+# With --prepare first the script stops there, and with --prepared first that is taken as done.
+prepare_as_asked() {
+  arguments=("${@:2}")
+  case ${1:-} in
+    --prepare) prepare; exit ;;
+    --prepared) ;;
+    *) prepare; arguments=("$@") ;;
+  esac
+}

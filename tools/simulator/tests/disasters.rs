@@ -6,7 +6,7 @@ use tallyport_simulator::simulate_disaster;
 
 #[test]
 fn a_recovery_reports_every_half_applied_transaction_and_fences_the_lost_nodes() {
-    const THREADS: u64 = 8;
+    let jobs = std::thread::available_parallelism().map_or(1, usize::from);
     let seeds = if cfg!(debug_assertions) { 48 } else { 400 };
     let run = |seed| {
         let report = simulate_disaster(seed, None);
@@ -18,9 +18,9 @@ fn a_recovery_reports_every_half_applied_transaction_and_fences_the_lost_nodes()
         report.probes.into_keys()
     };
     let reached: BTreeSet<_> = std::thread::scope(|scope| {
-        let share = |first| (first..seeds).step_by(THREADS as usize).flat_map(run);
+        let share = |first| (first..seeds).step_by(jobs).flat_map(run);
         let threads: Vec<_> =
-            (0..THREADS).map(|first| scope.spawn(move || Vec::from_iter(share(first)))).collect();
+            (0..jobs as u64).map(|first| scope.spawn(move || Vec::from_iter(share(first)))).collect();
         threads.into_iter().flat_map(|thread| thread.join().expect("no seed fails")).collect()
     });
     for path in [

@@ -34,7 +34,7 @@ fn the_first_seeds_keep_every_promise() {
     let mut unreached = MUST_BE_REACHED.to_vec();
     run_seeds(
         0..seeds,
-        8,
+        std::thread::available_parallelism().map_or(1, usize::from),
         STUCK_AFTER,
         |seed| simulate(seed, None),
         |seed, report| {

@@ -1,0 +1,75 @@
+# The stages of `make test` and `make check`, and which must wait for which. Make runs the rest side by side,
+# and Cargo shares Make's jobs, so no more compilers run than there are cores.
+
+# The stages that start real processes wait until the machine is quiet.
+QUIET := format deny mutants book lint clippy doc pure doctests
+CLUSTERS := faults light-faults defects clients
+.PHONY: test check $(QUIET) $(CLUSTERS) rocksdb nextest release programs packages shell unit seeds
+
+test: $(QUIET) shell $(CLUSTERS)
+check: format mutants book lint clippy unit seeds
+
+STAGE = +@scripts/stage $@
+WORKSPACE := --locked --workspace
+NEXTEST := scripts/nextest run $(WORKSPACE) --cargo-profile quick
+
+# Tools and builds.
+
+rocksdb:
+	$(STAGE) scripts/rocksdb
+nextest:
+	$(STAGE) scripts/nextest --version
+packages:
+	$(STAGE) sh -c 'scripts/test-faults --prepare && scripts/defects --prepare && scripts/test-clients --prepare'
+release: rocksdb
+	$(STAGE) cargo build --release --locked --bin tallyport
+programs: rocksdb
+	$(STAGE) sh -c 'cargo test --profile quick $(WORKSPACE) --no-run && cargo build --profile quick $(WORKSPACE)'
+
+# Checks that use no real clock.
+
+format:
+	$(STAGE) cargo fmt --all --check
+deny:
+	$(STAGE) scripts/deny
+mutants:
+	$(STAGE) scripts/mutants --check
+book:
+	$(STAGE) scripts/book
+lint: $(if $(filter test,$(MAKECMDGOALS)),packages)
+	$(STAGE) scripts/lint
+clippy: rocksdb
+	$(STAGE) cargo clippy $(WORKSPACE) --all-targets -- -D warnings
+doc: clippy
+	$(STAGE) env RUSTDOCFLAGS=-Dwarnings cargo doc $(WORKSPACE) --no-deps --document-private-items
+doctests: programs
+	$(STAGE) cargo test --profile quick $(WORKSPACE) --doc
+pure: programs nextest
+	$(STAGE) $(NEXTEST) --profile pure
+unit: programs nextest
+	$(STAGE) $(NEXTEST) --profile check
+seeds: programs
+	$(STAGE) $(or $(CARGO_TARGET_DIR),target)/quick/simulate run --seeds 200
+
+# Real processes. With enough cores, four stages run at once, each on its own percentage of them.
+
+ifeq ($(shell test $(CORES) -ge 24 && echo yes),yes)
+share = scripts/isolate $(1)
+else
+share = scripts/isolate 0-100
+light-faults: faults
+defects: light-faults
+clients: defects
+endif
+
+shell: $(QUIET)
+	$(STAGE) scripts/isolate 0-100 $(NEXTEST) --profile shell
+$(CLUSTERS): release packages shell
+faults:
+	$(STAGE) $(call share,0-25) scripts/test-faults --prepared --only heavy
+light-faults:
+	$(STAGE) $(call share,25-50) scripts/test-faults --prepared --only light
+defects:
+	$(STAGE) $(call share,50-88) env DEFECTS_PORT=10000 scripts/defects --prepared gate open
+clients:
+	$(STAGE) $(call share,88-100) env FIRST_PORT=23400 scripts/test-clients --prepared
