@@ -3,7 +3,7 @@
 
 # The stages that start real processes wait until the machine is quiet.
 QUIET := format deny mutants book lint clippy doc pure doctests
-CLUSTERS := faults light-faults defects clients
+CLUSTERS := faults defects clients
 .PHONY: test check $(QUIET) $(CLUSTERS) rocksdb nextest release programs packages shell unit seeds
 
 test: $(QUIET) shell $(CLUSTERS)
@@ -51,14 +51,13 @@ unit: programs nextest
 seeds: programs
 	$(STAGE) $(or $(CARGO_TARGET_DIR),target)/quick/simulate run --seeds 200
 
-# Real processes. With enough cores, four stages run at once, each on its own percentage of them.
+# Real processes. With enough cores, three stages run at once, each on its own percentage of them.
 
 ifeq ($(shell test $(CORES) -ge 24 && echo yes),yes)
 share = scripts/isolate $(1)
 else
 share = scripts/isolate 0-100
-light-faults: faults
-defects: light-faults
+defects: faults
 clients: defects
 endif
 
@@ -66,10 +65,8 @@ shell: $(QUIET)
 	$(STAGE) scripts/isolate 0-100 $(NEXTEST) --profile shell
 $(CLUSTERS): release packages shell
 faults:
-	$(STAGE) $(call share,0-25) scripts/test-faults --prepared --only heavy
-light-faults:
-	$(STAGE) $(call share,25-50) scripts/test-faults --prepared --only light
+	$(STAGE) $(call share,0-47) scripts/test-faults --prepared
 defects:
-	$(STAGE) $(call share,50-88) env DEFECTS_PORT=10000 scripts/defects --prepared gate open
+	$(STAGE) $(call share,47-88) env DEFECTS_PORT=10000 scripts/defects --prepared gate open
 clients:
 	$(STAGE) $(call share,88-100) env FIRST_PORT=23400 scripts/test-clients --prepared

@@ -146,6 +146,9 @@ impl Cluster {
         // As under `dev`, it dies with its parent, however that ends.
         command.env("TALLYPORT_STARTED_BY_DEV", "1");
         command.arg("--dir").arg(self.data(node));
+        if self.extra == Extra::Volumes {
+            command.arg("--run-dir").arg(self.run_dir(node));
+        }
         command.stderr(File::options().create(true).append(true).open(self.log(node))?);
         if let (Extra::FalseClocks, Some(library)) = (self.extra, faketime()) {
             command.env("LD_PRELOAD", library).env("FAKETIME_TIMESTAMP_FILE", self.clock(node));
@@ -168,6 +171,20 @@ impl Cluster {
         }
         for &node in nodes {
             self.processes[node].take().context("it is down")?.wait()?;
+        }
+        Ok(())
+    }
+
+    /// These nodes' machines lose power at once, and with it their memory and every unsynced write.
+    /// They boot again, but the nodes are not started.
+    pub fn cut_power(&mut self, nodes: &[usize]) -> Result<()> {
+        // A process that went on would see its disk fail, which no process does in a power cut.
+        nodes.iter().try_for_each(|&node| self.pause(node))?;
+        nodes.iter().try_for_each(|&node| self.volumes[node].cut_power())?;
+        self.stop(nodes, Signal::KILL)?;
+        for &node in nodes {
+            fs::remove_dir_all(self.run_dir(node))?;
+            self.volumes[node].restore_power()?;
         }
         Ok(())
     }
@@ -304,6 +321,10 @@ impl Cluster {
 
     fn home(&self, node: usize) -> PathBuf {
         self.dir.join(format!("node{node}"))
+    }
+
+    fn run_dir(&self, node: usize) -> PathBuf {
+        self.home(node).with_extension("run")
     }
 
     fn log(&self, node: usize) -> PathBuf {

@@ -7,8 +7,8 @@ use std::{
     thread,
 };
 
-/// No job has fewer cores than this, which is several times what a light scenario uses.
-const CORES_A_JOB: usize = 8;
+/// No job has fewer cores than this, which is about twice what the busiest scenario uses on average.
+const CORES_A_JOB: usize = 5;
 
 /// Each job's cores, as `taskset` takes them. There is no job if they cannot be shared out.
 pub fn shares_of_cores() -> Vec<String> {
@@ -63,11 +63,8 @@ mod tests {
 
     #[test]
     fn jobs_share_no_core_and_none_has_too_few() {
-        assert_eq!(
-            share_out("\t0-3,8,10-21", 17),
-            ["0,1,2,3,8,10,11,12", "13,14,15,16,17,18,19,20"]
-        );
-        assert_eq!(share_out("0-63", 16).len(), 2);
-        assert!(share_out("0-6", 7).is_empty() && share_out("", 32).is_empty());
+        assert_eq!(share_out("\t0-3,8,10-15", 11), ["0,1,2,3,8", "10,11,12,13,14"]);
+        assert_eq!(share_out("0-63", 10).len(), 2);
+        assert!(share_out("0-3", 4).is_empty() && share_out("", 32).is_empty());
     }
 }

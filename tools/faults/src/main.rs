@@ -76,13 +76,13 @@ struct Run {
     binary: Option<PathBuf>,
     #[command(flatten)]
     pace: Pace,
-    /// How many times `mixed`, `partitions` and `large-hashes` go through their faults
+    /// How many times `mixed`, `partitions`, `power-cuts` and `large-hashes` go through their faults
     #[arg(long, default_value_t = 1)]
     rounds: u32,
     /// Chooses the faults and the requests. Real processes never repeat a run exactly
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// Play the light scenarios side by side, if each can have eight cores to itself
+    /// Play scenarios side by side, if each can have five cores to itself
     #[arg(long)]
     side_by_side: bool,
     /// Do not fail merely because this machine lacks what some scenario needs
@@ -119,15 +119,15 @@ impl Run {
             self.scenarios.is_empty() || self.scenarios.iter().any(|name| name == it.name)
         };
         let shares = if self.side_by_side { jobs::shares_of_cores() } else { Vec::new() };
-        let (mut failed, mut not_run, mut light) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut failed, mut not_run, mut jobs) = (Vec::new(), Vec::new(), Vec::new());
         for scenario in scenarios::ALL.iter().filter(chosen) {
             if let Some(missing) = scenario.extra.missing() {
                 println!("{}\n  NOT RUN: it needs {missing}", scenario.name);
                 not_run.push(scenario.name);
                 continue;
             }
-            if shares.len() > 1 && scenario.is_light {
-                light.push(scenario);
+            if shares.len() > 1 {
+                jobs.push(scenario);
                 continue;
             }
             println!("{}", scenario.name);
@@ -142,7 +142,7 @@ impl Run {
         }
         // Those that mount volumes take turns, since a container may have only eight loop devices.
         let (mounting, others): (Vec<&Scenario>, _) =
-            light.into_iter().partition(|it| it.extra == Extra::Volumes);
+            jobs.into_iter().partition(|it| it.extra == Extra::Volumes);
         let mut batches = vec![mounting.iter().map(|it| it.name).collect()];
         batches.extend(others.iter().map(|it| vec![it.name]));
         failed.extend(jobs::play(batches, &shares, &self.command_for_one()?));

@@ -21,18 +21,11 @@ use crate::{harness::Extra, testbed::Testbed};
 pub struct Scenario {
     pub name: &'static str,
     pub extra: Extra,
-    /// Whether it asks so little of the processor and the disk that others may run beside it.
-    pub is_light: bool,
     pub execute: fn(&mut Testbed) -> Result<()>,
 }
 
 const fn plain(name: &'static str, execute: fn(&mut Testbed) -> Result<()>) -> Scenario {
-    Scenario { name, extra: Extra::None, is_light: false, execute }
-}
-
-/// It has only the steady load.
-const fn light(name: &'static str, execute: fn(&mut Testbed) -> Result<()>) -> Scenario {
-    Scenario { is_light: true, ..plain(name, execute) }
+    Scenario { name, extra: Extra::None, execute }
 }
 
 pub const ALL: &[Scenario] = &[
@@ -42,17 +35,18 @@ pub const ALL: &[Scenario] = &[
     plain("failover-storm", failover_storm::execute),
     plain("lost-majority", lost_majority::execute),
     plain("keys-in-use", keys_in_use::execute),
-    light("bad-disks", disks::empty_old_and_damaged),
-    Scenario { extra: Extra::Volumes, ..light("full-disk", disks::full) },
-    Scenario { extra: Extra::Volumes, ..light("stalled-disk", disks::stalled) },
-    light("paused-leader", pauses::paused_leader),
-    light("partitions", mixed::partitions),
+    plain("bad-disks", disks::empty_old_and_damaged),
+    Scenario { extra: Extra::Volumes, ..plain("full-disk", disks::full) },
+    Scenario { extra: Extra::Volumes, ..plain("stalled-disk", disks::stalled) },
+    Scenario { extra: Extra::Volumes, ..plain("power-cuts", disks::power_cuts) },
+    plain("paused-leader", pauses::paused_leader),
+    plain("partitions", mixed::partitions),
     Scenario { extra: Extra::LittleMemory, ..plain("large-hashes", large_hashes::execute) },
     plain("broken-links", links::execute),
-    light("sick-machines", slow_nodes::machines),
-    Scenario { extra: Extra::Volumes, ..light("slow-disk", slow_nodes::slow_disk) },
+    plain("sick-machines", slow_nodes::machines),
+    Scenario { extra: Extra::Volumes, ..plain("slow-disk", slow_nodes::slow_disk) },
     plain("pipelines", mixed::pipelines),
     plain("change-feed", change_feed::execute),
-    light("moves", mixed::moves),
-    Scenario { extra: Extra::FalseClocks, ..light("clock-jumps", pauses::clock_jumps) },
+    plain("moves", mixed::moves),
+    Scenario { extra: Extra::FalseClocks, ..plain("clock-jumps", pauses::clock_jumps) },
 ];

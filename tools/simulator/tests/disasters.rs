@@ -19,8 +19,9 @@ fn a_recovery_reports_every_half_applied_transaction_and_fences_the_lost_nodes()
     };
     let reached: BTreeSet<_> = std::thread::scope(|scope| {
         let share = |first| (first..seeds).step_by(jobs).flat_map(run);
-        let threads: Vec<_> =
-            (0..jobs as u64).map(|first| scope.spawn(move || Vec::from_iter(share(first)))).collect();
+        let threads: Vec<_> = (0..jobs as u64)
+            .map(|first| scope.spawn(move || Vec::from_iter(share(first))))
+            .collect();
         threads.into_iter().flat_map(|thread| thread.join().expect("no seed fails")).collect()
     });
     for path in [

@@ -7,7 +7,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::{
+    fs::{FallocateFlags, fallocate},
+    ioctl::{self, Setter, opcode},
+};
 
 const VOLUME_BYTES: u64 = 768 << 20;
 const MIB: u64 = 1 << 20;
@@ -56,8 +59,33 @@ impl Volume {
         fs::create_dir_all(path)?;
         File::create(&image)?.set_len(VOLUME_BYTES)?;
         run(Command::new("mkfs.ext4").args(["-q", "-m0"]).arg(&image))?;
-        run(Command::new("mount").args(["-o", "loop"]).args([&image, path]))?;
-        Ok(Volume { path: path.into() })
+        let volume = Volume { path: path.into() };
+        volume.attach()?;
+        Ok(volume)
+    }
+
+    fn attach(&self) -> Result<()> {
+        let image = self.path.with_extension("image");
+        run(Command::new("mount").args(["-o", "loop"]).args([&image, &self.path]))
+    }
+
+    /// Stops the file system without flushing its journal or its cache, so unsynced writes are lost.
+    #[expect(unsafe_code, reason = "no library wraps this request")]
+    pub fn cut_power(&self) -> Result<()> {
+        const EXT4_IOC_SHUTDOWN: ioctl::Opcode = opcode::read::<u32>(b'X', 125);
+        const EXT4_GOING_FLAGS_NOLOGFLUSH: u32 = 2;
+        let root = File::open(&self.path)?;
+        // SAFETY: the kernel reads one `u32` for this request, and writes nothing.
+        unsafe {
+            ioctl::ioctl(root, Setter::<EXT4_IOC_SHUTDOWN, u32>::new(EXT4_GOING_FLAGS_NOLOGFLUSH))?;
+        }
+        Ok(())
+    }
+
+    /// Mounts what the device holds, as a machine does when it boots. No file may be open.
+    pub fn restore_power(&self) -> Result<()> {
+        run(Command::new("umount").arg(&self.path))?;
+        self.attach()
     }
 
     /// Takes every free block, as another program might.

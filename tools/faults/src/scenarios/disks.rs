@@ -1,8 +1,8 @@
-//! Disks that are empty, old, damaged, full or stalled.
+//! Disks that are empty, old, damaged, full or stalled, or that lose power.
 
-use std::{thread::sleep, time::Duration};
+use std::{fs, thread::sleep, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
 use super::mixed::{Fault, inflict};
 use crate::{
@@ -87,4 +87,28 @@ pub fn stalled(testbed: &mut Testbed) -> Result<()> {
     testbed.expect_service(&all_lanes(), &[victim], testbed.note("it still coordinates"));
     testbed.note("thaw it");
     testbed.cluster.volumes[victim].thaw()
+}
+
+/// One machine, a majority and then all of them lose power under load.
+pub fn power_cuts(testbed: &mut Testbed) -> Result<()> {
+    testbed.start_load();
+    for count in [1, 3, 5, 5].repeat(testbed.rounds as usize) {
+        let mut victims = testbed.cluster.up();
+        testbed.rng.shuffle(&mut victims);
+        victims.truncate(count);
+        sleep(Duration::from_millis(testbed.rng.u64(500..2000)));
+
+        let unsynced = testbed.cluster.data(victims[0]).with_file_name("unsynced");
+        fs::write(&unsynced, "proof")?;
+        let cut = testbed.note(format!("the power fails on nodes {victims:?}"));
+        testbed.cluster.cut_power(&victims)?;
+        let has_survived = fs::read(&unsynced).is_ok_and(|it| it == b"proof");
+        ensure!(!has_survived, "an unsynced write outlived the power cut, so this tests nothing");
+        _ = fs::remove_file(unsynced);
+
+        victims.into_iter().try_for_each(|node| testbed.cluster.start(node))?;
+        testbed.await_health()?;
+        testbed.expect_service(&all_lanes(), &testbed.cluster.up(), cut);
+    }
+    Ok(())
 }
