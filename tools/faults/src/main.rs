@@ -180,8 +180,10 @@ impl Run {
         testbed.expect_no_accidents();
         if let Ok(history) = &history {
             summarise(history);
-            if !testbed.verdict.broken().is_empty() {
-                save(history, &dir.join("history.json"))?;
+            if !testbed.verdict.broken().is_empty()
+                && let Err(error) = save(history, &dir.join("history.json"))
+            {
+                println!("  {error:#}");
             }
         }
         pronounce(&testbed.verdict).and(history.map(drop))
