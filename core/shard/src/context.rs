@@ -6,13 +6,45 @@ use tallyport_model::{
     protocol::{RequestId, ToCoordinator},
 };
 
-use crate::{Effect, Tuning, mvcc::cache::Cache, outbox::Outbox};
+use crate::{
+    Effect, Tuning,
+    mvcc::cache::Cache,
+    outbox::Outbox,
+    txn::{intents::Intents, records::TxnRecords},
+};
 
-/// Pins, pinned reads and restores own their state, and reach the rest of the leader through this.
+/// History, pins, restores and scans own their state, and reach the rest of the leader through this.
+/// It has no locks and no parked requests, so nothing that a part does can run another request.
 pub struct Context<'a> {
     pub tuning: &'a Tuning,
     pub cache: &'a mut Cache,
     pub outbox: &'a mut Outbox,
+    pub txn_records: &'a mut TxnRecords,
+    /// Only the commit protocol can begin or end one.
+    pub intents: &'a mut Intents,
+    pub disk_is_full: bool,
+}
+
+/// Borrows only a leader's [`Context`], so that one of its parts can be borrowed beside that.
+macro_rules! context {
+    ($leader:ident) => {
+        &mut $crate::context::Context {
+            tuning: &$leader.tuning,
+            cache: &mut $leader.cache,
+            outbox: &mut $leader.outbox,
+            txn_records: &mut $leader.txn_records,
+            intents: &mut $leader.intents,
+            disk_is_full: $leader.disk_is_full,
+        }
+    };
+}
+pub(crate) use context;
+
+impl Context<'_> {
+    /// Whether the engine has all that earlier leaders logged. After a transfer it may not, at first.
+    pub fn has_stored_inherited(&self) -> bool {
+        self.cache.stored() >= self.outbox.inherited()
+    }
 }
 
 /// Who sent a control request or a scan.

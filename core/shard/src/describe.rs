@@ -16,7 +16,7 @@ use tallyport_model::{
 use crate::{
     mvcc::header::{self, KeyMeta, Value},
     row_keys::{self, FieldKey, KeyRow, RecordRow, Space},
-    txn::{records::decisions_in, resolve::IntentRow},
+    txn::{intents::IntentRow, records::decisions_in},
 };
 
 type Lines<'a> = &'a mut dyn FnMut(Arguments);

@@ -37,11 +37,11 @@ use tallyport_model::{
     wall_time::{DISPUTE, MAX_AGE},
 };
 
-pub use self::record::{MAX_OLD_VALUE_BYTES, Origin, recorded_bytes};
+pub use self::record::{Origin, Writes};
 use self::{
     epochs::Epochs, gc::Gc, leases::Leases, pages::Pages, queries::Queries, record::Shortcuts,
 };
-use crate::{Leader, outbox::Outbox, row_keys};
+use crate::{context::Context, outbox::Outbox, row_keys};
 
 /// The date of what happens while nothing bounds the wall time. It is the year 9999.
 const UNDATED: UnixMillis = 253_370_764_800_000;
@@ -242,13 +242,17 @@ impl History {
             self.truncate(clock.reading(), latest_date(clock), outbox);
         }
     }
-}
 
-impl Leader {
     /// Turns history on or off, or changes its retention period.
-    fn configure_history(&mut self, request_id: RequestId, seconds: u32, clock: &mut Clock) {
-        let (was_on, was_recording) = (self.history.is_on(), self.history.is_recording());
-        let settings = &mut self.history.settings;
+    fn configure(
+        &mut self,
+        request_id: RequestId,
+        seconds: u32,
+        clock: &mut Clock,
+        ctx: &mut Context,
+    ) {
+        let (was_on, was_recording) = (self.is_on(), self.is_recording());
+        let settings = &mut self.settings;
         // The reply carries this clock, so a command that seemed earlier is later when sent again.
         clock.observe(settings.set_by.issued_at);
         if request_id <= settings.set_by {
@@ -263,55 +267,55 @@ impl Leader {
         if !was_on && seconds > 0 {
             settings.complete_after = clock.reading();
             // A shard that was rebuilt may have had commits that it no longer knows of.
-            if self.txn_records.marks().highest_commit > Timestamp(0) || settings.rebuilt_in > 0 {
+            if ctx.txn_records.marks().highest_commit > Timestamp(0) || settings.rebuilt_in > 0 {
                 settings.complete_since = latest_date(clock);
             }
         }
-        self.log_history_settings(was_recording, clock);
-        self.history.gc.expedite();
+        self.log_settings(was_recording, clock, ctx);
+        self.gc.expedite();
     }
 
     /// Logs a change to the settings, which may start or stop the recording.
-    fn log_history_settings(&mut self, was_recording: bool, clock: &mut Clock) {
-        let (is_recording, settings) = (self.history.is_recording(), &mut self.history.settings);
+    fn log_settings(&mut self, was_recording: bool, clock: &mut Clock, ctx: &mut Context) {
+        let (is_recording, settings) = (self.is_recording(), &mut self.settings);
         if was_recording != is_recording {
             // Every commit that has been applied here is below this.
             settings.kept_after = clock.issue();
-            self.history.gc.expedite();
+            self.gc.expedite();
         }
         if is_recording {
             settings.first_bucket.get_or_insert(TimeBucket::of(clock.reading()));
         }
-        self.outbox.put(row_keys::HISTORY, settings);
-        self.cache.records_history = is_recording;
+        ctx.outbox.put(row_keys::HISTORY, settings);
+        ctx.cache.records_history = is_recording;
     }
 
-    /// Tells the leader that its shard was rebuilt from one replica in this term. It may have lost
+    /// Notes that the shard was rebuilt from one replica in this term. It may have lost
     /// transactions that consumers have seen, or its part of others, so the feed stops until an
     /// operator enables history again. Repeating the call changes nothing.
-    pub fn note_rebuilt(&mut self, term: u64, clock: &Clock) {
-        let (is_on, settings) = (self.history.is_on(), &mut self.history.settings);
+    pub fn note_rebuilt(&mut self, term: u64, clock: &Clock, outbox: &mut Outbox) {
+        let (is_on, settings) = (self.is_on(), &mut self.settings);
         if settings.rebuilt_in < term {
             (settings.rebuilt_in, settings.is_interrupted) = (term, is_on);
             settings.rebuilt_at = clock.reading();
-            self.outbox.put(row_keys::HISTORY, settings);
-            self.outbox.expedite(self.outbox.open_batch());
+            outbox.put(row_keys::HISTORY, settings);
+            outbox.expedite(outbox.open_batch());
         }
     }
 
     /// Whether the shard has been rebuilt since this time, and so may have lost what it logged then.
-    pub(crate) fn was_rebuilt_since(&self, at: Timestamp) -> bool {
-        at < self.history.settings.rebuilt_at
+    pub fn was_rebuilt_since(&self, at: Timestamp) -> bool {
+        at < self.settings.rebuilt_at
     }
 
     /// Does what is due for queries and for the retention period.
     #[inline]
-    pub(crate) fn tick_history(&mut self, clock: &mut Clock) {
-        if self.history.deadline().is_some_and(|due| due <= clock.now()) {
-            self.expire_history_leases(clock);
-            self.resume_history_queries(clock);
-            self.poll_history_gc(clock);
-            self.history.redate(clock, &mut self.outbox);
+    pub fn tick(&mut self, clock: &mut Clock, ctx: &mut Context) {
+        if self.deadline().is_some_and(|due| due <= clock.now()) {
+            self.expire_leases(clock, ctx);
+            self.resume_queries(clock, ctx);
+            self.poll_gc(clock, ctx);
+            self.redate(clock, ctx.outbox);
         }
     }
 }

@@ -1,16 +1,18 @@
 //! The leader's state, and the methods by which its node drives it.
 //!
-//! The commit protocol is implemented on [`Leader`] itself, in [`crate::txn`]. Scans, pins, restores
-//! and the collection of receipts are parts with their own state, which [`control`] calls.
+//! [`Leader`] itself only runs requests, in [`crate::txn`]. All else is a part that owns its state and
+//! is lent a [`Context`](crate::context::Context). No part calls the leader. [`control`] hands each
+//! its messages and rows, and [`wake`] runs the requests whose wait a part has ended.
 
 mod control;
+mod wake;
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tallyport_model::{
-    Address, Blob, Clock, HashMap, Instant, NodeId, SlotRange, TimeLeft, Timestamp,
-    codec::{self, Malformed},
+    Address, Blob, Clock, HashMap, Instant, NodeId, SlotRange, TimeLeft,
+    codec::Malformed,
     consistency::Consistency,
     cpu_cost::CpuCost,
     leader_transfer::WarmupKeys,
@@ -22,23 +24,27 @@ use tallyport_model::{
 use crate::{
     Counters, Effect, Report, Standby, Tuning,
     backup::{pin::Pins, pinned_read::PinnedReads, restore::Restoration},
-    context::Caller,
+    context::{Caller, context},
     history::History,
     ids::{BatchId, LoadId, RoundId},
     keyspace::scan::Scans,
-    limits::{large_edits::LargeEdit, log_queue::LogQueue, turn_budget::TurnBudget},
+    limits::{
+        entry_size::EntrySize, full_disk::ReceiptAllowance, large_edits::LargeEdits,
+        log_queue::LogQueue, turn_budget::TurnBudget,
+    },
     locks::{LockTable, ShardRank},
     mvcc::cache::{self, BlockedRequest, Cache},
     outbox::Outbox,
     row_keys::{self, RecordRow},
     txn::{
-        delegation::DelegatedSums,
+        context::txn_context,
+        delegation::{self, DelegatedSums},
+        intents::Intents,
         job::{Job, Prepare, Requester},
         read::{ReadRequest, Reader},
         receipt_gc::ReceiptGc,
         records::TxnRecords,
         reservations::Reservations,
-        resolve::Intent,
     },
 };
 
@@ -56,7 +62,7 @@ pub struct Leader {
     pub(crate) cache: Cache,
     pub(crate) txn_records: TxnRecords,
     pub(crate) outbox: Outbox,
-    pub(crate) intents: HashMap<Attempt, Intent>,
+    pub(crate) intents: Intents,
     /// Writes that wait for a load or for their keys.
     pub(crate) jobs: HashMap<Attempt, Job>,
     /// Reads that wait for a load or for news of an intent.
@@ -70,12 +76,10 @@ pub struct Leader {
     pub(crate) locks: LockTable,
     pub(crate) reservations: Reservations,
     pub(crate) rank: ShardRank,
-    pub(crate) large_edits: Vec<LargeEdit>,
+    pub(crate) large_edits: LargeEdits,
     pub(crate) log_queue: LogQueue,
     pub(crate) turn_budget: TurnBudget,
     pub(crate) delegated_sums: DelegatedSums,
-    /// The intents that the log has yet to commit, each with its batch and the clock that it saw.
-    pub(crate) unlogged_intents: VecDeque<(BatchId, Attempt, Timestamp)>,
     /// Jobs whose coordinators are to be told then, if they are still waiting for a lock.
     pub(crate) wait_notices_due: VecDeque<(Instant, Attempt)>,
     /// Readers whose intents are to be looked up then, if they are still waiting.
@@ -85,17 +89,12 @@ pub struct Leader {
     /// Requests that have met an overdue key, and wait for room in a log entry to delete it.
     pub(crate) awaiting_log_room: VecDeque<BlockedRequest>,
     pub(crate) awaiting_clocks: crate::keyspace::expiry::AwaitingClocks,
-    /// Numbers lookups and delegations. It starts at random, so no other leader's lookup matches ours.
     pub(crate) serial: u64,
     pub(crate) disk_is_full: bool,
-    pub(crate) receipt_allowance: crate::limits::full_disk::ReceiptAllowance,
+    pub(crate) receipt_allowance: ReceiptAllowance,
     /// Set during [`Leader::refuse_as_busy`].
     pub(crate) is_shedding: bool,
-    /// At the last sweep, an inherited intent had yet to lose patience with its anchor.
-    pub(crate) is_patient: bool,
     pub(crate) counters: Counters,
-    /// The standby's last entry. Inside, batches are counted on from it, and outside from 1.
-    inherited: u64,
     next_sweep: Instant,
     /// When the open batch is to be taken even if nobody is waiting for it.
     batch_due: Option<Instant>,
@@ -141,8 +140,7 @@ impl Leader {
             cache,
             txn_records,
             outbox: Outbox::after(followed),
-            inherited: followed.0,
-            intents: HashMap::default(),
+            intents: Intents::default(),
             jobs: HashMap::default(),
             readers: HashMap::default(),
             scans: Scans::default(),
@@ -151,10 +149,9 @@ impl Leader {
             restoration,
             receipt_gc: ReceiptGc::new(now),
             history: History::new(seed, now),
-            large_edits: Vec::new(),
+            large_edits: LargeEdits::default(),
             log_queue: LogQueue::default(),
             turn_budget: TurnBudget::default(),
-            unlogged_intents: VecDeque::new(),
             wait_notices_due: VecDeque::new(),
             lookups_due: VecDeque::new(),
             postponed: VecDeque::new(),
@@ -164,7 +161,6 @@ impl Leader {
             disk_is_full: false,
             receipt_allowance: Default::default(),
             is_shedding: false,
-            is_patient: false,
             counters: Counters::default(),
             next_sweep: now,
             batch_due: None,
@@ -172,13 +168,12 @@ impl Leader {
         for (name, row) in &rows {
             let recovered = match RecordRow::parse(name)? {
                 RecordRow::Retention => leader.receipt_gc.recover(row),
-                RecordRow::Intent(attempt) => leader.recover_intent(attempt, row, clock),
+                RecordRow::Intent(attempt) => {
+                    leader.intents.recover_intent(attempt, row, clock, txn_context!(leader))
+                }
                 RecordRow::History => leader.history.recover(row, clock),
                 RecordRow::Epochs => leader.history.epochs.recover(row, clock),
-                RecordRow::Emptied(attempt) => match leader.intents.get_mut(&attempt) {
-                    Some(intent) => codec::decode(row).map(|keys| intent.emptied = Some(keys)),
-                    None => Err(Malformed::new("the row's intent is missing")),
-                },
+                RecordRow::Emptied(attempt) => leader.intents.recover_emptied(attempt, row),
                 _ => unreachable!("the standby has read the other rows"),
             };
             recovered.map_err(|error| error.in_row(name))?;
@@ -203,7 +198,7 @@ impl Leader {
     ///
     /// A leader ack must have been checked, and taken away unless it makes a majority.
     pub fn receive(&mut self, from: Address, message: ToShard, clock: &mut Clock) {
-        if !row_keys::can_name_keys_of(&message, self.range) || self.batch_is_at_limit() {
+        if !row_keys::can_name_keys_of(&message, self.range) || self.entry_size().is_at_limit() {
             return;
         }
         let now = clock.now();
@@ -232,8 +227,14 @@ impl Leader {
             ToShard::Resolved { attempt, participant } => {
                 self.txn_records.acknowledge(attempt, participant, &mut self.outbox);
             }
-            ToShard::Push { attempt, asker } => self.answer_push(attempt, asker, clock),
-            ToShard::CheckStatus(lookup) => self.answer_lookup(lookup, clock),
+            ToShard::Push { attempt, asker } => {
+                clock.observe(attempt.start_ts);
+                self.cancel(attempt, clock);
+                self.txn_records.answer_push(attempt, asker, &mut self.outbox);
+            }
+            ToShard::CheckStatus(lookup) => {
+                self.txn_records.answer_lookup(lookup, clock, &self.tuning, &mut self.outbox)
+            }
             ToShard::Status { attempt, status } => self.apply_status(attempt, status, clock),
             ToShard::KeyScan { request_id, scope } => {
                 self.scan(Caller { from, request_id }, scope, now)
@@ -276,27 +277,10 @@ impl Leader {
         Ok(())
     }
 
-    pub(crate) fn wake(&mut self, blocked_request: BlockedRequest, clock: &mut Clock) {
-        match blocked_request {
-            BlockedRequest::Job(attempt) => self.job_loaded(attempt, clock),
-            BlockedRequest::Reader(request_id) => self.reader_loaded(request_id, clock),
-            BlockedRequest::Intent(attempt) => self.intent_loaded(attempt, clock),
-            BlockedRequest::PinnedRead(index) => self.run_pinned_read(Some(index), clock.now()),
-            BlockedRequest::Nobody => {}
-        }
-    }
-
-    /// Wakes the requests that were waiting for memory, as far as there now is some.
-    pub(crate) fn admit_loads(&mut self, clock: &mut Clock) {
-        while let Some(blocked_request) = self.cache.next_admitted() {
-            self.wake(blocked_request, clock);
-        }
-    }
-
     /// Does all that is due: wounds, lookups, deferred requests, expiry and the periodic sweep.
     pub fn tick(&mut self, clock: &mut Clock) {
         let now = clock.now();
-        self.wound_younger_holders(now);
+        self.intents.wound_younger_holders(now, txn_context!(self));
         while let Some((_, attempt)) = self.wait_notices_due.pop_front_if(|(due, _)| *due <= now) {
             self.send_wait_notice(attempt, now);
         }
@@ -309,7 +293,7 @@ impl Leader {
         self.resume_awaiting_clocks(clock);
         self.poll_expiry_index(clock);
         self.receipt_gc.tick(clock, &mut self.outbox);
-        self.tick_history(clock);
+        self.history.tick(clock, context!(self));
         if self.next_sweep <= now {
             self.next_sweep = now + self.tuning.sweep;
             self.sweep_intents(clock);
@@ -383,7 +367,7 @@ impl Leader {
             assert!(batch.len() <= MAX_ENTRY_BYTES, "an entry of {} bytes", batch.len());
             return Some(batch);
         }
-        if self.unlogged_bytes() > 0 || self.outbox.is_awaited() {
+        if self.entry_size().bytes > 0 || self.outbox.is_awaited() {
             self.batch_due.get_or_insert(now + self.tuning.linger);
         }
         None
@@ -396,20 +380,15 @@ impl Leader {
 
     /// Every batch up to this one is on a majority's disks.
     pub fn committed(&mut self, batch: u64) {
-        self.outbox.committed(BatchId(self.inherited + batch));
+        self.outbox.committed(BatchId(self.outbox.inherited().0 + batch));
         self.log_queue.note_committed();
-        self.publish_logged_intents();
+        self.intents.publish_logged_intents(txn_context!(self));
     }
 
     /// Every batch up to this one can be read from the engine.
     pub fn stored(&mut self, batch: u64) {
-        self.cache.note_stored(BatchId(self.inherited + batch));
+        self.cache.note_stored(BatchId(self.outbox.inherited().0 + batch));
         self.history.pages.note_stored(self.cache.stored());
-    }
-
-    /// Whether the engine has all that earlier leaders logged. After a transfer it may not, at first.
-    pub(crate) fn has_stored_inherited(&self) -> bool {
-        self.cache.stored() >= BatchId(self.inherited)
     }
 
     /// A majority has confirmed every round up to this one.
@@ -442,6 +421,18 @@ impl Leader {
         self.disk_is_full = disk_is_full;
     }
 
+    /// Tells the leader that its shard was rebuilt from one replica in this term, which interrupts
+    /// its history. Repeating the call changes nothing.
+    pub fn note_rebuilt(&mut self, term: u64, clock: &Clock) {
+        self.history.note_rebuilt(term, clock, &mut self.outbox);
+    }
+
+    /// Whether it is giving the anchor of an inherited intent its time to answer, which a successor
+    /// would start again. This ends within two seconds in which its log works.
+    pub fn is_timing_an_anchor(&self) -> bool {
+        self.intents.is_timing_an_anchor()
+    }
+
     /// Describes the leader for metrics. It takes time in proportion to the open intents.
     pub fn report(&self, now: Instant) -> Report {
         let oldest = self.intents.values().map(|intent| now - intent.arrived).max();
@@ -467,13 +458,13 @@ impl Leader {
             intent.requests.iter().map(move |request| (&intent.holder, request))
         });
         self.locks.verify(held, self.jobs.values().flat_map(Job::queued_requests), now)?;
-        self.verify_delegations()?;
+        delegation::verify_delegations(&self.intents, &self.locks, &self.cache)?;
         self.delegated_sums.verify()?;
         for (attempt, job) in &self.jobs {
             verify!(job.will_be_woken(), "nothing will wake the job of {attempt:?}");
-            verify!(!self.intents.contains_key(attempt), "{attempt:?} both waits and holds");
+            verify!(!self.intents.contains(attempt), "{attempt:?} both waits and holds");
         }
-        for attempt in self.intents.keys() {
+        for (attempt, _) in self.intents.iter() {
             verify!(
                 !self.txn_records.has_resolved(*attempt),
                 "{attempt:?} is resolved and still holds"
@@ -482,7 +473,18 @@ impl Leader {
         self.txn_records.verify()
     }
 
-    pub(crate) fn unlogged_bytes(&self) -> usize {
-        self.outbox.size() + self.txn_records.unlogged_bytes() + self.history.pages.unlogged_bytes()
+    #[inline]
+    pub(crate) fn entry_size(&self) -> EntrySize {
+        let pages = self.txn_records.unlogged_bytes() + self.history.pages.unlogged_bytes();
+        EntrySize {
+            bytes: self.outbox.size() + pages,
+            max_batch_bytes: self.tuning.max_batch_bytes,
+        }
+    }
+
+    /// Whether large changes must wait for the next batch.
+    #[inline]
+    pub(crate) fn batch_is_full(&self) -> bool {
+        self.entry_size().is_full()
     }
 }

@@ -36,8 +36,8 @@ use crate::{
     ids::BatchId,
     row_keys::{self, RecordRow, Space},
     txn::{
+        intents::IntentRow,
         records::{Marks, Record},
-        resolve::IntentRow,
     },
 };
 
@@ -58,7 +58,7 @@ pub struct Barrier {
 impl Leader {
     /// A barrier at the present moment.
     pub fn barrier(&mut self) -> Barrier {
-        self.intents.values_mut().for_each(|intent| intent.is_awaited = true);
+        self.intents.await_each(|_| true).for_each(drop);
         let committing = self.intents.iter().filter(|(_, intent)| intent.ends_unaided());
         Barrier { committing: committing.map(|(&attempt, _)| attempt).collect(), batch: None }
     }
@@ -68,7 +68,7 @@ impl Leader {
         let is_ending = |it: &Attempt| self.intents.get(it).is_some_and(|it| it.ends_unaided());
         barrier.committing.retain(is_ending);
         let open = self.outbox.open_batch();
-        let last = if self.unlogged_bytes() > 0 { open } else { BatchId(open.0 - 1) };
+        let last = if self.entry_size().bytes > 0 { open } else { BatchId(open.0 - 1) };
         barrier.committing.is_empty()
             && self.outbox.has_committed(*barrier.batch.get_or_insert(last))
     }

@@ -28,6 +28,8 @@ pub struct Outbox {
     pub reply_bytes: usize,
     /// Whether somebody outside is waiting for the open batch.
     urgent: bool,
+    /// The last batch of earlier leaders that a standby followed. Ours are counted on from it.
+    inherited: BatchId,
     taken: BatchId,
     committed: BatchId,
     /// The front waits for batch `committed + 1`.
@@ -55,7 +57,11 @@ fn is_leadership_notice(effect: &Effect) -> bool {
 impl Outbox {
     /// One whose first batch comes after this one.
     pub fn after(batch: BatchId) -> Outbox {
-        Outbox { taken: batch, committed: batch, ..Outbox::default() }
+        Outbox { inherited: batch, taken: batch, committed: batch, ..Outbox::default() }
+    }
+
+    pub fn inherited(&self) -> BatchId {
+        self.inherited
     }
 
     /// The batch that a change made now will be in.

@@ -4,11 +4,13 @@
 //! transaction, the *anchor*, decides by logging a *transaction record*, so no coordinator keeps
 //! anything durable. Whoever is kept waiting by an intent asks its anchor for the outcome.
 
+pub mod context;
 pub mod delegation;
+pub mod intents;
 pub mod job;
-pub mod loose;
 pub mod read;
 pub mod receipt_gc;
 pub mod records;
 pub mod reservations;
-pub mod resolve;
+mod resolve;
+mod status;

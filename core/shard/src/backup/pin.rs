@@ -17,7 +17,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
-    Blob, Clock, HashSet, Instant, Timestamp, codec,
+    Blob, Clock, HashSet, Instant, Slot, Timestamp, codec,
     control::{ControlResponse, Pin, PinId},
     coverage,
     protocol::Attempt,
@@ -186,14 +186,14 @@ impl Pins {
         }
     }
 
-    /// Gives an open pin its timestamp, and makes it wait for these intents. Returns whether it did,
-    /// in which case the leader must raise its clock and its read-timestamp bound to that timestamp.
+    /// Gives an open pin its timestamp, and makes it wait for the intents whose anchors it includes.
+    /// Returns whether it did, in which case the leader must raise its clock and its read-timestamp bound to that timestamp.
     #[must_use]
     pub fn fix(
         &mut self,
         caller: Caller,
         pin: Pin,
-        intents: impl Iterator<Item = Attempt>,
+        is_included: impl Fn(Slot) -> bool,
         ctx: &mut Context,
     ) -> bool {
         if self.frozen(pin).is_some() {
@@ -210,7 +210,8 @@ impl Pins {
             held.fixed = Some((pin.at, caller));
         }
         if is_open {
-            held.state = PinState::Draining(intents.collect());
+            held.state =
+                PinState::Draining(ctx.intents.await_each(|it| is_included(it.anchor)).collect());
         }
         is_open
     }
@@ -224,12 +225,7 @@ impl Pins {
     }
 
     /// Releases the pins whose leases have ended, and takes the others to their next stage.
-    pub fn sweep(
-        &mut self,
-        has_intent: impl Fn(&Attempt) -> bool,
-        now: Instant,
-        ctx: &mut Context,
-    ) {
+    pub fn sweep(&mut self, now: Instant, ctx: &mut Context) {
         let lapsed = self.held.iter().filter(|(_, held)| held.expires_at <= now);
         for id in lapsed.map(|(id, _)| *id).collect::<Vec<_>>() {
             coverage::reached("a pin lapses");
@@ -238,7 +234,7 @@ impl Pins {
         for held in self.held.values_mut() {
             match &mut held.state {
                 PinState::Draining(open) => {
-                    open.retain(&has_intent);
+                    open.retain(|attempt| ctx.intents.contains(attempt));
                     if open.is_empty() {
                         let batch = ctx.outbox.open_batch();
                         ctx.outbox.expedite(batch);

@@ -30,7 +30,7 @@ use crate::{
     },
     outbox::Outbox,
     row_keys::{self, FieldKey, Space},
-    txn::{receipt_gc::ReceiptGc, records::TxnRecords},
+    txn::receipt_gc::ReceiptGc,
 };
 
 /// A claim that finds an empty shard busy shuts it for this long, in which time it is sent again.
@@ -68,12 +68,9 @@ pub struct Restoration {
 
 /// What a restore needs of its leader, besides a [`Context`].
 pub struct RestoreTarget<'a> {
-    pub txn_records: &'a mut TxnRecords,
     pub receipt_gc: &'a mut ReceiptGc,
     pub clock: &'a mut Clock,
-    pub disk_is_full: bool,
     pub batch_is_full: bool,
-    pub has_stored_inherited: bool,
 }
 
 /// A search of the engine for receipts, which an empty shard does not have.
@@ -118,20 +115,20 @@ impl Restoration {
             (RestorePhase::Claim, None) => return self.inspect(caller, Some(backup), ctx),
             (RestorePhase::Cancel, Some(State::Claimed)) => self.log_mark(None, ctx.outbox),
             (RestorePhase::Cancel, _) | (_, None) => ControlResponse::Occupied,
-            (RestorePhase::Fill(_), _) if target.disk_is_full => ControlResponse::Full,
+            (RestorePhase::Fill(_), _) if ctx.disk_is_full => ControlResponse::Full,
             (RestorePhase::Fill(entries), _) if logged_bytes(&entries) > MAX_CHANGE_BYTES => {
                 ControlResponse::Full
             }
             (RestorePhase::Fill(_), _) if target.batch_is_full => return,
             (RestorePhase::Fill(entries), _) => {
                 let at = target.clock.issue();
-                target.txn_records.note_commit(at);
+                ctx.txn_records.note_commit(at);
                 entries.into_iter().for_each(|entry| write_entry(entry, at, ctx.outbox));
                 self.filled_in = ctx.outbox.open_batch();
                 self.log_mark(Some((backup, State::Filling)), ctx.outbox)
             }
             (RestorePhase::Finish { .. }, _)
-                if self.filled_in > ctx.cache.stored() || !target.has_stored_inherited =>
+                if self.filled_in > ctx.cache.stored() || !ctx.has_stored_inherited() =>
             {
                 return;
             }

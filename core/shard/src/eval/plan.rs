@@ -24,12 +24,11 @@ pub use self::{
     order::{RequestIndex, RequestOutputs},
 };
 use crate::{
-    cost::{Cost, MAX_CHANGE_BYTES, MAX_OUTPUT_BYTES},
+    cost::{Cost, MAX_CHANGE_BYTES, MAX_OLD_VALUE_BYTES, MAX_OUTPUT_BYTES},
     eval::{
         ordered::{self, RowWork},
         sample::Draws,
     },
-    history::{self, MAX_OLD_VALUE_BYTES},
     ids::{BatchId, KeyId},
     locks::{LockId, LockRequest, LockTable, Mode, escrow::Escrow},
     mvcc::{
@@ -280,7 +279,7 @@ impl Plan {
         let mut bytes: usize = written().map(|(key, overlay)| overlay.logged_bytes(key)).sum();
         if is_recorded {
             bytes += MAX_OLD_VALUE_BYTES.get();
-            bytes += written().map(|(key, new)| history::recorded_bytes(key, new)).sum::<usize>();
+            bytes += written().map(|(key, new)| new.recorded_bytes(key)).sum::<usize>();
         }
         bytes > MAX_CHANGE_BYTES
     }

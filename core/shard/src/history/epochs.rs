@@ -6,7 +6,8 @@ use tallyport_model::{
     history::Epoch,
 };
 
-use crate::{Leader, row_keys};
+use super::History;
+use crate::{outbox::Outbox, row_keys};
 
 /// Beyond so many leaders within the retention period, the oldest cursors are refused.
 const MAX_EPOCHS: usize = 1 << 15;
@@ -46,20 +47,20 @@ impl Epochs {
     }
 }
 
-impl Leader {
+impl History {
     /// Logs a seal, after all that this leader has done. Nobody may see it until the open batch commits.
-    pub(crate) fn seal_epoch(&mut self, clock: &Clock) -> Epoch {
-        let Epochs { own_id, all } = &mut self.history.epochs;
+    pub fn seal_epoch(&mut self, clock: &Clock, outbox: &mut Outbox) -> Epoch {
+        let Epochs { own_id, all } = &mut self.epochs;
         let own = all.pop_if(|it| it.id == *own_id);
         if own.is_none() {
-            let unkept = all.partition_point(|it| it.through < self.history.settings.kept_after);
+            let unkept = all.partition_point(|it| it.through < self.settings.kept_after);
             all.drain(..unkept.max(all.len().saturating_sub(MAX_EPOCHS)));
-            self.outbox.put(row_keys::ENDED_EPOCHS, all);
+            outbox.put(row_keys::ENDED_EPOCHS, all);
         }
         let seals = own.map_or(1, |it| it.seals + 1);
         let epoch = Epoch { id: *own_id, through: clock.reading(), seals };
         all.push(epoch);
-        self.outbox.put(row_keys::LATEST_EPOCH, &vec![epoch]);
+        outbox.put(row_keys::LATEST_EPOCH, &vec![epoch]);
         epoch
     }
 }

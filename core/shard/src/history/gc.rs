@@ -24,7 +24,7 @@ use super::{
     pages::{self, Item, Loaded, PendingLoad},
 };
 use crate::{
-    Leader,
+    context::Context,
     ids::LoadFor,
     outbox::Outbox,
     row_keys::{self, RowName},
@@ -108,83 +108,78 @@ impl History {
             outbox.put(row_keys::HISTORY, settings);
         }
     }
-}
 
-impl Leader {
-    pub(super) fn poll_history_gc(&mut self, clock: &Clock) {
-        let is_due = self.history.gc.deadline().is_some_and(|due| due <= clock.now());
-        let Some(first) = self.history.settings.first_bucket.filter(|_| is_due) else { return };
-        self.history.gc.due = clock.now() + self.tuning.sweep;
-        let Settings { leases, kept_after, .. } = &self.history.settings;
+    pub(super) fn poll_gc(&mut self, clock: &Clock, ctx: &mut Context) {
+        let is_due = self.gc.deadline().is_some_and(|due| due <= clock.now());
+        let Some(first) = self.settings.first_bucket.filter(|_| is_due) else { return };
+        self.gc.due = clock.now() + ctx.tuning.sweep;
+        let Settings { leases, kept_after, .. } = &self.settings;
         // That page may be huge, and loading it again and again would hold up the backup that needs it.
-        if self.history.gc.stopped_at.is_some_and(|end| end > *kept_after && leases.need(end)) {
-            self.history.raise_retention_cutoff(clock, &mut self.outbox);
-            self.history.gc.due = clock.now() + self.history.gc_interval();
-        } else if self.has_stored_inherited() {
-            let complete = match self.history.is_recording() {
-                true => self.resolved_timestamp(clock).max(self.history.settings.kept_after),
+        if self.gc.stopped_at.is_some_and(|end| end > *kept_after && leases.need(end)) {
+            self.raise_retention_cutoff(clock, ctx.outbox);
+            self.gc.due = clock.now() + self.gc_interval();
+        } else if ctx.has_stored_inherited() {
+            let complete = match self.is_recording() {
+                true => ctx.intents.resolved_timestamp(clock).max(self.settings.kept_after),
                 false => clock.reading(),
             };
-            let from = row_keys::history_bucket(first).max(self.history.gc.resume.clone());
+            let from = row_keys::history_bucket(first).max(self.gc.resume.clone());
             let range = pages::pages_from(&from, PAGES.get());
-            let load = self.history.pages.load(range, LoadFor::HistoryGc, &mut self.outbox);
-            self.history.gc.load = Some((load, complete));
+            let load = self.pages.load(range, LoadFor::HistoryGc, ctx.outbox);
+            self.gc.load = Some((load, complete));
         }
     }
 
     /// Takes the rows for a [`LoadFor::HistoryGc`], and deletes the pages that are old enough.
-    pub(crate) fn history_gc_loaded(
+    pub fn gc_loaded(
         &mut self,
         rows: Vec<Row>,
         clock: &Clock,
+        ctx: &mut Context,
     ) -> Result<(), Malformed> {
-        let (load, complete) = self.history.gc.load.take().expect("it asked for them");
+        let (load, complete) = self.gc.load.take().expect("it asked for them");
         let Loaded { rows, rest } = load.finish(rows);
-        self.history.raise_retention_cutoff(clock, &mut self.outbox);
-        self.history.gc.due = clock.now() + self.tuning.sweep;
+        self.raise_retention_cutoff(clock, ctx.outbox);
+        self.gc.due = clock.now() + ctx.tuning.sweep;
         let (mut newest, mut has_young_page) = (None, false);
         for page in &rows {
             let (bucket, time) = row_keys::parse_history_page(&page.name)?;
-            if self.history.is_on() && self.history.settings.redate(bucket, time, clock) {
-                self.outbox.put(row_keys::HISTORY, &self.history.settings);
+            if self.is_on() && self.settings.redate(bucket, time, clock) {
+                ctx.outbox.put(row_keys::HISTORY, &self.settings);
             }
-            let is_old = self.history.settings.has_outlived(bucket, time, clock);
-            let is_given_up =
-                !self.history.is_recording() || bucket.end() <= self.history.settings.kept_after;
-            let is_needed = !is_old || self.history.settings.leases.need(bucket.end());
+            let is_old = self.settings.has_outlived(bucket, time, clock);
+            let is_given_up = !self.is_recording() || bucket.end() <= self.settings.kept_after;
+            let is_needed = !is_old || self.settings.leases.need(bucket.end());
             has_young_page = bucket.end() > complete || (is_needed && !is_given_up);
-            self.history.gc.stopped_at = has_young_page.then(|| bucket.end());
-            if has_young_page || self.outbox.size() > self.tuning.max_batch_bytes / 2 {
+            self.gc.stopped_at = has_young_page.then(|| bucket.end());
+            if has_young_page || ctx.outbox.size() > ctx.tuning.max_batch_bytes / 2 {
                 break;
             }
-            self.delete_history_page(page)?;
+            self.delete_page(page, ctx.outbox)?;
             newest = Some((bucket, time.min(clock.wall_limit())));
         }
         if let Some((bucket, time)) = newest {
-            self.history.settings.first_bucket = Some(bucket);
-            self.history.truncate(bucket.end(), time, &mut self.outbox);
+            self.settings.first_bucket = Some(bucket);
+            self.truncate(bucket.end(), time, ctx.outbox);
         }
-        if rows.is_empty()
-            && !self.history.is_recording()
-            && complete >= self.history.settings.kept_after
-        {
-            self.history.settings.first_bucket = None;
-            self.outbox.put(row_keys::HISTORY, &self.history.settings);
-        } else if self.history.is_recording() && (has_young_page || rest.is_none()) {
-            self.history.gc.due = clock.now() + self.history.gc_interval();
+        if rows.is_empty() && !self.is_recording() && complete >= self.settings.kept_after {
+            self.settings.first_bucket = None;
+            ctx.outbox.put(row_keys::HISTORY, &self.settings);
+        } else if self.is_recording() && (has_young_page || rest.is_none()) {
+            self.gc.due = clock.now() + self.gc_interval();
         }
         Ok(())
     }
 
-    fn delete_history_page(&mut self, page: &Row) -> Result<(), Malformed> {
+    fn delete_page(&mut self, page: &Row, outbox: &mut Outbox) -> Result<(), Malformed> {
         coverage::reached("history: a page is deleted");
         for item in pages::items(page) {
             if let Item::IndexRow(row) = item? {
-                self.outbox.log(Change::Delete { row });
+                outbox.log(Change::Delete { row });
             }
         }
-        self.outbox.log(Change::Delete { row: &page.name });
-        self.history.gc.resume = row_keys::successor(&page.name);
+        outbox.log(Change::Delete { row: &page.name });
+        self.gc.resume = row_keys::successor(&page.name);
         Ok(())
     }
 }

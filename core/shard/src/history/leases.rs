@@ -16,9 +16,14 @@ use tallyport_model::{
     control::ControlResponse,
     coverage,
     protocol::Attempt,
+    step::UnixMillis,
 };
 
-use crate::{Leader, context::Caller, row_keys, txn::resolve::Intent};
+use super::History;
+use crate::{
+    context::{Caller, Context},
+    row_keys,
+};
 
 /// Further backups are refused.
 const MAX_LEASES: usize = 64;
@@ -66,65 +71,75 @@ impl Leases {
     }
 }
 
-impl Leader {
-    /// Grants, renews or ends a backup's lease.
-    pub(crate) fn lease_history(&mut self, caller: Caller, lease: Lease, clock: &mut Clock) {
+impl History {
+    /// Grants, renews or ends a backup's lease. `retention_cutoff` is that of the shard's receipts.
+    pub fn lease(
+        &mut self,
+        caller: Caller,
+        lease: Lease,
+        retention_cutoff: UnixMillis,
+        clock: &mut Clock,
+        ctx: &mut Context,
+    ) {
         let Lease { backup, keep_after, epochs_from, seconds } = lease;
-        if seconds > 0 && !self.can_record() {
+        if seconds > 0 && !self.can_record(ctx.intents) {
             return;
         }
-        let was_recording = self.history.is_recording();
-        let leases = &mut self.history.settings.leases.held;
+        let was_recording = self.is_recording();
+        let leases = &mut self.settings.leases.held;
         let held = leases.remove(&backup);
         if seconds > 0 && leases.len() >= MAX_LEASES {
-            return self.outbox.send(caller.reply(ControlResponse::Full));
+            return ctx.outbox.send(caller.reply(ControlResponse::Full));
         }
         if seconds > 0 {
             let keep_after = held.map_or(keep_after, |held| held.keep_after.max(keep_after));
             leases.insert(backup, HeldLease { keep_after, seconds, counted: Some(clock.now()) });
         }
-        self.log_history_settings(was_recording, clock);
-        self.seal_epoch(clock);
-        let epochs = self.history.epochs.since(epochs_from).to_vec();
-        let (status, retention_cutoff) =
-            (self.history.status(clock), self.receipt_gc.retention_cutoff());
-        let late_commit = self.history.settings.leases.late_commit;
+        self.log_settings(was_recording, clock, ctx);
+        self.seal_epoch(clock, ctx.outbox);
+        let epochs = self.epochs.since(epochs_from).to_vec();
+        let status = self.status(clock);
+        let late_commit = self.settings.leases.late_commit;
         let (wall, latest_wall) = (clock.wall_reached(), clock.wall_limit());
         // The next grant can then vouch for this moment.
-        self.outbox.send(crate::Effect::ReadClocks);
+        ctx.outbox.send(crate::Effect::ReadClocks);
         let grant = LeaseGrant { status, wall, latest_wall, retention_cutoff, epochs, late_commit };
-        self.reply_once_confirmed(caller, ControlResponse::Leased(Box::new(grant)), clock);
+        self.reply_once_confirmed(caller, ControlResponse::Leased(Box::new(grant)), clock, ctx);
     }
 
     /// Notes the intents for which a partial backup, up to this timestamp, does not wait.
-    pub(crate) fn pass_over_intents(&mut self, excluded: &ExcludedShards, through: Timestamp) {
-        let is_passed = |(attempt, intent): &(&Attempt, &Intent)| {
+    pub fn pass_over_intents(
+        &mut self,
+        excluded: &ExcludedShards,
+        through: Timestamp,
+        ctx: &mut Context,
+    ) {
+        let passed = ctx.intents.matching(|attempt, intent| {
             attempt.start_ts <= through && excluded.contains(intent.anchor)
-        };
-        let noted = &mut self.history.settings.leases.passed_over;
-        noted.retain(|attempt| self.intents.contains_key(attempt));
+        });
+        let noted = &mut self.settings.leases.passed_over;
+        noted.retain(|attempt| ctx.intents.contains(attempt));
         let count = noted.len();
-        noted.extend(self.intents.iter().filter(is_passed).map(|(attempt, _)| attempt));
+        noted.extend(passed);
         if noted.len() > count {
-            self.outbox.put(row_keys::HISTORY, &self.history.settings);
+            ctx.outbox.put(row_keys::HISTORY, &self.settings);
         }
     }
 
     /// Call this when an intent commits. Its commit may lie below what a partial backup has copied.
     #[inline]
-    pub(crate) fn note_if_passed_over(&mut self, attempt: Attempt, clock: &mut Clock) {
-        let leases = &mut self.history.settings.leases;
+    pub fn note_if_passed_over(&mut self, attempt: Attempt, clock: &mut Clock, ctx: &mut Context) {
+        let leases = &mut self.settings.leases;
         if leases.passed_over.remove(&attempt) {
             leases.late_commit = clock.issue();
-            self.txn_records.cover(clock.reading(), &self.tuning, &mut self.outbox);
-            self.outbox.put(row_keys::HISTORY, &self.history.settings);
+            ctx.txn_records.cover(clock.reading(), ctx.tuning, ctx.outbox);
+            ctx.outbox.put(row_keys::HISTORY, &self.settings);
         }
     }
 
     /// Counts the leases down, and ends those that were not renewed in time.
-    pub(super) fn expire_history_leases(&mut self, clock: &mut Clock) {
-        let (Leases { held: leases, due, .. }, now) =
-            (&mut self.history.settings.leases, clock.now());
+    pub(super) fn expire_leases(&mut self, clock: &mut Clock, ctx: &mut Context) {
+        let (Leases { held: leases, due, .. }, now) = (&mut self.settings.leases, clock.now());
         if now < *due {
             return;
         }
@@ -140,9 +155,9 @@ impl Leader {
         });
         if leases.len() < count {
             coverage::reached("backup: a lease lapses");
-            self.log_history_settings(true, clock);
+            self.log_settings(true, clock, ctx);
         } else if has_aged {
-            self.outbox.put(row_keys::HISTORY, &self.history.settings);
+            ctx.outbox.put(row_keys::HISTORY, &self.settings);
         }
     }
 }

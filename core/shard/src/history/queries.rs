@@ -20,12 +20,18 @@ use tallyport_model::{
 };
 
 use super::{
+    History,
     key_walk::KeyWalk,
     pages::PendingLoad,
     scan::{Gaps, Scan},
     seek::Seek,
 };
-use crate::{Effect, Leader, context::Caller, ids::LoadFor};
+use crate::{
+    Effect,
+    context::{Caller, Context},
+    ids::LoadFor,
+    txn::intents::Intents,
+};
 
 /// Further queries are dropped, and their coordinators ask again.
 const MAX_QUERIES: usize = 256;
@@ -81,117 +87,123 @@ impl Queries {
     }
 }
 
-impl Leader {
-    pub(crate) fn query_history(
+impl Waiting {
+    /// Once the intents that a key had at the query's arrival have ended, the clock is above all of
+    /// its acknowledged commits, and the page stops there. Adds that have prepared meanwhile may still
+    /// commit below that, and below one that has been applied, so they are awaited too.
+    fn bound_first_page(&mut self, clock: &Clock, intents: &Intents) {
+        let is_first_page = matches!(&self.query, ShardQuery::Key(it) if it.cursor.is_none());
+        if is_first_page && self.intents.is_empty() && self.newest.is_none() {
+            self.newest = Some(clock.reading());
+            self.intents = intents_awaited_by(&self.query, intents);
+        }
+    }
+}
+
+/// A transaction is acknowledged before its intents are resolved.
+fn intents_awaited_by(query: &ShardQuery, intents: &Intents) -> Vec<Attempt> {
+    match query {
+        ShardQuery::Key(query) => intents.matching(|_, intent| intent.writes(&query.key)),
+        ShardQuery::Scan { selection: Selection::Only(positions), .. } => {
+            intents.matching(|attempt, _| {
+                positions.iter().any(|chosen| Position::of(attempt, chosen.at) == *chosen)
+            })
+        }
+        // The clock has passed `last`, so whatever prepares from now on commits after it.
+        ShardQuery::Scan { selection: Selection::Through(last, excluded), .. } => {
+            intents.matching(|attempt, intent| {
+                attempt.start_ts <= *last && !excluded.contains(intent.anchor)
+            })
+        }
+        _ => Vec::new(),
+    }
+}
+
+impl History {
+    pub fn query(
         &mut self,
         caller: Caller,
         query: ShardQuery,
         piece: Option<PieceRequest>,
         clock: &mut Clock,
+        ctx: &mut Context,
     ) {
         // An idle shard would otherwise hold the feed back for as long as its clock was behind.
         clock.observe(caller.request_id.issued_at);
         if let ShardQuery::Scan { selection: Selection::Through(last, excluded), .. } = &query {
             clock.observe(*last);
-            self.pass_over_intents(excluded, *last);
+            self.pass_over_intents(excluded, *last, ctx);
         }
         if let ShardQuery::Configure(seconds) = query {
-            if seconds > 0 && !self.can_record() {
+            if seconds > 0 && !self.can_record(ctx.intents) {
                 return;
             }
-            self.configure_history(caller.request_id, seconds, clock);
+            self.configure(caller.request_id, seconds, clock, ctx);
         }
         if let ShardQuery::Epochs(first, last) = query {
-            let epochs = self.seal_through(first, last, clock);
-            return self.report_history(caller, QueryResult::None, epochs, clock);
+            let epochs = self.seal_through(first, last, clock, ctx);
+            return self.report_history(caller, QueryResult::None, epochs, clock, ctx);
         }
-        if matches!(query, ShardQuery::Configure(_) | ShardQuery::Status)
-            || !self.history.is_recording()
-        {
-            return self.report_history(caller, QueryResult::None, Vec::new(), clock);
+        if matches!(query, ShardQuery::Configure(_) | ShardQuery::Status) || !self.is_recording() {
+            return self.report_history(caller, QueryResult::None, Vec::new(), clock, ctx);
         }
-        if self.history.queries.has_room_for(caller) {
-            let intents = self.intents_awaited_by(&query);
+        if self.queries.has_room_for(caller) {
+            let intents = intents_awaited_by(&query, ctx.intents);
             let waiting =
                 Waiting { caller, query, piece, intents, newest: None, arrived: clock.now() };
-            self.start_query(waiting, clock);
-        }
-    }
-
-    /// A transaction is acknowledged before its intents are resolved.
-    fn intents_awaited_by(&self, query: &ShardQuery) -> Vec<Attempt> {
-        let intents = self.intents.iter();
-        match query {
-            ShardQuery::Key(query) => {
-                let awaited = intents.filter(|(_, intent)| intent.writes(&query.key));
-                awaited.map(|(&attempt, _)| attempt).collect()
-            }
-            ShardQuery::Scan { selection: Selection::Only(positions), .. } => {
-                let is_chosen = |attempt: &Attempt| {
-                    positions.iter().any(|chosen| Position::of(*attempt, chosen.at) == *chosen)
-                };
-                intents.map(|(&attempt, _)| attempt).filter(is_chosen).collect()
-            }
-            // The clock has passed `last`, so whatever prepares from now on commits after it.
-            ShardQuery::Scan { selection: Selection::Through(last, excluded), .. } => {
-                let awaited = intents.filter(|(attempt, intent)| {
-                    attempt.start_ts <= *last && !excluded.contains(intent.anchor)
-                });
-                awaited.map(|(&attempt, _)| attempt).collect()
-            }
-            _ => Vec::new(),
+            self.start_query(waiting, clock, ctx);
         }
     }
 
     /// An intent has dropped some keys and kept the rest, so the history of the former waits no longer.
-    pub(crate) fn stop_awaiting(&mut self, attempt: Attempt, is_dropped: impl Fn(&Blob) -> bool) {
-        for waiting in &mut self.history.queries.waiting {
+    pub fn stop_awaiting(&mut self, attempt: Attempt, is_dropped: impl Fn(&Blob) -> bool) {
+        for waiting in &mut self.queries.waiting {
             if matches!(&waiting.query, ShardQuery::Key(query) if is_dropped(&query.key)) {
                 waiting.intents.retain(|&other| other != attempt);
             }
         }
     }
 
-    pub(super) fn resume_history_queries(&mut self, clock: &Clock) {
-        for waiting in std::mem::take(&mut self.history.queries.waiting) {
+    pub(super) fn resume_queries(&mut self, clock: &Clock, ctx: &mut Context) {
+        for waiting in std::mem::take(&mut self.queries.waiting) {
             if clock.now() < waiting.arrived + MAX_WAIT {
-                self.start_query(waiting, clock);
+                self.start_query(waiting, clock, ctx);
             }
         }
     }
 
-    fn start_query(&mut self, mut waiting: Waiting, clock: &Clock) {
-        waiting.intents.retain(|attempt| self.intents.contains_key(attempt));
+    fn start_query(&mut self, mut waiting: Waiting, clock: &Clock, ctx: &mut Context) {
+        waiting.intents.retain(|attempt| ctx.intents.contains(attempt));
         // A backup's request holds room on its node that other backups need.
         if matches!(waiting.query, ShardQuery::Scan { selection: Selection::Through(..), .. })
-            && self.is_any_stalled(&waiting.intents, clock.now())
+            && ctx.intents.is_any_stalled(&waiting.intents, clock.now())
         {
-            return self.outbox.send(waiting.caller.reply(ControlResponse::Full));
+            return ctx.outbox.send(waiting.caller.reply(ControlResponse::Full));
         }
-        self.bound_first_page(&mut waiting, clock);
-        let is_busy = self.history.queries.running.len() >= MAX_RUNNING.get();
-        if is_busy || !waiting.intents.is_empty() || !self.has_stored_inherited() {
+        waiting.bound_first_page(clock, ctx.intents);
+        let is_busy = self.queries.running.len() >= MAX_RUNNING.get();
+        if is_busy || !waiting.intents.is_empty() || !ctx.has_stored_inherited() {
             coverage::reached("history: a query waits");
             // Any other query that awaits an intent needs its anchor's answer too.
             if matches!(waiting.query, ShardQuery::Key(_)) {
-                for &attempt in &waiting.intents {
-                    self.intents.entry(attempt).and_modify(|it| it.is_awaited = true);
-                }
+                waiting.intents.iter().for_each(|attempt| ctx.intents.note_awaited(attempt));
             }
-            self.history.queries.next_poll = clock.now() + POLL_INTERVAL;
-            return self.history.queries.waiting.push(waiting);
+            self.queries.next_poll = clock.now() + POLL_INTERVAL;
+            return self.queries.waiting.push(waiting);
         }
-        let kept_after = self.history.settings.kept_after;
+        let kept_after = self.settings.kept_after;
         let (reader, range) = match waiting.query {
             ShardQuery::Scan { after, selection, max_bytes } => {
                 let through = match &selection {
-                    Selection::Partition(_) => Position::end_of(self.resolved_timestamp(clock)),
+                    Selection::Partition(_) => {
+                        Position::end_of(ctx.intents.resolved_timestamp(clock))
+                    }
                     Selection::Only(positions) => positions.last().copied().unwrap_or_default(),
                     Selection::Through(last, _) => Position::end_of(*last),
                 };
                 let mut scan = Scan::new(after, through, selection, max_bytes);
                 scan.piece = waiting.piece;
-                let gap_end = self.history.queries.gaps.end_for(&scan);
+                let gap_end = self.queries.gaps.end_for(&scan);
                 if let Some(end) = gap_end {
                     coverage::reached("history: a scan is answered from a known gap");
                     scan.through = scan.through.min(end);
@@ -200,12 +212,12 @@ impl Leader {
                 (Reader::Scan(scan), range)
             }
             ShardQuery::Seek(time) => {
-                let seek = Seek::new(time, &self.history.settings, self.resolved_timestamp(clock));
+                let seek = Seek::new(time, &self.settings, ctx.intents.resolved_timestamp(clock));
                 let range = seek.next_range();
                 (Reader::Seek(seek), range)
             }
             ShardQuery::Key(query) => {
-                let version = self.cache.version_of(&query.key);
+                let version = ctx.cache.version_of(&query.key);
                 let (walk, range) = KeyWalk::start(query, version, kept_after, waiting.newest);
                 (Reader::Key(Box::new(walk)), range)
             }
@@ -213,46 +225,28 @@ impl Leader {
                 unreachable!("these read nothing")
             }
         };
-        self.load_or_answer(waiting.caller, reader, range, clock).expect("it has read nothing");
-    }
-
-    /// Once the intents that a key had at the query's arrival have ended, the clock is above all of
-    /// its acknowledged commits, and the page stops there. Adds that have prepared meanwhile may still
-    /// commit below that, and below one that has been applied, so they are awaited too.
-    fn bound_first_page(&self, waiting: &mut Waiting, clock: &Clock) {
-        let is_first_page = matches!(&waiting.query, ShardQuery::Key(it) if it.cursor.is_none());
-        if is_first_page && waiting.intents.is_empty() && waiting.newest.is_none() {
-            waiting.newest = Some(clock.reading());
-            waiting.intents = self.intents_awaited_by(&waiting.query);
-        }
-    }
-
-    /// Every commit at or below this has been applied here. It may be revealed only once the
-    /// read-timestamp bound covers it, as [`Leader::reply_once_confirmed`] makes sure.
-    pub(super) fn resolved_timestamp(&self, clock: &Clock) -> Timestamp {
-        // An attempt never commits below its start, whatever its anchor decides.
-        let starts = self.intents.keys().map(|attempt| attempt.start_ts.0.saturating_sub(1));
-        Timestamp(starts.fold(clock.reading().0, u64::min))
+        self.load_or_answer(waiting.caller, reader, range, clock, ctx)
+            .expect("it has read nothing");
     }
 
     /// Takes the rows for a [`LoadFor::HistoryQuery`].
-    pub(crate) fn history_loaded(
+    pub fn query_loaded(
         &mut self,
         index: u32,
         rows: Vec<Row>,
         clock: &Clock,
+        ctx: &mut Context,
     ) -> Result<(), Malformed> {
-        let Running { caller, mut reader, load } =
-            self.history.queries.running.remove(index as usize);
+        let Running { caller, mut reader, load } = self.queries.running.remove(index as usize);
         let loaded = load.finish(rows);
         let range = match &mut reader {
             Reader::Scan(scan) => scan.advance(loaded)?,
             Reader::Seek(seek) => seek.advance(loaded)?,
             Reader::Key(walk) => walk.advance(loaded)?,
         };
-        self.load_or_answer(caller, reader, range, clock)?;
-        if self.history.queries.running.len() < MAX_RUNNING.get() {
-            self.resume_history_queries(clock);
+        self.load_or_answer(caller, reader, range, clock, ctx)?;
+        if self.queries.running.len() < MAX_RUNNING.get() {
+            self.resume_queries(clock, ctx);
         }
         Ok(())
     }
@@ -263,42 +257,46 @@ impl Leader {
         mut reader: Reader,
         range: Option<Range>,
         clock: &Clock,
+        ctx: &mut Context,
     ) -> Result<(), Malformed> {
         if let Some(range) = range {
-            let purpose = LoadFor::HistoryQuery(self.history.queries.running.vacant_key() as u32);
-            let (load, effect) = self.history.pages.prepare_load(range, purpose, &mut self.outbox);
+            let purpose = LoadFor::HistoryQuery(self.queries.running.vacant_key() as u32);
+            let (load, effect) = self.pages.prepare_load(range, purpose, ctx.outbox);
             match &mut reader {
                 // All that a backup is to copy has been applied by now. So it waits for the log and for
                 // a majority before it loads anything, and holds no records meanwhile.
                 Reader::Scan(scan) if scan.is_for_backup() && scan.seal.is_none() => {
-                    scan.seal = Some(self.seal_epoch(clock));
-                    self.send_once_confirmed(effect, clock);
+                    scan.seal = Some(self.seal_epoch(clock, ctx.outbox));
+                    self.send_once_confirmed(effect, clock, ctx);
                 }
-                _ => self.outbox.send(effect),
+                _ => ctx.outbox.send(effect),
             }
-            self.history.queries.running.insert(Running { caller, reader, load });
+            self.queries.running.insert(Running { caller, reader, load });
             return Ok(());
         }
         // Only an intent that a partial backup passed over can have added a record since its seal.
         if let Reader::Scan(Scan { seal: Some(seal), .. }) = reader
-            && self.history.settings.leases.late_commit <= seal.through
+            && self.settings.leases.late_commit <= seal.through
             && let Reader::Scan(scan) = reader
         {
-            let report = self.history_report(scan.finish()?, vec![seal], clock);
-            self.outbox.send(caller.reply(report));
+            let report = self.history_report(scan.finish()?, vec![seal], clock, ctx);
+            ctx.outbox.send(caller.reply(report));
             return Ok(());
         }
-        let epochs =
-            if let Reader::Scan(scan) = &reader { self.seal_scan(scan, clock) } else { vec![] };
+        let epochs = if let Reader::Scan(scan) = &reader {
+            self.seal_scan(scan, clock, ctx)
+        } else {
+            vec![]
+        };
         let result = match reader {
             Reader::Scan(scan) => {
-                self.history.queries.gaps.note(&scan);
+                self.queries.gaps.note(&scan);
                 scan.finish()?
             }
             Reader::Seek(seek) => seek.finish(),
             Reader::Key(walk) => walk.finish(),
         };
-        self.report_history(caller, result, epochs, clock);
+        self.report_history(caller, result, epochs, clock, ctx);
         Ok(())
     }
 
@@ -307,22 +305,28 @@ impl Leader {
     /// The feed needs no new seal for an intent that was resolved after the last one. The decision
     /// came before its anchor's seal, which the same cursor covers. A backup asks the shards at
     /// different times, so its seal must follow all that it copies.
-    fn seal_scan(&mut self, scan: &Scan, clock: &Clock) -> Vec<Epoch> {
+    fn seal_scan(&mut self, scan: &Scan, clock: &Clock, ctx: &mut Context) -> Vec<Epoch> {
         match scan.selection {
             Selection::Only(_) => Vec::new(),
-            Selection::Through(..) => vec![self.seal_epoch(clock)],
+            Selection::Through(..) => vec![self.seal_epoch(clock, ctx.outbox)],
             Selection::Partition(_) => {
-                self.seal_through(scan.after.at, scan.through.max(scan.after).at, clock)
+                self.seal_through(scan.after.at, scan.through.max(scan.after).at, clock, ctx)
             }
         }
     }
 
     /// Returns the epochs that cover these timestamps, with a new seal if they need one.
-    fn seal_through(&mut self, first: Timestamp, last: Timestamp, clock: &Clock) -> Vec<Epoch> {
-        if self.history.epochs.sealed() < last {
-            self.seal_epoch(clock);
+    fn seal_through(
+        &mut self,
+        first: Timestamp,
+        last: Timestamp,
+        clock: &Clock,
+        ctx: &mut Context,
+    ) -> Vec<Epoch> {
+        if self.epochs.sealed() < last {
+            self.seal_epoch(clock, ctx.outbox);
         }
-        self.history.epochs.covering(first, last).to_vec()
+        self.epochs.covering(first, last).to_vec()
     }
 
     fn report_history(
@@ -331,8 +335,10 @@ impl Leader {
         result: QueryResult,
         epochs: Vec<Epoch>,
         clock: &Clock,
+        ctx: &mut Context,
     ) {
-        self.reply_once_confirmed(caller, self.history_report(result, epochs, clock), clock);
+        let report = self.history_report(result, epochs, clock, ctx);
+        self.reply_once_confirmed(caller, report, clock, ctx);
     }
 
     fn history_report(
@@ -340,8 +346,9 @@ impl Leader {
         result: QueryResult,
         epochs: Vec<Epoch>,
         clock: &Clock,
+        ctx: &Context,
     ) -> ControlResponse {
-        let (status, head) = (self.history.status(clock), self.txn_records.marks().highest_commit);
+        let (status, head) = (self.status(clock), ctx.txn_records.marks().highest_commit);
         ControlResponse::History(Box::new(ShardReport { status, result, head, epochs }))
     }
 
@@ -351,14 +358,17 @@ impl Leader {
         caller: Caller,
         response: ControlResponse,
         clock: &Clock,
+        ctx: &mut Context,
     ) {
-        self.send_once_confirmed(caller.reply(response), clock);
+        self.send_once_confirmed(caller.reply(response), clock, ctx);
     }
 
-    fn send_once_confirmed(&mut self, effect: Effect, clock: &Clock) {
-        self.txn_records.cover(clock.reading(), &self.tuning, &mut self.outbox);
-        let open = self.outbox.open_batch();
-        let batch = if self.unlogged_bytes() > 0 { open } else { open.previous() };
-        self.outbox.send_confirmed(batch, effect);
+    fn send_once_confirmed(&mut self, effect: Effect, clock: &Clock, ctx: &mut Context) {
+        ctx.txn_records.cover(clock.reading(), ctx.tuning, ctx.outbox);
+        let open = ctx.outbox.open_batch();
+        let unlogged =
+            ctx.outbox.size() + ctx.txn_records.unlogged_bytes() + self.pages.unlogged_bytes();
+        let batch = if unlogged > 0 { open } else { open.previous() };
+        ctx.outbox.send_confirmed(batch, effect);
     }
 }

@@ -7,7 +7,7 @@
 //! A write that changes nothing is in the chain too, but may point past others of its kind.
 
 use tallyport_model::{
-    Blob, Clock, HashMap, Slot, Threshold, Timestamp, coverage,
+    Blob, Clock, HashMap, Slot, Timestamp, coverage,
     history::{Change, Edit, KeyChanges, OldValue, Position, Target, TimeBucket, Transaction},
     integer,
     protocol::Attempt,
@@ -15,16 +15,16 @@ use tallyport_model::{
     step::UnixMillis,
 };
 
+use super::History;
 use crate::{
-    Leader,
+    context::Context,
+    cost::MAX_OLD_VALUE_BYTES,
     eval::plan::{Evaluation, Plan},
     locks::LockRequest,
     mvcc::{cache::Stamp, header::Value, key::Key, overlay::Overlay},
     row_keys,
+    txn::intents::Intents,
 };
-
-/// One record keeps no more old values than this. A few bytes of request can delete any amount.
-pub const MAX_OLD_VALUE_BYTES: Threshold = Threshold::new(4 << 20, 120);
 
 /// Beyond this many keys, [`Shortcuts`] starts afresh.
 const MAX_SHORTCUTS: usize = 256;
@@ -50,19 +50,15 @@ impl Shortcuts {
     }
 }
 
-/// At least what recording this overlay adds to the log, apart from old values. An intent is measured
-/// only when it prepares, so this must not depend on what is in memory.
-pub fn recorded_bytes(key: &Key, overlay: &Overlay) -> usize {
-    // The key's name is in its record, and twice more for each of two index rows.
-    let names = 5 * (row_keys::row_overhead(&key.name) + row_keys::HISTORY_PAGE_OVERHEAD);
-    let size = |value: Option<&Blob>| 32 + value.map_or(0, |it| it.len());
-    // When a collection changes its kind, a field may be both deleted and created.
-    let copies = 1 + usize::from(key.meta.kind != overlay.meta.kind);
-    let fields = overlay.fields.iter().map(|(field, new)| field.name.len() + size(new.as_ref()));
-    names + size(overlay.text_to_log(key)) + copies * fields.sum::<usize>()
+/// What a plan has been found to do, and the locks under which it does so.
+pub struct Writes<'a> {
+    pub plan: &'a Plan,
+    pub evaluation: Evaluation,
+    pub requests: &'a [LockRequest],
 }
 
 /// The transaction to which a write belongs.
+#[derive(Clone, Copy)]
 pub struct Origin<'a> {
     pub attempt: Attempt,
     /// See [`ChangeRecord::peers`](tallyport_model::history::ChangeRecord::peers).
@@ -71,111 +67,117 @@ pub struct Origin<'a> {
     pub prepared_at: Option<UnixMillis>,
 }
 
-impl Leader {
+impl Origin<'_> {
+    /// For what this shard decides now, and needs to name no other shard.
+    pub fn here(attempt: Attempt) -> Origin<'static> {
+        Origin { attempt, peers: &[], prepared_at: None }
+    }
+}
+
+impl History {
     /// Makes an evaluation real, and records it if history is on.
     #[inline]
-    pub(crate) fn apply_writes(
+    pub fn apply_writes(
         &mut self,
         origin: Origin,
-        plan: &Plan,
-        evaluation: Evaluation,
-        requests: &[LockRequest],
+        writes: Writes,
         stamp: Stamp,
         clock: &Clock,
+        ctx: &mut Context,
     ) {
         if self.is_recorded(stamp.at) {
-            self.record_writes(origin, plan, &evaluation, requests, stamp.at, clock);
+            self.record_writes(origin, &writes, stamp.at, clock, ctx);
         }
-        plan.commit(evaluation, requests, stamp, &mut self.cache, &mut self.outbox);
+        writes.plan.commit(writes.evaluation, writes.requests, stamp, ctx.cache, ctx.outbox);
     }
 
     /// Stores the outcome under the plan's ID, and records it if history is on.
     #[inline]
-    pub(crate) fn store_receipt(
+    pub fn store_receipt(
         &mut self,
-        attempt: Attempt,
+        Origin { attempt, prepared_at, .. }: Origin,
         plan: &Plan,
         receipt: &Receipt,
-        prepared_at: Option<UnixMillis>,
         stamp: Stamp,
         clock: &Clock,
+        ctx: &mut Context,
     ) {
         if self.is_recorded(stamp.at) {
             if matches!(receipt.outcome, Outcome::Aborted(_)) {
                 // This is no commit, so nothing else keeps a successor's clock above its record.
-                self.txn_records.cover(stamp.at, &self.tuning, &mut self.outbox);
+                ctx.txn_records.cover(stamp.at, ctx.tuning, ctx.outbox);
             }
-            let receipt = plan.receipt.map(|id| (self.cache[id].name.clone(), receipt.clone()));
+            let receipt = plan.receipt.map(|id| (ctx.cache[id].name.clone(), receipt.clone()));
             let position = Position::of(attempt, stamp.at);
-            let time = self.history.date(stamp.at, prepared_at, clock, &mut self.outbox);
+            let time = self.date(stamp.at, prepared_at, clock, ctx.outbox);
             let part = Transaction { position, time, receipt, keys: Vec::new() };
-            self.history.pages.add_record(part, Vec::new(), Vec::new(), clock);
+            self.pages.add_record(part, Vec::new(), Vec::new(), clock);
         }
-        plan.store_receipt(receipt, stamp, &mut self.cache, &mut self.outbox);
+        plan.store_receipt(receipt, stamp, ctx.cache, ctx.outbox);
     }
 
     /// Takes note of a new intent whose writes would leave no room in their log entry for a record.
     /// Such a one is refused while changes are recorded.
     #[inline]
-    pub(crate) fn note_if_unrecordable(
+    pub fn note_if_unrecordable(
         &mut self,
         attempt: Attempt,
         plan: &Plan,
         evaluation: &Evaluation,
+        ctx: &mut Context,
     ) {
-        if !self.history.is_recording() && plan.is_too_large_to_log(evaluation, true, &self.cache) {
-            let settings = &mut self.history.settings;
-            settings.unrecordable.retain(|other| self.intents.contains_key(other));
+        if !self.is_recording() && plan.is_too_large_to_log(evaluation, true, ctx.cache) {
+            let settings = &mut self.settings;
+            settings.unrecordable.retain(|other| ctx.intents.contains(other));
             settings.unrecordable.push(attempt);
-            self.outbox.put(row_keys::HISTORY, settings);
+            ctx.outbox.put(row_keys::HISTORY, settings);
         }
     }
 
     /// Recording does not begin until every open intent has room for its record. An order to begin
     /// gets no answer meanwhile, and is sent again.
-    pub(super) fn can_record(&self) -> bool {
-        !self.history.settings.unrecordable.iter().any(|attempt| self.intents.contains_key(attempt))
+    pub(super) fn can_record(&self, intents: &Intents) -> bool {
+        !self.settings.unrecordable.iter().any(|attempt| intents.contains(attempt))
     }
 
     #[inline]
     fn is_recorded(&self, at: Timestamp) -> bool {
-        self.history.is_recording() && at > self.history.settings.kept_after
+        self.is_recording() && at > self.settings.kept_after
     }
 
     fn record_writes(
         &mut self,
         Origin { attempt, peers, prepared_at }: Origin,
-        plan: &Plan,
-        evaluation: &Evaluation,
-        requests: &[LockRequest],
+        Writes { plan, evaluation, requests }: &Writes,
         at: Timestamp,
         clock: &Clock,
+        ctx: &mut Context,
     ) {
         // Deleting is how a full disk is cured, so it must not copy what it deletes.
-        let mut allowance = if self.disk_is_full { 0 } else { MAX_OLD_VALUE_BYTES.get() };
+        let mut allowance = if ctx.disk_is_full { 0 } else { MAX_OLD_VALUE_BYTES.get() };
         let (mut keys, mut emptied) = (Vec::new(), Vec::new());
         for (id, overlay) in plan.written(evaluation) {
-            let key = &self.cache[id];
+            let key = &ctx.cache[id];
             let is_counter = |field: Option<&Blob>| plan.only_adds(requests, id, field);
             let mut changes = key_changes(key, overlay, at, is_counter, &mut allowance);
-            self.history.shortcuts.shorten(&mut changes, key, at);
+            self.shortcuts.shorten(&mut changes, key, at);
             if overlay.replaces_value && key.value.fields() > 0 && !overlay.deletes_all_fields {
                 emptied.push(keys.len() as u32);
             }
             keys.push(changes);
             for at in unchained_versions(key, overlay, at) {
-                if at > self.history.settings.kept_after {
+                if at > self.settings.kept_after {
                     let (head, bucket) = (key.row(), TimeBucket::of(at));
-                    self.history.pages.add_index_row(&head, bucket, clock, &mut self.outbox);
+                    self.pages.add_index_row(&head, bucket, clock, ctx.outbox);
                 }
             }
         }
         // An anchor that wrote nothing must still say where the rest of its transaction is.
         if !keys.is_empty() || !peers.is_empty() {
             let position = Position::of(attempt, at);
-            let time = self.history.date(at, prepared_at, clock, &mut self.outbox);
+            let time = self.date(at, prepared_at, clock, ctx.outbox);
             let part = Transaction { position, time, receipt: None, keys };
-            self.history.pages.add_record(part, peers.to_vec(), emptied, clock);
+            self.pages.add_record(part, peers.to_vec(), emptied, clock);
         }
     }
 }

@@ -29,8 +29,9 @@ use tallyport_model::{
 use crate::{
     Effect, Leader,
     backup::pin::MAX_HOLD_BACK,
+    context::context,
     eval::plan::{Evaluation, Limits, Plan},
-    history::Origin,
+    history::{Origin, Writes},
     ids::RoundId,
     locks::{LockId, LockRequest, Mode},
     mvcc::{
@@ -331,7 +332,8 @@ impl Leader {
                 peers: &[],
                 prepared_at: None,
             };
-            self.apply_writes(origin, &plan, evaluation, requests, stamp, clock);
+            let writes = Writes { plan: &plan, evaluation, requests };
+            self.history.apply_writes(origin, writes, stamp, clock, context!(self));
             // Like every commit it leaves a record, so the log says what was deleted, and when.
             let outputs = vec![Output::String(plan.steps[0].key.clone())];
             let (result, unresolved) =

@@ -1,7 +1,5 @@
 //! Hands control requests, scans and loaded rows to the parts of the leader that own them.
 
-use std::time::Duration;
-
 use tallyport_model::{
     Clock, Instant, Slot,
     backup::Export,
@@ -9,33 +7,17 @@ use tallyport_model::{
     control::{ControlRequest, ControlResponse, Pin, PinId},
     history::{PieceRequest, ShardQuery},
     key_scan::Scope,
-    protocol::Attempt,
     rows::Row,
 };
 
 use super::Leader;
 use crate::{
     backup::restore::RestoreTarget,
-    context::{Caller, Context},
+    context::{Caller, context},
     ids::LoadFor,
     mvcc::cache::BlockedRequest,
-    txn::{job::Job, resolve::Intent},
+    txn::job::Job,
 };
-
-/// A request for a backup's page does not wait for an intent that has been open for this long. It is
-/// less than the time after which a coordinator sends that request again.
-const STALLED_AFTER: Duration = Duration::from_millis(400);
-
-/// Borrows only these fields of a leader, so that one of its parts can be borrowed beside them.
-macro_rules! context {
-    ($leader:ident) => {
-        &mut Context {
-            tuning: &$leader.tuning,
-            cache: &mut $leader.cache,
-            outbox: &mut $leader.outbox,
-        }
-    };
-}
 
 impl Leader {
     /// Serves a request about a pin, a backup, a restore, history or the retention of outcomes.
@@ -46,7 +28,6 @@ impl Leader {
         clock: &mut Clock,
     ) {
         let batch_is_full = self.batch_is_full();
-        let has_stored_inherited = self.has_stored_inherited();
         let ctx = context!(self);
         match control {
             ControlRequest::OpenPin(_)
@@ -85,24 +66,20 @@ impl Leader {
             ControlRequest::ExportPiece(export, piece) => {
                 self.export(caller, export, Some(piece), clock)
             }
-            ControlRequest::Lease(lease) => self.lease_history(caller, lease, clock),
+            ControlRequest::Lease(lease) => {
+                self.history.lease(caller, lease, self.receipt_gc.retention_cutoff(), clock, ctx)
+            }
             ControlRequest::Restore(backup, phase) => {
-                let target = RestoreTarget {
-                    txn_records: &mut self.txn_records,
-                    receipt_gc: &mut self.receipt_gc,
-                    clock,
-                    disk_is_full: self.disk_is_full,
-                    batch_is_full,
-                    has_stored_inherited,
-                };
+                let target =
+                    RestoreTarget { receipt_gc: &mut self.receipt_gc, clock, batch_is_full };
                 self.restoration.handle(caller, backup, phase, target, ctx);
                 if self.restoration.is_under_way() {
                     self.history.restart(clock, &mut self.outbox);
                 }
             }
-            ControlRequest::History(query) => self.query_history(caller, query, None, clock),
+            ControlRequest::History(query) => self.history.query(caller, query, None, clock, ctx),
             ControlRequest::HistoryPiece(query @ ShardQuery::Scan { .. }, piece) => {
-                self.query_history(caller, query, Some(piece), clock)
+                self.history.query(caller, query, Some(piece), clock, ctx)
             }
             ControlRequest::HistoryPiece(..) => {
                 ctx.outbox.send(caller.reply(ControlResponse::Invalid))
@@ -126,7 +103,7 @@ impl Leader {
         let pin = self.pins.find(id).unwrap_or(Pin { id, at: clock.reading() });
         if self.pins.frozen(pin).is_some() {
             self.pins.renew(id, clock.now());
-            let seal = self.seal_epoch(clock);
+            let seal = self.history.seal_epoch(clock, &mut self.outbox);
             self.pinned_reads.export(
                 caller,
                 pin,
@@ -136,19 +113,13 @@ impl Leader {
                 &mut self.outbox,
             );
         } else if self.pins.open(caller, id, clock, context!(self)) {
-            self.pass_over_intents(&excluded, pin.at);
+            self.history.pass_over_intents(&excluded, pin.at, context!(self));
             self.fix_pin(caller, pin, |anchor| !excluded.contains(anchor), clock);
             // The request holds room that other backups need. The pin goes on waiting without it.
-            if self.is_any_stalled(self.pins.awaited(id), clock.now()) {
+            if self.intents.is_any_stalled(self.pins.awaited(id), clock.now()) {
                 self.outbox.send(caller.reply(ControlResponse::Full));
             }
         }
-    }
-
-    /// Whether any of these intents has been open for too long for a backup's request to await it.
-    pub(crate) fn is_any_stalled(&self, attempts: &[Attempt], now: Instant) -> bool {
-        let mut intents = attempts.iter().filter_map(|it| self.intents.get(it));
-        intents.any(|intent| intent.arrived + STALLED_AFTER <= now)
     }
 
     /// `is_included` says whether the snapshot has the shard that owns a slot.
@@ -159,13 +130,7 @@ impl Leader {
         is_included: impl Fn(Slot) -> bool,
         clock: &mut Clock,
     ) {
-        let can_be_settled = |intent: &Intent| is_included(intent.anchor);
-        let awaited = self.intents.iter_mut().filter(|(_, intent)| can_be_settled(intent));
-        let awaited = awaited.map(|(&attempt, intent)| {
-            intent.is_awaited = true;
-            attempt
-        });
-        if self.pins.fix(caller, pin, awaited, context!(self)) {
+        if self.pins.fix(caller, pin, is_included, context!(self)) {
             clock.observe(pin.at);
             self.txn_records.cover(pin.at, &self.tuning, &mut self.outbox);
             self.sweep_pins(clock.now());
@@ -181,14 +146,18 @@ impl Leader {
     /// Answers a pinned read that has all its rows, unless it must wait for a later turn.
     pub(super) fn run_pinned_read(&mut self, ready: Option<u32>, now: Instant) {
         if let Some(index) = ready
-            && !self.defer_if_over_budget(BlockedRequest::PinnedRead(index), now)
+            && !self.turn_budget.defer_if_spent(
+                BlockedRequest::PinnedRead(index),
+                &mut self.cache.cost,
+                now,
+            )
         {
             self.pinned_reads.run(index, context!(self));
         }
     }
 
     pub(super) fn sweep_pins(&mut self, now: Instant) {
-        self.pins.sweep(|attempt| self.intents.contains_key(attempt), now, context!(self));
+        self.pins.sweep(now, context!(self));
     }
 
     /// The answer to an [`Effect::OpenView`](crate::Effect::OpenView).
@@ -200,8 +169,9 @@ impl Leader {
     pub(super) fn scan(&mut self, caller: Caller, scope: Scope, now: Instant) {
         if !self.restoration.shuts_shard(now) {
             let requests = self.intents.values().flat_map(|intent| &intent.requests);
-            let locked = requests.filter(|it| it.mode.writes()).map(|it| it.lock.key);
-            self.scans.scan(caller, scope, locked, context!(self));
+            let locked =
+                Vec::from_iter(requests.filter(|it| it.mode.writes()).map(|it| it.lock.key));
+            self.scans.scan(caller, scope, locked.into_iter(), context!(self));
         }
     }
 
@@ -237,8 +207,10 @@ impl Leader {
             LoadFor::ReceiptGc => {
                 self.receipt_gc.loaded(&rows, clock.now(), &self.tuning, &mut self.outbox)
             }
-            LoadFor::HistoryQuery(index) => self.history_loaded(index, rows, clock),
-            LoadFor::HistoryGc => self.history_gc_loaded(rows, clock),
+            LoadFor::HistoryQuery(index) => {
+                self.history.query_loaded(index, rows, clock, context!(self))
+            }
+            LoadFor::HistoryGc => self.history.gc_loaded(rows, clock, context!(self)),
             LoadFor::RestoreCheck => {
                 let batch_is_full = self.batch_is_full();
                 let waiting = self.restoration.checked(&rows, batch_is_full, &mut self.outbox)?;

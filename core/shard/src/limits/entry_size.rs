@@ -5,10 +5,10 @@
 //!
 //! - **Large changes**: an intent, a commit or a page of a restore. Each is measured before it is
 //!   made and refused above [`MAX_CHANGE_BYTES`], and is made only while the batch is not
-//!   [full](Leader::batch_is_full). So at most one takes the batch past that mark.
+//!   [full](EntrySize::is_full). So at most one takes the batch past that mark.
 //! - **Small notes**: refusals, aborts and marks, of a few dozen bytes each. They go on when the
 //!   batch is full, because other shards wait for them. Should they take it to its
-//!   [limit](Leader::batch_is_at_limit), messages are dropped as the network might drop them.
+//!   [limit](EntrySize::is_at_limit), messages are dropped as the network might drop them.
 
 use tallyport_model::{
     coverage,
@@ -18,9 +18,12 @@ use tallyport_model::{
 };
 
 use crate::{
-    Leader,
+    Tuning,
     cost::MAX_CHANGE_BYTES,
     eval::plan::{Evaluation, Plan},
+    mvcc::cache::Cache,
+    outbox::Outbox,
+    txn::records::TxnRecords,
 };
 
 /// The most that [`Tuning::max_batch_bytes`](crate::Tuning::max_batch_bytes) can allow.
@@ -36,72 +39,90 @@ const SMALL_REPLY_BYTES: usize = 1 << 10;
 /// However small the cache, the replies in transaction records may take this much.
 const LEAST_FOR_RECORDS: usize = 4 << 20;
 
-impl Leader {
+/// The size of the open batch at one moment.
+#[derive(Clone, Copy)]
+pub struct EntrySize {
+    pub bytes: usize,
+    /// See [`Tuning::max_batch_bytes`](crate::Tuning::max_batch_bytes).
+    pub max_batch_bytes: usize,
+}
+
+impl EntrySize {
     /// Whether large changes must wait for the next batch.
-    pub(crate) fn batch_is_full(&self) -> bool {
-        self.unlogged_bytes() > self.tuning.max_batch_bytes.min(MAX_FULL_BYTES)
+    #[inline]
+    pub fn is_full(self) -> bool {
+        self.bytes > self.max_batch_bytes.min(MAX_FULL_BYTES)
     }
 
     /// A coordinator lets only a few large writes through at a time, but cannot know that a tiny
     /// `APPEND` will be one, or that a reply will be large. So those leave half of each batch to others.
     #[inline]
-    pub(crate) fn has_room_for(&self, evaluation: &Evaluation) -> bool {
+    pub fn has_room_for(self, evaluation: &Evaluation, tuning: &Tuning, outbox: &Outbox) -> bool {
         let bytes = evaluation.edited_bytes as usize + evaluation.outputs.size();
-        bytes <= self.tuning.large || !self.batch_is_half_full()
+        bytes <= tuning.large || !self.is_half_full(outbox)
     }
 
     /// Large replies count as if they were logged, so that the pace of the log bounds their memory.
-    fn batch_is_half_full(&self) -> bool {
-        self.unlogged_bytes() + self.outbox.reply_bytes > self.tuning.max_batch_bytes / 2
+    #[inline]
+    fn is_half_full(self, outbox: &Outbox) -> bool {
+        self.bytes + outbox.reply_bytes > self.max_batch_bytes / 2
     }
 
     /// Whether not even a small note may be added.
-    pub(crate) fn batch_is_at_limit(&self) -> bool {
-        self.unlogged_bytes() > LIMIT_BYTES
+    #[inline]
+    pub fn is_at_limit(self) -> bool {
+        self.bytes > LIMIT_BYTES
     }
 
     /// The answer to a request whose ID already has a receipt, if it has one.
     #[inline]
-    pub(crate) fn repeat_receipt(&mut self, plan: &Plan) -> Option<Refusal> {
-        let bytes = self.cache[plan.receipt?].value.text()?.len();
+    pub fn repeat_receipt(
+        self,
+        plan: &Plan,
+        cache: &Cache,
+        outbox: &mut Outbox,
+    ) -> Option<Refusal> {
+        let bytes = cache[plan.receipt?].value.text()?.len();
         if bytes > SMALL_REPLY_BYTES {
-            if self.batch_is_half_full() {
+            if self.is_half_full(outbox) {
                 coverage::reached("a resent request wakes to a full batch");
                 return Some(Refusal::Busy);
             }
-            self.count_reply(bytes);
+            self.count_reply(bytes, outbox);
         }
-        plan.stored_receipt(&self.cache).map(|receipt| Refusal::Settled(Box::new(receipt)))
-    }
-
-    /// Records stay in memory for a few seconds, so those with sizeable replies may together take no
-    /// more than the cache does.
-    #[inline]
-    pub(crate) fn has_room_for_record(&self, reply_bytes: usize) -> bool {
-        !(SMALL_REPLY_BYTES..=MAX_RECEIPT_BYTES).contains(&reply_bytes)
-            || self.txn_records.output_bytes <= self.cache.budget.max(LEAST_FOR_RECORDS)
+        plan.stored_receipt(cache).map(|receipt| Refusal::Settled(Box::new(receipt)))
     }
 
     /// What a transaction record keeps of a commit's answer, in case the `Decide` is sent again. Only a
     /// transaction without an ID can have more outputs than that.
     #[inline]
-    pub(crate) fn keep_for_record(
-        &mut self,
+    pub fn keep_for_record(
+        self,
         done: &WriteResult,
         reply_bytes: usize,
+        outbox: &mut Outbox,
     ) -> WriteResult {
         if reply_bytes <= MAX_RECEIPT_BYTES {
             return done.clone();
         }
-        self.count_reply(reply_bytes);
+        self.count_reply(reply_bytes, outbox);
         WriteResult { at: done.at, outputs: Vec::new() }
     }
 
     /// Counts a reply against the open batch, which must then be taken even if it holds nothing.
-    pub(crate) fn count_reply(&mut self, bytes: usize) {
-        self.outbox.reply_bytes += bytes;
-        if self.batch_is_half_full() {
-            self.outbox.expedite(self.outbox.open_batch());
+    #[inline]
+    pub fn count_reply(self, bytes: usize, outbox: &mut Outbox) {
+        outbox.reply_bytes += bytes;
+        if self.is_half_full(outbox) {
+            outbox.expedite(outbox.open_batch());
         }
     }
+}
+
+/// Records stay in memory for a few seconds, so those with sizeable replies may together take no
+/// more than the cache does.
+#[inline]
+pub fn has_room_for_record(reply_bytes: usize, txn_records: &TxnRecords, cache: &Cache) -> bool {
+    !(SMALL_REPLY_BYTES..=MAX_RECEIPT_BYTES).contains(&reply_bytes)
+        || txn_records.output_bytes <= cache.budget.max(LEAST_FOR_RECORDS)
 }

@@ -11,8 +11,8 @@ use std::time::Duration;
 use tallyport_model::Instant;
 
 use crate::{
-    Leader,
     eval::plan::{Evaluation, Plan},
+    mvcc::cache::Cache,
 };
 
 /// How many receipts a leader may write at once on full disks. Each can be for a thousand deletes.
@@ -22,33 +22,29 @@ const RECEIPT_INTERVAL: Duration = Duration::from_secs(1);
 /// Generously more than a receipt takes on disk, apart from the reply that it holds.
 const RECEIPT_BYTES: usize = 1024;
 
-impl Leader {
-    /// Whether there is space for the plan's receipt, if it has one. This may take a token.
-    /// A plan that failed has no evaluation, but its abort is stored too.
-    #[inline]
-    pub(crate) fn may_store_receipt(
-        &mut self,
-        plan: &Plan,
-        evaluation: Option<&Evaluation>,
-        now: Instant,
-    ) -> bool {
-        let pays_for_it = |evaluation: &Evaluation| {
-            plan.freed_bytes(evaluation, &self.cache) > RECEIPT_BYTES + evaluation.outputs.size()
-        };
-        !self.disk_is_full
-            || plan.receipt.is_none()
-            || evaluation.is_some_and(pays_for_it)
-            || self.receipt_allowance.take(now)
-    }
-}
-
 #[derive(Default)]
-pub(crate) struct ReceiptAllowance {
+pub struct ReceiptAllowance {
     /// When the bucket will be full again.
     refilled_at: Instant,
 }
 
 impl ReceiptAllowance {
+    /// Whether a full disk has space for the plan's receipt, if it has one. This may take a token.
+    /// A plan that failed has no evaluation, but its abort is stored too.
+    #[inline]
+    pub fn may_store_receipt(
+        &mut self,
+        plan: &Plan,
+        evaluation: Option<&Evaluation>,
+        cache: &Cache,
+        now: Instant,
+    ) -> bool {
+        let pays_for_it = |evaluation: &Evaluation| {
+            plan.freed_bytes(evaluation, cache) > RECEIPT_BYTES + evaluation.outputs.size()
+        };
+        plan.receipt.is_none() || evaluation.is_some_and(pays_for_it) || self.take(now)
+    }
+
     /// Takes one token, if there is one.
     fn take(&mut self, now: Instant) -> bool {
         let refilled_at = self.refilled_at.max(now) + RECEIPT_INTERVAL;

@@ -9,9 +9,10 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use tallyport_model::{Clock, Instant, coverage, protocol::Attempt};
+use tallyport_model::{Instant, coverage, protocol::Attempt};
 
-use crate::{Leader, ids::BatchId, outbox::Outbox};
+use super::entry_size::EntrySize;
+use crate::{ids::BatchId, outbox::Outbox};
 
 /// A write is taken while no more than this of sizeable writes is uncommitted, however slow the log is.
 const LEAST_BYTES: u64 = 256 << 10;
@@ -73,7 +74,7 @@ impl LogQueue {
         self.may_have_room = !self.waiting.is_empty();
     }
 
-    /// When [`Leader::resume_log_queue`] next has anything to do.
+    /// When the writes that wait are next to be [tried](LogQueue::begin_round).
     pub fn deadline(&self) -> Option<Instant> {
         self.waiting.iter().map(|it| if self.may_have_room { Instant(0) } else { it.until }).min()
     }
@@ -84,72 +85,76 @@ impl LogQueue {
             .get(self.proposed.partition_point(is_before))
             .map_or(self.total, |it| it.offset)
     }
-}
 
-impl Leader {
-    /// Judges a sizeable write that is ready to run. One that must wait will be woken as by a load.
-    pub(crate) fn admit_to_log(
+    /// Judges a sizeable write that is ready to run.
+    pub fn admit(
         &mut self,
         attempt: Attempt,
         bytes: usize,
         deadline: Instant,
+        open: EntrySize,
+        outbox: &Outbox,
         now: Instant,
     ) -> Verdict {
-        let queue = &self.log_queue;
-        let is_next = queue.waiting.is_empty() || queue.first == Some(attempt);
-        if is_next && self.log_has_room(now) {
+        let is_next = self.waiting.is_empty() || self.first == Some(attempt);
+        if is_next && self.has_room(open, outbox, now) {
             return Verdict::Run;
         }
-        let waiting: usize = queue.waiting.iter().map(|it| it.bytes).sum();
+        let waiting: usize = self.waiting.iter().map(|it| it.bytes).sum();
         if waiting >= MAX_WAITING_BYTES || deadline <= now + MAX_WAIT {
             return Verdict::Refuse;
         }
         coverage::reached("a write waits for the log");
         let until = now + (deadline - now - MAX_WAIT).min(MAX_WAIT);
-        self.log_queue.waiting.push_back(Waiting { attempt, bytes, until });
+        self.waiting.push_back(Waiting { attempt, bytes, until });
         Verdict::Wait
     }
 
     /// A sizeable write has just put this much into the open batch.
-    pub(crate) fn note_sizeable_write(&mut self, bytes: usize) {
-        let sizeable = &mut self.log_queue.sizeable;
-        while sizeable.pop_front_if(|(batch, _)| self.outbox.has_committed(*batch)).is_some() {}
-        sizeable.push_back((self.outbox.open_batch(), bytes as u64));
+    pub fn note_sizeable_write(&mut self, bytes: usize, outbox: &Outbox) {
+        while self.sizeable.pop_front_if(|(batch, _)| outbox.has_committed(*batch)).is_some() {}
+        self.sizeable.push_back((outbox.open_batch(), bytes as u64));
     }
 
-    /// Wakes the writes for which there is now room, and refuses those that have waited too long.
-    pub(crate) fn resume_log_queue(&mut self, clock: &mut Clock) {
-        let now = clock.now();
-        if self.log_queue.deadline().is_none_or(|due| now < due) {
-            return;
-        }
-        self.log_queue.may_have_room = false;
-        while self.log_has_room(now)
-            && let Some(next) = self.log_queue.waiting.pop_front()
-        {
-            self.log_queue.first = Some(next.attempt);
-            self.job_loaded(next.attempt, clock);
-            self.log_queue.first = None;
-        }
-        let (late, waiting) = self.log_queue.waiting.drain(..).partition(|it| it.until <= now);
-        self.log_queue.waiting = waiting;
-        late.into_iter().for_each(|it| self.refuse_parked_as_busy(it.attempt, clock));
-        self.wake_waiters(clock);
+    /// Whether it is time to try the writes that wait. If so, take [each](LogQueue::next_with_room)
+    /// that has room, and then the [late](LogQueue::take_late) ones.
+    pub fn begin_round(&mut self, now: Instant) -> bool {
+        let is_due = self.deadline().is_some_and(|due| due <= now);
+        self.may_have_room &= !is_due;
+        is_due
     }
 
-    fn log_has_room(&self, now: Instant) -> bool {
-        let queue = &self.log_queue;
-        let committed = queue.bytes_while(|it| self.outbox.has_committed(it.batch));
-        let recent = committed.saturating_sub(queue.bytes_while(|it| now - it.at > HORIZON));
-        let uncommitted = queue.total - committed + self.unlogged_bytes() as u64;
-        let has_room = uncommitted <= LEAST_BYTES + recent || self.has_few_sizeable_writes();
-        has_room && !self.batch_is_full()
+    /// The next write to wake, if there is room. Until the next call, that one may pass the queue.
+    pub fn next_with_room(
+        &mut self,
+        open: EntrySize,
+        outbox: &Outbox,
+        now: Instant,
+    ) -> Option<Attempt> {
+        let has_room = self.has_room(open, outbox, now);
+        self.first = self.waiting.pop_front_if(|_| has_room).map(|next| next.attempt);
+        self.first
     }
 
-    fn has_few_sizeable_writes(&self) -> bool {
+    /// The writes that have waited too long, and are to be refused.
+    pub fn take_late(&mut self, now: Instant) -> Vec<Attempt> {
+        let (late, waiting) = self.waiting.drain(..).partition(|it| it.until <= now);
+        self.waiting = waiting;
+        late.into_iter().map(|it| it.attempt).collect()
+    }
+
+    fn has_room(&self, open: EntrySize, outbox: &Outbox, now: Instant) -> bool {
+        let committed = self.bytes_while(|it| outbox.has_committed(it.batch));
+        let recent = committed.saturating_sub(self.bytes_while(|it| now - it.at > HORIZON));
+        let uncommitted = self.total - committed + open.bytes as u64;
+        let has_room = uncommitted <= LEAST_BYTES + recent || self.has_few_sizeable_writes(outbox);
+        has_room && !open.is_full()
+    }
+
+    fn has_few_sizeable_writes(&self, outbox: &Outbox) -> bool {
         let mut bytes = 0;
-        let newest_first = self.log_queue.sizeable.iter().rev();
-        newest_first.take_while(|(batch, _)| !self.outbox.has_committed(*batch)).all(|(_, more)| {
+        let newest_first = self.sizeable.iter().rev();
+        newest_first.take_while(|(batch, _)| !outbox.has_committed(*batch)).all(|(_, more)| {
             bytes += more;
             bytes <= LEAST_BYTES
         })

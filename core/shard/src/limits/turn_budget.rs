@@ -10,9 +10,9 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use tallyport_model::{Clock, Instant, coverage};
+use tallyport_model::{Instant, coverage};
 
-use crate::{Leader, cost::Cost, mvcc::cache::BlockedRequest};
+use crate::{cost::Cost, mvcc::cache::BlockedRequest};
 
 /// A turn is known by its instant, since the time does not change during one.
 #[derive(Default)]
@@ -24,48 +24,46 @@ pub struct TurnBudget {
 }
 
 impl TurnBudget {
-    /// When [`Leader::resume_deferred`] next has anything to do.
+    /// When the deferred requests are next to be [resumed](TurnBudget::begin_round).
     pub fn deadline(&self) -> Option<Instant> {
         (!self.deferred.is_empty()).then(|| self.resumed + Duration::from_nanos(1))
     }
-}
 
-impl Leader {
-    /// Whether a request must wait for a later turn. If so, `blocked_request` will be woken as by a load.
+    /// Whether a request must wait for a later turn. If so, it is kept until then.
     #[inline]
-    pub(crate) fn defer_if_over_budget(
+    pub fn defer_if_spent(
         &mut self,
         blocked_request: BlockedRequest,
+        cost: &mut Cost,
         now: Instant,
     ) -> bool {
-        if self.turn_budget.renewed != now {
-            self.renew_budget(now);
+        if self.renewed != now {
+            self.renew(cost, now);
         }
-        let is_over_budget = self.cache.cost.is_over_budget();
+        let is_over_budget = cost.is_over_budget();
         if is_over_budget {
             coverage::reached("a request is deferred to a later turn");
-            self.turn_budget.deferred.push_back(blocked_request);
+            self.deferred.push_back(blocked_request);
         }
         is_over_budget
     }
 
-    pub(crate) fn resume_deferred(&mut self, clock: &mut Clock) {
-        let now = clock.now();
-        if self.turn_budget.deadline().is_none_or(|due| now < due) {
-            return;
+    /// Whether it is time to [resume](TurnBudget::next_within) the deferred requests.
+    pub fn begin_round(&mut self, cost: &mut Cost, now: Instant) -> bool {
+        let is_due = self.deadline().is_some_and(|due| due <= now);
+        if is_due {
+            self.resumed = now;
+            self.renew(cost, now);
         }
-        self.turn_budget.resumed = now;
-        self.renew_budget(now);
-        while !self.cache.cost.is_over_budget()
-            && let Some(blocked_request) = self.turn_budget.deferred.pop_front()
-        {
-            self.wake(blocked_request, clock);
-        }
-        self.admit_loads(clock);
-        self.wake_waiters(clock);
+        is_due
     }
 
-    fn renew_budget(&mut self, now: Instant) {
-        (self.turn_budget.renewed, self.cache.cost) = (now, Cost::default());
+    /// The next request to wake, unless the budget is spent.
+    pub fn next_within(&mut self, cost: &Cost) -> Option<BlockedRequest> {
+        self.deferred.pop_front_if(|_| !cost.is_over_budget())
+    }
+
+    fn renew(&mut self, cost: &mut Cost, now: Instant) {
+        (self.renewed, *cost) = (now, Cost::default());
     }
 }

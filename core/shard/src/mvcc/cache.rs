@@ -28,6 +28,7 @@ use crate::{
     Effect, Tuning,
     cost::Cost,
     ids::{BatchId, CacheLoad, KeyId, LoadFor, LoadId},
+    locks::LockId,
     mvcc::{
         expiry_index::ExpiryIndex,
         fields::LARGE_BYTES,
@@ -161,6 +162,11 @@ impl Cache {
     pub fn version_of(&self, name: &Blob) -> Option<Timestamp> {
         let id = self.data.find(NameHash::of(name), |id| self[id].name == *name)?;
         self[id].has(&Part::Head).then_some(self[id].version)
+    }
+
+    /// The integer that this lock is on, if it is on one that is in memory.
+    pub fn counter(&self, lock: &LockId) -> Option<i64> {
+        self[lock.key].integer(lock.field.as_ref())
     }
 
     /// For an ID that may have outlived its pin.

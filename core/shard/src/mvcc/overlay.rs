@@ -181,6 +181,18 @@ impl Overlay {
         row(self.text_to_log(key)) + MAX_HEAD_BYTES + others * row(None) + fields.sum::<usize>()
     }
 
+    /// At least what recording this in history adds to the log, apart from old values. An intent is measured
+    /// only when it prepares, so this must not depend on what is in memory.
+    pub fn recorded_bytes(&self, key: &Key) -> usize {
+        // The key's name is in its record, and twice more for each of two index rows.
+        let names = 5 * (row_keys::row_overhead(&key.name) + row_keys::HISTORY_PAGE_OVERHEAD);
+        let size = |value: Option<&Blob>| 32 + value.map_or(0, |it| it.len());
+        // When a collection changes its kind, a field may be both deleted and created.
+        let copies = 1 + usize::from(key.meta.kind != self.meta.kind);
+        let fields = self.fields.iter().map(|(field, new)| field.name.len() + size(new.as_ref()));
+        names + size(self.text_to_log(key)) + copies * fields.sum::<usize>()
+    }
+
     /// Whether the key has a long string that the steps left alone. It may not be in memory.
     pub fn keeps_long_string(&self, key: &Key) -> bool {
         !self.replaces_value && key.value.is_long_text(key.space)

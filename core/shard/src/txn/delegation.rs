@@ -23,10 +23,12 @@ use tallyport_model::{
     verify,
 };
 
+use super::{context::TxnContext, intents::Intents};
 use crate::{
-    Leader, Tuning,
+    Tuning,
     eval::plan::{Plan, RequestIndex, RequestOutputs},
-    locks::{Delegation, LockId, LockRequest, Mode},
+    locks::{Delegation, LockId, LockRequest, LockTable, Mode},
+    mvcc::cache::Cache,
 };
 
 /// On an anchor: what the committed members of each recent delegation have added.
@@ -98,87 +100,80 @@ impl DelegatedSums {
     }
 }
 
-// The participant's side.
-impl Leader {
-    /// Asks for delegation in place of an exclusive lock, on each counter that others want too.
-    pub(crate) fn prefer_delegation(&self, requests: &mut [LockRequest]) {
-        for request in requests.iter_mut().filter(|request| request.can_be_delegated()) {
-            if self.locks.get(&request.lock).is_some() && self.counter(&request.lock).is_some() {
-                request.mode = Mode::Delegated;
+/// Asks for delegation in place of an exclusive lock, on each counter that others want too.
+pub fn prefer_delegation(requests: &mut [LockRequest], locks: &LockTable, cache: &Cache) {
+    for request in requests.iter_mut().filter(|request| request.can_be_delegated()) {
+        if locks.get(&request.lock).is_some() && cache.counter(&request.lock).is_some() {
+            request.mode = Mode::Delegated;
+        }
+    }
+}
+
+/// For an intent that has just been granted its locks: makes it a member of each delegation,
+/// beginning one if need be, and makes its outputs relative to them.
+pub fn join_delegations(
+    anchor: Slot,
+    delegated: Vec<DelegatedCounter>,
+    outputs: &mut RequestOutputs,
+    clock: &Clock,
+    ctx: &mut TxnContext,
+) {
+    for DelegatedCounter { lock, mut amount, outputs: indexes } in delegated {
+        let now = ctx.cache.counter(&lock).expect("only an integer is delegated");
+        let delegation = delegation_of(&lock, anchor, now, clock, ctx);
+        assert_eq!(now, delegation.value(), "only its members change a delegated counter");
+        assert!(!indexes.is_empty(), "a member's amount travels with one of its outputs");
+        // Some members may have been resolved already, and the anchor counts those too.
+        let resolved = delegation.resolved;
+        for index in indexes {
+            let (value, is_string) = match &outputs[index] {
+                Output::Integer(value) => (*value, false),
+                Output::String(text) => (integer(text).expect("it is a counter"), true),
+                other => unreachable!("a counter gave {other:?}"),
+            };
+            let (value, amount) = (value.wrapping_sub(resolved), std::mem::take(&mut amount));
+            let delegated = DelegatedValue { delegation: delegation.id, value, is_string, amount };
+            outputs[index] = Output::Delegated(Box::new(delegated));
+        }
+    }
+}
+
+/// Checks that the members of each delegation have its anchor, and that only they have changed
+/// its counter.
+pub fn verify_delegations(intents: &Intents, locks: &LockTable, cache: &Cache) -> Consistency {
+    for (attempt, intent) in intents.iter() {
+        for LockRequest { lock, mode, .. } in &intent.requests {
+            let delegation = locks.get(lock).and_then(|it| it.delegation());
+            verify!(
+                delegation.map(|it| it.anchor)
+                    == (*mode == Mode::Delegated).then_some(intent.anchor),
+                "{attempt:?} holds {lock:?} in {mode:?}, under {delegation:?}"
+            );
+            // A field of a large hash may have left the cache.
+            if let Some((delegation, value)) = delegation.zip(cache.counter(lock)) {
+                verify!(value == delegation.value(), "{lock:?} is {value} under {delegation:?}");
             }
         }
     }
+    Ok(())
+}
 
-    /// For an intent that has just been granted its locks: makes it a member of each delegation,
-    /// beginning one if need be, and makes its outputs relative to them.
-    pub(crate) fn join_delegations(
-        &mut self,
-        anchor: Slot,
-        delegated: Vec<DelegatedCounter>,
-        outputs: &mut RequestOutputs,
-        clock: &mut Clock,
-    ) {
-        for DelegatedCounter { lock, mut amount, outputs: indexes } in delegated {
-            let now = self.counter(&lock).expect("only an integer is delegated");
-            let delegation = self.delegation_of(&lock, anchor, now, clock);
-            assert_eq!(now, delegation.value(), "only its members change a delegated counter");
-            assert!(!indexes.is_empty(), "a member's amount travels with one of its outputs");
-            // Some members may have been resolved already, and the anchor counts those too.
-            let resolved = delegation.resolved;
-            for index in indexes {
-                let (value, is_string) = match &outputs[index] {
-                    Output::Integer(value) => (*value, false),
-                    Output::String(text) => (integer(text).expect("it is a counter"), true),
-                    other => unreachable!("a counter gave {other:?}"),
-                };
-                let (value, amount) = (value.wrapping_sub(resolved), std::mem::take(&mut amount));
-                let delegated =
-                    DelegatedValue { delegation: delegation.id, value, is_string, amount };
-                outputs[index] = Output::Delegated(Box::new(delegated));
-            }
-        }
+fn delegation_of(
+    id: &LockId,
+    anchor: Slot,
+    base: i64,
+    clock: &Clock,
+    ctx: &mut TxnContext,
+) -> Delegation {
+    if let Some(delegation) = ctx.locks.get(id).and_then(|lock| lock.delegation()) {
+        coverage::reached("an attempt joins a delegation");
+        return *delegation;
     }
-
-    /// Checks that the members of each delegation have its anchor, and that only they have changed
-    /// its counter.
-    pub(crate) fn verify_delegations(&self) -> Consistency {
-        for (attempt, intent) in &self.intents {
-            for LockRequest { lock, mode, .. } in &intent.requests {
-                let delegation = self.locks.get(lock).and_then(|it| it.delegation());
-                verify!(
-                    delegation.map(|it| it.anchor)
-                        == (*mode == Mode::Delegated).then_some(intent.anchor),
-                    "{attempt:?} holds {lock:?} in {mode:?}, under {delegation:?}"
-                );
-                // A field of a large hash may have left the cache.
-                if let Some((delegation, value)) = delegation.zip(self.counter(lock)) {
-                    verify!(
-                        value == delegation.value(),
-                        "{lock:?} is {value} under {delegation:?}"
-                    );
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn delegation_of(
-        &mut self,
-        id: &LockId,
-        anchor: Slot,
-        base: i64,
-        clock: &mut Clock,
-    ) -> Delegation {
-        if let Some(delegation) = self.locks.get(id).and_then(|lock| lock.delegation()) {
-            coverage::reached("an attempt joins a delegation");
-            return *delegation;
-        }
-        self.serial += 1;
-        let name = DelegationId { began: clock.reading(), serial: self.serial };
-        let delegation = Delegation { id: name, anchor, base, resolved: 0 };
-        self.locks.delegate(id, delegation);
-        delegation
-    }
+    *ctx.serial += 1;
+    let name = DelegationId { began: clock.reading(), serial: *ctx.serial };
+    let delegation = Delegation { id: name, anchor, base, resolved: 0 };
+    ctx.locks.delegate(id, delegation);
+    delegation
 }
 
 /// A counter that a plan is to hold by delegation.

@@ -19,17 +19,18 @@ use tallyport_model::{
 use crate::{
     Effect, Leader,
     backup::pin::MAX_HOLD_BACK,
+    context::context,
     eval::plan::{Evaluation, Limits, Plan},
-    history::Origin,
+    history::{Origin, Writes},
     keyspace::expiry::Arrival,
-    limits::log_queue::Verdict,
+    limits::{entry_size, log_queue::Verdict},
     locks::{EXPIRY_PRIORITY, Lock, LockRequest, LockWaiter, Mode, Owner},
     mvcc::cache::{BlockedRequest, Cache, Stamp},
     txn::{
+        context::txn_context,
         delegation,
-        loose::TiedKeys,
+        intents::{NewIntent, TiedKeys},
         records::{EXPIRY_INCARNATION, OwedReceipt, Record},
-        resolve::NewIntent,
     },
 };
 
@@ -177,7 +178,7 @@ impl Leader {
     ) {
         let (attempt, priority) = (prepare.txn_meta.attempt, prepare.txn_meta.priority());
         // A coordinator sends a Prepare once, so a second copy needs no answer.
-        if self.intents.contains_key(&attempt) || self.txn_records.has_resolved(attempt) {
+        if self.intents.contains(&attempt) || self.txn_records.has_resolved(attempt) {
             return coverage::reached("a Prepare comes again, or after its Resolve");
         }
         let plan = self.plan_unless_busy(steps, id.as_ref());
@@ -370,7 +371,11 @@ impl Leader {
         if self.receipt_gc.has_expired(&job.plan, &mut self.cache, &self.locks) {
             return self.refuse(job, Refusal::Expired, clock);
         }
-        if !self.admit_edits(job.attempt, &job.plan) {
+        let (edited, is_parked) =
+            (job.plan.bytes_to_edit(&self.cache), |it: &Attempt| self.jobs.contains_key(it));
+        if edited > self.tuning.large
+            && !self.large_edits.admit(job.attempt, edited, is_parked, &self.outbox)
+        {
             return self.refuse(job, Refusal::Busy, clock);
         }
 
@@ -378,7 +383,15 @@ impl Leader {
         let (blocked_request, limits) = (BlockedRequest::Job(job.attempt), Limits::Write);
         let is_tried = job.plan.is_tried_to_load();
         let loads = match job.task {
-            _ if is_tried && self.defer_if_over_budget(blocked_request, clock.now()) => Ok(1),
+            _ if is_tried
+                && self.turn_budget.defer_if_spent(
+                    blocked_request,
+                    &mut self.cache.cost,
+                    clock.now(),
+                ) =>
+            {
+                Ok(1)
+            }
             Task::Expire => {
                 Ok(job.plan.load(blocked_request, limits, &mut self.cache, &mut self.outbox))
             }
@@ -402,13 +415,23 @@ impl Leader {
         }
         // An expiry is never deferred, since the request that began it expects its key to be gone.
         if job.loads == 0 && !is_tried && !matches!(job.task, Task::Expire) {
-            job.loads = self.defer_if_over_budget(blocked_request, clock.now()).into();
+            job.loads = self
+                .turn_budget
+                .defer_if_spent(blocked_request, &mut self.cache.cost, clock.now())
+                .into();
         }
         let is_ready = job.loads == 0 && !matches!(job.task, Task::Expire);
         let bytes = if is_ready { weigh(&job.plan.steps) } else { 0 };
         let is_sizeable = bytes > SMALL_WRITE_BYTES;
         if is_sizeable {
-            match self.admit_to_log(job.attempt, bytes, job.deadline, clock.now()) {
+            match self.log_queue.admit(
+                job.attempt,
+                bytes,
+                job.deadline,
+                self.entry_size(),
+                &self.outbox,
+                clock.now(),
+            ) {
                 Verdict::Run => {}
                 Verdict::Wait => job.loads = 1,
                 Verdict::Refuse => return self.refuse(job, Refusal::Busy, clock),
@@ -421,7 +444,9 @@ impl Leader {
 
         // Check its locks, unless its ID already has an outcome or the disk has no room for it.
         self.choose_locks(&mut job, clock.now());
-        if let Some(refusal) = self.repeat_receipt(&job.plan) {
+        if let Some(refusal) =
+            self.entry_size().repeat_receipt(&job.plan, &self.cache, &mut self.outbox)
+        {
             return self.refuse(job, refusal, clock);
         }
         if matches!(job.task, Task::CheckReceipt { .. }) {
@@ -447,7 +472,14 @@ impl Leader {
             return self.refuse(job, Refusal::Busy, clock);
         }
         let evaluation = job.plan.evaluate(&self.cache);
-        if !self.may_store_receipt(&job.plan, evaluation.as_ref().ok(), clock.now()) {
+        if self.disk_is_full
+            && !self.receipt_allowance.may_store_receipt(
+                &job.plan,
+                evaluation.as_ref().ok(),
+                &self.cache,
+                clock.now(),
+            )
+        {
             return self.refuse(job, Refusal::DiskFull, clock);
         }
         match evaluation {
@@ -456,13 +488,18 @@ impl Leader {
                 self.pins.held_back.push(BlockedRequest::Job(job.attempt));
                 self.jobs.insert(job.attempt, Job { loads: 1, ..job });
             }
-            Ok(evaluation) if !self.has_room_for(&evaluation) => {
+            Ok(evaluation)
+                if !self.entry_size().has_room_for(&evaluation, &self.tuning, &self.outbox) =>
+            {
                 self.refuse(job, Refusal::Busy, clock)
             }
             Ok(evaluation) if is_sizeable => {
-                let before = self.unlogged_bytes();
+                let before = self.entry_size().bytes;
                 self.run(job, evaluation, clock);
-                self.note_sizeable_write(self.unlogged_bytes().saturating_sub(before));
+                self.log_queue.note_sizeable_write(
+                    self.entry_size().bytes.saturating_sub(before),
+                    &self.outbox,
+                );
             }
             Ok(evaluation) => self.run(job, evaluation, clock),
             Err(fault) => self.refuse(job, Refusal::Failed(fault), clock),
@@ -488,9 +525,9 @@ impl Leader {
         self.report_hot_keys(&job, false);
         self.leave_queues(&mut job);
         self.reservations.note_passed(&job.plan.steps, job.deadline, clock.now());
-        self.note_edits_logged(job.attempt);
+        self.large_edits.note_logged(job.attempt, &self.outbox);
         if matches!(job.task, Task::Prepare(_)) {
-            self.note_if_unrecordable(job.attempt, &job.plan, &evaluation);
+            self.history.note_if_unrecordable(job.attempt, &job.plan, &evaluation, context!(self));
         }
         let Job { from, attempt, task, plan, requests, arrived, .. } = job;
         let message = match task {
@@ -505,9 +542,15 @@ impl Leader {
                     plan,
                     requests,
                 };
-                self.log_intent(intent, arrived, clock);
-                self.join_delegations(txn_meta.anchor, delegated, &mut evaluation.outputs, clock);
-                self.count_reply(evaluation.outputs.size());
+                self.intents.log_intent(intent, arrived, clock, txn_context!(self));
+                delegation::join_delegations(
+                    txn_meta.anchor,
+                    delegated,
+                    &mut evaluation.outputs,
+                    clock,
+                    txn_context!(self),
+                );
+                self.entry_size().count_reply(evaluation.outputs.size(), &mut self.outbox);
                 let done =
                     WriteResult { at: clock.reading(), outputs: evaluation.outputs.into_reply() };
                 ToCoordinator::Prepared {
@@ -525,7 +568,14 @@ impl Leader {
             Task::Expire => return self.finish_expiry(attempt, plan, evaluation, &requests, clock),
             Task::FinalizeOutcome(Some(receipt)) => {
                 let stamp = self.stamp(clock);
-                self.store_receipt(attempt, &plan, &receipt, None, stamp, clock);
+                self.history.store_receipt(
+                    Origin::here(attempt),
+                    &plan,
+                    &receipt,
+                    stamp,
+                    clock,
+                    context!(self),
+                );
                 plan.finish(&mut self.cache);
                 // Without a record, a second copy could be refused, which would say "no effect".
                 let record = Record::refused(&Refusal::Settled(Box::new(receipt.clone())));
@@ -570,7 +620,7 @@ impl Leader {
             let refusal = Refusal::Failed(StepError { reason: Reason::TooLarge, position: 0 });
             return Err(self.record_refusal(&decide, plan, refusal, clock));
         }
-        if !self.has_room_for_record(reply_bytes) {
+        if !entry_size::has_room_for_record(reply_bytes, &self.txn_records, &self.cache) {
             return Err(self.record_refusal(&decide, plan, Refusal::Busy, clock));
         }
 
@@ -584,8 +634,9 @@ impl Leader {
             peers: &decide.participants,
             prepared_at: None,
         };
-        self.apply_writes(origin, plan, evaluation, requests, stamp, clock);
-        self.note_emptied(plan);
+        let writes = Writes { plan, evaluation, requests };
+        self.history.apply_writes(origin, writes, stamp, clock, context!(self));
+        self.intents.note_emptied(plan, |key| self.scans.note_emptied(key), txn_context!(self));
         let receipt = match (decide.idempotency_key, decide.receipt_at) {
             (Some(idempotency_key), Some(to)) => Some(OwedReceipt {
                 to,
@@ -596,7 +647,14 @@ impl Leader {
                 let outcome =
                     Outcome::Committed { outputs: outputs.clone(), memo: idempotency_key.memo };
                 let receipt = Receipt { fingerprint: idempotency_key.fingerprint, outcome };
-                self.store_receipt(decide.txn_meta.attempt, plan, &receipt, None, stamp, clock);
+                self.history.store_receipt(
+                    Origin::here(decide.txn_meta.attempt),
+                    plan,
+                    &receipt,
+                    stamp,
+                    clock,
+                    context!(self),
+                );
                 None
             }
             (None, _) => None,
@@ -604,7 +662,7 @@ impl Leader {
         let done = WriteResult { at: stamp.at, outputs };
         let unresolved = decide.participants.into_iter().collect();
         let record = Record {
-            result: Ok(self.keep_for_record(&done, reply_bytes)),
+            result: Ok(self.entry_size().keep_for_record(&done, reply_bytes, &mut self.outbox)),
             anchor: decide.txn_meta.anchor,
             unresolved,
             receipt,
@@ -645,7 +703,13 @@ impl Leader {
                 self.cache.expiry_index.note_missed_key(clock.now() + self.tuning.sweep)
             }
             (&Task::CheckReceipt { attempt, asker }, Refusal::Settled(_)) => {
-                self.send_status_by_receipt(attempt, asker)
+                let was_rebuilt = self.history.was_rebuilt_since(attempt.start_ts);
+                self.txn_records.send_status_by_receipt(
+                    attempt,
+                    asker,
+                    was_rebuilt,
+                    &mut self.outbox,
+                )
             }
             (Task::Expire | Task::CheckReceipt { .. }, _) => {}
             (Task::FinalizeOutcome(_), Refusal::Settled(receipt)) => {
@@ -686,7 +750,11 @@ impl Leader {
             // The coordinator cannot release its intents, and a retry that waited until they were
             // pushed would be too old in its turn.
             for &participant in &decide.participants {
-                self.send_final_status(decide.txn_meta.attempt, participant);
+                self.txn_records.send_final_status(
+                    decide.txn_meta.attempt,
+                    participant,
+                    &mut self.outbox,
+                );
             }
             return refusal;
         }
@@ -701,7 +769,14 @@ impl Leader {
                 outcome: Outcome::Aborted(*fault),
             };
             let stamp = self.stamp(clock);
-            self.store_receipt(decide.txn_meta.attempt, plan, &receipt, None, stamp, clock);
+            self.history.store_receipt(
+                Origin::here(decide.txn_meta.attempt),
+                plan,
+                &receipt,
+                stamp,
+                clock,
+                context!(self),
+            );
             refusal = Refusal::Settled(Box::new(receipt));
         }
         let record = Record::refused(&refusal);

@@ -24,6 +24,7 @@ use crate::{
     keyspace::expiry::Arrival,
     locks::{LockId, Mode},
     mvcc::cache::BlockedRequest,
+    txn::context::txn_context,
 };
 
 pub struct ReadRequest {
@@ -108,7 +109,9 @@ impl Leader {
         let room = if reader.request.large { usize::MAX } else { self.tuning.large };
         let blocked_request = BlockedRequest::Reader(reader.request.request_id);
         let is_tried = reader.plan.is_tried_to_load();
-        if is_tried && self.defer_if_over_budget(blocked_request, clock.now()) {
+        if is_tried
+            && self.turn_budget.defer_if_spent(blocked_request, &mut self.cache.cost, clock.now())
+        {
             self.readers.insert(reader.request.request_id, Reader { loads: 1, ..reader });
             return;
         }
@@ -118,7 +121,10 @@ impl Leader {
             Err(refusal) => return self.refuse_read(reader, refusal),
         }
         if reader.loads == 0 && !is_tried {
-            reader.loads = self.defer_if_over_budget(blocked_request, clock.now()).into();
+            reader.loads = self
+                .turn_budget
+                .defer_if_spent(blocked_request, &mut self.cache.cost, clock.now())
+                .into();
         }
 
         // Once in each pass, raise the clock and find the intents that could commit below the read.
@@ -250,7 +256,7 @@ impl Leader {
             writers.extend(lock.into_iter().flat_map(|it| it.take_writers_to_look_up(position)));
         }
         for attempt in writers {
-            self.look_up(attempt, clock);
+            self.intents.look_up(attempt, clock, txn_context!(self));
         }
     }
 

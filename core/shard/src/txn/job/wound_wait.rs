@@ -18,7 +18,8 @@ use super::{Job, Task};
 use crate::{
     Effect, Leader,
     ids::KeyId,
-    locks::{HolderStatus, Lock, LockHolder, LockId, LockRequest, LockResult, Mode},
+    locks::{Lock, LockId, LockRequest, LockResult, Mode},
+    txn::delegation,
 };
 
 /// With this many requests waiting for a key, coordinators are told which key it is.
@@ -62,7 +63,7 @@ impl Leader {
         let mut requests = job.plan.lock_requests(|key, removes| self.is_indivisible(key, removes));
         // An anchor counts every member that it commits, so a member must never be dropped.
         if matches!(&job.task, Task::Prepare(prepare) if prepare.tied.is_none()) {
-            self.prefer_delegation(&mut requests);
+            delegation::prefer_delegation(&mut requests, &self.locks, &self.cache);
         }
         if !job.is_queued {
             job.requests = requests;
@@ -115,16 +116,12 @@ impl Leader {
 
     fn check_lock(&self, job: &Job, request: &LockRequest) -> LockResult {
         CpuCost::EntryVisited.count();
-        let counter = || self.counter(&request.lock);
+        let counter = || self.cache.counter(&request.lock);
         let check = |lock: &Lock| lock.check(job.waiter(), request, counter, &self.tuning);
         match self.locks.get(&request.lock).map_or(LockResult::Granted, check) {
             LockResult::Fails(_) if job.plan.may_be_outdated() => LockResult::Uncertain,
             result => result,
         }
-    }
-
-    pub(crate) fn counter(&self, lock: &LockId) -> Option<i64> {
-        self.cache[lock.key].integer(lock.field.as_ref())
     }
 
     /// Parks a job until the first lock that it cannot have changes.
@@ -212,7 +209,7 @@ impl Leader {
             let result = lock.check_holders(
                 job.waiter(),
                 request,
-                || self.counter(&request.lock),
+                || self.cache.counter(&request.lock),
                 &self.tuning,
             );
             (!matches!(result, LockResult::Granted | LockResult::Crowded))
@@ -254,29 +251,6 @@ impl Leader {
             pressure: Pressure::of(delay, self.tuning.lock_delay_target * factor as u32 / 2)
                 .max(by_turns),
         })
-    }
-
-    pub(crate) fn wound_younger_holders(&mut self, now: Instant) {
-        for victim in self.locks.take_holders_to_wound(now) {
-            self.wound(victim, now);
-        }
-    }
-
-    fn wound(&mut self, attempt: Attempt, now: Instant) {
-        CpuCost::EntryVisited.count();
-        let intent = self.intents.get_mut(&attempt).expect("a lock goes with its intent");
-        if intent.holder.status != HolderStatus::Running {
-            return;
-        }
-        coverage::reached("an older waiter wounds a holder");
-        let wound = |holder: &mut LockHolder| holder.status = HolderStatus::Wounded;
-        self.locks.update(&mut intent.holder, &intent.requests, wound);
-        // The coordinator of an inherited intent has probably given it up, or is gone.
-        if intent.holder.is_inherited {
-            return self.push(attempt, now);
-        }
-        let message = ToCoordinator::Wound { attempt };
-        self.outbox.send(Effect::Reply { to: intent.coordinator, message });
     }
 
     /// Ends a parked job because its attempt was pushed or released.

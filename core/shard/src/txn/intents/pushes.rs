@@ -1,0 +1,175 @@
+//! Asking how an intent's attempt has ended.
+//!
+//! A *lookup* changes nothing, and is made for a reader. A *push* aborts the attempt unless it has
+//! decided, and is made when its coordinator seems dead. With each push the coordinator is asked too, in
+//! case it is the anchor that is lost. So is the shard of the transaction's ID, in case both are.
+
+use tallyport_model::{
+    Clock, Instant, Slot, coverage,
+    cpu_cost::CpuCost,
+    protocol::{Attempt, CheckStatus, ToCoordinator, ToShard},
+};
+
+use super::{Intents, PendingLookup};
+use crate::{
+    Effect,
+    locks::{HolderStatus, LockHolder},
+    txn::{context::TxnContext, records::MAX_BACKOFF},
+};
+
+/// What a sweep has found to do.
+pub struct Due {
+    /// The intents whose [loose keys](super::loose) are to be dropped first.
+    pub stranded: Vec<Attempt>,
+    /// Those to push, each with its last push and whether it is in nobody's way.
+    overdue: Vec<(Option<Instant>, bool, Attempt)>,
+    /// Those that readers wait for.
+    awaited: Vec<Attempt>,
+}
+
+impl Intents {
+    /// Asks the anchor about an intent that holds up readers. One lookup at a time serves all of
+    /// the readers that were waiting when it was first sent.
+    pub(in crate::txn) fn look_up(
+        &mut self,
+        attempt: Attempt,
+        clock: &Clock,
+        ctx: &mut TxnContext,
+    ) {
+        let Some(intent) = self.open.get_mut(&attempt) else { return };
+        let now = clock.now();
+        let in_flight = intent.lookup.is_some_and(|lookup| lookup.sent + ctx.tuning.resend > now);
+        let commits_above = intent.holder.commits_above.unwrap_or_default();
+        let written = intent.requests.iter().filter(|request| request.mode.writes());
+        let mut locks = written.filter_map(|request| ctx.locks.get(&request.lock));
+        if in_flight || !locks.any(|lock| lock.wants_lookup(commits_above)) {
+            return;
+        }
+        *ctx.serial += 1;
+        let fresh = PendingLookup { serial: *ctx.serial, at: clock.reading(), sent: now };
+        let lookup = intent.lookup.get_or_insert(fresh);
+        lookup.sent = now;
+        let PendingLookup { serial, at, .. } = *lookup;
+        let message =
+            ToShard::CheckStatus(CheckStatus { attempt, asker: intent.participant, at, serial });
+        ctx.outbox.send(Effect::Tell { to: intent.anchor, message, routine: false });
+        ctx.counters.lookups += 1;
+    }
+
+    pub(in crate::txn) fn push(&mut self, attempt: Attempt, now: Instant, ctx: &mut TxnContext) {
+        let Some(intent) = self.open.get_mut(&attempt) else { return };
+        if intent.pushed.is_some_and(|(_, last)| last + ctx.tuning.resend > now) {
+            return;
+        }
+        intent.pushed = Some((intent.pushed.map_or(now, |(first, _)| first), now));
+        let message = ToShard::Push { attempt, asker: intent.participant };
+        ctx.outbox.send(Effect::Tell { to: intent.anchor, message, routine: false });
+        let message = ToCoordinator::StatusWanted { attempt, participant: intent.participant };
+        ctx.outbox.send(Effect::Reply { to: intent.coordinator, message });
+        if let Some(id) = intent.far_id.clone() {
+            let (to, asker) = (Slot::of(&id), intent.participant);
+            let message = ToShard::CheckReceipt { attempt, asker, id };
+            ctx.outbox.send(Effect::Tell { to, message, routine: false });
+        }
+        ctx.counters.pushes += 1;
+    }
+
+    /// Finds the attempts that have stood too long, whether or not anyone wants their keys.
+    pub(in crate::txn) fn find_due(&mut self, now: Instant, ctx: &mut TxnContext) -> Due {
+        let (mut overdue, mut awaited, mut stranded) = (Vec::new(), Vec::new(), Vec::new());
+        self.is_patient = false;
+        for (&attempt, intent) in &mut self.open {
+            let may_drop = intent.tied.is_some() && intent.commit.is_none();
+            let has_given_up = may_drop
+                && intent.pushed.is_some()
+                && intent.patience.has_run_out(now, ctx.tuning, ctx.outbox);
+            self.is_patient |= may_drop && !has_given_up && intent.holder.is_inherited;
+            if has_given_up && (intent.is_awaited || intent.is_queued_for(ctx.locks)) {
+                stranded.push(attempt);
+                continue;
+            }
+            let is_stuck = intent.pushed.is_some_and(|(first, _)| first + ctx.tuning.stuck <= now);
+            if is_stuck && !may_drop && intent.holder.status != HolderStatus::Stuck {
+                let mark = |holder: &mut LockHolder| holder.status = HolderStatus::Stuck;
+                ctx.locks.update(&mut intent.holder, &intent.requests, mark);
+            }
+            let last_push = intent.pushed.map(|(_, last)| last);
+            if last_push.map_or(intent.suspect_at, |last| last + ctx.tuning.resend) <= now {
+                let harmless = !intent.is_queued_for(ctx.locks);
+                // Only a push for which nobody waits backs off.
+                let backoff = |(first, last): (Instant, Instant)| {
+                    last + (last - first).min(ctx.tuning.resend * MAX_BACKOFF)
+                };
+                if !harmless || intent.pushed.is_none_or(|pushed| backoff(pushed) <= now) {
+                    overdue.push((last_push, harmless, attempt));
+                }
+            }
+            if intent.lookup.is_some() {
+                awaited.push(attempt);
+            }
+        }
+        stranded.sort_unstable();
+        Due { stranded, overdue, awaited }
+    }
+
+    /// Sends the pushes and the lookups that are due.
+    pub(in crate::txn) fn ask_anchors(
+        &mut self,
+        Due { mut overdue, awaited, .. }: Due,
+        clock: &Clock,
+        ctx: &mut TxnContext,
+    ) {
+        let now = clock.now();
+        // Those never pushed go first, and among them those that are in somebody's way.
+        overdue.sort_unstable();
+        for (.., attempt) in overdue.into_iter().take(ctx.tuning.cleanup_budget) {
+            coverage::reached("an overdue intent is pushed");
+            self.push(attempt, now, ctx);
+        }
+        for attempt in awaited {
+            self.look_up(attempt, clock, ctx);
+        }
+    }
+
+    pub fn wound_younger_holders(&mut self, now: Instant, ctx: &mut TxnContext) {
+        for victim in ctx.locks.take_holders_to_wound(now) {
+            self.wound(victim, now, ctx);
+        }
+    }
+
+    fn wound(&mut self, attempt: Attempt, now: Instant, ctx: &mut TxnContext) {
+        CpuCost::EntryVisited.count();
+        let intent = self.open.get_mut(&attempt).expect("a lock goes with its intent");
+        if intent.holder.status != HolderStatus::Running {
+            return;
+        }
+        coverage::reached("an older waiter wounds a holder");
+        let wound = |holder: &mut LockHolder| holder.status = HolderStatus::Wounded;
+        ctx.locks.update(&mut intent.holder, &intent.requests, wound);
+        // The coordinator of an inherited intent has probably given it up, or is gone.
+        if intent.holder.is_inherited {
+            return self.push(attempt, now, ctx);
+        }
+        let message = ToCoordinator::Wound { attempt };
+        ctx.outbox.send(Effect::Reply { to: intent.coordinator, message });
+    }
+
+    /// Takes the anchor's answer to the lookup that has this serial number.
+    pub(in crate::txn) fn note_undecided(
+        &mut self,
+        attempt: Attempt,
+        serial: u64,
+        clock: &Clock,
+        ctx: &mut TxnContext,
+    ) {
+        let Some(intent) = self.open.get_mut(&attempt) else { return };
+        // This is no answer for a reader that came after the lookup was sent, which may have
+        // started after the commit was acknowledged. Its position is above the lookup's.
+        if let Some(lookup) = intent.lookup.take_if(|lookup| lookup.serial == serial) {
+            coverage::reached("a reader passes an undecided intent");
+            let raise = |holder: &mut LockHolder| holder.commits_above = Some(lookup.at);
+            ctx.locks.update(&mut intent.holder, &intent.requests, raise);
+            self.look_up(attempt, clock, ctx);
+        }
+    }
+}
