@@ -1,6 +1,6 @@
 """A lone node's disk stalls for 3.5 seconds under long pipelines of SETs, whose keys others are reading. No shard is
 lost, so the writes of a batch must all have taken effect or none: nobody may see a later one without an earlier one.
-Participants took the stalled anchor for lost and dropped their parts (core/shard/src/txn/loose.rs), and the anchor's
+Participants took the stalled anchor for lost and dropped their parts (core/shard/src/txn/intents/loose.rs), and the anchor's
 own part was then committed. It is a race, tried four times."""
 
 import collections

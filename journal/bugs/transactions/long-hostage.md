@@ -13,7 +13,7 @@ happens once or not at all. So the order binds the commands that take effect, an
 If no write may fail, what they show together must be a prefix of the pipeline. So B may not log anything that would have it show write n + 1 until A has logged what has it show write n, and the other way round. That is a round of consensus for each write.
 
 **The fix** lets such a write fail. A batch's *tied* keys are those of its commands that themselves write across shards, and its other keys are *loose*. It prepares and decides as before, so all that takes effect does so at one timestamp.
-A participant that has had no answer from the anchor or the coordinator for 1.5 seconds used to refuse the intent's keys. It now [drops the steps on the loose ones](../../../core/shard/src/txn/loose.rs) [if somebody wants them](../connections/pipeline-gap.md), and keeps an ordinary intent for the rest. These rules make that safe:
+A participant that has had no answer from the anchor or the coordinator for 1.5 seconds used to refuse the intent's keys. It now [drops the steps on the loose ones](../../../core/shard/src/txn/intents/loose.rs) [if somebody wants them](../connections/pipeline-gap.md), and keeps an ordinary intent for the rest. These rules make that safe:
 
 | rule | what would happen without it |
 |---|---|

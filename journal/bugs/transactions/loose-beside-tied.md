@@ -6,7 +6,7 @@
 
 **The cause.** A query waits until the intents that wrote its key at its arrival have ended. An intent with tied keys outlives the drop of its loose ones, so the query waited out its two seconds.
 
-**The fix.** [A drop](../../../core/shard/src/txn/loose.rs) takes its intent out of the queries for the dropped keys. Their answers still wait for the log to commit the drop.
+**The fix.** [A drop](../../../core/shard/src/txn/intents/loose.rs) takes its intent out of the queries for the dropped keys. Their answers still wait for the log to commit the drop.
 
 **The test** is `nor_do_the_tied_keys_that_are_left_hold_the_history_of_a_dropped_one`.
 

@@ -6,7 +6,7 @@ A participant that dropped its loose keys could keep a lock on a receipt that it
 
 **The cause.** The locks to keep were chosen by name. The receipt's stayed if the ID was also the name of a tied key, but the new plan did not pin it, so it was evicted under its lock.
 
-**The fix.** The receipt's lock [always goes with the loose keys](../../../core/shard/src/txn/loose.rs).
+**The fix.** The receipt's lock [always goes with the loose keys](../../../core/shard/src/txn/intents/loose.rs).
 
 **The test.** That seed.
 

@@ -6,7 +6,7 @@ Each new leader gave a batch's silent anchor its full time again, so a planned t
 
 **The cause.** A leader [drops loose keys](long-hostage.md) only when their anchor has been silent for 1.5 seconds of its own time, and it first asks a quarter of a second after it inherits the intent. A request has 2 seconds, which is enough for one such wait and not for two.
 
-**The fix.** While [that time runs for an inherited intent](../../../core/shard/src/txn/loose.rs), a leader [puts off a transfer](../../../core/replication/src/leader_transfer.rs) that only placement wants.
+**The fix.** While [that time runs for an inherited intent](../../../core/shard/src/txn/intents/loose.rs), a leader [puts off a transfer](../../../core/replication/src/leader_transfer.rs) that only placement wants.
 A leader inherits intents only once, so no load can prolong this. One that is shutting down or slow, or whose disk is stalled, full or damaged, hands over as before. When a key may be dropped has not changed. The seed keeps its course until the second transfer, and passes.
 
 **The tests.** `a_loose_key_is_served_although_a_new_leader_is_due_to_hand_its_shard_back` gets `OVERLOADED` without the fix, and the mutant is `transfer_in_mid_patience`. `only_a_leader_that_is_well_postpones_a_transfer` covers the exceptions.

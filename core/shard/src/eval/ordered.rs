@@ -1,9 +1,7 @@
-//! Running the steps of the kinds of collection that have [ordered rows](OrderedKind).
+//! Running the steps of the kinds of collection that have ordered rows.
 //!
 //! Which rows such a step needs can depend on what is in other rows. So it says nothing beforehand. It
 //! stops at the first row that is not in memory, and its plan loads that and tries again.
-//!
-//! [OrderedKind]: tallyport_model::collections::OrderedKind
 
 use std::ops::Range;
 

@@ -52,7 +52,7 @@ pub struct Intent {
     /// This shard, as the anchor knows it.
     pub participant: Slot,
     pub(super) plan: Plan,
-    /// If it is part of a batch and has [loose](loose) keys, its other keys.
+    /// If it is part of a batch and has [loose] keys, its other keys.
     pub(super) tied: TiedKeys,
     patience: Patience,
     /// Whether a pin, a recovery or a key's history has waited for it. Those are in no lock's queue.
