@@ -13,15 +13,15 @@ pub(crate) struct FailureDomain {
 impl FailureDomain {
     pub fn of_each<'a>(nodes: impl Iterator<Item = &'a Profile>) -> Vec<FailureDomain> {
         let mut names = HashMap::default();
-        let mut number = |name: &'a str| {
+        let mut number = |name: String| {
             let next = names.len();
             *names.entry(name).or_insert(next)
         };
         nodes
             .map(|node| FailureDomain {
-                address: number(&node.peer),
-                machine: number(node.machine()),
-                zone: number(&node.zone),
+                address: number(node.peer.to_ascii_lowercase()),
+                machine: number(node.machine().to_ascii_lowercase()),
+                zone: number(zone_key(&node.zone)),
             })
             .collect()
     }
@@ -36,4 +36,11 @@ impl FailureDomain {
         let machines = others.iter().filter(|other| other.machine == self.machine).count();
         (machines, others.iter().filter(|other| other.zone == self.zone).count())
     }
+}
+
+/// What two names of one zone have in common. Taking two zones for one only narrows the choice of
+/// nodes, while taking one for two puts a majority in it. So case and punctuation do not count.
+fn zone_key(name: &str) -> String {
+    let words = name.split(|it: char| !it.is_alphanumeric()).filter(|word| !word.is_empty());
+    words.collect::<Vec<_>>().join("-").to_lowercase()
 }

@@ -11,6 +11,7 @@
 | [flood-of-checks](flood-of-checks.md) | In a long surge of races among 240 coordinators, checks of queued guards took all of a worker's time, so that hardly anything committed and a reply missed the 3 seconds. |
 | [idle-users](idle-users.md) | Only the limit on open files bounded a user's idle connections, and `--memory` now limits their number too. |
 | [lost-users-return](lost-users-return.md) | After `trust-disk`, a returning node's table of users could pass for the later one, so the edition now leaps whenever the map's group goes on from a trusted disk. |
+| [new-authority](new-authority.md) | Until some user had been edited, each node took the admin's password from its own `admin.hash`, so new certificates changed it one node at a time. |
 | [overflow-oracle](overflow-oracle.md) | `TXN`'s `ADD` needed only the right to write, although whether it overflows tells what the counter holds. |
 | [readable-data-files](readable-data-files.md) | A node's files and a backup's were made with the usual mode, which lets anyone read them. |
 | [revoked-between-workers](revoked-between-workers.md) | A request that one worker passed to another went on under the newer users, and it is now refused unless both go by the same edition. |

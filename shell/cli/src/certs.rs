@@ -19,6 +19,8 @@ use tallyport_client::Credentials;
 use tallyport_server::{FIRST_ADMIN, Security};
 use tallyport_tls::{Authority, NodeTls, Pem};
 
+use crate::values;
+
 pub const AUTHORITY: &str = "ca.crt";
 pub const ADMIN_PASSWORD: &str = "admin.password";
 const AUTHORITY_KEY: &str = "ca.key";
@@ -32,10 +34,10 @@ const PRIVATE: u32 = 0o600;
 
 #[derive(clap::Args)]
 #[command(after_help = "Run it again to add or renew certificates: the authority and the first \
-    admin's password are kept.")]
+    admin's password are kept. That password is for a new cluster: one that has formed keeps its own.")]
 pub struct Args {
     /// Where to put them. Keep it private, and give each node only its own folder
-    #[arg(long, default_value = "certs")]
+    #[arg(long, default_value = "certs", value_parser = values::directory())]
     dir: PathBuf,
     /// The names and IP addresses by which clients reach one node. Repeat it for each node
     /// [default: this machine's loopback]
@@ -45,8 +47,8 @@ pub struct Args {
     #[arg(long = "client", value_name = "NAME", value_parser = file_name)]
     clients: Vec<String>,
     /// How long the nodes' and clients' certificates last
-    #[arg(long, default_value = DEFAULT_VALIDITY)]
-    valid_for: humantime::Duration,
+    #[arg(long, default_value = DEFAULT_VALIDITY, value_parser = values::long_duration)]
+    valid_for: Duration,
 }
 
 pub fn run(Args { dir, mut nodes, clients, valid_for }: Args) -> Result<()> {
@@ -55,12 +57,12 @@ pub fn run(Args { dir, mut nodes, clients, valid_for }: Args) -> Result<()> {
     }
     let authority = open_authority(&dir)?;
     for hosts in nodes {
-        let own = issue_node_certificate(&dir, &authority, &hosts, *valid_for)?;
+        let own = issue_node_certificate(&dir, &authority, &hosts, valid_for)?;
         println!("node {hosts}: start it with --certs {}", own.display());
     }
     for name in clients {
         let (folder, pem) =
-            (dir.join("clients"), authority.issue_client_certificate(&name, *valid_for)?);
+            (dir.join("clients"), authority.issue_client_certificate(&name, valid_for)?);
         write_pair(&folder, &name, &pem)?;
         let stem = folder.join(&name);
         println!("client {name}: --tls-cert {0}.crt --tls-key {0}.key", stem.display());
@@ -75,7 +77,7 @@ pub fn for_loopback(dir: &Path) -> Result<(PathBuf, Credentials)> {
         dir,
         &open_authority(dir)?,
         LOOPBACK,
-        humantime::parse_duration(DEFAULT_VALIDITY)?,
+        values::duration(DEFAULT_VALIDITY)?,
     )?;
     let login = (FIRST_ADMIN.to_owned(), read(dir, ADMIN_PASSWORD)?.trim_end().to_owned());
     let authority = Some(read(dir, AUTHORITY)?);
@@ -144,7 +146,9 @@ fn file_name(text: &str) -> Result<String, &'static str> {
 
 fn read(dir: &Path, name: &str) -> Result<String> {
     let path = dir.join(name);
-    fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
+    let text =
+        fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
 }
 
 fn write_pair(dir: &Path, stem: &str, pem: &Pem) -> Result<()> {

@@ -16,7 +16,10 @@ use tallyport_client::{
     redis::{self, Cmd, FromRedisValue},
 };
 
-use crate::options::{Host, Hosts};
+use crate::{
+    options::{Host, Hosts},
+    values,
+};
 
 /// How long a consumer that has caught up waits before it asks again.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -73,9 +76,9 @@ pub struct ChangesArgs {
     host: Hosts,
 }
 
-fn period(text: &str) -> Result<u32, &'static str> {
-    let seconds = humantime::parse_duration(text).ok().and_then(|it| it.as_secs().try_into().ok());
-    seconds.filter(|&seconds| seconds > 0).ok_or("write a second or more, such as 30d or 12h")
+fn period(text: &str) -> Result<u32> {
+    let seconds = values::duration(text)?.as_secs().try_into().ok();
+    seconds.filter(|&seconds| seconds > 0).context("write a second or more, such as 30d or 12h")
 }
 
 fn part(text: &str) -> Result<(u16, u16), &'static str> {

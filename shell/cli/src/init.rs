@@ -28,7 +28,7 @@ pub struct Args {
     #[command(flatten)]
     shards: Shards,
     /// How long to wait for them
-    #[arg(long, default_value = "2m", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "2m", value_parser = crate::values::duration)]
     timeout: Duration,
 }
 

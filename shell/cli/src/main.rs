@@ -18,6 +18,7 @@ mod settings;
 mod shards;
 mod status;
 mod trust_disk;
+mod values;
 
 use std::{
     hash::{BuildHasher, RandomState},
@@ -121,9 +122,6 @@ fn report_usage_error(error: clap::Error) -> ExitCode {
     if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand {
         error.exit();
     }
-    let text = error.to_string();
-    let complaint: Vec<_> =
-        text.lines().take_while(|line| !line.is_empty()).map(str::trim).collect();
-    eprintln!("{}; see --help", complaint.join(" "));
+    eprintln!("{}; see --help", settings::complaint(&error));
     ExitCode::from(2)
 }

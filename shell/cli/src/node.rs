@@ -9,7 +9,11 @@ use tallyport_model::transport::DEFAULT_PACKET_RATE;
 use tallyport_server::Config;
 use tracing_subscriber::EnvFilter;
 
-use crate::{certs, log_queue::LogQueue, options::address};
+use crate::{
+    certs,
+    log_queue::LogQueue,
+    values::{self, address},
+};
 
 pub const DEFAULT_MEMORY: ByteSize = ByteSize::gib(2);
 pub const MIN_MEMORY: ByteSize = ByteSize::mib(16);
@@ -34,7 +38,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     /// Where the node keeps its data
-    #[arg(long)]
+    #[arg(long, value_parser = values::directory())]
     dir: PathBuf,
     /// Where clients connect
     #[arg(long, value_name = "HOST:PORT", value_parser = address, default_value = "127.0.0.1:6379")]
@@ -67,16 +71,16 @@ pub struct Args {
     #[arg(long)]
     no_pinning: bool,
     /// The bound on caches and buffers
-    #[arg(long, default_value_t = DEFAULT_MEMORY)]
+    #[arg(long, default_value_t = DEFAULT_MEMORY, value_parser = values::size)]
     memory: ByteSize,
-    /// A shard's replicas are put in different zones where possible
-    #[arg(long, value_name = "NAME")]
+    /// A shard's replicas are put in different zones where possible. Case and punctuation do not matter
+    #[arg(long, value_name = "NAME", value_parser = values::optional_name)]
     zone: Option<String>,
     /// How long a node may be silent before its replicas are rebuilt elsewhere
-    #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "5m", value_parser = values::duration)]
     dead_after: Duration,
     /// The most that the node sends, and receives, each second to move or rebuild replicas
-    #[arg(long, default_value_t = ByteSize::mib(64))]
+    #[arg(long, default_value_t = ByteSize::mib(64), value_parser = values::rate)]
     copy_rate: ByteSize,
     /// In a cluster of more than three, about how many packets a second to write to other nodes.
     /// A higher rate makes requests quicker, if packets are cheap on your network
@@ -84,7 +88,7 @@ pub struct Args {
     packet_rate: u32,
     /// Where the node notes how far --dir has been written: memory-backed, outside --dir, and kept
     /// when the process ends [default: /dev/shm/tallyport-UID]
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, value_name = "DIR", value_parser = values::directory())]
     run_dir: Option<PathBuf>,
     /// Has no effect, and is kept so that command lines which give `never` still work
     #[arg(long, hide = true, value_name = "WHEN", value_parser = only_never)]
@@ -95,7 +99,7 @@ pub struct Args {
     prefer_availability: bool,
     /// If only some of a cluster's nodes were moved or copied to new addresses, make them a cluster
     /// of their own. Give each the same NAME
-    #[arg(long, value_name = "NAME")]
+    #[arg(long, value_name = "NAME", value_parser = values::optional_name)]
     new_cluster: Option<String>,
     /// How log lines are written, on standard error
     #[arg(long, value_enum, default_value_t = LogFormat::Text)]
@@ -163,7 +167,7 @@ pub fn run(args: Args) -> Result<()> {
         packet_rate: args.packet_rate,
         run_dir: args.run_dir,
         prefer_availability: args.prefer_availability,
-        new_cluster: args.new_cluster,
+        new_cluster: args.new_cluster.filter(|name| !name.is_empty()),
         security,
         insecure: args.insecure,
         require_ids: args.require_ids,

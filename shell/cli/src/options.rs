@@ -5,6 +5,8 @@ use clap::value_parser;
 use tallyport_client::{Client, CredentialOptions, Members};
 use tallyport_model::Slot;
 
+pub use crate::values::address;
+
 #[derive(clap::Args)]
 pub struct Host {
     /// Any node's client address
@@ -43,16 +45,4 @@ pub struct Shards {
     /// How many shards a new cluster has, for good [default: two for each worker thread]
     #[arg(long, value_parser = value_parser!(u16).range(1..=i64::from(Slot::COUNT)))]
     pub shards: Option<u16>,
-}
-
-/// Checks the shape of a `HOST:PORT` argument.
-pub fn address(text: &str) -> Result<String, &'static str> {
-    match text.rsplit_once(':') {
-        Some((host, port))
-            if !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port > 0) =>
-        {
-            Ok(text.to_owned())
-        }
-        _ => Err("write it as HOST:PORT"),
-    }
 }

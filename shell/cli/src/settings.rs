@@ -5,7 +5,7 @@
 
 use std::{fs, path::PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::{Arg, ArgAction, Command, builder::BoolishValueParser};
 use toml::{Table, Value};
 
@@ -58,9 +58,28 @@ fn apply(mut node: Command, text: &str) -> Result<Command> {
             value => word(value).map(|word| vec![word]),
         };
         let words = words.with_context(|| format!("write {name} as a string"))?;
+        check(flag.clone(), &name, &words)?;
         node = node.mut_arg(id, |flag| flag.default_values(words).required(false));
     }
     Ok(node)
+}
+
+/// Parses the words now, since a complaint that came later would name a flag that nobody gave.
+fn check(flag: Arg, name: &str, words: &[String]) -> Result<()> {
+    let flag = flag.action(ArgAction::Append).num_args(1).env(None).default_value(None);
+    let given = words.iter().map(|word| format!("--{name}={word}"));
+    let parsed = Command::new(NODE)
+        .no_binary_name(true)
+        .arg(flag.required(false))
+        .try_get_matches_from(given);
+    parsed.map(drop).map_err(|error| anyhow!("{}", complaint(&error).trim_start_matches("error: ")))
+}
+
+/// The first paragraph of an error in a command line, on one line.
+pub fn complaint(error: &clap::Error) -> String {
+    let text = error.to_string();
+    let lines: Vec<_> = text.lines().take_while(|line| !line.is_empty()).map(str::trim).collect();
+    lines.join(" ")
 }
 
 fn word(value: Value) -> Option<String> {

@@ -90,6 +90,8 @@ mod options {
         let Some(path) = path else { return Ok(None) };
         let explain =
             |why| io::Error::other(format!("cannot read {option} {}: {why}", path.display()));
-        fs::read_to_string(path).map(Some).map_err(explain)
+        let text = fs::read_to_string(path).map_err(explain)?;
+        // Some editors begin a file with a byte-order mark.
+        Ok(Some(text.trim_start_matches('\u{feff}').to_owned()))
     }
 }

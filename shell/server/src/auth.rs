@@ -72,6 +72,7 @@ impl Authenticator {
     pub fn start(config: &Config, workers: Vec<Arc<Mailbox<Mail>>>) -> io::Result<Authenticator> {
         let admin_hash = config.security.as_ref().map(|security| security.admin_hash.clone());
         let store = Arc::new(PolicyStore::new(admin_hash, config.require_ids, workers));
+        store.store_initial_admin()?;
 
         let cache = Arc::<PasswordCache>::default();
         let (for_logins, for_edits) = (cache.clone(), store.clone());

@@ -267,3 +267,17 @@ fn a_machine_that_starts_on_an_empty_disk_as_its_decommission_ends_leaves_no_mem
         assert_eq!(harness.await_stable(seconds(30)).nodes.len(), 3);
     }
 }
+
+#[test]
+fn zones_that_differ_only_in_case_or_punctuation_are_one() {
+    let mut harness = Harness::unformed(1, 0);
+    let rack = ["rack-1", "Rack_1", "\"rack 1\"\r"];
+    for (machine, zone) in rack.into_iter().chain(["rack-2"; 3]).chain(["rack-3"; 3]).enumerate() {
+        harness.add_on(machine, zone, 2);
+    }
+    harness.form();
+    for &group in harness.groups.keys() {
+        let voters = harness.voters_of(group);
+        assert_eq!(voters.iter().filter(|&&node| node < 3).count(), 1, "{voters:?}");
+    }
+}

@@ -52,6 +52,7 @@ use super::{
 use crate::{
     admin::{Admin, POLL_INTERVAL},
     progress::Progress,
+    values,
 };
 
 /// A shard that has had no leader for this long is not merely holding an election.
@@ -71,14 +72,14 @@ const CLOCK_ROUND_TRIP: Duration = Duration::from_millis(50);
 #[derive(clap::Args)]
 pub struct BackupArgs {
     /// A directory or s3://BUCKET/PREFIX that is empty, or that holds a backup to resume
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, value_name = "DIR", value_parser = values::directory())]
     to: PathBuf,
     /// After the snapshot, go on copying changes until stopped, for `restore --until`
     #[arg(long)]
     follow: bool,
     /// How often --follow makes a checkpoint, such as 500ms or 1m
-    #[arg(long, value_name = "PERIOD", default_value = "1s")]
-    interval: humantime::Duration,
+    #[arg(long, value_name = "PERIOD", default_value = "1s", value_parser = values::duration)]
+    interval: Duration,
     /// Exit with 0, and not 3, if shards are down and the backup has only the others
     #[arg(long, conflicts_with = "follow")]
     allow_partial: bool,
@@ -121,7 +122,7 @@ pub fn backup(args: BackupArgs) -> Result<()> {
         let backup = &backup;
         scope.spawn(move || signals.forever().for_each(|_| backup.stop()));
         scope.spawn(move || backup.renew_leases(ended));
-        let result = backup.run(args.follow.then_some(*args.interval));
+        let result = backup.run(args.follow.then_some(args.interval));
         signals_handle.close();
         drop(running);
         result

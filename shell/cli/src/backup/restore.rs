@@ -46,14 +46,14 @@ pub struct RestoreArgs {
     #[arg(long)]
     allow_partial: bool,
     /// If the changed keys take more memory than this, read the changes in several passes
-    #[arg(long, value_name = "SIZE", default_value = "1GiB")]
+    #[arg(long, value_name = "SIZE", default_value = "1GiB", value_parser = crate::values::size)]
     buffer: ByteSize,
     #[command(flatten)]
     cluster: ClusterArgs,
 }
 
 fn time(text: &str) -> Result<UnixMillis, &'static str> {
-    let time = text.parse().map(jiff::Timestamp::as_millisecond);
+    let time = text.trim().parse().map(jiff::Timestamp::as_millisecond);
     time.map_err(|_| "write it in RFC 3339, such as 2027-01-01T10:00:00Z")
 }
 

@@ -17,6 +17,7 @@ use crate::{
     certs,
     node::{DEFAULT_MEMORY, MAX_THREADS, MIN_MEMORY, cores, threads_for},
     options::Shards,
+    values,
 };
 
 /// A node listens for peers on its *client* port at this other loopback address, so clusters whose
@@ -41,7 +42,7 @@ pub struct Args {
     #[command(flatten)]
     shards: Shards,
     /// Where the nodes keep their data and logs; what is there is reused
-    #[arg(long, default_value = "tallyport-dev")]
+    #[arg(long, default_value = "tallyport-dev", value_parser = values::directory())]
     dir: PathBuf,
     /// The first node's client port; the others follow it
     #[arg(long, default_value_t = 6379, value_parser = value_parser!(u16).range(1..))]
@@ -56,14 +57,14 @@ pub struct Args {
     #[arg(long, value_parser = value_parser!(u16).range(1..=MAX_THREADS))]
     threads: Option<u16>,
     /// Each node's bound on caches and buffers [default: 2GiB, less with over 16 nodes]
-    #[arg(long)]
+    #[arg(long, value_parser = values::size)]
     memory: Option<ByteSize>,
     /// Deal the nodes into this many zones
     #[arg(long, value_parser = value_parser!(u16).range(1..))]
     zones: Option<u16>,
     /// How long a node may be silent before its replicas are rebuilt elsewhere [default: 5m]
-    #[arg(long)]
-    dead_after: Option<humantime::Duration>,
+    #[arg(long, value_parser = values::duration)]
+    dead_after: Option<std::time::Duration>,
     /// Use TLS and users, with certificates and the admin's password in DIR/certs
     #[arg(long)]
     secure: bool,

@@ -43,6 +43,9 @@ fn a_bad_setting_is_named_in_one_line() {
     for (settings, complaint) in [
         ("treads = 2", "has no --treads"),
         ("threads = 0", "--threads"),
+        ("dead-after = '5M'", "node.toml: invalid value '5M' for '--dead-after"),
+        ("run-dir = '~/run'", "write the whole path"),
+        ("join = 'db1:1 db2:1'", "HOST:PORT"),
         ("zone = ['a', 'b']", "zone takes one value"),
         ("\n\nzone =", "line 3"),
         ("listen = '0.0.0.0:1'\nadvertise = 'db1:1'", "add --certs"),

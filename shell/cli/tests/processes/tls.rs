@@ -65,6 +65,29 @@ fn trades_and_large_values_cross_tls_and_survive_a_crash() {
 }
 
 #[test]
+fn a_new_authority_does_not_change_the_first_admins_password() {
+    let mut cluster = Cluster::start_secure(1);
+    let read = |cluster: &Cluster, name: &str| fs::read_to_string(cluster.path(name)).unwrap();
+    let is_stored = |cluster: &Cluster| read(cluster, "node1.log").contains("has its own admin");
+    eventually("the admin to be stored", || is_stored(&cluster).then_some(()));
+    cluster.stop(0);
+
+    make_certs(&cluster, "new", "");
+    let both = read(&cluster, "certs/ca.crt") + &read(&cluster, "new/ca.crt");
+    fs::write(cluster.path("certs/ca.crt"), &both).unwrap();
+    fs::write(cluster.path("certs/nodes/localhost/ca.crt"), &both).unwrap();
+    for file in ["node.crt", "node.key", "admin.hash"] {
+        let [new, old] =
+            ["new", "certs"].map(|it| cluster.path(&format!("{it}/nodes/localhost/{file}")));
+        fs::copy(new, old).unwrap();
+    }
+    cluster.restart(0);
+    Session::admin(&cluster, 0).expect("SET sword ann", "OK");
+    let login = format!("AUTH admin {}", read(&cluster, "new/admin.password"));
+    assert!(Session::stranger(&cluster, 0).send(&login).starts_with("-WRONGPASS"));
+}
+
+#[test]
 fn a_client_needs_tls_the_right_authority_and_if_asked_a_certificate() {
     let mut cluster = Cluster::start_secure(1);
     make_certs(&cluster, "certs", "--client shop");

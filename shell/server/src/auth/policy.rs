@@ -2,11 +2,14 @@
 //!
 //! A cluster begins with an empty table. While the table has no admin, each node supplies an initial
 //! one, so there is no moment at which anyone could claim the cluster. On a secure node that is
-//! `admin`, whose hash came with the certificates. The first edit stores the initial admin with the
-//! other users, and from then on only the table counts.
+//! `admin`, whose hash came with the certificates. A secure node stores that admin in the table
+//! as soon as it can, and on an open node the first edit does. From then on only the table counts, so
+//! new certificates change no password.
 
 use std::{
+    io,
     sync::{Arc, Condvar, Mutex},
+    thread,
     time::Duration,
 };
 
@@ -20,14 +23,17 @@ use tallyport_redis::Policy;
 
 use crate::{clients::NOBODY, config::FIRST_ADMIN, mail::Mail, mailbox::Mailbox};
 
+/// How often a node offers its initial admin, until the table has an admin.
+const OFFER_INTERVAL: Duration = Duration::from_millis(200);
+
 /// The node's current policy, which an editing thread can wait on.
 pub struct PolicyStore {
     /// The hash of the initial admin's password, on a secure node.
     initial_admin_hash: Option<String>,
     require_ids: bool,
     workers: Vec<Arc<Mailbox<Mail>>>,
-    /// The policy, and whether it comes from a map.
-    current: Mutex<(Arc<Policy>, bool)>,
+    /// The policy, and the table that it comes from once the node has a map.
+    current: Mutex<(Arc<Policy>, Option<Users>)>,
     changed: Condvar,
 }
 
@@ -44,7 +50,7 @@ impl PolicyStore {
             current: Mutex::default(),
             changed: Condvar::new(),
         };
-        store.current = Mutex::new((store.derive(None), false));
+        store.current = Mutex::new((store.derive(None), None));
         store
     }
 
@@ -58,23 +64,51 @@ impl PolicyStore {
 
     /// Returns the policy, or `None` until the node is part of a cluster.
     pub fn cluster_policy(&self) -> Option<Arc<Policy>> {
-        let (policy, has_map) = &*self.current.lock().expect("a panic stops the node");
-        has_map.then(|| policy.clone())
+        let (policy, stored) = &*self.current.lock().expect("a panic stops the node");
+        stored.is_some().then(|| policy.clone())
     }
 
     pub fn update(&self, users: &Users) {
         let mut current = self.current.lock().expect("a panic stops the node");
-        *current = (self.derive(Some(users)), true);
+        *current = (self.derive(Some(users)), Some(users.clone()));
         // Sent under the lock, so that an edit's answer cannot overtake its effect.
         self.workers.iter().for_each(|worker| worker.send(Mail::PolicyChanged));
         self.changed.notify_all();
+    }
+
+    /// On a secure node, starts a thread that has the initial admin stored, if the table has no admin.
+    pub fn store_initial_admin(self: &Arc<Self>) -> io::Result<()> {
+        let store = Arc::downgrade(self);
+        let offer = move || {
+            while store.upgrade().is_some_and(|store| store.offer_initial_admin()) {
+                thread::sleep(OFFER_INTERVAL);
+            }
+        };
+        match self.is_secure() {
+            true => thread::Builder::new().name("first admin".into()).spawn(offer).map(drop),
+            false => Ok(()),
+        }
+    }
+
+    /// Returns whether it must be called again.
+    fn offer_initial_admin(&self) -> bool {
+        let (policy, stored) = self.current.lock().expect("a panic stops the node").clone();
+        let Some(stored) = stored else { return true };
+        let admin = policy.users.by_name.get(FIRST_ADMIN);
+        if admin == stored.by_name.get(FIRST_ADMIN) || admin.is_none() {
+            tracing::info!("the cluster has its own admin, so admin.hash is not used");
+            return false;
+        }
+        let next = Users { edition: stored.edition + 1, ..policy.users.clone() };
+        self.ask_agent(NOBODY, AdminRequest::ProposeUsers(Arc::new(next)));
+        true
     }
 
     /// Offers the next edition, and returns the policy once it has got that far, or after `limit`.
     pub fn propose(&self, users: &Arc<Users>, limit: Duration) -> Arc<Policy> {
         self.ask_agent(NOBODY, AdminRequest::ProposeUsers(users.clone()));
         let current = self.current.lock().expect("a panic stops the node");
-        let is_behind = |current: &mut (Arc<Policy>, bool)| current.0.users.edition < users.edition;
+        let is_behind = |current: &mut (Arc<Policy>, _)| current.0.users.edition < users.edition;
         let waited = self.changed.wait_timeout_while(current, limit, is_behind);
         waited.expect("a panic stops the node").0.0.clone()
     }
