@@ -7,6 +7,7 @@ A bulk load must be slowed down, and none of it refused."""
 import redis
 import redis.backoff
 import redis.retry
+
 from rig import PORT, Cluster, judge, require
 
 ROUNDS, PLAYERS, PROFILE = 30, 10_000, "x" * 1000

@@ -5,6 +5,7 @@ the whole pipeline again.
 The call must return, and every grant that was answered with a number must have been made exactly once."""
 
 import redis
+
 from rig import PORT, Cluster, judge, require
 
 PLAYERS, PROFILE = 16_000, "x" * 4000

@@ -5,6 +5,7 @@ the whole pipeline again if the node hangs up. The nodes have 512 MiB.
 Every grant that was answered with a number must have been made exactly once, and nine in ten must be made."""
 
 import redis
+
 from rig import PORT, Cluster, at_once, judge, require
 
 JOBS, PLAYERS, PROFILE = 8, 4000, "x" * 4000
