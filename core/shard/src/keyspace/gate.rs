@@ -9,14 +9,14 @@
 //! older waits and the younger is refused, as in wait-die.
 
 use tallyport_model::{
-    HashMap, coverage,
+    coverage,
     protocol::{Attempt, Refusal},
     step::Step,
 };
 
 use crate::{
     locks::{HolderStatus, Owner},
-    txn::resolve::Intent,
+    txn::intents::{Intent, Intents},
 };
 
 /// The jobs and intents that have closed the gate. Those that have ended are dropped when it is next
@@ -53,8 +53,8 @@ impl Gate {
     }
 
     /// Whether an intent has counted the keys, so that not even an expiry may change them.
-    pub fn is_held(&self, intents: &HashMap<Attempt, Intent>) -> bool {
-        self.0.iter().any(|keeper| intents.contains_key(&keeper.owner.attempt))
+    pub fn is_held(&self, intents: &Intents) -> bool {
+        self.0.iter().any(|keeper| intents.contains(&keeper.owner.attempt))
     }
 
     /// `is_parked` says whether another attempt still has a job here.
@@ -63,9 +63,9 @@ impl Gate {
         owner: Owner,
         has_steps: bool,
         is_parked: impl Fn(Attempt) -> bool,
-        intents: &mut HashMap<Attempt, Intent>,
+        intents: &mut Intents,
     ) -> Passage {
-        let is_live = |it: Owner| is_parked(it.attempt) || intents.contains_key(&it.attempt);
+        let is_live = |it: Owner| is_parked(it.attempt) || intents.contains(&it.attempt);
         self.0.retain(|keeper| keeper.owner == owner || is_live(keeper.owner));
         let is_stuck = |intent: &Intent| intent.holder.status == HolderStatus::Stuck;
         let own = self.0.iter().position(|keeper| keeper.owner == owner);
@@ -85,7 +85,7 @@ impl Gate {
             return self.0[own].steps.take().map_or(Passage::Pass, Passage::Enter);
         }
         coverage::reached("a transaction on all keys waits for intents to end");
-        intents.values_mut().for_each(|intent| intent.is_awaited = true);
+        intents.await_each(|_| true).for_each(drop);
         if intents.values().any(is_stuck) {
             Passage::Refuse(Refusal::Blocked)
         } else {

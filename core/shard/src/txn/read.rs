@@ -29,6 +29,7 @@ use crate::{
     locks::{LockId, Mode},
     mvcc::{cache::BlockedRequest, census::ReadPoint, header::Value},
     row_keys::Space,
+    txn::context::txn_context,
 };
 
 pub struct ReadRequest {
@@ -120,7 +121,9 @@ impl Leader {
         let room = if reader.request.large { usize::MAX } else { self.tuning.large };
         let blocked_request = BlockedRequest::Reader(reader.request.request_id);
         let is_tried = reader.plan.is_tried_to_load();
-        if is_tried && self.defer_if_over_budget(blocked_request, clock.now()) {
+        if is_tried
+            && self.turn_budget.defer_if_spent(blocked_request, &mut self.cache.cost, clock.now())
+        {
             self.readers.insert(reader.request.request_id, Reader { loads: 1, ..reader });
             return;
         }
@@ -143,7 +146,10 @@ impl Leader {
             }
         }
         if reader.loads == 0 && !is_tried {
-            reader.loads = self.defer_if_over_budget(blocked_request, clock.now()).into();
+            reader.loads = self
+                .turn_budget
+                .defer_if_spent(blocked_request, &mut self.cache.cost, clock.now())
+                .into();
         }
 
         // Once in each pass, raise the clock and find the intents that could commit below the read.
@@ -206,7 +212,7 @@ impl Leader {
         let reading = ReadResult { at, newest, outputs, lifetimes, required_ack };
         let max_read_ts = self.txn_records.cover(at, &self.tuning, &mut self.outbox);
         let certain_after = match spans_shard {
-            true if self.unlogged_bytes() > 0 => self.outbox.open_batch(),
+            true if self.entry_size().bytes > 0 => self.outbox.open_batch(),
             true => self.outbox.open_batch().previous(),
             false => plan.certain_after(&self.cache),
         };
@@ -302,7 +308,7 @@ impl Leader {
             writers.extend(lock.into_iter().flat_map(|it| it.take_writers_to_look_up(position)));
         }
         for attempt in writers {
-            self.look_up(attempt, clock);
+            self.intents.look_up(attempt, clock, txn_context!(self));
         }
     }
 
