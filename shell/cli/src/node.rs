@@ -86,12 +86,9 @@ pub struct Args {
     /// when the process ends [default: /dev/shm/tallyport-UID]
     #[arg(long, value_name = "DIR")]
     run_dir: Option<PathBuf>,
-    /// Has no effect, and is kept so that command lines which give `never` still work
-    #[arg(long, hide = true, value_name = "WHEN", value_parser = only_never)]
-    parallel_commits: Option<()>,
     /// After a reboot or a move, do not wait for a missing replica to confirm that this disk is
     /// current. If it was restored or copied, acknowledged writes can be lost
-    #[arg(long, alias = "never-grown")]
+    #[arg(long)]
     prefer_availability: bool,
     /// If only some of a cluster's nodes were moved or copied to new addresses, make them a cluster
     /// of their own. Give each the same NAME
@@ -112,11 +109,6 @@ pub struct Args {
     /// Allow listening beyond loopback, without --certs, so with nothing encrypted
     #[arg(long)]
     insecure: bool,
-}
-
-fn only_never(when: &str) -> Result<()> {
-    ensure!(when == "never", "parallel commits have been removed, so leave this option out");
-    Ok(())
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]

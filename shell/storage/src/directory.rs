@@ -29,7 +29,8 @@ use crate::{
     watermarks::Watermarks,
 };
 
-const FORMAT: u32 = 10;
+/// A build refuses a directory with a higher number, and [migrates](crate::migration) one with a lower.
+pub(crate) const FORMAT: u32 = 11;
 const MAGIC: &[u8] = b"tallyport\n";
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -44,6 +45,7 @@ tallyport_golden::stored_types!(Identity);
 pub(crate) struct Directory {
     path: PathBuf,
     identity: Identity,
+    format: u32,
     watermarks_file: File,
     watermarks: Mutex<Watermarks>,
     /// A copy of the log's watermark, since the lock above is held while a write hangs.
@@ -54,14 +56,19 @@ pub(crate) struct Directory {
 
 impl Directory {
     /// Locks the directory. An empty one is given an identity, which `finish_creating` makes permanent.
-    pub fn open(path: &Path) -> Result<Directory, OpenError> {
+    /// One in a format that is not known is left as it is.
+    pub fn open(path: &Path, is_known: impl Fn(u32) -> bool) -> Result<Directory, OpenError> {
         create_durably(path)?;
         let lock = lock(path)?;
         make_private(path);
         quarantine::finish_moves(path)?;
-        let (identity, new) = match read_identity(path)? {
-            Some(identity) => (identity, false),
-            None => (create(path)?, true),
+        let (identity, format, new) = match read_identity(path)? {
+            Some((found, _)) if found > FORMAT => return Err(OpenError::Newer { found }),
+            Some((found, _)) if !is_known(found) => return Err(OpenError::Older { found }),
+            Some((found, body)) => {
+                (codec::decode(&body).map_err(OpenError::Foreign)?, found, false)
+            }
+            None => (create(path)?, FORMAT, true),
         };
         for name in [LOG, ENGINE] {
             if !fs::exists(path.join(name))? {
@@ -69,7 +76,7 @@ impl Directory {
             }
         }
         if !new {
-            write_identities(path, identity)?;
+            write_identities(path, identity, format)?;
         }
         let watermarks = Watermarks::read(path)?;
         if watermarks.is_none() {
@@ -79,6 +86,7 @@ impl Directory {
         Ok(Directory {
             path: path.into(),
             identity,
+            format,
             watermarks_file: File::options()
                 .write(true)
                 .open(path.join(WATERMARKS))
@@ -99,7 +107,17 @@ impl Directory {
         sync_directory(&self.path.join(LOG))?;
         fresh_marker::create_marker(&self.path)?;
         fs::rename(self.path.join(DRAFT), self.path.join(IDENTITIES[0]))?;
-        write_identities(&self.path, self.identity)
+        write_identities(&self.path, self.identity, self.format)
+    }
+
+    pub fn format(&self) -> u32 {
+        self.format
+    }
+
+    /// The first copy of the identity that can be read counts, so this takes effect at one moment.
+    pub fn set_format(&mut self, format: u32) -> io::Result<()> {
+        self.format = format;
+        write_identities(&self.path, self.identity, format)
     }
 
     pub fn node(&self) -> NodeId {
@@ -139,33 +157,31 @@ impl Identity {
     }
 
     /// Every format starts with the magic and its number, and ends with a checksum.
-    fn encode(self) -> Vec<u8> {
-        checksummed(&[MAGIC, &FORMAT.to_le_bytes(), &codec::encode(&self)].concat())
+    fn encode(self, format: u32) -> Vec<u8> {
+        checksummed(&[MAGIC, &format.to_le_bytes(), &codec::encode(&self)].concat())
     }
 }
 
 /// The name of the node whose files these are, if that can still be read.
 pub fn node_of(path: &Path) -> Option<NodeId> {
-    Some(read_identity(path).ok()??.node)
+    let (_, body) = read_identity(path).ok()??;
+    Some(codec::decode::<Identity>(&body).ok()?.node)
 }
 
-/// Returns `None` if neither file passes its checksum.
-fn read_identity(path: &Path) -> Result<Option<Identity>, OpenError> {
+/// Returns the format and the encoded identity, or `None` if neither file passes its checksum.
+fn read_identity(path: &Path) -> io::Result<Option<(u32, Vec<u8>)>> {
     for name in IDENTITIES {
         let bytes = read_if_found(&path.join(name))?.unwrap_or_default();
         let parts = verified(&bytes).and_then(|it| it.strip_prefix(MAGIC)?.split_first_chunk());
         let Some((format, body)) = parts else { continue };
-        return match u32::from_le_bytes(*format) {
-            FORMAT => codec::decode(body).map(Some).map_err(OpenError::Foreign),
-            found => Err(OpenError::Format { found, supported: FORMAT }),
-        };
+        return Ok(Some((u32::from_le_bytes(*format), body.into())));
     }
     Ok(None)
 }
 
 /// Writes whichever of the two files does not hold `identity` already.
-fn write_identities(path: &Path, identity: Identity) -> io::Result<()> {
-    let bytes = identity.encode();
+fn write_identities(path: &Path, identity: Identity, format: u32) -> io::Result<()> {
+    let bytes = identity.encode(format);
     for file in IDENTITIES.map(|name| path.join(name)) {
         if read_if_found(&file)?.as_ref() != Some(&bytes) {
             write_durably(&file, &bytes)?;
@@ -185,7 +201,7 @@ fn create(path: &Path) -> Result<Identity, OpenError> {
         return Err(OpenError::Damaged("neither IDENTITY nor IDENTITY.copy can be read".into()));
     }
     let identity = Identity::generate();
-    write_durably(&path.join(DRAFT), &identity.encode())?;
+    write_durably(&path.join(DRAFT), &identity.encode(FORMAT))?;
     sync_directory(path)?;
     if_found(fs::remove_file(path.join(WATERMARKS)))?;
     for store in [LOG, ENGINE].map(|name| path.join(name)) {

@@ -6,6 +6,7 @@
 
 mod activity;
 mod change;
+mod convert;
 mod cursor;
 pub mod keys;
 mod options;
@@ -34,8 +35,11 @@ use tallyport_model::{
     disk::Applied,
 };
 
-pub(crate) use self::writer::{Job, write};
 use self::{activity::Activity, keys::Family, receipt_bound::ReceiptBound, stage::Stages};
+pub(crate) use self::{
+    convert::Converted,
+    writer::{Job, write},
+};
 use crate::{
     Config, OpenError, config::Access, directory::Directory, error::DiskError, fs_util,
     layout::ENGINE, space::Space,

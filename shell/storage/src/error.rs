@@ -16,13 +16,31 @@ pub enum OpenError {
     /// The directory holds this file, which Tallyport did not make.
     #[error("{0} is not Tallyport's: a new node needs an empty data directory")]
     NotOurs(PathBuf),
-    /// The directory was written in another version of the disk format.
-    #[error("the data is in format {found}, and this version reads only format {supported}")]
-    Format {
+    /// A later release wrote the directory.
+    #[error(
+        "the data is in format {found}, which is newer than this release; run the one that wrote it"
+    )]
+    Newer {
         /// The directory's format.
         found: u32,
-        /// The format that this build reads.
-        supported: u32,
+    },
+    /// The directory is in an earlier format that has no migration.
+    #[error(
+        "the data is in format {found}, which this release cannot open, and is untouched. To migrate \
+         it, run the release that wrote it, take a backup with that release's `tallyport backup`, and \
+         load it into a new cluster with this release's `tallyport restore`"
+    )]
+    Older {
+        /// The directory's format.
+        found: u32,
+    },
+    /// The directory is in an earlier format, and holds something that only its own release can settle.
+    #[error("the data is in format {found}, and is untouched, since {advice}")]
+    Unmigratable {
+        /// The directory's format.
+        found: u32,
+        /// What it holds, and what to do.
+        advice: &'static str,
     },
     /// A record passed its checksum, so it is as it was written, but by a version unlike this one.
     #[error(

@@ -7,6 +7,7 @@
 //! UNUSED                    present until the first write: see `fresh_marker.rs`
 //! DIVERGED                  present once a replica holds writes that its group has lost
 //! FORKED                    present once a shard here has gone on from a trusted disk
+//! migration-*/              a converted log and engine, while an older format is opened: see `migration.rs`
 //! quarantine/               earlier nodes' files: see `quarantine.rs`
 //! set-aside/                writes that a shard has lost, as text or whole files: see `set_aside.rs`
 //! LOCK  BALLAST  log/  engine/
@@ -31,6 +32,8 @@ const LOCK: &str = "LOCK";
 pub(crate) const BALLAST: &str = "BALLAST";
 pub(crate) const LOG: &str = "log";
 pub(crate) const ENGINE: &str = "engine";
+/// What the names of a migration's folders start with.
+pub(crate) const MIGRATION: &str = "migration-";
 /// The files that belong to one node, apart from its ballast.
 pub(crate) const CONTENTS: [&str; 5] = [LOG, ENGINE, WATERMARKS, IDENTITIES[0], IDENTITIES[1]];
 

@@ -33,6 +33,7 @@ mod history_reader;
 mod layout;
 mod log;
 mod maintenance;
+mod migration;
 mod notifier;
 mod open;
 pub mod quarantine;

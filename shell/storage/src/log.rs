@@ -20,7 +20,7 @@ use tallyport_model::{
 
 pub(crate) use self::{
     files::Files,
-    replay::{create, recover},
+    replay::{create, recover, recover_with},
     scan::{SurvivingState, scan},
     writer::{Job, Writer},
 };

@@ -15,12 +15,12 @@ use tallyport_model::{
 use crate::{
     Config, OpenError, Shared,
     config::Access,
-    directory::Directory,
     engine::Engine,
     evidence::EvidenceFile,
     fingerprint,
     fs_util::random,
     log::{self, Files},
+    migration,
     notifier::Notifier,
     quarantine, set_aside,
     space::{self, Space},
@@ -31,7 +31,7 @@ pub(crate) fn recover(
     config: &Config,
     notifier: Arc<Notifier>,
 ) -> Result<(Shared, log::Writer, Recovered), OpenError> {
-    let directory = Directory::open(&config.dir)?;
+    let directory = migration::open(config)?;
     let config = &config.fitted_to(space::capacity(&config.dir)?);
     let space = Arc::new(Space::new(config, notifier.clone()));
     // Opening writes a little, so a disk that filled up may need its ballast back.

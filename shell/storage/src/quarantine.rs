@@ -20,11 +20,10 @@ use tallyport_model::{
 use crate::{
     Config, OpenError,
     config::Access,
-    directory::Directory,
     engine::Engine,
     fs_util::{self, create_durably, if_found, random, sync_directory},
     layout::{self, BALLAST, CONTENTS},
-    log,
+    log, migration,
     notifier::Notifier,
     set_aside,
     space::Space,
@@ -151,7 +150,7 @@ pub fn delete(config: &Config, cluster: ClusterId, forks: &ShardForks) -> io::Re
 /// Compares a set with the forks, or fails if its log cannot be shown to be whole. Such a log has the
 /// position of everything that the engine applied, so the engine need not open.
 fn may_hold_lost_writes(config: &Config, forks: &ShardForks) -> Result<bool, OpenError> {
-    let directory = Directory::open(&config.dir)?;
+    let directory = migration::open(config)?;
     let notifier = Arc::new(Notifier::new(config, Box::new(|_, _| {})));
     let space = Arc::new(Space::new(config, notifier.clone()));
     let files = log::Files::new(config, space.clone(), notifier, Access::ReadOnly);

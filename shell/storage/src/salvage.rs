@@ -19,11 +19,12 @@ use tallyport_model::{
 use crate::{
     Config, OpenError,
     config::Access,
-    directory::{self, Directory},
+    directory,
     engine::Engine,
     fs_util,
     layout::{CONTENTS, ENGINE, LOG},
     log::{self, Files, SurvivingState},
+    migration,
     notifier::Notifier,
     space::Space,
 };
@@ -57,7 +58,7 @@ pub fn salvage(config: &Config) -> Result<Salvaged, OpenError> {
     if directory::node_of(&config.dir).is_none() {
         return Err(OpenError::Damaged("there is no IDENTITY that can be read".into()));
     }
-    let directory = Directory::open(&config.dir)?;
+    let directory = migration::open(config)?;
     let notifier = Arc::new(Notifier::new(config, Box::new(|_, _| {})));
     let space = Arc::new(Space::new(config, notifier.clone()));
     let mut stored =
@@ -89,8 +90,8 @@ pub fn salvage(config: &Config) -> Result<Salvaged, OpenError> {
     let (path, new_path) = (config.dir.join(LOG), config.dir.join(NEW_LOG));
     fs_util::if_found(fs::remove_dir_all(&new_path))?;
     let files = Files::new(config, space, notifier, Access::ReadWrite);
-    let logs = replicas.into_iter().map(|it| (it.group, it.record, it.entries));
-    log::create(config, &new_path, files, (directory.secret(), sync_seq), node, logs)?;
+    let logs = replicas.into_iter().map(|it| Ok((it.group, it.record, 0, it.entries)));
+    log::create(config, &new_path, files, (directory.secret(), sync_seq), Some(node), logs)?;
 
     let original = keep_original(&config.dir)?;
     renameat_with(CWD, &new_path, CWD, &path, RenameFlags::EXCHANGE)

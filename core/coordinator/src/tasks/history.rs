@@ -202,7 +202,7 @@ impl HistoryTask {
             }
             Round::Scan(cursor, ..)
                 if cursor.after >= Position::end_of(status.complete_after)
-                    && cursor.past != 0
+                    && ![0, Cursor::UNCHECKED_PAST].contains(&cursor.past)
                     && cursor.past != pasts.at(cursor.after.at) =>
             {
                 Next::Answer(HistoryAnswer::Foreign)

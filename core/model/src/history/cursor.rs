@@ -107,6 +107,9 @@ pub struct Cursor {
 }
 
 impl Cursor {
+    /// The `past` of a cursor from disk format 7, whose text had none. The feed takes it on trust.
+    pub const UNCHECKED_PAST: u64 = u64::MAX;
+
     /// The cursor just after this position in a cluster's feed.
     pub fn new(cluster: ClusterId, after: Position) -> Cursor {
         Cursor { after, cluster, past: 0, not_before: None }
@@ -121,7 +124,10 @@ impl Cursor {
 
     /// Reads a cursor, unless it is damaged or is something else.
     pub fn parse(text: &[u8]) -> Option<Cursor> {
-        let (after, rest) = parse(text)?;
+        let (after, mut rest) = parse(text)?;
+        if rest.len() == 1 {
+            rest.push(Cursor::UNCHECKED_PAST);
+        }
         let (&[cluster, past], rest) =
             rest.split_first_chunk().filter(|(_, rest)| rest.len() <= 1)?;
         let not_before = rest.first().map(|&it| it as i64);

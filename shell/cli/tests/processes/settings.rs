@@ -50,8 +50,7 @@ fn a_bad_setting_is_named_in_one_line() {
         ("certs = 'nowhere'", "cannot read nowhere/node.crt"),
         (include_str!("../../../../deploy/node.toml"), "add --certs"),
         ("require-client-certs = true", "needs --certs"),
-        ("parallel-commits = 'always'", "parallel commits have been removed"),
-        ("parallel-commits = 'never'\nhttp = '0.0.0.0:1'", "add --certs"),
+        ("parallel-commits = 'never'", "has no --parallel-commits"),
     ] {
         fs::write(&file, settings).unwrap();
         let mut node = tallyport("node --peer-listen 127.0.0.1:1 --dir");

@@ -5,25 +5,28 @@
 
 #![cfg(target_os = "linux")]
 
+mod contents;
 mod fixture;
+mod migration;
 
-use std::{collections::BTreeSet, sync::mpsc};
+use std::collections::BTreeSet;
 
 use serde_json::{Value, json};
 use tallyport_model::{
-    disk::{DiskCompletion, DiskEvent, DiskOp, DiskRequest},
+    GroupId,
     rows::{Change, Changes},
 };
-use tallyport_storage::{Config, Disk};
 
 use self::fixture::{Fixture, NODES, answers, ask, expect_replies, unpack};
 use crate::{
-    harness::{Cluster, TIMEOUT, eventually, tallyport},
+    harness::{Cluster, eventually, tallyport},
     session::Session,
 };
 
-/// The releases whose directories this build opens.
-const RELEASES: [&str; 1] = ["fd0a86f8"];
+/// The releases whose directories this build opens. The second ran with `TALLYPORT_PARALLEL_COMMITS=never`.
+const RELEASES: [&str; 2] = ["fd0a86f8", "dffd4bf"];
+/// The same with `always`.
+const PARALLEL: &str = "dffd4bf-parallel";
 
 #[test]
 fn a_cluster_that_was_killed_amid_transactions_opens_whole_in_place() {
@@ -34,7 +37,7 @@ fn a_cluster_that_was_killed_amid_transactions_opens_whole_in_place() {
 
 #[test]
 fn a_cluster_that_was_stopped_opens_whole_in_place() {
-    for release in RELEASES {
+    for release in RELEASES.into_iter().chain([PARALLEL]) {
         expect_whole_in_place(Fixture::unpack(release, "stopped"));
     }
 }
@@ -74,24 +77,12 @@ fn a_killed_fixture_has_unapplied_entries_and_open_intents() {
     const INTENT_ROWS: &[u8] = &[0, 1];
     for release in RELEASES {
         let root = unpack(release);
-        let (sender, events) = mpsc::channel();
-        let config = Config::new(root.path().join("killed/node1"), 64 << 20, 1);
-        let (disk, recovered) = Disk::open(&config, move |_, all| _ = sender.send(all)).unwrap();
         let (mut unapplied, mut intents) = (0, BTreeSet::new());
-        for found in recovered.replicas.iter().filter(|it| it.group.0 < 4) {
-            let (group, replica) = (found.group, found.record.replica);
-            let first = found.applied.as_ref().unwrap().position.index + 1;
-            let last = found.record.commit;
-            let work = DiskOp::Fetch { fetch: 0, first, last, max_bytes: usize::MAX };
-            disk.submit([DiskRequest::Replica { group, replica, work }]);
-            let entries = loop {
-                let event = events.recv_timeout(TIMEOUT).unwrap().pop();
-                if let Some(DiskEvent::Replica { done, .. }) = event
-                    && let DiskCompletion::Fetched { entries, .. } = done
-                {
-                    break entries;
-                }
-            };
+        let replicas = contents::read(&root.path().join("killed/node1")).replicas;
+        for (&group, replica) in replicas.range(..GroupId::MAP) {
+            let waiting = replica.applied.position.index + 1..=replica.record.commit;
+            let entries = replica.entries.iter().filter(|it| waiting.contains(&it.position.index));
+            let entries: Vec<_> = entries.collect();
             unapplied += entries.len();
             for change in entries.iter().flat_map(|entry| Changes::decode(&entry.body)) {
                 match change.unwrap() {
@@ -115,6 +106,7 @@ fn expect_whole_in_place(mut fixture: Fixture) {
         expect_data(&fixture);
         expect_users(&fixture);
         expect_history(&fixture);
+        expect_map_to_change(&fixture);
         fixture.kill();
     }
 }
@@ -144,6 +136,18 @@ fn expect_users(fixture: &Fixture) {
         session.expect("AUTH gone gone", "-WRONGPASS");
         session.expect("AUTH shop sesame; EXISTS wallet:0", ":1");
         session.expect("INCR wallet:0", "-NOPERM");
+    }
+}
+
+/// A change of the users is a change of the shard map, which every node must be able to follow.
+fn expect_map_to_change(fixture: &Fixture) {
+    for (change, expected) in [("SETUSER newcomer on >new", true), ("DELUSER newcomer", false)] {
+        fixture.admin(1).ask(&format!("ACL {change}"));
+        for mut admin in NODES.map(|node| fixture.admin(node)) {
+            let has_heard =
+                || (admin.ask("ACL USERS").contains("newcomer") == expected).then_some(());
+            eventually("a change of the users", has_heard);
+        }
     }
 }
 
@@ -182,14 +186,14 @@ fn lines(fixture: &Fixture, arguments: &str) -> Vec<Value> {
     text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
 }
 
-/// A line may gain fields.
+/// A line may gain fields, and a cursor may gain words before its checksum.
 fn expect_same_line(old: &Value, new: &Value) {
-    for (field, value) in old.as_object().unwrap() {
-        assert!(
-            new[field] == *value,
-            "{field} of {} is {:.300}",
-            old["cursor"],
-            new[field].to_string()
-        );
+    let [old_cursor, new_cursor] = [old, new].map(|line| line["cursor"].as_str().unwrap());
+    assert!(
+        new_cursor.starts_with(&old_cursor[..old_cursor.len() - 8]),
+        "{old_cursor} {new_cursor}"
+    );
+    for (field, value) in old.as_object().unwrap().iter().filter(|(field, _)| *field != "cursor") {
+        assert!(new[field] == *value, "{field} of {old_cursor} is {:.300}", new[field].to_string());
     }
 }

@@ -60,7 +60,7 @@ def plain(reply: object) -> Reply:
 
 class Client:
     def __init__(self, root: Path, host: str) -> None:
-        self.connection: Any = redis.SSLConnection(
+        connection: Any = redis.SSLConnection(
             host=host,
             port=PORT,
             ssl_ca_certs=str(root / "certs/ca.crt"),
@@ -69,7 +69,8 @@ class Client:
             protocol=2,
             socket_timeout=10,
         )
-        self.connection.connect()
+        connection.connect()
+        self.connection = connection
 
     def send(self, commands: Request) -> Reply:
         reply: Reply = None

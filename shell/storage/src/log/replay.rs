@@ -48,11 +48,23 @@ const QUEUES: [&str; 2] = ["raftlog", "rewrite"];
 /// Keeps each write of a new log below raft-engine's limit, however large its entries are.
 const ENTRIES_PER_WRITE: usize = 32;
 
+type DecodeHeader<'a> = &'a dyn Fn(&[u8]) -> Result<Header, codec::Malformed>;
+
 /// Returns the log, its writer and the node's record.
 pub(crate) fn recover(
     config: &Config,
     directory: &Directory,
     files: Files,
+) -> Result<(Log, Writer, Option<Bytes>), OpenError> {
+    recover_with(config, directory, files, &|header| codec::decode(header))
+}
+
+/// As [`recover`], for a log whose headers are in an earlier format.
+pub(crate) fn recover_with(
+    config: &Config,
+    directory: &Directory,
+    files: Files,
+    decode: DecodeHeader,
 ) -> Result<(Log, Writer, Option<Bytes>), OpenError> {
     let (path, secret) = (config.dir.join(LOG), directory.secret());
     let synced =
@@ -95,7 +107,7 @@ pub(crate) fn recover(
     let node = node.map(Bytes::from);
     writer.keep_spare(node.clone());
     for group in log.store.raft_groups().into_iter().filter_map(|owner| owner.try_into().ok()) {
-        recover_group(&log, GroupId(group), &mut writer)?;
+        recover_group(&log, GroupId(group), &mut writer, decode)?;
     }
     if writer.digest() != trailer.digest {
         return Err(OpenError::Damaged("the log has lost a record".into()));
@@ -124,29 +136,35 @@ fn before_last_gap(path: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(files)
 }
 
-/// Writes a new log at `path` that holds just these records and entries.
+/// Writes a new log at `path` that holds just these records and entries. Each replica comes with the
+/// index through which its log was trimmed.
 pub(crate) fn create(
     config: &Config,
     path: &Path,
     files: Files,
     (secret, sync_seq): ([u8; 16], u64),
-    node: Bytes,
-    replicas: impl Iterator<Item = (GroupId, ReplicaRecord, Vec<Entry>)>,
+    node: Option<Bytes>,
+    replicas: impl Iterator<Item = Result<(GroupId, ReplicaRecord, u64, Vec<Entry>), DiskError>>,
 ) -> Result<(), OpenError> {
     let notifier = files.notifier.clone();
     let store =
         raft_engine::Engine::open_with_file_system(settings(config, path)?, Arc::new(files));
     let log = Log { store: store.map_err(OpenError::from_library)?, purging: Default::default() };
     let mut writer = Writer::new(secret, sync_seq, config.log_budget);
+    // Even a log with no record needs its trailer.
+    writer.commit(&log, &notifier)?;
     let mut write = |job| writer.stage(job).and_then(|_| writer.commit(&log, &notifier));
-    write(Job::SaveNode { save: 0, record: node })?;
-    for (group, record, entries) in replicas {
+    node.map(|record| write(Job::SaveNode { save: 0, record })).transpose()?;
+    for replica in replicas {
+        let (group, record, trimmed, entries) = replica?;
         let requester = Requester { group, replica: record.replica };
-        let append =
-            |record, entries| Append { write: 0, discard: Discard::Nothing, record, entries };
-        write(Job::Append(requester, append(Some(record), Vec::new())))?;
+        let append = |discard, record, entries| {
+            Job::Append(requester, Append { write: 0, discard, record, entries })
+        };
+        let discard = if trimmed > 0 { Discard::Through(trimmed) } else { Discard::Nothing };
+        write(append(discard, Some(record), Vec::new()))?;
         for page in entries.chunks(ENTRIES_PER_WRITE) {
-            write(Job::Append(requester, append(None, page.to_vec())))?;
+            write(append(Discard::Nothing, None, page.to_vec()))?;
         }
     }
     drop(log);
@@ -154,10 +172,15 @@ pub(crate) fn create(
     Ok(fs_util::sync_directory(path)?)
 }
 
-fn recover_group(log: &Log, group: GroupId, writer: &mut Writer) -> Result<(), DiskError> {
+fn recover_group(
+    log: &Log,
+    group: GroupId,
+    writer: &mut Writer,
+    decode: DecodeHeader,
+) -> Result<(), DiskError> {
     let owner = group.0.into();
     let Some(encoded) = log.store.get(owner, RECORD) else { return Ok(()) };
-    let header: Header = codec::decode(&encoded)?;
+    let header = decode(&encoded)?;
     let found = log.store.first_index(owner).zip(log.store.last_index(owner));
     // Entries that were copied aside come back if the write that discarded them has been purged.
     let stale = match (&header.entries, found) {

@@ -482,7 +482,7 @@ fn a_directory_that_is_busy_newer_or_not_ours_is_left_alone() {
     let mut identity = b"tallyport\n\x63\0\0\0".to_vec();
     identity.extend(xxhash_rust::xxh3::xxh3_64(&identity).to_le_bytes());
     fs::write(dir.path().join("IDENTITY"), identity).unwrap();
-    assert!(matches!(refusal(dir.path()), OpenError::Format { found: 99, .. }));
+    assert!(matches!(refusal(dir.path()), OpenError::Newer { found: 99 }));
 
     let home = scratch();
     fs::write(home.path().join("log"), "someone's diary").unwrap();

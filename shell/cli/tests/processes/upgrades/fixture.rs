@@ -22,6 +22,7 @@ pub const NODES: [usize; 3] = [1, 2, 3];
 /// The first three bytes of the addresses at which the fixtures were written.
 const HOME: &str = "127.77.0";
 const ELSEWHERE: &str = "127.77.1";
+const APART: &str = "127.77.2";
 
 pub struct Fixture {
     // Fields drop in order, so the nodes end before their files go and their addresses are free.
@@ -32,7 +33,7 @@ pub struct Fixture {
     network: &'static str,
     root: TempDir,
     run_dirs: TempDir,
-    _addresses: File,
+    addresses: File,
 }
 
 impl Fixture {
@@ -42,9 +43,13 @@ impl Fixture {
         let addresses = addresses.unwrap();
         addresses.lock().unwrap();
         let root = unpack(release);
-        let source = format!("{STORED}/same_machine.c");
-        let mut cc = Command::new("cc");
-        run(cc.args(["-shared", "-fPIC", &source, "-ldl", "-o", "same_machine.so"]), &root);
+        for name in ["same_machine", "kill_at_call"] {
+            let (source, library) = (format!("{STORED}/{name}.c"), format!("{name}.so"));
+            run(
+                Command::new("cc").args(["-shared", "-fPIC", &source, "-ldl", "-o", &library]),
+                &root,
+            );
+        }
         // The certificates are not in the archive, since they would expire.
         let hosts = NODES.map(|node| format!("--node {HOME}.{node},{ELSEWHERE}.{node}")).join(" ");
         run(&mut tallyport(&format!("certs --dir certs {hosts}")), &root);
@@ -55,7 +60,7 @@ impl Fixture {
             network: HOME,
             root,
             run_dirs: TempDir::with_prefix_in("tallyport-test.", "/dev/shm").unwrap(),
-            _addresses: addresses,
+            addresses,
         }
     }
 
@@ -66,6 +71,12 @@ impl Fixture {
     /// From now on the nodes have other addresses, and can see that their files are copies.
     pub fn move_elsewhere(&mut self) {
         self.network = ELSEWHERE;
+    }
+
+    /// Lets other tests have the addresses. Only one test may do this, and it can form no cluster.
+    pub fn leave_addresses(&mut self) {
+        self.network = APART;
+        self.addresses.unlock().unwrap();
     }
 
     pub fn node(&self, node: usize) -> Command {
