@@ -41,6 +41,8 @@ Run against `dffd4bf`, the same tool listed the changed types in a minute. That 
 The draft's files are linked into the old folders, and the folders are not swapped, because a new folder looks like a copied disk. The draft is named after its node, since a directory that is set aside and begun again must not install its predecessor's draft.
 The test kills a node before each of its calls that change a file, one run for each, and compares all that the directory then holds with an undisturbed migration. A kill keeps unsynced writes, so the order of the syncs is only reasoned.
 
+The fixtures have never changed their members. So a cluster of five was run once on `dffd4bf`, recovered from the loss of three, grown and shrunk, and given 30,000 trades with history. With 177 MB in its engine and 97 MB in its log, a node migrated in 1.7 s. The sums and the feed were whole, and a node could be added and another decommissioned afterwards.
+
 ### What format 7 needed
 
 - **The map's stamp** is the hash of its last delta, which a node outside the map's group does not have. Stamps of zero everywhere would have left each node refusing the next delta for ever. So each stored delta is emptied, and the stamp follows from the version alone.

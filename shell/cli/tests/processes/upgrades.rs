@@ -80,8 +80,7 @@ fn a_killed_fixture_has_unapplied_entries_and_open_intents() {
         let (mut unapplied, mut intents) = (0, BTreeSet::new());
         let replicas = contents::read(&root.path().join("killed/node1")).replicas;
         for (&group, replica) in replicas.range(..GroupId::MAP) {
-            let waiting = replica.applied.position.index + 1..=replica.record.commit;
-            let entries = replica.entries.iter().filter(|it| waiting.contains(&it.position.index));
+            let entries = replica.entries.iter().filter(|it| it.position > replica.applied.position);
             let entries: Vec<_> = entries.collect();
             unapplied += entries.len();
             for change in entries.iter().flat_map(|entry| Changes::decode(&entry.body)) {

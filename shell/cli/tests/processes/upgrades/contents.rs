@@ -20,7 +20,7 @@ pub struct Contents {
 
 #[derive(PartialEq)]
 pub struct Replica {
-    pub record: ReplicaRecord,
+    record: ReplicaRecord,
     pub applied: Applied,
     pub entries: Vec<Entry>,
     rows: Vec<Row>,
