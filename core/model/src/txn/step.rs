@@ -6,7 +6,10 @@ pub mod float;
 use serde::{Deserialize, Serialize};
 
 pub use self::edit::*;
-use crate::{Blob, Timestamp, codec};
+use crate::{
+    Blob, Timestamp, codec,
+    collections::{Access, CollectionOp},
+};
 
 /// The most that a transaction without an ID may return, from all of its shards together.
 pub const MAX_WRITE_REPLY_BYTES: usize = 8 << 20;
@@ -117,6 +120,8 @@ pub enum Op {
         /// The change to make.
         edit: Box<WriteOp>,
     },
+    /// A step on a collection that is neither a hash nor a set.
+    Collection(Box<CollectionOp>),
 }
 
 impl Op {
@@ -135,7 +140,8 @@ impl Op {
             | Op::GetIfString
             | Op::Count
             | Op::Fields
-            | Op::ReadOp(_) => None,
+            | Op::ReadOp(_)
+            | Op::Collection(_) => None,
         }
     }
 
@@ -147,6 +153,7 @@ impl Op {
             Op::WriteOp { edit, .. } => {
                 !matches!(**edit, WriteOp::Remove(_) | WriteOp::Pop { .. } | WriteOp::Expire { .. })
             }
+            Op::Collection(op) => op.access() == Access::Write,
             other => other.writes(),
         }
     }
@@ -158,7 +165,11 @@ impl Op {
 
     /// Whether the operation may change its key.
     pub fn writes(&self) -> bool {
-        matches!(self, Op::Set { .. } | Op::Delete { .. } | Op::Add { .. } | Op::WriteOp { .. })
+        match self {
+            Op::Set { .. } | Op::Delete { .. } | Op::Add { .. } | Op::WriteOp { .. } => true,
+            Op::Collection(op) => op.access() != Access::Read,
+            _ => false,
+        }
     }
 }
 
@@ -375,6 +386,7 @@ pub fn weigh(steps: &[Step]) -> usize {
             WriteOp::SetBit { offset, .. } => MAX_VALUE_BYTES.min(*offset as usize / 8),
             _ => 0,
         },
+        Op::Collection(op) => op.size(),
         _ => 0,
     };
     let names = |step: &Step| step.key.len() + step.op.field().map_or(0, |field| field.len());
