@@ -80,7 +80,8 @@ fn a_killed_fixture_has_unapplied_entries_and_open_intents() {
         let (mut unapplied, mut intents) = (0, BTreeSet::new());
         let replicas = contents::read(&root.path().join("killed/node1")).replicas;
         for (&group, replica) in replicas.range(..GroupId::MAP) {
-            let entries = replica.entries.iter().filter(|it| it.position > replica.applied.position);
+            let entries =
+                replica.entries.iter().filter(|it| it.position > replica.applied.position);
             let entries: Vec<_> = entries.collect();
             unapplied += entries.len();
             for change in entries.iter().flat_map(|entry| Changes::decode(&entry.body)) {

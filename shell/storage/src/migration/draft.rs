@@ -7,7 +7,7 @@ use tallyport_model::{
     GroupId,
     codec::{self, Malformed},
     disk::{Applied, Entry, EntryKind},
-    rows::{Change, Changes, Query},
+    rows::{Change, Changes, Query, names::Prefix},
 };
 
 use super::{Conversion, Converted, Record, Rows};
@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// What the names of a shard's transaction records and settings start with.
-const LEDGER: &[u8] = &[0];
+const LEDGER: &[u8] = &[Prefix::Ledger as u8];
 
 /// Fills `folder`, durably. The old files must pass the checks of any start, and are only read.
 pub(super) fn write(

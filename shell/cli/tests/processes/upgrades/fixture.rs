@@ -3,6 +3,7 @@
 //! `tests/stored/write_fixture.py` made the archives, and says what they hold.
 
 use std::{
+    cell::OnceCell,
     fs::{self, File},
     path::PathBuf,
     process::Command,
@@ -33,15 +34,12 @@ pub struct Fixture {
     network: &'static str,
     root: TempDir,
     run_dirs: TempDir,
-    addresses: File,
+    /// A lock on the nodes' addresses, which is taken as the first one starts.
+    addresses: OnceCell<File>,
 }
 
 impl Fixture {
-    /// Waits until no other test has the fixtures' addresses.
     pub fn unpack(release: &str, state: &'static str) -> Fixture {
-        let addresses = File::create(std::env::temp_dir().join("tallyport-test-stored.lock"));
-        let addresses = addresses.unwrap();
-        addresses.lock().unwrap();
         let root = unpack(release);
         for name in ["same_machine", "kill_at_call"] {
             let (source, library) = (format!("{STORED}/{name}.c"), format!("{name}.so"));
@@ -60,7 +58,7 @@ impl Fixture {
             network: HOME,
             root,
             run_dirs: TempDir::with_prefix_in("tallyport-test.", "/dev/shm").unwrap(),
-            addresses,
+            addresses: OnceCell::new(),
         }
     }
 
@@ -73,14 +71,17 @@ impl Fixture {
         self.network = ELSEWHERE;
     }
 
-    /// Lets other tests have the addresses. Only one test may do this, and it can form no cluster.
+    /// Lets other tests have the usual addresses. The nodes can then form no cluster.
     pub fn leave_addresses(&mut self) {
         self.network = APART;
-        self.addresses.unlock().unwrap();
     }
 
     pub fn node(&self, node: usize) -> Command {
         let Fixture { state, network, .. } = self;
+        self.addresses.get_or_init(|| {
+            let path = std::env::temp_dir().join(format!("tallyport-test-{network}.lock"));
+            File::create(path).and_then(|file| file.lock().map(|()| file)).unwrap()
+        });
         let join = NODES.map(|peer| format!("{network}.{peer}:21991")).join(",");
         let mut command = tallyport(&format!(
             "node --dir {state}/node{node} --listen {network}.{node}:21990 --join {join} \
