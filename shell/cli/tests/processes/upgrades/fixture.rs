@@ -3,6 +3,7 @@
 //! `tests/stored/write_fixture.py` made the archives, and says what they hold.
 
 use std::{
+    cell::OnceCell,
     fs::{self, File},
     path::PathBuf,
     process::Command,
@@ -22,6 +23,7 @@ pub const NODES: [usize; 3] = [1, 2, 3];
 /// The first three bytes of the addresses at which the fixtures were written.
 const HOME: &str = "127.77.0";
 const ELSEWHERE: &str = "127.77.1";
+const APART: &str = "127.77.2";
 
 pub struct Fixture {
     // Fields drop in order, so the nodes end before their files go and their addresses are free.
@@ -32,19 +34,20 @@ pub struct Fixture {
     network: &'static str,
     root: TempDir,
     run_dirs: TempDir,
-    _addresses: File,
+    /// A lock on the nodes' addresses, which is taken as the first one starts.
+    addresses: OnceCell<File>,
 }
 
 impl Fixture {
-    /// Waits until no other test has the fixtures' addresses.
     pub fn unpack(release: &str, state: &'static str) -> Fixture {
-        let addresses = File::create(std::env::temp_dir().join("tallyport-test-stored.lock"));
-        let addresses = addresses.unwrap();
-        addresses.lock().unwrap();
         let root = unpack(release);
-        let source = format!("{STORED}/same_machine.c");
-        let mut cc = Command::new("cc");
-        run(cc.args(["-shared", "-fPIC", &source, "-ldl", "-o", "same_machine.so"]), &root);
+        for name in ["same_machine", "kill_at_call"] {
+            let (source, library) = (format!("{STORED}/{name}.c"), format!("{name}.so"));
+            run(
+                Command::new("cc").args(["-shared", "-fPIC", &source, "-ldl", "-o", &library]),
+                &root,
+            );
+        }
         // The certificates are not in the archive, since they would expire.
         let hosts = NODES.map(|node| format!("--node {HOME}.{node},{ELSEWHERE}.{node}")).join(" ");
         run(&mut tallyport(&format!("certs --dir certs {hosts}")), &root);
@@ -55,7 +58,7 @@ impl Fixture {
             network: HOME,
             root,
             run_dirs: TempDir::with_prefix_in("tallyport-test.", "/dev/shm").unwrap(),
-            _addresses: addresses,
+            addresses: OnceCell::new(),
         }
     }
 
@@ -68,8 +71,17 @@ impl Fixture {
         self.network = ELSEWHERE;
     }
 
+    /// Lets other tests have the usual addresses. The nodes can then form no cluster.
+    pub fn leave_addresses(&mut self) {
+        self.network = APART;
+    }
+
     pub fn node(&self, node: usize) -> Command {
         let Fixture { state, network, .. } = self;
+        self.addresses.get_or_init(|| {
+            let path = std::env::temp_dir().join(format!("tallyport-test-{network}.lock"));
+            File::create(path).and_then(|file| file.lock().map(|()| file)).unwrap()
+        });
         let join = NODES.map(|peer| format!("{network}.{peer}:21991")).join(",");
         let mut command = tallyport(&format!(
             "node --dir {state}/node{node} --listen {network}.{node}:21990 --join {join} \
