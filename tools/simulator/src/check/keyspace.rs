@@ -14,6 +14,7 @@ use super::{Replay, sequential::Value, timeline::Version};
 use crate::{
     history::Call,
     promise::{Verdict, ensure},
+    rng::{millis_of, wall_time},
     statement::Statement,
 };
 
@@ -76,14 +77,18 @@ impl<'a> Replay<'a> {
         times.into_iter().map(|expired_through| Moment { at, expired_through }).collect()
     }
 
-    /// None of these keys may be there if another with the same time has gone.
+    /// None of these keys may be there if another with the same time has gone. If most clocks were fast for a
+    /// while, one may have gone before that time has truly come, and nothing is promised of the others.
     pub(super) fn check_expire_together(
         &self,
         number: usize,
         keys: &BTreeSet<&Blob>,
         moment: Moment,
     ) -> Verdict {
-        let gone: BTreeSet<_> = keys.iter().filter_map(|key| self.seen(key, moment).1).collect();
+        let call = &self.calls[number];
+        let now = millis_of(wall_time(call.heard.as_ref().map_or(call.sent, |(heard, _)| *heard)));
+        let gone = keys.iter().filter_map(|key| self.seen(key, moment).1);
+        let gone: BTreeSet<_> = gone.filter(|&time| time <= now).collect();
         let has_outlived =
             |key: &&&Blob| self.seen(key, moment).0.expires().is_some_and(|it| gone.contains(&it));
         let left = keys.iter().filter(|_| !gone.is_empty()).find(has_outlived);
