@@ -1,4 +1,7 @@
-//! Work on the shard's keys as a whole: listing and counting them, and deleting those that expire.
+//! Work on the shard's keys as a whole: listing, counting and flushing them, and deleting those that expire.
 
 pub mod expiry;
+pub mod gate;
 pub mod scan;
+pub mod steps;
+pub mod sweep;

@@ -424,14 +424,18 @@ impl Broadcast {
             }
             Purpose::Open => {
                 let id = PinId(self.request_id.expect("the shards have answered a request"));
-                let highest =
-                    responses.try_fold(id.0.issued_at, |highest, (_, response)| match response {
-                        ControlResponse::Clock(clock) => Ok(highest.max(clock)),
-                        ControlResponse::Full => Err(Answer::Overloaded),
-                        _ => Err(Answer::Unavailable),
-                    });
+                let least = Pin { id, at: id.0.issued_at, expired_through: None };
+                let highest = responses.try_fold(least, |pin, (_, response)| match response {
+                    ControlResponse::Clock(clock, time) => Ok(Pin {
+                        at: pin.at.max(clock),
+                        expired_through: pin.expired_through.max(Some(time)),
+                        id,
+                    }),
+                    ControlResponse::Full => Err(Answer::Overloaded),
+                    _ => Err(Answer::Unavailable),
+                });
                 match highest {
-                    Ok(at) => Purpose::Fix(Pin { id, at }),
+                    Ok(pin) => Purpose::Fix(pin),
                     Err(refusal) => {
                         self.release_unfinished_pin(context, clock.now());
                         return Progress::Done(refusal);

@@ -3,7 +3,10 @@
 //!
 //! The first pass reads at this coordinator's clock. Every shard also reports the newest commit on
 //! the keys asked for, which includes any that was acknowledged before the read began. If one is
-//! later than the first pass's timestamp, a second and last pass reads at that.
+//! later than the first pass's timestamp, a second pass reads at that.
+//!
+//! Keys that expire together are deleted one by one. If a pass finds one gone and another not, the
+//! same snapshot is read again, without any key whose time is as early as that of the one that went.
 //!
 //! A first pass is good only if its leaders had no successors when it began. The coordinator
 //! [asks a follower](follower_checks) of each shard while it asks the leader, so that costs no time.
@@ -16,7 +19,7 @@ use tallyport_model::{
         Confirmation, LeaderAck, ReadPass, ReadResult, Refusal, RequestId, ToCoordinator, ToShard,
     },
     request::Answer,
-    step::{Output, Reason, Step},
+    step::{Lifetimes, Op, Output, Reason, Step},
 };
 
 use self::follower_checks::FollowerChecks;
@@ -32,12 +35,13 @@ pub struct Read {
     pub request_id: Option<RequestId>,
     /// The snapshot's timestamp.
     at: Timestamp,
-    first_pass: bool,
+    pass: ReadPass,
     follower_checks: FollowerChecks,
     /// The newest commit that any shard has reported on these keys.
     newest: Timestamp,
     /// Whether a shard no longer had the versions at `at`.
     too_old: bool,
+    lifetimes: Lifetimes,
     /// The shards that have said that their replies need room, and how much.
     sizes: Vec<(GroupId, usize)>,
     /// Their sum, once every shard has answered. It may not exceed `max_large_bytes`.
@@ -52,10 +56,11 @@ impl Read {
             shard_batches,
             request_id: None,
             at: zero,
-            first_pass: true,
+            pass: ReadPass::First,
             follower_checks: FollowerChecks::default(),
             newest: zero,
             too_old: false,
+            lifetimes: Lifetimes::default(),
             sizes: Vec::new(),
             large_bytes: None,
             max_large_bytes,
@@ -91,8 +96,7 @@ impl Read {
             }
         }
         if self.large_bytes.is_some() && !has_permit {
-            (self.request_id, self.first_pass, self.too_old) = (None, true, false);
-            self.reset();
+            self.begin(ReadPass::First);
         }
 
         // The read needs a leader for each shard, time, and a permit if its replies are large.
@@ -113,21 +117,19 @@ impl Read {
         // Send this pass to each shard that has not had it, or has probably lost it.
         let request_id = *self.request_id.get_or_insert_with(|| {
             let request_id = context.new_request_id(clock);
-            if self.first_pass {
+            if self.pass == ReadPass::First {
                 self.at = request_id.issued_at;
             }
             request_id
         });
-        let pass = match (self.first_pass, self.shard_batches.batches.len()) {
-            (false, _) => ReadPass::Second,
-            (true, 1) => ReadPass::Alone,
-            (true, _) => ReadPass::First,
-        };
+        let is_first_pass = self.pass == ReadPass::First;
+        let is_alone = is_first_pass && self.shard_batches.batches.len() == 1;
+        let pass = if is_alone { ReadPass::Alone } else { self.pass };
         for (index, batch) in self.shard_batches.batches.iter_mut().enumerate() {
             if batch.outputs.is_some() || !context.is_due(batch.shard, batch.sent, now) {
                 continue;
             }
-            let confirmation = match self.first_pass {
+            let confirmation = match is_first_pass {
                 true => self.follower_checks.begin(index, batch.shard, request_id, context, now),
                 false => Confirmation::ReadIndex,
             };
@@ -181,34 +183,60 @@ impl Read {
         context: &mut TaskContext,
         clock: &mut Clock,
     ) -> Option<Progress> {
-        if self.first_pass {
+        if self.pass == ReadPass::First {
             context.routes.note_majority(self.shard_batches.batches[index].shard, clock.now());
         }
         self.at = reading.at;
         self.newest = self.newest.max(reading.newest);
+        self.lifetimes.merge(reading.lifetimes);
         self.too_old |= reading.outputs.is_none();
         self.shard_batches.batches[index].outputs = Some(reading.outputs.unwrap_or_default());
         clock.observe(self.at.max(self.newest));
 
-        // A newer commit needs a second pass at its timestamp. A snapshot whose versions are gone
-        // starts again from the first.
-        let behind = self.first_pass && self.newest > self.at;
-        if self.is_complete() && (behind || self.too_old) {
-            coverage::reached(if behind {
-                "a read takes a second pass"
-            } else {
-                "a read starts again"
-            });
+        if self.is_complete()
+            && let Some(pass) = self.further_pass()
+        {
             context.counters.rereads += 1;
-            (self.request_id, self.at, self.first_pass, self.too_old) =
-                (None, self.newest, !behind, false);
-            self.reset();
+            self.at = self.at.max(self.newest);
+            self.begin(pass);
         }
         self.finish()
     }
 
+    /// The pass that must follow this one, which every shard has answered.
+    fn further_pass(&self) -> Option<ReadPass> {
+        let (is_torn, expired) = match self.pass {
+            ReadPass::Expiring(time) => {
+                (Lifetimes { expired: Some(time), ..self.lifetimes }.is_torn(), None)
+            }
+            _ => (self.lifetimes.is_torn(), self.lifetimes.expired),
+        };
+        // A key that an intent holds is seen after its time, and by itself it is half of nothing.
+        let is_torn = is_torn && !self.is_of_one_key();
+        if self.pass == ReadPass::First && self.newest > self.at {
+            coverage::reached("a read takes a second pass");
+            Some(ReadPass::Second)
+        } else if let Some(time) = expired.filter(|_| is_torn && !self.too_old) {
+            coverage::reached("a read falls between keys that expire together");
+            Some(ReadPass::Expiring(time))
+        } else if self.too_old || is_torn {
+            coverage::reached("a read starts again");
+            Some(ReadPass::First)
+        } else {
+            None
+        }
+    }
+
+    fn is_of_one_key(&self) -> bool {
+        let mut steps = self.shard_batches.batches.iter().flat_map(|batch| &batch.steps);
+        self.shard_batches.keys().nth(1).is_none()
+            && !steps.any(|it| matches!(it.op, Op::Keyspace(_)))
+    }
+
     /// Forgets what the shards have said in this pass.
-    fn reset(&mut self) {
+    fn begin(&mut self, pass: ReadPass) {
+        (self.request_id, self.pass, self.too_old) = (None, pass, false);
+        self.lifetimes = Lifetimes::default();
         self.shard_batches.reset();
         self.follower_checks = FollowerChecks::default();
     }

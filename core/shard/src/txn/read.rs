@@ -14,16 +14,21 @@ use tallyport_model::{
     coverage,
     cpu_cost::CpuCost,
     protocol::{Confirmation, LeaderAck, ReadPass, ReadResult, Refusal, RequestId, ToCoordinator},
-    step::{Output, Step},
+    step::{Output, Step, UnixMillis},
 };
 
 use crate::{
     Effect, Leader,
     eval::plan::{Limits, Plan, RequestOutputs},
     ids::RoundId,
-    keyspace::expiry::Arrival,
+    keyspace::{
+        expiry::Arrival,
+        steps::{self, keyspace_ops},
+        sweep::Sweep,
+    },
     locks::{LockId, Mode},
-    mvcc::cache::BlockedRequest,
+    mvcc::{cache::BlockedRequest, census::ReadPoint, header::Value},
+    row_keys::Space,
     txn::context::txn_context,
 };
 
@@ -53,6 +58,8 @@ pub struct Reader {
     /// The round that confirms this leader, if one is needed.
     round: RoundId,
     arrival: Arrival,
+    /// See [`ReadPoint::expired_through`].
+    expired_through: Option<UnixMillis>,
     loads: usize,
     /// Set once it has met the intents. It waits for those that could commit at or below this. In a
     /// first pass that is the clock when it met them, which is above all that is known of any.
@@ -63,22 +70,27 @@ pub struct Reader {
 }
 
 impl Leader {
-    pub(crate) fn read(&mut self, request: ReadRequest, steps: Vec<Step>, clock: &mut Clock) {
+    pub(crate) fn read(&mut self, mut request: ReadRequest, steps: Vec<Step>, clock: &mut Clock) {
         if self.readers.contains_key(&request.request_id) {
             return;
         }
         let plan = Plan::new(steps, None, &mut self.cache);
         let (position, locks) = (None, Vec::new());
         // A second pass must not need a round, and its first has seen to the time.
-        let arrival = match request.pass {
-            ReadPass::Second => Arrival::By(clock.wall_limit()),
-            _ => self.arrival_from(request.from, clock),
+        let (arrival, expired_through) = match request.pass {
+            ReadPass::Second => (Arrival::By(clock.wall_limit()), None),
+            ReadPass::Expiring(time) => {
+                request.pass = ReadPass::Second;
+                (Arrival::By(time.saturating_add(1)), Some(time))
+            }
+            _ => (self.arrival_from(request.from, clock), None),
         };
         let mut reader = Reader {
             request,
             plan,
             round: RoundId::NONE,
             arrival,
+            expired_through,
             loads: 0,
             position,
             locks,
@@ -120,6 +132,19 @@ impl Leader {
             Ok(loads) => reader.loads = loads,
             Err(refusal) => return self.refuse_read(reader, refusal),
         }
+        if reader.expired_through.is_some()
+            && self.refusal_for_overdue_key(&reader.plan, clock) == Some(Refusal::Blocked)
+        {
+            return self.refuse_read(reader, Refusal::Blocked);
+        }
+        let mut swept = None;
+        if reader.loads == 0 {
+            let (arrival, through) = (&mut reader.arrival, reader.expired_through);
+            match self.sweep_for(&reader.plan, blocked_request, arrival, through, clock) {
+                Sweep::UnderWay => reader.loads = 1,
+                Sweep::Done(time) => swept = time,
+            }
+        }
         if reader.loads == 0 && !is_tried {
             reader.loads = self
                 .turn_budget
@@ -134,7 +159,7 @@ impl Leader {
                 reader.request.at = clock.reading();
             }
             let position = match reader.request.pass {
-                ReadPass::Second => reader.request.at,
+                ReadPass::Second | ReadPass::Expiring(_) => reader.request.at,
                 ReadPass::GuardCheck => Timestamp(0),
                 ReadPass::Alone | ReadPass::First => clock.issue(),
             };
@@ -153,7 +178,9 @@ impl Leader {
 
         // Find the newest commit on its keys. A read of one shard needs no coordinator to read again.
         let versions = reader.plan.keys().map(|id| self.cache[id].version);
-        let mut newest = versions.max().unwrap_or_default();
+        let spans_shard = keyspace_ops(&reader.plan.steps).next().is_some();
+        let of_any_key = spans_shard.then(|| self.cache.census.highest());
+        let mut newest = versions.chain(of_any_key).max().unwrap_or_default();
         match reader.request.pass {
             ReadPass::Alone if newest > reader.request.at => {
                 coverage::reached("a lone shard makes a read's second pass itself");
@@ -161,7 +188,7 @@ impl Leader {
                     (ReadPass::Second, newest, None);
                 return self.serve(reader, clock);
             }
-            ReadPass::Second => newest = newest.min(reader.request.at),
+            ReadPass::Second | ReadPass::Expiring(_) => newest = newest.min(reader.request.at),
             ReadPass::Alone | ReadPass::First | ReadPass::GuardCheck => {}
         }
 
@@ -169,7 +196,8 @@ impl Leader {
         if let Some(expected) = reader.plan.excess().filter(|&it| it > room) {
             return self.ask_for_room(reader, expected);
         }
-        let mut outputs = reader.plan.read(reader.request.at, &self.cache);
+        let point = ReadPoint { at: reader.request.at, expired_through: reader.expired_through };
+        let mut outputs = reader.plan.read(point, &self.cache);
         if let (ReadPass::GuardCheck, Some(outputs)) = (reader.request.pass, &mut outputs) {
             self.hide_unsettled(&reader.plan, outputs);
         }
@@ -180,9 +208,15 @@ impl Leader {
         let required_ack = reader.request.required_ack();
         let Reader { request: ReadRequest { from, request_id, at, .. }, plan, round, .. } = reader;
         let outputs = outputs.map(RequestOutputs::into_reply);
-        let reading = ReadResult { at, newest, outputs, required_ack };
+        let lifetimes = steps::lifetimes(&plan, point, swept, &self.cache, clock);
+        let reading = ReadResult { at, newest, outputs, lifetimes, required_ack };
         let max_read_ts = self.txn_records.cover(at, &self.tuning, &mut self.outbox);
-        let batch = max_read_ts.max(plan.certain_after(&self.cache));
+        let certain_after = match spans_shard {
+            true if self.entry_size().bytes > 0 => self.outbox.open_batch(),
+            true => self.outbox.open_batch().previous(),
+            false => plan.certain_after(&self.cache),
+        };
+        let batch = max_read_ts.max(certain_after);
         let message = ToCoordinator::Read { request_id, result: Ok(reading) };
         self.outbox.send_after_round(round, batch, Effect::Reply { to: from, message });
         plan.finish(&mut self.cache);
@@ -211,10 +245,28 @@ impl Leader {
             steps.filter_map(|(step, key)| self.locks.pending_write(key, step.op.field()));
         let blocks = |id: &LockId| self.locks.get(id).is_some_and(|it| it.blocks_reader(position));
         let mut blocking: Vec<_> = written.filter(blocks).collect();
+        if keyspace_ops(&plan.steps).next().is_some() {
+            blocking.extend(self.keys_in_doubt(plan).filter(blocks));
+        }
         // A request may name one counter many thousands of times.
         blocking.sort_unstable();
         blocking.dedup();
         blocking
+    }
+
+    /// The keys that an intent may create or delete, and that the plan counts or lists.
+    fn keys_in_doubt(&self, plan: &Plan) -> impl Iterator<Item = LockId> {
+        let ops: Vec<_> = keyspace_ops(&plan.steps).collect();
+        let requests = self.intents.values().flat_map(|intent| &intent.requests);
+        let in_doubt = requests.filter(move |request| {
+            let (id, key) = (request.lock.key, &self.cache[request.lock.key]);
+            let only_adds = matches!(request.mode, Mode::Add | Mode::Delegated);
+            request.lock.field.is_none()
+                && key.space == Space::Data
+                && !(only_adds && key.value != Value::Missing)
+                && ops.iter().any(|&op| steps::covers(op, id, &self.cache))
+        });
+        in_doubt.map(|request| request.lock.clone())
     }
 
     fn has_stuck_writer(&self, locks: &[LockId]) -> bool {

@@ -226,7 +226,7 @@ impl<'a> FeedCheck<'a> {
         ensure!(id == call.id(), WholeFeed, "{transaction:?} is {:?}", call.id());
         let is_too_early = Some(transaction.time) < self.earliest_time(commit);
         ensure!(!is_too_early, WholeFeed, "{transaction:?} was sent at {:?}", call.sent);
-        let named: BTreeSet<_> = call.steps().iter().map(|step| &step.key).collect();
+        let named = self.replay.keys_of(call);
         ensure!(keys.iter().all(|it| named.contains(&it.key)), WholeFeed, "{keys:?} has others");
         for key in named {
             let (old, new) = self.replay.keys[key].around(commit.at, commit.call);
@@ -286,7 +286,7 @@ impl<'a> FeedCheck<'a> {
             let (old, new) = self.replay.keys[key].around(commit.at, commit.call);
             old != new
         };
-        call.id().is_some() || call.steps().iter().any(|step| changes(&step.key))
+        call.id().is_some() || self.replay.keys_of(call).into_iter().any(changes)
     }
 }
 
