@@ -16,10 +16,15 @@
 
 mod fetch;
 mod roll_forward;
+mod timeline;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::{fetch::PageFetch, roll_forward::RollForward};
+pub use self::{
+    fetch::PageFetch,
+    roll_forward::RollForward,
+    timeline::{Dated, Doubt, Timeline, UNKNOWN_TIME},
+};
 use crate::{
     Blob, GroupId, Slot, SlotMap, SlotRange, Threshold, Timestamp,
     control::{ControlRequest, Page},
@@ -157,7 +162,7 @@ impl ShardCopy {
     }
 
     /// The answer to a [`changes_request`]: the shard's parts of transactions in commit order, and
-    /// the position up to which they are complete.
+    /// the position up to which they are complete. Only [`Dated`] can read their times.
     pub fn changes_in(
         &self,
         report: ShardReport,
@@ -167,12 +172,7 @@ impl ShardCopy {
         let QueryResult::Records { records, through } = report.result else {
             return Err(LogGap::Truncated);
         };
-        // A restore knows not to believe the latest of all times.
-        let parts = records.into_iter().map(|record| match record.is_time_in_doubt {
-            true => Transaction { time: UnixMillis::MAX, ..record.part },
-            false => record.part,
-        });
-        Ok((parts.collect(), through))
+        Ok((records.into_iter().map(timeline::mark_doubt).collect(), through))
     }
 }
 

@@ -31,7 +31,8 @@ pub struct ChangeRecord {
     pub part: Transaction,
     /// Where the other records are. The anchor names the participants, and they name the anchor.
     pub peers: Vec<Slot>,
-    /// The time was not known precisely, so the part's time may be too late.
+    /// The time was not known precisely, so the part's time may be too late. An anchor then adds
+    /// a record that has nothing but a sound time, which is the earliest that the commit can have had.
     pub is_time_in_doubt: bool,
     /// Which of the part's keys were hashes or sets, and were deleted or replaced as a whole.
     pub emptied: Vec<u32>,

@@ -13,7 +13,7 @@
 | [clock-erases-history](clock-erases-history.md) | A page that was dated far ahead counted as old once the hybrid clock had leapt, and is now kept for a whole period from when that is noticed. |
 | [clock-expiry](clock-expiry.md) | A fast leader expired keys early and a slow node gave them too short a life, and both now go by a majority of clocks. |
 | [clock-history-period](clock-history-period.md) | Setting history's period moved its cutoff by the leader's own clock, and now moves it by the time that a majority of clocks have reached. |
-| [clock-leap-cut-until](clock-leap-cut-until.md) | This bug is partly fixed: a restore now refuses a time before which a leap during a cut has hidden a commit, but it cannot see one whose own date is in doubt, as just after the leap. |
+| [clock-leap-cut-until](clock-leap-cut-until.md) | A leap of a leader's clocks during a cut could hide its commits from a restore, which now refuses such a time because every doubtful date has a lower bound. |
 | [clock-leap-until](clock-leap-until.md) | A restore believed the late dates that a leader gave after both of its clocks had leapt, and now believes only a date that another clock has come near. |
 | [clock-lone-dates](clock-lone-dates.md) | `--since` believed the dates of commits that only one clock vouched for, so it could leave some out or take in old ones, and it now goes by the moment at which clocks agreed again. |
 | [clock-lone-memory](clock-lone-memory.md) | A node's memory of the time settled a dispute between two clocks, and now only a third clock does. |
@@ -30,7 +30,7 @@
 | [clock-sleeping-participant](clock-sleeping-participant.md) | A participant that was suspended between a commit's Prepare and its Resolve dated its part too late, by as long as it had slept. |
 | [clock-slow-answer-until](clock-slow-answer-until.md) | A restore believed a date that was 399 ms late, because one slow answer seemed to confirm a fast clock which a prompt answer contradicted. |
 | [clock-slow-outlives](clock-slow-outlives.md) | While only two clocks ran and differed, a key was served until the earlier said that its time had come, and it is now refused once either does. |
-| [clock-small-error-until](clock-small-error-until.md) | This bug is open: a clock that is wrong by less than a reading can show misdates commits by that much, so a restore may leave out one that was acknowledged just before its time. |
+| [clock-small-error-until](clock-small-error-until.md) | A clock that is wrong by less than a reading can show misdates commits by that much, so a restore's time is defined as the feed's, and a cursor may be given in its place. |
 | [clock-small-leap](clock-small-leap.md) | A node deleted by readings of other clocks that its own counter had carried forward, and now deletes only by what those clocks have shown. |
 | [clock-spell-restart](clock-spell-restart.md) | A leader logged a position that the hybrid clock could fall below again, and its successor now starts above that position. |
 | [clock-step-until](clock-step-until.md) | A restore believed dates that were up to half a second late, from a leader whose wall clock had just stepped ahead. |

@@ -1,6 +1,6 @@
 # A leap during a cut hides commits from a restore
 
-This bug is partly fixed: a restore now refuses a time before which a leap during a cut has hidden a commit, but it cannot see one whose own date is in doubt, as just after the leap.
+A leap of a leader's clocks during a cut could hide its commits from a restore, which now refuses such a time because every doubtful date has a lower bound.
 
 **How it shows.** In the simulator, six nodes are cut in two, and both clocks of one leader leap by a second. Its shard commits, and half a second later so does a shard on the other side.
 The second commit comes first in the feed, and its date is believed. It is 511 ms after the first was acknowledged. A restore to any time between the two therefore has neither, and reports success. The state is still consistent.
@@ -25,3 +25,25 @@ The expected failure is that case. By its record, such a commit could as well ha
 Estimating its date from its timestamp and its shard's next believed commit has not been tried. That would fail where there is no next commit, as in this scenario.
 
 **What avoids it.** After a cut, if a node's clocks may have leapt in it, restore to a time before the cut or after it.
+
+## The rest of the fix
+
+The sections above describe the first fix. The claim that a doubtful commit could be bounded only by its shard's previous commit was wrong: its leader knows when it last heard the time.
+
+**The bound.** An anchor whose date is in doubt records the earliest of that date, its own clock and the last time that it heard, or the time that a majority has shown if that is later. With one wrong node, one of those is right.
+A participant records none, since it writes its part after the commit.
+
+| where to keep it | why not |
+|---|---|
+| a field of the record, or an enum in place of its flag | Every stored page of history would change. |
+| a new kind of item in a page | Scans, pieces and the answers to them would all have to carry it. |
+| a second record, with no keys and a sound date | This was chosen. A transaction may already have several records, the feed shows their latest date, and a participant's date is already a lower bound. |
+
+A backup of format 4 keeps a doubtful date too, so a time after it is accepted, and so is one before its bound. Both used to be refused when the commit was next to the end.
+An older backup has no bounds. There a doubtful commit is taken to follow the last sound date on its shard, so it refuses the times back to that. A cursor always works.
+
+**What the test found.** The scenario was given a leap of 5 seconds as well. There the hidden commit's date is sound, and it follows one that is dated 455 ms later. The first fix allowed 150 ms between the hidden date and the time asked for, so it still hid the commit from the first 150 ms after its own date.
+The allowance is now between the two dates, which is where disorder arises.
+
+**The tests.** `a_leap_during_a_cut_hides_no_commit_from_a_restore` runs the restore's own rules on the records of simulated nodes, for every millisecond. The rules are in `core/model/src/backup/timeline.rs`, and random timelines check that the times which a refusal names are accepted, and that reading only a few commits again changes no answer.
+It has not been run against a cut of real nodes.

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | [`create`] | copying the shards' pages, and then their changes |
 //! | [`restore`](mod@restore), [`replay`] | filling a cluster, and reading a backup as of one moment |
+//! | [`moment`] | choosing that moment, from a time or a cursor |
 //! | [`format`](mod@format), [`legacy`] | the files of a backup, and those of older formats |
 //! | [`store`] | a directory, or a bucket of S3-compatible storage |
 //! | [`patience`] | how long an outage of either is waited out |
@@ -14,6 +15,7 @@ mod create;
 mod format;
 mod jobs;
 mod legacy;
+mod moment;
 mod pace;
 mod patience;
 mod replay;

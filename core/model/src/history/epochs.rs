@@ -23,7 +23,7 @@ pub struct Epoch {
 
 /// For some range of timestamps, the sum of the IDs of the epochs that cover each, on all shards.
 /// A cursor has room for that, however many shards there are. It never changes within one past.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fingerprints(Vec<(Timestamp, u64)>);
 
 impl Fingerprints {
@@ -48,6 +48,23 @@ impl Fingerprints {
             sum = sum.wrapping_add(change);
         }
         Fingerprints(steps)
+    }
+
+    /// Knows none up to this timestamp, and may be [extended](Fingerprints::extend) from there.
+    pub fn unknown_through(at: Timestamp) -> Fingerprints {
+        Fingerprints(vec![(at, 0)])
+    }
+
+    /// Goes on up to `through`, with those of a range that begins no later than this one ends.
+    pub fn extend(&mut self, later: &Fingerprints, through: Timestamp) {
+        let steps = later.0.iter().copied().take_while(|(end, _)| *end < through);
+        for (end, sum) in steps.chain([(through, later.at(through))]) {
+            match self.0.last_mut() {
+                Some((known, _)) if *known >= end => {}
+                Some((known, same)) if *same == sum => *known = end,
+                _ => self.0.push((end, sum)),
+            }
+        }
     }
 
     /// The fingerprint of all that committed up to this timestamp, or 0 if a shard has not sealed it.

@@ -213,6 +213,11 @@ impl Clock {
         self.witnesses.is_alone || date.max(self.wall()) <= limit
     }
 
+    /// A wall time that has surely come, though any one node's clocks be wrong or have just leapt.
+    pub fn wall_passed(&self) -> UnixMillis {
+        ((self.heard.min(self.own_wall()).0 / 1_000_000) as UnixMillis).max(self.wall_reached())
+    }
+
     /// Supposes that this machine has slept, until other clocks have been read again. This is for a
     /// shard's only voter, which must go on if no other node answers.
     pub fn doubt(&mut self) {

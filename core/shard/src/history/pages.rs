@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use tallyport_model::{
     Blob, Clock, Slot,
     codec::{self, Malformed},
+    coverage,
     history::{ChangeRecord, Position, TimeBucket, Transaction},
     rows::{Change, Query, Range, Row},
     step::UnixMillis,
@@ -71,11 +72,24 @@ impl Pages {
         part: Transaction,
         peers: Vec<Slot>,
         emptied: Vec<u32>,
+        is_anchor: bool,
         clock: &Clock,
     ) {
         let is_time_in_doubt =
             !clock.is_time_precise() || clock.has_stepped_ahead() || !clock.is_borne_out(part.time);
-        let record = &ChangeRecord { part, peers, is_time_in_doubt, emptied };
+        let (position, earliest) = (part.position, || part.time.min(clock.wall_passed()));
+        // A participant records its part later, when a time that has passed says nothing of the commit.
+        let bound = (is_time_in_doubt && is_anchor).then(earliest);
+        self.add(&ChangeRecord { part, peers, is_time_in_doubt, emptied }, clock);
+        if let Some(time) = bound {
+            coverage::reached("history: a doubtful date is given a lower bound");
+            let (receipt, keys, peers, emptied) = Default::default();
+            let part = Transaction { position, time, receipt, keys };
+            self.add(&ChangeRecord { part, peers, is_time_in_doubt: false, emptied }, clock);
+        }
+    }
+
+    fn add(&mut self, record: &ChangeRecord, clock: &Clock) {
         let mut encoded = std::mem::take(&mut self.scratch);
         codec::encode_into(record, &mut encoded);
         self.add_item(TimeBucket::of(record.part.position.at), 0, &encoded, clock);

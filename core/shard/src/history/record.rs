@@ -109,7 +109,13 @@ impl Leader {
             let position = Position::of(attempt, stamp.at);
             let time = self.history.date(stamp.at, prepared_at, clock, &mut self.outbox);
             let part = Transaction { position, time, receipt, keys: Vec::new() };
-            self.history.pages.add_record(part, Vec::new(), Vec::new(), clock);
+            self.history.pages.add_record(
+                part,
+                Vec::new(),
+                Vec::new(),
+                prepared_at.is_none(),
+                clock,
+            );
         }
         plan.store_receipt(receipt, stamp, &mut self.cache, &mut self.outbox);
     }
@@ -175,7 +181,13 @@ impl Leader {
             let position = Position::of(attempt, at);
             let time = self.history.date(at, prepared_at, clock, &mut self.outbox);
             let part = Transaction { position, time, receipt: None, keys };
-            self.history.pages.add_record(part, peers.to_vec(), emptied, clock);
+            self.history.pages.add_record(
+                part,
+                peers.to_vec(),
+                emptied,
+                prepared_at.is_none(),
+                clock,
+            );
         }
     }
 }

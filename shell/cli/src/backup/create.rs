@@ -32,7 +32,7 @@ use tallyport_model::{
     },
     codec,
     control::{ControlRequest, ControlResponse, Page},
-    history::{Position, Seals},
+    history::{Fingerprints, Position, Seals},
     placement::{Condition, Overview},
     step::UnixMillis,
 };
@@ -46,6 +46,7 @@ use super::{
     },
     format_time,
     jobs::{Semaphore, Stage},
+    legacy,
     patience::{Patience, Stopped, TIMEOUT},
     store::{Outage, Store, Version},
 };
@@ -157,7 +158,15 @@ impl Backup {
                 (0..overview.shards.len()).map(|it| (!down.contains(&it)).then(|| files.clone()));
             let (cluster, changes) = (overview.status.cluster.clone(), Series::default());
             let (shards, seals) = (shards.collect(), vec![Seals::default(); overview.shards.len()]);
-            Manifest { id, cluster, shards, changes, checkpoints: None, seals }
+            Manifest {
+                id,
+                cluster,
+                shards,
+                changes,
+                checkpoints: None,
+                seals,
+                pasts: Fingerprints::default(),
+            }
         });
         let missing = manifest.missing_shards();
         ensure!(
@@ -350,12 +359,17 @@ impl Backup {
         self.for_each_shard(stage, |shard| self.copy_changes(shard, checkpoint, &open, stage))?;
         self.write_segment(&open, 1, checkpoint)?;
         // The nodes may have been put back to older disks between one shard's answer and the next.
-        self.for_each_shard(stage, |shard| self.take_lease(shard))?;
+        let grants = self.for_each_shard(stage, |shard| self.take_lease(shard))?;
+        let pasts = match self.excluded.shards.is_empty() {
+            true => Fingerprints::new(grants.iter().map(|grant| &grant.epochs[..])),
+            false => Fingerprints::default(),
+        };
 
         let changes = open.into_inner().expect("no holder panics").series;
         self.save(|manifest| {
             manifest.checkpoints = Some(checkpoint.extend(manifest.checkpoints, latest_wall));
             manifest.changes = changes.clone();
+            manifest.pasts.extend(&pasts, checkpoint.at);
         })
     }
 
@@ -475,7 +489,7 @@ impl Backup {
 
     fn lease_request(&self, shard: usize) -> ControlRequest {
         let (_, keep_after) = self.progress_of(shard);
-        let epochs_from = self.manifest().0.seals[shard].earliest();
+        let epochs_from = self.manifest().0.seals[shard].earliest().min(keep_after);
         ControlRequest::Lease(Lease {
             backup: self.id,
             keep_after,
@@ -566,7 +580,9 @@ fn find_backup_to_resume(store: &Store, follow: bool) -> Result<Option<(Manifest
         ensure!(store.prepare()?, not_empty());
         return Ok(None);
     };
-    let manifest = Manifest::decode(&stored.contents).with_context(not_empty)?;
+    let manifest = legacy::upgrade_manifest(&stored.contents).with_context(not_empty)?;
+    // A backup of format 2 has no seals, so nothing could show that the cluster still continues it.
+    ensure!(manifest.seals.len() == manifest.shards.len(), not_empty());
     ensure!(follow || manifest.checkpoints.is_none(), not_empty());
     Ok(Some((manifest, stored)))
 }

@@ -19,7 +19,7 @@ use tallyport_model::{
     backup::ShardCopy,
     codec,
     control::Entry,
-    history::{Seals, Transaction},
+    history::{Fingerprints, Seals, Transaction},
     step::UnixMillis,
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -27,7 +27,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::store::Store;
 use crate::shards;
 
-const VERSION: u64 = 3;
+const VERSION: u64 = 4;
 pub const MANIFEST: &str = "manifest.json";
 pub const PARTIAL: &str = "PARTIAL";
 /// The name of the series of segments.
@@ -58,6 +58,8 @@ pub struct Manifest {
     pub checkpoints: Option<[Checkpoint; 2]>,
     /// For each shard, what it must still have for the backup to go on. Older formats have none.
     pub seals: Vec<Seals>,
+    /// What a cursor of the feed needs besides its position, up to the latest checkpoint.
+    pub pasts: Fingerprints,
 }
 
 #[cfg(test)]

@@ -1,4 +1,5 @@
-//! Reading backups of older formats. Format 2 differs only in the last field of its manifest.
+//! Reading backups of older formats. Formats 2 and 3 differ in the last fields of their manifests,
+//! and keep no date for a commit whose date is in doubt.
 //!
 //! Format 1 is a directory with one snapshot and no changes.
 //! Each shard has one file, `shard-00000.pages`, in which every page follows its length and its
@@ -13,7 +14,14 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tallyport_model::{Timestamp, backup::ShardCopy, codec, control::Entry, step::UnixMillis};
+use tallyport_model::{
+    Timestamp,
+    backup::ShardCopy,
+    codec,
+    control::Entry,
+    history::{Fingerprints, Seals},
+    step::UnixMillis,
+};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::format::{
@@ -64,17 +72,33 @@ struct SecondManifest {
     granted: Timestamp,
 }
 
+#[derive(Serialize, Deserialize)]
+struct ThirdManifest {
+    id: u64,
+    cluster: Option<String>,
+    shards: Vec<Option<ShardFiles>>,
+    changes: Series,
+    checkpoints: Option<[Checkpoint; 2]>,
+    seals: Vec<Seals>,
+}
+
 #[cfg(test)]
-tallyport_golden::stored_types!(LegacyManifest, SecondManifest);
+tallyport_golden::stored_types!(LegacyManifest, SecondManifest, ThirdManifest);
 
 /// Reads a manifest of format 2 or later, in today's form.
 pub fn upgrade_manifest(text: &[u8]) -> Result<Manifest> {
-    if version_of(text)? != 2 {
-        return Manifest::decode(text);
-    }
-    let SecondManifest { id, cluster, shards, changes, checkpoints, .. } =
-        decode_manifest(2, text)?;
-    Ok(Manifest { id, cluster, shards, changes, checkpoints, seals: Vec::new() })
+    let ThirdManifest { id, cluster, shards, changes, checkpoints, seals } = match version_of(text)?
+    {
+        2 => {
+            let SecondManifest { id, cluster, shards, changes, checkpoints, .. } =
+                decode_manifest(2, text)?;
+            ThirdManifest { id, cluster, shards, changes, checkpoints, seals: Vec::new() }
+        }
+        3 => decode_manifest(3, text)?,
+        _ => return Manifest::decode(text),
+    };
+    let pasts = Fingerprints::unknown_through(checkpoints.map_or(Timestamp(0), |[_, it]| it.at));
+    Ok(Manifest { id, cluster, shards, changes, checkpoints, seals, pasts })
 }
 
 impl LegacyBackup {
@@ -99,6 +123,7 @@ impl LegacyBackup {
         let checkpoint = Checkpoint { at: Timestamp(0), time, retention_cutoff: *retention_cutoff };
         Ok(Manifest {
             seals: Vec::new(),
+            pasts: Fingerprints::default(),
             id: *id,
             cluster: None,
             shards: (0..).zip(files).map(shard).collect(),

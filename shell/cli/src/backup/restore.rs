@@ -10,7 +10,7 @@ use tallyport_client::Members;
 use tallyport_model::{
     Slot, SlotMap, codec,
     control::{ControlRequest, ControlResponse, Entry, RestorePhase},
-    step::UnixMillis,
+    history::Cursor,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -19,8 +19,9 @@ use super::{
     cluster::Cluster,
     format_time,
     jobs::Stage,
+    moment::{self, Moment, Until},
     patience::Patience,
-    replay::{Moment, Reader, Sink, Totals},
+    replay::{Reader, Sink, Totals},
     store::Store,
 };
 use crate::admin::Admin;
@@ -36,9 +37,10 @@ pub struct RestoreArgs {
     /// The directory or s3://BUCKET/PREFIX that `tallyport backup` wrote
     #[arg(long, value_name = "DIR")]
     from: PathBuf,
-    /// Restore to this moment, such as 2027-01-01T10:00:00Z [default: the latest in the backup]
-    #[arg(long, value_name = "TIME", value_parser = time)]
-    until: Option<UnixMillis>,
+    /// Restore to this time in the feed, such as 2027-01-01T10:00:00Z, or up to and including the
+    /// transaction with this cursor [default: the latest in the backup]
+    #[arg(long, value_name = "TIME|CURSOR", value_parser = until)]
+    until: Option<Until>,
     /// Only check that the backup is whole and can be restored, which needs no cluster
     #[arg(long)]
     check: bool,
@@ -52,9 +54,10 @@ pub struct RestoreArgs {
     cluster: ClusterArgs,
 }
 
-fn time(text: &str) -> Result<UnixMillis, &'static str> {
-    let time = text.trim().parse().map(jiff::Timestamp::as_millisecond);
-    time.map_err(|_| "write it in RFC 3339, such as 2027-01-01T10:00:00Z")
+fn until(text: &str) -> Result<Until, &'static str> {
+    let time = text.trim().parse().map(|time: jiff::Timestamp| Until::Time(time.as_millisecond()));
+    let until = time.ok().or_else(|| Cursor::parse(text.trim().as_bytes()).map(Until::Cursor));
+    until.ok_or("write a time in RFC 3339, such as 2027-01-01T10:00:00Z, or a cursor of the feed")
 }
 
 pub fn restore(args: RestoreArgs) -> Result<()> {
@@ -65,7 +68,7 @@ pub fn restore(args: RestoreArgs) -> Result<()> {
     let patience = Patience::new(!args.check);
     let store = Store::open(args.from.clone()).map(|store| store.with_patience(patience));
     let reader = store.and_then(|it| Reader::open(it, args.cluster.jobs)).with_context(refused)?;
-    let moment = reader.verify(args.until).with_context(refused)?;
+    let moment = moment::choose(&reader, args.until).with_context(refused)?;
     let warning = reader.manifest.warning();
     if let Some(warning) = &warning {
         println!("{warning}");
@@ -86,6 +89,7 @@ pub fn restore(args: RestoreArgs) -> Result<()> {
         let (first, latest) = (format_time(first.time), format_time(latest.time));
         println!("it can be restored to any time from {first} to {latest}");
     }
+    moment.edges.iter().for_each(|edges| println!("{edges}"));
     Ok(())
 }
 
@@ -122,6 +126,7 @@ fn restore_moment(
     stage.run(shards.into(), "shards", finish).with_context(unfinished)?;
     drop(stage);
     println!("restored {} into {shards} shards", describe(reader, moment, &totals));
+    moment.edges.iter().for_each(|edges| println!("{edges}"));
     Ok(())
 }
 

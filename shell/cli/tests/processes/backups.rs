@@ -111,6 +111,54 @@ fn a_backup_taken_under_load_is_restored_into_a_cluster_of_another_size() {
 }
 
 #[test]
+fn a_restore_ends_at_a_time_or_a_cursor_from_the_feed_and_names_both_sides_as_the_feed_does() {
+    let mut source = Cluster::start(3);
+    let (dir, mut client) = (source.path("backup"), Client::new(source.hosts()));
+    run(tallyport(&format!("history enable --retain 1d --host {}", source.host(0))));
+    run(backup(&source, &dir));
+    let mut follow = backup(&source, &dir);
+    follow.args(["--follow", "--interval", "200ms"]);
+    let _follower = Process::start(follow, &source.path("backup.log"));
+    let output = |mut command: Command| {
+        let output = command.output().unwrap();
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    };
+    let check = |until: &str| {
+        output(tallyport(&format!("restore --check --from {} --until {until}", dir.display())))
+    };
+
+    // Every cursor names the leaders of its time, so those change between the transactions.
+    for node in 0..3 {
+        let mark = Transaction::with_id(format!("mark-{node}")).add("marks", 1).add("{b}", 1);
+        client.run(&mark).unwrap();
+        source.kill(&[node]);
+        source.restart(node);
+        source.await_calm();
+    }
+    let feed = output(tallyport(&format!("changes --host {}", source.host(0))));
+    let feed: Vec<serde_json::Value> = feed.lines().map(|it| it.parse().unwrap()).collect();
+    let field = |line: usize, name: &str| feed[line][name].as_str().unwrap();
+    let name = |it| {
+        format!("{} at {}, cursor {}", field(it, "id"), field(it, "time"), field(it, "cursor"))
+    };
+    eventually("the last to be copied", || check(field(2, "time")).find("is whole"));
+    for (line, end) in [0, 1].into_iter().flat_map(|it| [(it, "time"), (it, "cursor")]) {
+        let (said, [kept, left_out]) = (check(field(line, end)), [line, line + 1].map(name));
+        let edges =
+            format!("last transaction kept: {kept}\nfirst transaction left out: {left_out}\n");
+        assert!(said.ends_with(&edges), "{said} lacks {edges}");
+    }
+
+    let target = Cluster::start(1);
+    let mut command = restore(&target, &dir);
+    command.args(["--until", field(1, "cursor")]);
+    assert!(output(command).contains(&name(2)));
+    let mut session = Session::open(target.host(0));
+    session.expect("MGET marks {b}", "[2 2]");
+    session.expect("PEEK mark-2", "nil");
+}
+
+#[test]
 fn a_continuous_backup_outlasts_every_node_and_is_restored_to_a_moment() {
     let mut source = Cluster::start(3);
     succeeds(source.workload("load peak --players 300"));

@@ -4,10 +4,11 @@ use std::{collections::BTreeMap, slice::from_ref, time::Duration};
 
 use tallyport_model::{
     Blob, GroupId, Timestamp,
-    backup::changes_request,
+    backup::{Dated, ShardCopy, Timeline, changes_request},
     control::{ControlRequest, ControlResponse, Retention},
     history::{
-        ChangeRecord, HistoryAnswer, HistoryRequest, Partition, Position, QueryResult, Start,
+        ChangeRecord, HistoryAnswer, HistoryRequest, Partition, Position, QueryResult, ShardReport,
+        Start,
     },
     request::{Answer, IdempotencyKey, Outcome, Request},
     step::{Lifetime, Op, Output, ReadOp, Test, UnixMillis, WriteOp},
@@ -881,6 +882,8 @@ fn a_fast_clock_dates_no_commit_while_the_third_node_is_only_slow_or_briefly_pau
 
 /// A commit, as its client and a backup see it.
 struct DatedCommit {
+    /// The dates of its records.
+    parts: Vec<Dated>,
     sent: UnixMillis,
     acknowledged: UnixMillis,
     /// It is `None` if a restore would not believe it.
@@ -926,7 +929,8 @@ impl Drill {
             waiting.retain(|&(call, ref key, sent)| {
                 let answer = self.run.cluster.history.calls[call].answer();
                 if let Some(Answer::Final(Outcome::Committed { .. })) = answer {
-                    let commit = DatedCommit { sent, acknowledged: now, date: None };
+                    let commit =
+                        DatedCommit { sent, acknowledged: now, date: None, parts: Vec::new() };
                     commits.insert(key.clone(), commit);
                 }
                 answer.is_none()
@@ -942,8 +946,13 @@ impl Drill {
             let Ok(Some(Answer::Control(responses))) = answer else { panic!("{answer:?}") };
             let [ControlResponse::History(report)] = &responses[..] else { panic!("no report") };
             let QueryResult::Records { records, through } = &report.result else { panic!("a gap") };
-            for ChangeRecord { part, .. } in records.iter().filter(|it| !it.is_time_in_doubt) {
-                commits.entry(part.keys[0].key.clone()).and_modify(|it| it.date = Some(part.time));
+            for ChangeRecord { part, is_time_in_doubt, .. } in records {
+                let Some(commit) = part.keys.first().and_then(|it| commits.get_mut(&it.key)) else {
+                    continue;
+                };
+                commit.date = Some(part.time).filter(|_| !is_time_in_doubt);
+                commit.parts = dated_parts(0, report);
+                commit.parts.retain(|it| it.position == part.position);
             }
             after = *through;
         }
@@ -951,9 +960,20 @@ impl Drill {
     }
 }
 
+/// What a restore learns from a shard's answer to a backup.
+fn dated_parts(shard: usize, report: &ShardReport) -> Vec<Dated> {
+    let after = Position::end_of(report.status.kept_after);
+    let (parts, _) = ShardCopy::default().changes_in(report.clone(), after).unwrap();
+    parts.iter().map(|part| Dated::of(shard, part, UnixMillis::MAX)).collect()
+}
+
 /// A restore to a time between a commit's acknowledgement and its date leaves that commit out.
 fn worst_believed_lateness(commits: &[DatedCommit]) -> i64 {
-    commits.iter().filter_map(|it| Some(it.date? - it.acknowledged)).max().unwrap_or(0)
+    let lateness = |commit: &DatedCommit| {
+        let sound = commit.parts.iter().filter(|it| it.is_sound);
+        sound.map(|it| it.time - commit.acknowledged).max()
+    };
+    commits.iter().filter_map(lateness).max().unwrap_or(0)
 }
 
 /// The next leader's reading of the first node grows too old, which leaves it two clocks.
@@ -997,13 +1017,19 @@ fn nor_one_from_a_fast_clock_that_only_a_slow_answer_seems_to_confirm() {
     }
 }
 
-/// An expected failure: see journal/bugs/clocks/clock-small-error-until.md.
+/// No reading can show so small an error, but a restore's time is the feed's and has the same one.
 #[test]
-#[should_panic(expected = "it is dated after its acknowledgement")]
-fn expected_failure_a_restore_believes_no_date_from_a_clock_that_is_a_little_fast() {
+fn a_restore_to_a_time_in_the_feed_is_exact_beside_a_clock_that_is_a_little_fast() {
     let commits = Drill::with_fast_clock(0, millis(40)).commits_after(|_| {});
-    let lateness = worst_believed_lateness(&commits);
-    assert!(lateness <= 0, "it is dated after its acknowledgement, by {lateness} ms");
+    assert!(worst_believed_lateness(&commits) > 0, "the clock dates commits after their replies");
+    let mut feed: Vec<_> = commits.into_iter().flat_map(|it| it.parts).collect();
+    feed.sort();
+    assert_eq!(feed.len(), 300);
+    let timeline = Timeline::new(feed.clone());
+    for until in feed.iter().flat_map(|it| [it.time - 1, it.time]) {
+        let first_later = feed.iter().find(|it| it.time > until).map(|it| it.position);
+        assert_eq!(timeline.first_left_out(until), Ok(first_later));
+    }
 }
 
 #[test]
@@ -1077,8 +1103,8 @@ fn a_restore_believes_no_date_from_two_clocks_that_have_just_leapt() {
 
 /// Cuts six nodes in two, and lets the clocks of one leap by so many seconds. After the wait, its
 /// side and then the other commit once each, 500 ms apart. Returns the first acknowledgement's time
-/// and both records.
-fn commits_across_a_cut(leap: usize, wait: Duration) -> (UnixMillis, [ChangeRecord; 2]) {
+/// and both records, and what a restore makes of them.
+fn commits_across_a_cut(leap: usize, wait: Duration) -> (UnixMillis, [ChangeRecord; 2], Timeline) {
     let mut run = cluster_with(6, |setup| (setup.shards, setup.skew) = (6, Duration::ZERO));
     run.configure_history(30 * DAY).unwrap();
     run.pass(seconds(5)).unwrap();
@@ -1108,31 +1134,45 @@ fn commits_across_a_cut(leap: usize, wait: Duration) -> (UnixMillis, [ChangeReco
     });
     run.pass(seconds(6)).unwrap();
 
-    let last = hybrid_time(&mut run);
+    let (last, mut parts) = (hybrid_time(&mut run), Vec::new());
     let records = shards.map(|shard| {
         let control = changes_request(after, last, Default::default());
         let answer = run.call(0, Request::Control { shard: Some(shard), control });
         let Ok(Some(Answer::Control(responses))) = answer else { panic!("{answer:?}") };
         let [ControlResponse::History(report)] = &responses[..] else { panic!("no report") };
         let QueryResult::Records { records, .. } = &report.result else { panic!("a gap") };
+        parts.extend(dated_parts(shard.0.into(), report));
         records[0].clone()
     });
-    (acknowledged[0], records)
+    (acknowledged[0], records, Timeline::new(parts))
 }
 
-/// A restore ends before the first believed date that is after its time, in the order of positions.
+/// A restore either has the first commit or is refused, for any time from that commit's in the feed. If
+/// that time is in doubt, the same holds from when the commit was acknowledged.
 fn assert_no_commit_is_hidden_across_a_cut(leap: usize) {
-    let (acknowledged, [first, second]) = commits_across_a_cut(leap, Duration::ZERO);
-    let is_hidden = second.part.position < first.part.position && !second.is_time_in_doubt;
-    let gap = second.part.time - acknowledged;
-    assert!(!is_hidden || gap <= 150, "it is ordered after a commit that is dated {gap} ms later");
+    let (acknowledged, [first, second], timeline) = commits_across_a_cut(leap, Duration::ZERO);
+    assert_eq!(second.part.position < first.part.position, leap > 0);
+    let from = if first.is_time_in_doubt { acknowledged } else { first.part.time };
+    for until in from..acknowledged + 8000 {
+        match timeline.first_left_out(until) {
+            Ok(left_out) => assert!(
+                left_out.is_none_or(|it| first.part.position < it),
+                "it is left out of a restore to {} ms after its acknowledgement",
+                until - acknowledged
+            ),
+            Err(doubt) => assert!(leap > 0 && doubt.last_possible == first.part.position),
+        }
+    }
+    for until in [acknowledged - 2000, acknowledged + 8000] {
+        assert!(timeline.first_left_out(until).is_ok(), "only times near the commits are refused");
+    }
 }
 
 /// A restore sees by these dates that the commits are out of order, and refuses the times between.
 #[test]
 fn commits_that_a_leap_has_put_out_of_order_are_rightly_dated_a_second_later() {
     for (leap, wait) in [(1, 1), (1, 4), (5, 1), (5, 4)] {
-        let (acknowledged, [first, second]) = commits_across_a_cut(leap, seconds(wait));
+        let (acknowledged, [first, second], _) = commits_across_a_cut(leap, seconds(wait));
         assert!(second.part.position < first.part.position && !first.is_time_in_doubt);
         assert!((first.part.time - acknowledged).abs() <= 150);
     }
@@ -1143,11 +1183,10 @@ fn a_cut_between_right_clocks_hides_no_commit_from_a_restore() {
     assert_no_commit_is_hidden_across_a_cut(0);
 }
 
-/// An expected failure: see journal/bugs/clocks/clock-leap-cut-until.md. The hidden commit's date is in doubt.
+/// The first commit's own date is in doubt, so only its lower bound shows that it may be hidden.
 #[test]
-#[should_panic(expected = "it is ordered after a commit that is dated")]
-fn expected_failure_a_leap_during_a_cut_hides_no_commit_from_a_restore() {
-    assert_no_commit_is_hidden_across_a_cut(1);
+fn a_leap_during_a_cut_hides_no_commit_from_a_restore() {
+    [1, 5].into_iter().for_each(assert_no_commit_is_hidden_across_a_cut);
 }
 
 #[test]

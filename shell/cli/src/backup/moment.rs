@@ -1,0 +1,355 @@
+//! Checking a backup, and choosing the prefix of its feed that is restored.
+//!
+//! [`Timeline`] has the rules for a time. A backup's changes do not fit in memory, so it is shown only
+//! the commits that can decide the matter. One pass over the segments says which those are.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Mutex,
+};
+
+use anyhow::{Result, anyhow, ensure};
+use tallyport_model::{
+    ClusterId,
+    backup::{Dated, Timeline, UNKNOWN_TIME},
+    history::{Cursor, Position, Transaction},
+    step::UnixMillis,
+};
+
+use super::{
+    format::{self, CHANGES, Segment},
+    format_time,
+    jobs::Stage,
+    replay::Reader,
+};
+
+/// A commit that is dated this long after the backup's latest checkpoint was dated by a wrong clock.
+const MISDATED_MILLIS: UnixMillis = 600_000;
+/// A refusal looks at so many parts on each side of the end, for times and cursors to name.
+const SEARCHED_PARTS: usize = 200_000;
+
+/// Where a restore is asked to end.
+#[derive(Debug, Clone, Copy)]
+pub enum Until {
+    /// With the last transaction that the feed dates no later than this.
+    Time(UnixMillis),
+    /// With the transaction that has this cursor.
+    Cursor(Cursor),
+}
+
+/// The state to restore, which is that after a prefix of the feed.
+pub struct Moment {
+    /// The last position that is restored.
+    pub last: Position,
+    /// The last transaction that is restored from the changes. Unlike `last`, it stays the same
+    /// while the backup grows.
+    pub last_change: Option<Position>,
+    pub time: UnixMillis,
+    pub retention_cutoff: UnixMillis,
+    /// If an end was asked for, the lines that name the transactions on both sides of it.
+    pub edges: Option<String>,
+    /// The segments that have changes up to there.
+    pub segments: Vec<String>,
+    pub bytes: u64,
+}
+
+/// The first and the last of some positions.
+type Span = Option<(Position, Position)>;
+
+/// What choosing a moment needs to know of one segment.
+struct Summary {
+    name: String,
+    span: Span,
+    /// Of the transactions that the feed shows.
+    visible: Span,
+    /// The last part that [can count against](Dated::is_suspect) the time to restore.
+    last_suspect: Option<Position>,
+    retention_cutoff: UnixMillis,
+    bytes: usize,
+}
+
+/// A backup whose segments have all been read once.
+struct Search<'a> {
+    reader: &'a Reader,
+    summaries: Vec<Summary>,
+    /// The pages were copied by this position, so no restore can end before it.
+    floor: Position,
+    /// For each shard, its first part that is surely after the time to restore.
+    first_late: BTreeMap<usize, Dated>,
+}
+
+/// Checks every byte of a backup, and finds the moment to restore.
+pub fn choose(reader: &Reader, until: Option<Until>) -> Result<Moment> {
+    let [first, latest] = reader.checkpoints;
+    let newest_page = reader.manifest.shards.iter().flatten().map(|it| it.copy.newest()).max();
+    let floor = Position::end_of(newest_page.unwrap_or_default());
+    let ceiling = Position::end_of(latest.at).max(floor);
+    let (time, cursor) = match until {
+        Some(Until::Time(time)) => (Some(time), None),
+        Some(Until::Cursor(cursor)) => (None, Some(position_of(reader, cursor, floor, ceiling)?)),
+        None => (None, None),
+    };
+    ensure!(
+        time.is_none_or(|time| (first.time..=latest.time).contains(&time)),
+        "it can be restored only to a time from {} to {}",
+        format_time(first.time),
+        format_time(latest.time)
+    );
+
+    let search = Search::run(reader, floor, time)?;
+    let late = search.first_late.values().map(|it| it.position.previous()).min();
+    let last = late.or(cursor).unwrap_or(ceiling);
+    let (last_change, first_left_out) = search.around(last, |it| it.span, |_| true)?;
+    if let Some(time) = time {
+        search.check_dates(last, last_change, time)?;
+    }
+    let edges = until.map(|_| search.edges(last)).transpose()?;
+    let kept_time = edges.as_ref().map(|(_, time)| time.unwrap_or(first.time));
+
+    // Outcomes that had expired when the first change after the end was copied may be missing.
+    let later = search.summaries.iter().filter(|it| first_left_out.is_some_and(|at| it.has(at)));
+    let retention_cutoff = later.map(|it| it.retention_cutoff.max(first.retention_cutoff)).min();
+    let is_needed = |it: &Summary| it.span.is_some_and(|(first, _)| first <= last);
+    let (needed, rest): (Vec<_>, Vec<_>) = search.summaries.into_iter().partition(is_needed);
+    Ok(Moment {
+        last,
+        last_change,
+        time: time.or(kept_time).unwrap_or(latest.time),
+        retention_cutoff: retention_cutoff.unwrap_or(latest.retention_cutoff),
+        edges: edges.map(|(lines, _)| lines),
+        segments: needed.into_iter().map(|it| it.name).collect(),
+        bytes: reader.manifest.bytes().saturating_sub(rest.iter().map(|it| it.bytes as u64).sum()),
+    })
+}
+
+/// The position of a cursor, if it is one of this backup's.
+fn position_of(
+    reader: &Reader,
+    cursor: Cursor,
+    floor: Position,
+    ceiling: Position,
+) -> Result<Position> {
+    let own = cursor_after(reader, cursor.after);
+    ensure!(cursor.cluster == own.cluster, "that cursor is from the feed of another cluster");
+    ensure!(
+        cursor.not_before.is_none(),
+        "give the cursor of a transaction, from its line in the feed"
+    );
+    ensure!(
+        (floor..=ceiling).contains(&cursor.after),
+        "it can be restored only to a cursor from {} to {}",
+        cursor_after(reader, floor).to_text(),
+        cursor_after(reader, ceiling).to_text()
+    );
+    ensure!(
+        cursor.past == own.past || cursor.past == 0 || own.past == 0,
+        "that cursor and this backup are from either side of a return to older disks"
+    );
+    Ok(cursor.after)
+}
+
+/// The same cursor as the feed gives, unless the backup is partial or of an older format.
+fn cursor_after(reader: &Reader, position: Position) -> Cursor {
+    let manifest = &reader.manifest;
+    let cluster = manifest.cluster.as_ref().and_then(|id| u64::from_str_radix(id, 16).ok());
+    manifest.pasts.cursor_after(ClusterId(cluster.unwrap_or(0)), position)
+}
+
+fn dated(reader: &Reader, shard: usize, part: &Transaction) -> Dated {
+    Dated::of(shard, part, reader.checkpoints[1].time.saturating_add(MISDATED_MILLIS))
+}
+
+fn parts(segment: &Segment) -> impl Iterator<Item = (usize, &Transaction)> + Clone {
+    segment.changes.iter().flat_map(|(shard, parts)| parts.iter().map(|part| (*shard, part)))
+}
+
+fn span_of<'a>(parts: impl Iterator<Item = (usize, &'a Transaction)> + Clone) -> Span {
+    let positions = parts.map(|(_, part)| part.position);
+    positions.clone().min().zip(positions.max())
+}
+
+impl Summary {
+    fn has(&self, position: Position) -> bool {
+        self.span.is_some_and(|(first, last)| (first..=last).contains(&position))
+    }
+}
+
+impl Search<'_> {
+    fn run(reader: &Reader, floor: Position, until: Option<UnixMillis>) -> Result<Search<'_>> {
+        let stage = Stage::new("checked", reader.jobs, Some(reader.manifest.bytes()));
+        reader.check_pages(&stage)?;
+        let (names, first_late) = (reader.manifest.changes.names(CHANGES), Mutex::default());
+        let summarize = |number: usize| {
+            let name = names[number].clone();
+            let (segment, bytes) = reader.read_segment(&name, &stage)?;
+            let mut last_suspect = None;
+            if let Some(until) = until {
+                let first_late: &mut BTreeMap<_, _> =
+                    &mut first_late.lock().expect("no holder panics");
+                let parts = parts(&segment).map(|(shard, part)| dated(reader, shard, part));
+                for part in parts.filter(|it| it.position > floor) {
+                    if part.is_after(until) {
+                        let first = first_late.entry(part.shard).or_insert(part);
+                        *first = part.min(*first);
+                    } else if part.is_suspect(until) {
+                        last_suspect = last_suspect.max(Some(part.position));
+                    }
+                }
+            }
+            let visible = span_of(parts(&segment).filter(|(_, part)| part.is_visible()));
+            let (span, retention_cutoff) = (span_of(parts(&segment)), segment.retention_cutoff);
+            Ok(Summary { name, span, visible, last_suspect, retention_cutoff, bytes })
+        };
+        let summaries = stage.run(names.len(), "segments", summarize)?;
+        let first_late = first_late.into_inner().expect("no holder panics");
+        Ok(Search { reader, summaries, floor, first_late })
+    }
+
+    /// Reads the chosen segments again.
+    fn visit(
+        &self,
+        is_chosen: impl Fn(&Summary) -> bool,
+        mut take: impl FnMut(Dated, &Transaction),
+    ) -> Result<()> {
+        let Reader { store, manifest, .. } = self.reader;
+        for summary in self.summaries.iter().filter(|it| is_chosen(it)) {
+            let (segment, _): (Segment, _) = format::read_file(store, manifest.id, &summary.name)?;
+            parts(&segment).for_each(|(shard, part)| take(dated(self.reader, shard, part), part));
+        }
+        Ok(())
+    }
+
+    /// Of the parts that count, the last position up to `last` and the first after it.
+    fn around(
+        &self,
+        last: Position,
+        span: impl Fn(&Summary) -> Span,
+        counts: impl Fn(&Transaction) -> bool,
+    ) -> Result<(Option<Position>, Option<Position>)> {
+        let (mut before, mut after) = (None, None);
+        let mut note = |position: Position| match position <= last {
+            true => before = before.max(Some(position)),
+            false => after = Some(after.unwrap_or(position).min(position)),
+        };
+        self.summaries.iter().filter_map(&span).flat_map(<[_; 2]>::from).for_each(&mut note);
+        let is_cut = |it: &Summary| span(it).is_some_and(|(from, to)| from <= last && last < to);
+        self.visit(is_cut, |_, part| _ = counts(part).then(|| note(part.position)))?;
+        Ok((before, after))
+    }
+
+    /// Reads every part of these commits.
+    fn visit_commits(
+        &self,
+        commits: &BTreeSet<Position>,
+        mut take: impl FnMut(Dated, &Transaction),
+    ) -> Result<()> {
+        let has_any = |it: &Summary| {
+            it.span.is_some_and(|(from, to)| commits.range(from..=to).next().is_some())
+        };
+        self.visit(has_any, |date, part| {
+            _ = commits.contains(&part.position).then(|| take(date, part))
+        })
+    }
+
+    /// Refuses a time if ending at `last` may keep a commit from after it, or leave out one from before.
+    fn check_dates(
+        &self,
+        last: Position,
+        last_change: Option<Position>,
+        until: UnixMillis,
+    ) -> Result<()> {
+        let mut commits: BTreeSet<_> =
+            last_change.filter(|it| *it > self.floor).into_iter().collect();
+        self.visit(
+            |it| it.last_suspect > Some(last),
+            |part, _| {
+                let late = self.first_late.get(&part.shard);
+                let is_cleared =
+                    !part.is_sound && late.is_some_and(|it| it.position <= part.position);
+                if part.position > last && part.is_suspect(until) && !is_cleared {
+                    commits.insert(part.position);
+                }
+            },
+        )?;
+        let mut parts: Vec<_> = self.first_late.values().copied().collect();
+        self.visit_commits(&commits, |part, _| parts.push(part))?;
+        match Timeline::new(parts.clone()).first_left_out(until) {
+            Ok(_) => Ok(()),
+            Err(_) => Err(self.refusal(parts, last, until)?),
+        }
+    }
+
+    /// Names the cursors on both sides of the doubt that these parts raise, and the nearest safe times.
+    fn refusal(
+        &self,
+        mut parts: Vec<Dated>,
+        last: Position,
+        until: UnixMillis,
+    ) -> Result<anyhow::Error> {
+        let (mut before, mut after) = (BTreeSet::new(), BTreeSet::new());
+        self.visit(
+            |it| it.span.is_some_and(|(_, to)| to > self.floor),
+            |part, _| {
+                let side = if part.position <= last { &mut before } else { &mut after };
+                side.extend(Some(part).filter(|it| it.position > self.floor));
+                (before.len() > SEARCHED_PARTS).then(|| before.pop_first());
+                (after.len() > SEARCHED_PARTS).then(|| after.pop_last());
+            },
+        )?;
+        let doubt = Timeline::new(parts.clone()).first_left_out(until).err();
+        parts.extend(before.into_iter().chain(after));
+        let timeline = Timeline::new(parts);
+        let doubt = timeline.first_left_out(until).err().or(doubt).expect("the time was refused");
+
+        let ([first, latest], accepted) = (self.reader.checkpoints, timeline.accepted_times());
+        let earlier =
+            accepted.iter().map(|it| *it.end()).rfind(|it| (first.time..until).contains(it));
+        let later =
+            accepted.iter().map(|it| *it.start()).find(|it| (until + 1..=latest.time).contains(it));
+        let times: Vec<_> = earlier.into_iter().chain(later).map(format_time).collect();
+        let times = match times.is_empty() {
+            true => String::new(),
+            false => format!(", or choose another time, such as {}", times.join(" or ")),
+        };
+        let cursor = |position| cursor_after(self.reader, position).to_text();
+        Ok(anyhow!(
+            "a wrong clock or a stalled leader has dated some commits, so it is not known which came \
+             before that time; give --until {} to leave them all out, or --until {} to keep them all \
+             with whatever lies between{times}",
+            cursor(doubt.last_sure.unwrap_or(self.floor)),
+            cursor(doubt.last_possible)
+        ))
+    }
+
+    /// Names the last transaction that is kept and the first that is left out. Also returns the time
+    /// of the former, if that is known.
+    fn edges(&self, last: Position) -> Result<(String, Option<UnixMillis>)> {
+        let (kept, left_out) = self.around(last, |it| it.visible, Transaction::is_visible)?;
+        let kept = kept.filter(|it| *it > self.floor);
+        let mut found = BTreeMap::<Position, (UnixMillis, Option<String>)>::new();
+        self.visit_commits(&kept.into_iter().chain(left_out).collect(), |date, part| {
+            let (time, id) = found.entry(part.position).or_default();
+            *time = date.time.max(*time);
+            if let Some((name, _)) = &part.receipt {
+                *id = Some(String::from_utf8_lossy(name).escape_debug().to_string());
+            }
+        })?;
+        let time_of = |position| Some(found[&position].0).filter(|it| *it != UNKNOWN_TIME);
+        let cursor = |position| cursor_after(self.reader, position).to_text();
+        let describe = |position| {
+            let id = found[&position].1.as_deref().unwrap_or("(no ID)");
+            let time = time_of(position).map_or("an unknown time".into(), format_time);
+            format!("{id} at {time}, cursor {}", cursor(position))
+        };
+        let snapshot = || format!("the last in the snapshot, cursor {}", cursor(self.floor));
+        let lines = format!(
+            "last transaction kept: {}\nfirst transaction left out: {}",
+            kept.map_or_else(snapshot, describe),
+            left_out.map_or_else(|| "none that the backup has".into(), describe)
+        );
+        Ok((lines, kept.and_then(time_of)))
+    }
+}
+
+#[cfg(test)]
+mod tests;
