@@ -5,7 +5,8 @@ use std::time::Duration;
 use tallyport_model::{
     Blob, ClusterId, GroupId, SlotMap, Timestamp,
     backup::{
-        ExcludedShards, Export, Lease, LogGap, PageFetch, RollForward, ShardCopy, changes_request,
+        Dated, ExcludedShards, Export, Lease, LogGap, PageFetch, RollForward, ShardCopy,
+        changes_request,
     },
     control::{Content, ControlRequest, ControlResponse, Entry, Page, Pin, PinId},
     history::{Epoch, HistoryRequest, Position, QueryResult, Seals, Transaction},
@@ -59,7 +60,18 @@ impl Backup {
         self.pages.push(page);
     }
 
+    /// The parts that have a key or an outcome.
     pub fn changes(&self, harness: &mut Harness) -> Result<Vec<Transaction>, LogGap> {
+        let mut parts = self.parts(harness)?;
+        parts.retain(|part| !part.keys.is_empty() || part.receipt.is_some());
+        Ok(parts)
+    }
+
+    fn dates(&self, harness: &mut Harness) -> Vec<Dated> {
+        self.parts(harness).unwrap().iter().map(|part| Dated::of(0, part, i64::MAX)).collect()
+    }
+
+    fn parts(&self, harness: &mut Harness) -> Result<Vec<Transaction>, LogGap> {
         let (after, last) = (Position::end_of(self.copy.start), lease(harness).start);
         let response = ask(harness, changes_request(after, last, self.excluded.clone()));
         let ControlResponse::History(report) = response else { panic!("no changes") };
@@ -112,8 +124,10 @@ fn a_backup_does_not_believe_a_date_from_clocks_in_dispute() {
     }
     clock.set_witnesses(witnesses);
     assert_eq!(harness.run("SET b 2"), "ok");
-    let changes = backup.changes(&mut harness).unwrap();
-    assert_eq!(Vec::from_iter(changes.iter().map(|it| it.time == i64::MAX)), [false, true]);
+    let [before, doubtful, bound] = backup.dates(&mut harness)[..] else { panic!("no bound") };
+    assert_eq!([before, doubtful, bound].map(|it| it.is_sound), [true, false, true]);
+    // The other clock dates the commit, and may be the wrong one.
+    assert!(bound.position == doubtful.position && bound.time <= doubtful.time - 14_000);
     harness.pass(6000);
 }
 
@@ -141,7 +155,7 @@ fn a_backup_does_not_believe_a_date_from_clocks_that_are_a_second_apart() {
     );
     clock.set_witnesses(witnesses);
     assert_eq!(harness.run("SET b 1"), "ok");
-    assert_eq!(backup.changes(&mut harness).unwrap()[0].time, i64::MAX);
+    assert!(!backup.dates(&mut harness)[0].is_sound);
     harness.pass(6000);
 }
 
@@ -170,7 +184,7 @@ fn a_backup_does_not_believe_the_date_of_an_only_voter_that_may_have_slept() {
     // That reading still counts, though no other has come.
     harness.pass(1100);
     assert_eq!(harness.run("SET b 1"), "ok");
-    assert_eq!(backup.changes(&mut harness).unwrap()[0].time, i64::MAX);
+    assert!(!backup.dates(&mut harness)[0].is_sound);
     harness.shard('b').clock.set_witnesses(wall_time::Witnesses::alone());
     harness.pass(6000);
 }

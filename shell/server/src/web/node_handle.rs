@@ -25,10 +25,13 @@ pub struct NodeHandle {
 }
 
 impl NodeHandle {
+    /// Attaching the same node again changes nothing.
     pub fn attach(&self, node: Weak<Shared>) {
-        let mut readiness = self.readiness.lock().expect("a panic stops the node");
-        *readiness = (readiness.0 + 1, None);
-        *self.node.lock().expect("a panic stops the node") = node;
+        let mut attached = self.node.lock().expect("a panic stops the node");
+        if !attached.ptr_eq(&node) {
+            let mut readiness = self.readiness.lock().expect("a panic stops the node");
+            (*attached, *readiness) = (node, (readiness.0 + 1, None));
+        }
     }
 
     pub(super) fn readiness(&self) -> (u64, Option<Readiness>) {
@@ -60,5 +63,20 @@ impl NodeHandle {
             self.with_node(|node| node.console_requests.abandon(ticket))?;
             Err(Reply::text(503, "the node did not answer\n"))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_stays_ready_although_it_is_attached_again_and_again() {
+        let handle = NodeHandle::default();
+        let (run, _) = handle.readiness();
+        handle.attach(Weak::new());
+        handle.set_readiness(run, Some(Readiness::CaughtUp));
+        handle.attach(Weak::new());
+        assert_eq!(handle.readiness().1, Some(Readiness::CaughtUp));
     }
 }
