@@ -11,7 +11,7 @@ mod hashes;
 pub mod history;
 mod introspection;
 mod keys;
-mod scans;
+pub mod scans;
 pub mod server;
 mod sets;
 pub mod slowlog;

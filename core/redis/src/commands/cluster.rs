@@ -2,6 +2,9 @@
 //!
 //! In Redis a node is either a master or one master's replica. Here each node leads some shards and
 //! follows others, so `SLOTS` and `SHARDS` give it both roles, and `NODES` calls every node a master.
+//!
+//! Clients differ in which nodes they then take for masters, but all take the leader of slot 0 for one.
+//! So when they ask each master for its keys, that node answers for all, and the others have none.
 
 use std::{collections::BTreeMap, fmt::Write};
 
@@ -25,6 +28,9 @@ pub const COMMANDS: &[Command] = &[
     Command::new("readwrite", 1, Keys::None, Alone(|client, _| set_read_only(client, false)))
         .doc("", "Undoes READONLY."),
 ];
+
+pub const NO_LISTER: &str =
+    "UNAVAILABLE slot 0 is changing its leader, which answers for all keys on this port; try again";
 
 const DISABLED: &str =
     "ERR This instance has cluster support disabled on this port; see --cluster-listen";
