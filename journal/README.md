@@ -12,6 +12,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [cpu-per-trade](decisions/cpu-per-trade.md) | Where the CPU went, and each try at getting it back. |
 | [cache-misses](decisions/cache-misses.md) | Winning back some of the CPU that admission control and the lock table cost. |
 | [performance-runs](decisions/performance-runs.md) | Later runs on three nodes, and what the fixes for correctness cost. |
+| [stored-formats](decisions/stored-formats.md) | Fixtures, golden bytes, and migrations that may be killed at any point. |
 | [slot-map](decisions/slot-map.md) | One table of who owns which slots, and shards that know their ranges. |
 | [first-measurements](decisions/first-measurements.md) | The runs at the end of the first round of work, and other databases. |
 | [twice-the-trades](decisions/twice-the-trades.md) | Pinning, polling, huge pages and a profile for the compiler: what each gave, and what is left. |
@@ -77,6 +78,8 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [copies-and-moves](decisions/copies-and-moves.md) | Telling a moved node from a copy, and a copied cluster from its original. |
 | [worker](decisions/worker.md) | What is pure, and what a turn costs. |
 | [threads-and-sockets](decisions/threads-and-sockets.md) | Who owns a connection, and how few wake-ups will do. |
+| [unread-pipelines](decisions/unread-pipelines.md) | Why the input of a client that is not reading goes to the disk, and every place where a node closes a connection. |
+| [time-at-the-head](decisions/time-at-the-head.md) | When the deadline of a command in a long pipeline begins. |
 | [pipelines](decisions/pipelines.md) | Many callers on one connection: overlapping commands with IDs, and committing plain writes in groups. |
 
 | clusters | |
