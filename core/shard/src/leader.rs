@@ -27,13 +27,16 @@ use crate::{
     context::{Caller, context},
     history::History,
     ids::{BatchId, LoadId, RoundId},
-    keyspace::scan::Scans,
+    keyspace::{expiry, gate::Gate, scan::Scans, sweep::Polled},
     limits::{
         entry_size::EntrySize, full_disk::ReceiptAllowance, large_edits::LargeEdits,
         log_queue::LogQueue, turn_budget::TurnBudget,
     },
     locks::{LockTable, ShardRank},
-    mvcc::cache::{self, BlockedRequest, Cache},
+    mvcc::{
+        cache::{self, BlockedRequest, Cache},
+        census::Census,
+    },
     outbox::Outbox,
     row_keys::{self, RecordRow},
     txn::{
@@ -68,6 +71,8 @@ pub struct Leader {
     /// Reads that wait for a load or for news of an intent.
     pub(crate) readers: HashMap<RequestId, Reader>,
     pub(crate) scans: Scans,
+    pub(crate) gate: Gate,
+    pub(crate) polled: Polled,
     pub(crate) pins: Pins,
     pinned_reads: PinnedReads,
     pub(crate) restoration: Restoration,
@@ -125,14 +130,16 @@ impl Leader {
     ) -> Result<Leader, Malformed> {
         let now = clock.now();
         transferee.read_pages(usize::MAX, now)?;
-        let Standby { tuning, mut txn_records, cache, restoration, rows, followed, .. } =
+        let Standby { tuning, mut txn_records, mut cache, restoration, rows, followed, .. } =
             transferee;
         txn_records.become_leader();
         clock.observe(txn_records.start());
+        let highest_commit = txn_records.marks().highest_commit;
+        cache.census = Census::after(highest_commit, Some(expiry::latest_passed(clock)));
         let mut leader = Leader {
             node: None,
             range: SlotRange::ALL,
-            delegated_sums: DelegatedSums::new(txn_records.marks().highest_commit),
+            delegated_sums: DelegatedSums::new(highest_commit),
             locks: LockTable::new(&tuning),
             reservations: Reservations::default(),
             rank: ShardRank::default(),
@@ -144,6 +151,8 @@ impl Leader {
             jobs: HashMap::default(),
             readers: HashMap::default(),
             scans: Scans::default(),
+            gate: Gate::default(),
+            polled: Polled::default(),
             pins: Pins::default(),
             pinned_reads: PinnedReads::default(),
             restoration,
@@ -177,6 +186,9 @@ impl Leader {
                 _ => unreachable!("the standby has read the other rows"),
             };
             recovered.map_err(|error| error.in_row(name))?;
+        }
+        for intent in leader.intents.values().filter(|intent| intent.spans_shard()) {
+            leader.gate.close(intent.holder.owner, None);
         }
         leader.cache.records_history = leader.history.is_recording();
         if followed > BatchId::NONE {
@@ -237,7 +249,7 @@ impl Leader {
             }
             ToShard::Status { attempt, status } => self.apply_status(attempt, status, clock),
             ToShard::KeyScan { request_id, scope } => {
-                self.scan(Caller { from, request_id }, scope, now)
+                self.scan(Caller { from, request_id }, scope, clock)
             }
             ToShard::Control { request_id, control } => {
                 self.handle_control(Caller { from, request_id }, *control, clock)
@@ -291,6 +303,10 @@ impl Leader {
         self.resume_log_queue(clock);
         self.resume_deferred(clock);
         self.resume_awaiting_clocks(clock);
+        for request in self.polled.take_due(now) {
+            self.wake(request, clock);
+            self.wake_waiters(clock);
+        }
         self.poll_expiry_index(clock);
         self.receipt_gc.tick(clock, &mut self.outbox);
         self.history.tick(clock, context!(self));
@@ -300,7 +316,7 @@ impl Leader {
             self.sweep_jobs(clock);
             self.sweep_readers(now);
             self.answer_open_pins(clock);
-            self.sweep_pins(now);
+            self.sweep_pins(clock);
             for request in std::mem::take(&mut self.pins.held_back) {
                 self.wake(request, clock);
             }
@@ -337,6 +353,7 @@ impl Leader {
             self.turn_budget.deadline(),
             expiry_index,
             self.awaiting_clocks.deadline(&self.outbox),
+            self.polled.deadline(),
             self.receipt_gc.deadline(),
             self.history.deadline(),
             self.batch_due,

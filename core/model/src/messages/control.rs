@@ -46,6 +46,9 @@ pub struct Pin {
     pub id: PinId,
     /// The snapshot's timestamp.
     pub at: Timestamp,
+    /// The snapshot has no key whose time is this or earlier, even if it was deleted above `at`. Every
+    /// other key that had expired by then would be half of something, so a shard that has one fails.
+    pub expired_through: Option<UnixMillis>,
 }
 
 /// A request to a shard's leader. A pin is made in two rounds, `OpenPin` and then `FixPin`.
@@ -153,8 +156,9 @@ pub struct Retention {
 pub enum ControlResponse {
     /// The request has been carried out.
     Done,
-    /// The pin is open, and must be fixed at this timestamp or later.
-    Clock(Timestamp),
+    /// The pin is open, and must be fixed at this timestamp or later. No key with a later time than
+    /// this has expired.
+    Clock(Timestamp, UnixMillis),
     /// One output for each answered step of a pinned read.
     Outputs(Vec<Output>),
     /// The answer to an `Export`.

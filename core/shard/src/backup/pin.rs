@@ -4,7 +4,8 @@
 //! 1. **Open.** From now on no version is forgotten. Once the keys that were overdue have been
 //!    deleted, the coordinator hears this leader's clock, which is then above those deletions.
 //! 2. **Fix.** The clock rises to the pin's timestamp, so whatever prepares later commits above it.
-//!    The intents that are already here may commit below it, so each must end first.
+//!    The intents that are already here may commit below it, so each must end first. Then the keys
+//!    whose time had passed on any shard are deleted here too, and the pin includes those deletions.
 //! 3. One more batch is stored. The engine now has every commit up to the timestamp, and the log
 //!    has a read-timestamp bound that keeps every successor above it.
 //! 4. The engine's view is frozen. It may also hold later commits, but all of those are still in
@@ -28,11 +29,13 @@ use crate::{
     Effect,
     context::{Caller, Context},
     ids::BatchId,
-    keyspace::expiry::Arrival,
+    keyspace::expiry::{self, Arrival},
     mvcc::{
         cache::{BlockedRequest, Cache},
+        census::ReadPoint,
         header::Value,
     },
+    outbox::Outbox,
     row_keys::{self, Space},
 };
 
@@ -70,8 +73,8 @@ struct PinEntry {
     expires_at: Instant,
     /// Who waits to hear this leader's clock, until the overdue keys have been deleted.
     opener: Option<Caller>,
-    /// Its timestamp, and who waits to hear that it is ready.
-    fixed: Option<(Timestamp, Caller)>,
+    /// Its moment, and who waits to hear that it is ready.
+    fixed: Option<(Pin, Caller)>,
     state: PinState,
 }
 
@@ -105,8 +108,8 @@ impl Pins {
     /// The pin's snapshot, if it is ready.
     pub fn frozen(&self, pin: Pin) -> Option<&PinnedSnapshot> {
         match self.held.get(&pin.id)? {
-            PinEntry { state: PinState::Ready(frozen), fixed: Some((at, _)), .. }
-                if *at == pin.at =>
+            PinEntry { state: PinState::Ready(frozen), fixed: Some((fixed, _)), .. }
+                if *fixed == pin =>
             {
                 Some(frozen)
             }
@@ -116,7 +119,7 @@ impl Pins {
 
     /// The pin with this name, if it has been given its timestamp.
     pub fn find(&self, id: PinId) -> Option<Pin> {
-        self.held.get(&id)?.fixed.map(|(at, _)| Pin { id, at })
+        self.held.get(&id)?.fixed.map(|(pin, _)| pin)
     }
 
     /// The intents for which this pin still waits.
@@ -173,7 +176,8 @@ impl Pins {
             if ctx.cache.expiry_index.has_reported_all(held.opened_in, opened_by) {
                 held.opener = None;
                 // A deposed leader's clock may be below its successor's commits.
-                let reply = opener.reply(ControlResponse::Clock(clock.reading()));
+                let time = expiry::latest_passed(clock);
+                let reply = opener.reply(ControlResponse::Clock(clock.reading(), time));
                 ctx.outbox.send_confirmed(BatchId::NONE, reply);
             } else {
                 coverage::reached("a pin waits for overdue keys to be deleted");
@@ -207,7 +211,7 @@ impl Pins {
         };
         let is_open = matches!(held.state, PinState::Open);
         if is_open || pin.id.is_backup() {
-            held.fixed = Some((pin.at, caller));
+            held.fixed = Some((pin, caller));
         }
         if is_open {
             held.state =
@@ -233,14 +237,7 @@ impl Pins {
         }
         for held in self.held.values_mut() {
             match &mut held.state {
-                PinState::Draining(open) => {
-                    open.retain(|attempt| ctx.intents.contains(attempt));
-                    if open.is_empty() {
-                        let batch = ctx.outbox.open_batch();
-                        ctx.outbox.expedite(batch);
-                        held.state = PinState::Storing { batch };
-                    }
-                }
+                PinState::Draining(open) => open.retain(|attempt| ctx.intents.contains(attempt)),
                 PinState::Storing { batch } if *batch <= ctx.cache.stored() => {
                     self.views_opened += 1;
                     let view = self.views_opened;
@@ -252,6 +249,20 @@ impl Pins {
         }
     }
 
+    /// The pins that wait for no more intents, and have yet to be [stored](Pins::store).
+    pub fn drained(&self) -> Vec<Pin> {
+        let is_drained =
+            |held: &&PinEntry| matches!(&held.state, PinState::Draining(open) if open.is_empty());
+        self.held.values().filter(is_drained).filter_map(|held| Some(held.fixed?.0)).collect()
+    }
+
+    /// Takes a pin whose commits have all been applied to its third stage.
+    pub fn store(&mut self, id: PinId, outbox: &mut Outbox) {
+        let batch = outbox.open_batch();
+        outbox.expedite(batch);
+        self.held.get_mut(&id).expect("it is drained").state = PinState::Storing { batch };
+    }
+
     /// Finishes the pin that asked for this view. `retention_cutoff` is that of the shard's receipts.
     pub fn view_opened(&mut self, opened: u64, retention_cutoff: UnixMillis, ctx: &mut Context) {
         let awaits =
@@ -259,8 +270,8 @@ impl Pins {
         let Some((&id, held)) = self.held.iter_mut().find(|(_, held)| awaits(held)) else {
             return;
         };
-        let (at, caller) = held.fixed.expect("only a fixed pin is frozen");
-        let Some(frozen) = PinnedSnapshot::new(at, opened, retention_cutoff, ctx.cache) else {
+        let (pin, caller) = held.fixed.expect("only a fixed pin is frozen");
+        let Some(frozen) = PinnedSnapshot::new(pin, opened, retention_cutoff, ctx.cache) else {
             self.release(id, ctx);
             return ctx.outbox.send(caller.reply(ControlResponse::Lost));
         };
@@ -293,19 +304,25 @@ impl Pins {
 }
 
 impl PinnedSnapshot {
-    /// Makes the patch by undoing every commit above `at`, unless the patch would be too large.
+    /// Makes the patch by undoing every commit above `at`, unless the patch would be too large or
+    /// the snapshot would have half of some keys that expire together.
     fn new(
-        at: Timestamp,
+        Pin { at, expired_through, .. }: Pin,
         view: u64,
         retention_cutoff: UnixMillis,
         cache: &Cache,
     ) -> Option<PinnedSnapshot> {
         let (mut patch, mut bytes, mut key_count) = (BTreeMap::new(), 0, cache.key_count);
+        let point = ReadPoint { at, expired_through };
+        if expired_through.is_some() && cache.census.is_torn_at(point) {
+            coverage::reached("a pin falls between keys that expire together");
+            return None;
+        }
         let later = cache.recently_written().filter(|&id| cache[id].version > at);
         for id in later.collect::<HashSet<_>>() {
             coverage::reached("a pin undoes a later commit");
             let key = &cache[id];
-            let (then, head) = (cache.rewind(id, at)?, key.row());
+            let (then, head) = (cache.rewind_to(id, point)?, key.row());
             bytes += then.logged_bytes(key);
             if bytes > MAX_PATCH_BYTES {
                 return None;

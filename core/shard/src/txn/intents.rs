@@ -119,6 +119,11 @@ impl Intent {
         }
     }
 
+    /// Whether it has counted, listed or flushed all of the shard's keys.
+    pub fn spans_shard(&self) -> bool {
+        crate::keyspace::steps::keyspace_ops(&self.plan.steps).next().is_some()
+    }
+
     /// Whether it may change this key.
     pub fn writes(&self, key: &Blob) -> bool {
         self.plan.steps.iter().any(|step| step.op.writes() && step.key == *key)

@@ -37,3 +37,4 @@ mod script;
 mod shard;
 mod slow_log;
 mod transferee;
+mod whole_keyspace;
