@@ -106,6 +106,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [swarm-testing](decisions/swarm-testing.md) | Drawing features together, judging every reply, and how soon planted bugs are found. |
 | [larger-workloads](decisions/larger-workloads.md) | Large values, restores and commands that read first, in the simulator and on real processes. |
 | [cargo-mutants](decisions/cargo-mutants.md) | Every operator changed in turn, and the tests that were missing. |
+| [quick-tests](decisions/quick-tests.md) | Stages side by side, which defect scripts can gate the tests, and real power cuts. |
 | [invariants](decisions/invariants.md) | Each rule taken out in turn, to see that a test fails. |
 | [audit-runs](decisions/audit-runs.md) | Each run of the check of the promises, and what it found. |
 | [changes-to-fd0a86f8](decisions/changes-to-fd0a86f8.md) | Every fix and change up to that commit, in a line each. |
