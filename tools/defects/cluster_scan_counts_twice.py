@@ -10,7 +10,7 @@ WALLETS = 500
 
 class ClusterMode(Cluster):
     def flags(self, node):
-        return [*super().flags(node), "--cluster-listen", f"127.0.0.1:{self.mode_port(node)}"]
+        return super().flags(node) | {"--cluster-listen": f"127.0.0.1:{self.mode_port(node)}"}
 
     def mode_port(self, node):
         return self.port + 30 + node

@@ -5,4 +5,5 @@
 mod edit;
 mod ordered;
 pub mod plan;
+pub mod probe;
 pub mod sample;

@@ -154,9 +154,13 @@ impl Op {
     pub fn may_add_data(&self) -> bool {
         match self {
             Op::Delete { .. } | Op::Keyspace(_) => false,
-            Op::WriteOp { edit, .. } => {
-                !matches!(**edit, WriteOp::Remove(_) | WriteOp::Pop { .. } | WriteOp::Expire { .. })
-            }
+            Op::WriteOp { edit, .. } => !matches!(
+                **edit,
+                WriteOp::Remove(_)
+                    | WriteOp::Pop { .. }
+                    | WriteOp::Draw { .. }
+                    | WriteOp::Expire { .. }
+            ),
             Op::Collection(op) => op.access() == Access::Write,
             other => other.writes(),
         }

@@ -149,7 +149,7 @@ fn spop(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
             _ => ReplyFormat::Members(popped),
         });
     }
-    let edit = Box::new(WriteOp::Pop { count, seed: plan.seed()? });
+    let edit = Box::new(WriteOp::Draw { count, seed: plan.seed()? });
     plan.ask(&arguments[0], Op::WriteOp { field: None, edit })?;
     Ok(reply_format)
 }

@@ -49,8 +49,8 @@ impl Plan {
         reads.into_iter().try_for_each(|(key, op)| asking.ask(key, op))?;
         let reads = asking.steps;
         let keys: HashSet<_> = reads.iter().map(|step| &step.key).collect();
-        // What a shard pops depends on the request's other steps, so a replay could pop other members.
-        let pops = |op: &Op| matches!(op, Op::WriteOp { edit, .. } if matches!(**edit, WriteOp::Pop { .. }));
+        // A trial read makes a draw of its own, and nothing may rest on the transaction's being the same.
+        let pops = |op: &Op| matches!(op, Op::WriteOp { edit, .. } if matches!(**edit, WriteOp::Draw { .. }));
         if let Some(read_phase) = &mut self.read_phase
             && self.steps.iter().any(|step| pops(&step.op) && keys.contains(&step.key))
         {

@@ -54,7 +54,11 @@ impl Overlay {
             | Op::ReadOp(ReadOp::Members | ReadOp::Contents | ReadOp::SliceEnd { .. }) => {
                 self.removed
             }
-            Op::WriteOp { edit, .. } if matches!(**edit, WriteOp::Pop { .. }) => candidates,
+            Op::WriteOp { edit, .. }
+                if matches!(**edit, WriteOp::Pop { .. } | WriteOp::Draw { .. }) =>
+            {
+                candidates
+            }
             _ => 0,
         }
     }
@@ -165,7 +169,7 @@ impl Overlay {
                 }
                 flag(existed)
             }
-            WriteOp::Pop { count, seed } => {
+            WriteOp::Pop { count, seed } | WriteOp::Draw { count, seed } => {
                 self.expect(Kind::Set)?;
                 Output::Fields(self.pop(key, count, seed)?)
             }

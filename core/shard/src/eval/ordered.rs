@@ -34,20 +34,31 @@ pub struct RowWork {
     /// An intent's writes have kept within the limits once, and must not fail now.
     pub is_replay: bool,
     /// What the last step lacked, if it failed with [`Reason::Outdated`] for want of a row.
-    pub missing: Option<Part>,
+    pub missing: Vec<Part>,
 }
 
 impl RowWork {
     fn count(&mut self, row: &FieldKey, value: Option<&[u8]>) -> Result<(), Reason> {
-        self.rows += 1;
-        self.bytes += row.name.len() + value.map_or(0, <[u8]>::len);
+        self.pass(row.name.len() + value.map_or(0, <[u8]>::len))
+    }
+
+    /// Counts a row of which so many bytes were looked at.
+    pub fn pass(&mut self, bytes: usize) -> Result<(), Reason> {
+        (self.rows, self.bytes) = (self.rows + 1, self.bytes + bytes);
         let is_within = self.rows <= MAX_ROWS && self.bytes <= MAX_OUTPUT_BYTES;
         if is_within || self.is_replay { Ok(()) } else { Err(Reason::TooLarge) }
     }
 
     fn lack(&mut self, part: Part) -> Reason {
         coverage::reached("a step lacks one of its ordered rows");
-        self.missing.get_or_insert(part);
+        self.lack_all(vec![part])
+    }
+
+    /// Only the first rows that a step lacks count, since it may have gone astray without them.
+    pub fn lack_all(&mut self, parts: Vec<Part>) -> Reason {
+        if self.missing.is_empty() {
+            self.missing = parts;
+        }
         Reason::Outdated
     }
 }
@@ -63,11 +74,11 @@ pub fn run(
         return Err(Reason::WrongType);
     }
     let meta = KeyMeta { kind: op.kind(), ..overlay.meta };
-    work.missing = None;
+    work.missing.clear();
     let mut rows = OverlaidRows { overlay, key, work, access: op.access(), replaced: Vec::new() };
     let mut result = op.run(&mut rows);
     let replaced = rows.replaced;
-    if work.missing.is_some() {
+    if !work.missing.is_empty() {
         result = Err(Reason::Outdated);
     }
     if result.is_err() {

@@ -27,6 +27,7 @@ use crate::{
     cost::{Cost, MAX_CHANGE_BYTES, MAX_OLD_VALUE_BYTES, MAX_OUTPUT_BYTES},
     eval::{
         ordered::{self, RowWork},
+        probe,
         sample::Draws,
     },
     ids::{BatchId, KeyId},
@@ -99,7 +100,7 @@ impl Plan {
         }
         let receipt = id.map(|id| cache.find(Space::Receipts, id));
         let mut plan = Plan { steps, keys, places, receipt, extras: None, progress: None };
-        if order.is_some() || plan.steps.iter().any(|step| Draws::seed_of(&step.op).is_some()) {
+        if order.is_some() || plan.steps.iter().any(|step| Draws::of_step(&step.op).is_some()) {
             plan.extras = Some(Box::new(Extras { order, draws: plan.find_draws() }));
         }
         plan.keys().for_each(|key| cache.pin(key));
@@ -122,7 +123,9 @@ impl Plan {
         let (mut all, replaced_by) = (BTreeMap::new(), self.replaced_by());
         let steps = || self.steps.iter().zip(self.places.iter().map(|&place| place as usize));
         for ((step, place), number) in steps().zip(0..) {
-            if let Some(seed) = Draws::seed_of(&step.op).filter(|_| number < replaced_by[place]) {
+            if let Some((_, seed)) =
+                Draws::of_step(&step.op).filter(|_| number < replaced_by[place])
+            {
                 all.entry(place).or_insert_with(|| Draws::new(seed));
             }
         }
@@ -397,9 +400,9 @@ impl Plan {
                 _ => Some(spent.run(&mut overlays[place as usize], key, step, &cache.cost)),
             };
             let output = match output {
-                Some(Err(Reason::Outdated)) if Draws::seed_of(&step.op).is_some() => return None,
+                Some(Err(Reason::Outdated)) if Draws::of_step(&step.op).is_some() => return None,
                 // The rows that were loaded are those that the newest snapshot needs.
-                Some(Err(_)) if spent.rows.missing.is_some() => return None,
+                Some(Err(_)) if !spent.rows.missing.is_empty() => return None,
                 Some(output) => output.unwrap_or_else(Output::Failed),
                 None => too_large.clone(),
             };
@@ -487,9 +490,18 @@ impl Spent {
             cost.charge(1 + self.rows.rows - rows, self.rows.bytes - bytes);
             return output;
         }
+        let probes = overlay.probes_for(&step.op);
+        if let Some(draw) = probes {
+            let (rows, bytes) = (self.rows.rows, self.rows.bytes);
+            self.rows.missing.clear();
+            let pool = probe::choose(overlay, key, draw, &mut self.rows);
+            cost.charge(self.rows.rows - rows, self.rows.bytes - bytes);
+            overlay.pool = pool?.map(Box::new);
+        }
         let (effort, built) = (self.effort, self.built);
         let fields = overlay.fields_walked(&step.op);
         let output = self.run_within_limits(overlay, key, step);
+        overlay.pool.take_if(|_| probes.is_some());
         let returned = output.as_ref().map_or(0, Output::size);
         let units = (self.effort - effort).saturating_add(1 + fields as u64);
         cost.charge(units as usize, returned + self.built - built);

@@ -1,15 +1,15 @@
 //! Random draws from a hash or a set: `SPOP`, `SRANDMEMBER` and `HRANDFIELD`.
 //!
-//! A small collection is loaded whole, and every field is equally likely. A large one gives a *pool*:
-//! the fields that follow a random place, a few more than the request's steps could draw or remove.
-//! Rows are ordered by a hash of their names, so those neighbours are unrelated.
+//! A small collection is loaded whole. From a large one, each step [probes](super::probe) for a *pool* of
+//! as many fields as it wants. Either way every field is equally likely, and draws are independent.
 //!
-//! The pool depends only on the request and on the key's contents, never on what happens to be in
-//! memory. So an intent's replay pops the members that its evaluation returned, on any leader.
+//! A stored [`WriteOp::Pop`] must replay as it was evaluated. Its pool is one *stretch*: the fields that
+//! follow a random place, a few more than all of the request's steps could draw or remove.
 
 use fastrand::Rng;
 use tallyport_model::{
     Blob,
+    collections::CollectionKind,
     step::{Op, Pairs, ReadOp, Reason, WriteOp},
 };
 
@@ -23,8 +23,7 @@ use crate::{
     row_keys::FieldKey,
 };
 
-/// A pool has this many fields to spare, or fewer if they would take more than these bytes. With
-/// none to spare, a field would be as likely as the gap before its place is wide.
+/// A stretch has this many fields to spare, or fewer if they would take more than these bytes.
 const SPARE_FIELDS: usize = 64;
 const SPARE_BYTES: usize = 64 << 10;
 /// One request may draw no more different fields than this from all of a shard's keys.
@@ -37,32 +36,37 @@ pub const MAX_DRAWS: u64 = (MAX_OUTPUT_BYTES / BYTES_PER_DRAW) as u64;
 /// What all of a request's steps may draw from one key.
 #[derive(Debug, Clone, Copy)]
 pub struct Draws {
-    /// The place at which the pool begins.
+    /// Whether they draw from a stretch, and the place at which that begins.
+    pub is_stretch: bool,
     pub start: u64,
     /// The most fields that the steps could draw or remove.
     pub count: u64,
 }
 
 impl Draws {
-    /// The seed of a step that draws.
+    /// For a step that draws, the most different fields that it wants, and its seed.
     #[inline]
-    pub fn seed_of(op: &Op) -> Option<u64> {
+    pub fn of_step(op: &Op) -> Option<(u64, u64)> {
         match op {
-            Op::ReadOp(ReadOp::Sample { seed, .. }) => Some(*seed),
-            Op::WriteOp { edit, .. } if let WriteOp::Pop { seed, .. } = **edit => Some(seed),
+            Op::ReadOp(ReadOp::Sample { count, seed, .. }) => Some((count.unsigned_abs(), *seed)),
+            Op::WriteOp { edit, .. } => match **edit {
+                WriteOp::Pop { count, seed } | WriteOp::Draw { count, seed } => Some((count, seed)),
+                _ => None,
+            },
             _ => None,
         }
     }
 
     pub fn new(seed: u64) -> Draws {
-        Draws { start: Rng::with_seed(!seed).u32(..).into(), count: 0 }
+        Draws { is_stretch: false, start: Rng::with_seed(!seed).u32(..).into(), count: 0 }
     }
 
     pub fn include(&mut self, op: &Op) {
+        self.is_stretch |= is_old_pop(op);
         self.count = self.count.saturating_add(match op {
             Op::ReadOp(ReadOp::Sample { count, .. }) => count.unsigned_abs(),
             Op::WriteOp { edit, .. } => match **edit {
-                WriteOp::Pop { count, .. } => count,
+                WriteOp::Pop { count, .. } | WriteOp::Draw { count, .. } => count,
                 WriteOp::Remove(_) => 1,
                 _ => 0,
             },
@@ -73,15 +77,28 @@ impl Draws {
         });
     }
 
-    /// How many fields the pool of a large collection has, unless it would have them all.
+    /// How many fields the stretch of a large collection has, unless it would have them all.
     pub fn pool_size(&self, value: &Value) -> Option<usize> {
         let average = value.bytes().checked_div(value.fields())?.max(1);
         let size = self.count.saturating_add((SPARE_BYTES / average).clamp(1, SPARE_FIELDS) as u64);
-        (size < value.fields() as u64).then_some(size as usize)
+        (self.is_stretch && size < value.fields() as u64).then_some(size as usize)
     }
 }
 
+fn is_old_pop(op: &Op) -> bool {
+    matches!(op, Op::WriteOp { edit, .. } if matches!(**edit, WriteOp::Pop { .. }))
+}
+
 impl Overlay {
+    /// If the step draws by probing, what [`Draws::of_step`] says of it.
+    #[inline]
+    pub fn probes_for(&self, op: &Op) -> Option<(u64, u64)> {
+        let is_hashed = |kind| [CollectionKind::HASH, CollectionKind::SET].contains(&kind);
+        let is_large =
+            self.huge && !self.deletes_all_fields && self.collection_kind().is_some_and(is_hashed);
+        Draws::of_step(op).filter(|_| is_large && self.pool.is_none() && !is_old_pop(op))
+    }
+
     /// `count` different fields, or with a negative count that many that may repeat.
     pub fn sample(&mut self, key: &Key, count: i64, seed: u64) -> Result<Pairs, Reason> {
         let (mut pool, mut swaps) = (self.take_pool(key), Vec::new());

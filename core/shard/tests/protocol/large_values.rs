@@ -94,21 +94,21 @@ fn a_draw_or_a_slice_of_a_large_set_loads_a_few_members() {
     let mut harness = with_set(Harness::new());
     let sample = Op::ReadOp(ReadOp::Sample { kind: Kind::Set, count: 5, seed: 2 });
     assert_eq!(
-        names(&run(&mut harness, [("d", edit(WriteOp::Pop { count: 1, seed: 1 }))])[0]).len(),
+        names(&run(&mut harness, [("d", edit(WriteOp::Draw { count: 1, seed: 1 }))])[0]).len(),
         1
     );
     assert_eq!(names(&run(&mut harness, [("d", sample)])[0]).len(), 5);
     assert_eq!(names(&run(&mut harness, slice(Kind::Set, 1 << 31, 10))[1]).len(), 10);
-    assert!(harness.shard('d').loaded_bytes < 5000 && harness.report('d').cached_bytes < 30_000);
+    assert_eq!((harness.shard('d').loaded_bytes, harness.report('d').cached_bytes), (0, 0));
 }
 
 #[test]
 fn a_block_of_a_thousand_pops_loads_about_a_thousand_members() {
     let mut harness = with_set(Harness::new());
     let pops =
-        run(&mut harness, (0..1000).map(|seed| ("d", edit(WriteOp::Pop { count: 1, seed }))));
+        run(&mut harness, (0..1000).map(|seed| ("d", edit(WriteOp::Draw { count: 1, seed }))));
     assert_eq!(pops.iter().flat_map(names).collect::<BTreeSet<_>>().len(), 1000);
-    assert!(harness.shard('d').loaded_bytes < 30_000);
+    assert_eq!(harness.shard('d').loaded_bytes, 0);
 }
 
 #[test]
@@ -118,7 +118,7 @@ fn a_request_may_pass_over_only_so_many_members_that_it_has_removed() {
         Op::ReadOp(ReadOp::Members),
         Op::ReadOp(ReadOp::Sample { kind: Kind::Set, count: 1, seed: 1 }),
         Op::ReadOp(ReadOp::Slice { kind: Kind::Set, from: 0, count: 10 }),
-        edit(WriteOp::Pop { count: 1, seed: 1 }),
+        edit(WriteOp::Draw { count: 1, seed: 1 }),
     ];
     for listing in listings {
         let is_refused = [500, 600].map(|times| {
@@ -160,6 +160,67 @@ fn draws_from_a_large_set_are_about_even() {
     assert!(counts.len() == 1100 && counts.values().all(|count| (40..200).contains(count)));
 }
 
+fn sample(count: i64, seed: u64) -> (&'static str, Op) {
+    ("d", Op::ReadOp(ReadOp::Sample { kind: Kind::Set, count, seed }))
+}
+
+/// Two fair draws of 100 from 20,000 share half a member, and more than 9 once in six billion times.
+#[test]
+fn draws_from_a_large_set_are_independent_also_within_a_block() {
+    let mut harness = with_set(Harness::new());
+    let mut outputs = run(&mut harness, (0..30).map(|seed| sample(100, seed)));
+    for seed in 30..150 {
+        outputs.extend(run(&mut harness, [sample([100, -100][seed as usize % 2], seed)]));
+    }
+    outputs.extend(run(&mut harness, [("d", edit(WriteOp::Draw { count: 100, seed: 150 }))]));
+    let draws: Vec<BTreeSet<_>> =
+        outputs.iter().map(|it| names(it).into_iter().collect()).collect();
+    for (number, draw) in draws.iter().enumerate() {
+        assert!(draws[..number].iter().all(|other| other.intersection(draw).count() <= 9));
+    }
+}
+
+/// The test is Pearson's, with a limit of five standard deviations.
+#[test]
+fn every_member_of_a_large_set_is_equally_likely_also_after_a_scan_has_removed_most() {
+    for emptied in [0, u32::MAX / 10 * 9] {
+        let members =
+            (0..).map(Blob::from).filter(|it| tallyport_model::step::place(it) >= emptied);
+        let mut harness = Harness::new();
+        run(&mut harness, members.take(2000).map(|member| ("d", edit(WriteOp::Insert(member)))));
+        let mut counts = std::collections::BTreeMap::new();
+        for block in 0..500 {
+            let outputs = run(&mut harness, (0..100).map(|it| sample(4, block * 100 + it)));
+            outputs
+                .iter()
+                .flat_map(names)
+                .for_each(|name| *counts.entry(name).or_insert(0.0) += 1.0);
+        }
+        let statistic: f64 = counts.values().map(|it: &f64| (it - 100.0).powi(2) / 100.0).sum();
+        assert!(counts.len() == 2000 && statistic < 2000.0 + 5.0 * 63.3, "{statistic}");
+    }
+}
+
+#[test]
+fn a_draw_of_very_many_members_loads_about_as_many() {
+    let mut harness = Harness::new();
+    for half in [0..100_000, 100_000..200_000] {
+        run(&mut harness, half.map(|member| ("d", edit(WriteOp::Insert(member.into())))));
+    }
+    start_cold(&mut harness);
+    let popped = run(&mut harness, [("d", edit(WriteOp::Draw { count: 10_000, seed: 1 }))]);
+    assert_eq!(BTreeSet::from_iter(names(&popped[0])).len(), 10_000);
+    assert!(harness.shard('d').loaded_bytes < 1_000_000);
+}
+
+/// An earlier release has told the clients of its intents which members they took.
+#[test]
+fn a_stored_pop_takes_the_members_that_it_always_did() {
+    let mut harness = with_set(Harness::new());
+    let popped = run(&mut harness, [("d", edit(WriteOp::Pop { count: 3, seed: 1 }))]);
+    assert_eq!(names(&popped[0]), [5860, 18753, 9615].map(Blob::from));
+}
+
 #[test]
 fn a_successor_pops_the_members_that_the_intent_returned() {
     let mut harness = with_set(Harness::new());
@@ -168,7 +229,7 @@ fn a_successor_pops_the_members_that_the_intent_returned() {
     harness.delay(harness::Kind::Resolve);
     let outputs = run(
         &mut harness,
-        [("d", sample), ("d", edit(WriteOp::Pop { count: 20, seed: 2 })), anchor],
+        [("d", sample), ("d", edit(WriteOp::Draw { count: 20, seed: 2 })), anchor],
     );
     assert_eq!(harness.report('d').open_intents, 1);
     harness.fail_over('d');
@@ -188,7 +249,7 @@ fn a_hash_of_a_few_long_values_is_scanned_and_drawn_from_a_few_at_a_time() {
     set_long(&mut harness, "d.", 60);
     assert_eq!(harness.run("DRAW d 1"), "1-fields");
     assert_eq!(names(&run(&mut harness, slice(Kind::Hash, 0, 10))[1]).len(), 3);
-    assert!(harness.shard('d').loaded_bytes < 12 * LONG);
+    assert_eq!(harness.shard('d').loaded_bytes, LONG);
 }
 
 #[test]
@@ -367,7 +428,7 @@ fn a_draw_of_too_many_members_is_refused_before_any_is_loaded() {
     run(&mut harness, (0..101_000).map(|member| ("d", edit(WriteOp::Insert(member.into())))));
     start_cold(&mut harness);
     assert_eq!(
-        run(&mut harness, [("d", edit(WriteOp::Pop { count: u64::MAX, seed: 1 }))]),
+        run(&mut harness, [("d", edit(WriteOp::Draw { count: u64::MAX, seed: 1 }))]),
         [TOO_LARGE]
     );
     assert!(harness.shard('d').loaded_bytes < 100);

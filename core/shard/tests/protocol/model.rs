@@ -48,7 +48,7 @@ impl Model {
                     assert_eq!(*output, flag(self.set.insert(member.clone())))
                 }
                 WriteOp::Remove(member) => assert_eq!(*output, flag(self.set.remove(member))),
-                WriteOp::Pop { count, .. } => {
+                WriteOp::Draw { count, .. } => {
                     assert_eq!(names(output).len(), self.set.len().min(*count as usize));
                     assert!(names(output).iter().all(|member| self.set.remove(member)));
                 }
@@ -113,7 +113,9 @@ fn writes(random: &mut Rng) -> Vec<(&'static str, Op)> {
         0 => vec![(SET, Op::Delete { field: None })],
         1..20 => members.map(|it| (SET, edit(WriteOp::Insert(it)))).collect(),
         20..28 => members.map(|it| (SET, edit(WriteOp::Remove(it)))).collect(),
-        28..40 => vec![(SET, edit(WriteOp::Pop { count: random.u64(..60), seed: random.u64(..) }))],
+        28..40 => {
+            vec![(SET, edit(WriteOp::Draw { count: random.u64(..60), seed: random.u64(..) }))]
+        }
         40..43 => vec![(STRING, Op::Delete { field: None })],
         43..50 => vec![(STRING, Op::Set { field: None, value: text })],
         50..54 => vec![(STRING, edit(WriteOp::Splice { offset: None, text }))],

@@ -122,7 +122,9 @@ impl Value {
                 (done, Lifetime::Unchanged)
             }
             // What a pop takes is known only once it has committed. Here it can only fail.
-            WriteOp::Pop { .. } => return self.members().map(|_| Output::Nil),
+            WriteOp::Pop { .. } | WriteOp::Draw { .. } => {
+                return self.members().map(|_| Output::Nil);
+            }
             WriteOp::Expire { lifetime, only } => {
                 let new = match lifetime {
                     Lifetime::Until(at) | Lifetime::Over(at) => Some(*at),

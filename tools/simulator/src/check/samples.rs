@@ -11,7 +11,7 @@ impl Value {
     /// that were handed out, and fails with `Error` unless they are as many different ones as it should take.
     pub fn apply_as_told(&mut self, op: &Op, told: Option<&Output>) -> Result<Output, Reason> {
         let Op::WriteOp { edit, .. } = op else { return self.apply(op) };
-        let WriteOp::Pop { count, .. } = **edit else { return self.apply(op) };
+        let WriteOp::Draw { count, .. } = **edit else { return self.apply(op) };
         let size = distinct(&self.apply(&Op::ReadOp(ReadOp::Members))?).len();
         let Some(Output::Fields(popped)) = told else { return Err(Reason::Error) };
         for (member, _) in popped.iter() {
@@ -78,7 +78,7 @@ mod tests {
     fn a_pop_must_hand_out_as_many_different_members_as_it_was_asked_for() {
         let left_after = |told: &[&str]| {
             let mut set = Value::Set(["a", "b", "c"].map(Into::into).into());
-            let edit = Box::new(WriteOp::Pop { count: 2, seed: 0 });
+            let edit = Box::new(WriteOp::Draw { count: 2, seed: 0 });
             let told = Output::Fields(told.iter().map(|it| (it.as_bytes(), &[][..])).collect());
             set.apply_as_told(&Op::WriteOp { field: None, edit }, Some(&told)).ok().map(|_| set)
         };

@@ -102,7 +102,7 @@ impl Workload {
                 Some(remove(&key, number)),
                 Some(insert(&key, number)),
             ]));
-            steps.push(answered(&key, whole(WriteOp::Pop { count, seed: self.rng.bits() })));
+            steps.push(answered(&key, whole(WriteOp::Draw { count, seed: self.rng.bits() })));
         }
         steps.push(answered(&key, Op::ReadOp(ReadOp::Cardinality)));
         steps

@@ -38,7 +38,7 @@ impl Cost {
 
 fn rows_of(step: &Step) -> usize {
     match &step.op {
-        Op::WriteOp { edit, .. } if let WriteOp::Pop { count, .. } = **edit => {
+        Op::WriteOp { edit, .. } if let WriteOp::Draw { count, .. } = **edit => {
             count.clamp(1, MOST_POPPED) as usize
         }
         _ => 1,

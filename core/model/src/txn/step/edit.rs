@@ -126,7 +126,7 @@ pub enum WriteOp {
     Insert(Blob),
     /// 1 if it was a member. A set ends with its last one.
     Remove(Blob),
-    /// Removes up to `count` members, and gives them as fields.
+    /// Only in old intents: as `Draw`, but from one stretch of a large set.
     Pop {
         /// The most members to remove.
         count: u64,
@@ -144,6 +144,13 @@ pub enum WriteOp {
     AddLongDouble {
         /// As the client spelled it.
         amount: Blob,
+    },
+    /// Removes up to `count` members, and gives them as fields.
+    Draw {
+        /// The most members to remove.
+        count: u64,
+        /// Makes the choice random, and yet the same each time that the step is evaluated.
+        seed: u64,
     },
 }
 

@@ -20,6 +20,7 @@ use crate::{
     cost::MAX_OUTPUT_BYTES,
     eval::{
         edit::{self, MAX_SLICE_BYTES},
+        probe,
         sample::{Draws, MAX_DRAWN},
     },
     ids::KeyId,
@@ -155,7 +156,8 @@ impl Plan {
     /// a plan must wait for its turn before it loads, or its own trial could defer it for ever.
     #[inline]
     pub fn is_tried_to_load(&self) -> bool {
-        self.steps.iter().any(|step| matches!(step.op, Op::Collection(_)))
+        self.draws().next().is_some()
+            || self.steps.iter().any(|step| matches!(step.op, Op::Collection(_)))
     }
 
     /// The memory that is set aside for its loads.
@@ -337,10 +339,11 @@ impl Loader<'_> {
         }
     }
 
-    /// Tries the steps on each large collection with ordered rows, to learn which of those they lack.
+    /// Tries the steps on each large collection that has ordered rows or is drawn from, to learn which rows they lack.
     /// All else that the plan needs must be in memory.
     fn missing_rows(&self, limits: Limits, cache: &Cache) -> LoadBatch {
-        let on_rows = self.needs_from(0).filter(|(.., need)| matches!(need, Need::Rows));
+        let on_rows =
+            self.needs_from(0).filter(|(.., need)| matches!(need, Need::Rows | Need::Draw(_)));
         let keys = on_rows.map(|(_, place, _)| self.plan.keys[place]);
         let partial: BTreeSet<_> = keys.filter(|&id| !cache[id].fields.is_complete()).collect();
         let mut wave = LoadBatch::new();
@@ -357,13 +360,13 @@ impl Loader<'_> {
             }
             // The steps after one that lacks a row are tried without it, so that they load together.
             _ = spent.run(&mut overlays[place], &cache[id], step, &cache.cost);
-            if let Some(part) = spent.rows.missing.take()
-                && asked.insert((id, part.clone()))
-            {
-                bytes += expected_bytes(&part, &cache[id]);
-                wave.push((id, part));
+            for part in std::mem::take(&mut spent.rows.missing) {
+                if asked.insert((id, part.clone())) {
+                    bytes += expected_bytes(&part, &cache[id]);
+                    wave.push((id, part));
+                }
                 if wave.len() >= LOAD_BATCH_ROWS.get() || bytes >= LOAD_BATCH_BYTES {
-                    break;
+                    return wave;
                 }
             }
         }
@@ -434,6 +437,10 @@ impl Loader<'_> {
                 Need::Field(_) | Need::Rows if cache.is_huge(id) => {
                     demand.guessed_memory += need::memory_for_fields(value, 1);
                 }
+                Need::Draw(count) if cache.is_huge(id) => {
+                    let rows = probe::rows_loaded(count.unsigned_abs(), value);
+                    *read = read.saturating_add(need::memory_for_fields(value, rows as usize));
+                }
                 Need::StringToEdit(end) => {
                     *edited = need::length_after_edit(value, end).max(*edited)
                 }
@@ -442,7 +449,11 @@ impl Loader<'_> {
         }
         for (place, draws) in self.plan.draws() {
             let id = self.plan.keys[place];
-            let fields = pool_size(id, draws, cache).unwrap_or(usize::MAX);
+            let fields = pool_size(id, draws, cache).unwrap_or(if is_probed(id, draws, cache) {
+                0
+            } else {
+                usize::MAX
+            });
             demand.drawn_fields += cache[id].value.fields().min(draws.count as usize);
             by_key[place].0 += need::memory_for_fields(&cache[id].value, fields);
         }
@@ -462,7 +473,12 @@ pub fn is_deleted_whole(id: KeyId, in_bulk: bool, cache: &Cache) -> bool {
     cache.is_huge(id) || in_bulk && !is_tiny
 }
 
-/// How many fields the key's pool has, unless draws are made from all of its fields.
+/// Whether the steps that draw from the key find out for themselves which rows they need.
+fn is_probed(id: KeyId, draws: &Draws, cache: &Cache) -> bool {
+    cache.is_huge(id) && !draws.is_stretch
+}
+
+/// How many fields the key's stretch has, if it has one.
 pub fn pool_size(id: KeyId, draws: &Draws, cache: &Cache) -> Option<usize> {
     draws.pool_size(&cache[id].value).filter(|_| cache.is_huge(id))
 }
@@ -544,7 +560,8 @@ fn missing_from_slice(key: &Key, from: u64, count: u32) -> Option<Part> {
 fn missing_from_pool(id: KeyId, draws: &Draws, cache: &Cache) -> Option<Part> {
     let fields = &cache[id].fields;
     let Some(mut wanted) = pool_size(id, draws, cache) else {
-        return (!fields.is_complete()).then(|| rest_of_hash(id, cache));
+        let is_listed = !is_probed(id, draws, cache);
+        return (is_listed && !fields.is_complete()).then(|| rest_of_hash(id, cache));
     };
     for from in [draws.start, 0] {
         wanted -= fields.entries_from(from).take(wanted).count();

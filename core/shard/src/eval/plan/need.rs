@@ -27,7 +27,7 @@ pub enum Need<'a> {
     AllFields,
     /// The string or all of the fields, whichever the key has.
     Contents,
-    /// Fields from the request's [pool](crate::eval::sample). As in Redis, the step returns this many
+    /// [Random fields](crate::eval::sample). As in Redis, the step returns this many
     /// different ones at most, or if the count is negative, exactly that many with repeats.
     Draw(i64),
     Slice {
@@ -92,7 +92,9 @@ impl Need<'_> {
             WriteOp::SetBit { offset, .. } => Need::StringToEdit(offset as usize / 8),
             WriteOp::AddLongDouble { .. } | WriteOp::AddFloat { .. } => Need::StringInside,
             WriteOp::Insert(ref member) | WriteOp::Remove(ref member) => Need::Field(member),
-            WriteOp::Pop { count, .. } => Need::Draw(count.try_into().unwrap_or(i64::MAX)),
+            WriteOp::Pop { count, .. } | WriteOp::Draw { count, .. } => {
+                Need::Draw(count.try_into().unwrap_or(i64::MAX))
+            }
         }
     }
 
