@@ -45,6 +45,7 @@ fn serve_burst(trickle: u64) -> (u64, u64) {
             match effect {
                 Effect::Send { message: ToShard::Read { request_id, at, .. }, .. } => {
                     let reading = ReadResult {
+                        lifetimes: Default::default(),
                         at,
                         newest: Timestamp(0),
                         outputs: Some(Vec::new()),

@@ -23,6 +23,11 @@ impl Command {
 
     pub fn is_read(&self) -> bool {
         ["GET", "MGET", "EXISTS", "HGET", "HMGET", "HGETALL", "HLEN", "SCARD"].contains(&self.name)
+            || self.spans_keyspace() && self.name != "FLUSHALL"
+    }
+
+    fn spans_keyspace(&self) -> bool {
+        ["DBSIZE", "KEYS", "SCAN", "FLUSHALL"].contains(&self.name)
     }
 
     fn words(&self) -> Vec<&[u8]> {
@@ -75,6 +80,11 @@ impl Statement {
 
     pub fn keys(&self) -> impl Iterator<Item = &Blob> {
         self.commands().iter().flat_map(Command::keys).chain(self.watched())
+    }
+
+    /// Whether it counts, lists or deletes keys that it does not name.
+    pub fn spans_keyspace(&self) -> bool {
+        self.commands().iter().any(Command::spans_keyspace)
     }
 
     /// Whether it would do no harm to run it twice.

@@ -1,10 +1,10 @@
-//! A key scan: names from one shard after another, or a count from all of them at once.
+//! A key scan: names from one shard after another, or a pinned snapshot's count from all of them at once.
 //!
 //! Nobody knows beforehand how long the names are. So a scan for more than a few takes room among the
 //! large reads as if each were as long as a key can be, and it stops when it has a reply's worth.
 
 use tallyport_model::{
-    Clock, GroupId, SlotMap,
+    Clock, GroupId, SlotMap, Timestamp,
     control::{ControlRequest, Pin},
     key_scan::{FEW_NAMES, KeyScan, MAX_NAME_BYTES, Scope},
     protocol::{RequestId, ToCoordinator, ToShard},
@@ -30,11 +30,15 @@ pub struct KeyScanTask {
 
 impl KeyScanTask {
     pub fn new(scope: Scope, pin: Option<Pin>, slots: &SlotMap) -> KeyScanTask {
+        let mut found = KeyScan::default();
         let awaited = match scope {
             Scope::Names { from, .. } => vec![(from.shard(slots), None)],
-            Scope::Count => slots.shards().map(|shard| (shard, None)).collect(),
+            Scope::Count if pin.is_some() => slots.shards().map(|shard| (shard, None)).collect(),
+            Scope::Count => {
+                found.shards.extend(slots.ranges().map(|(_, range)| (range.first, Timestamp(0))));
+                Vec::new()
+            }
         };
-        let found = KeyScan::default();
         KeyScanTask { asked: scope, scope, pin, request_id: None, awaited, found, found_bytes: 0 }
     }
 
@@ -54,6 +58,9 @@ impl KeyScanTask {
         context: &mut TaskContext,
         clock: &mut Clock,
     ) -> Progress {
+        if self.awaited.is_empty() {
+            return Progress::Done(Answer::KeyScan(std::mem::take(&mut self.found)));
+        }
         let now = clock.now();
         let room = match self.asked {
             Scope::Names { count, .. } if count > FEW_NAMES => {
@@ -110,6 +117,10 @@ impl KeyScanTask {
         self.awaited.swap_remove(self.awaited.iter().position(|(asked, _)| *asked == shard)?);
         if let Scope::Names { from, count } = &mut self.scope {
             let slots = &context.routes.slots;
+            // A shard's first page has its earliest timestamp.
+            if self.found.shards.last().is_none_or(|&(slot, _)| slots.owner(slot) != shard) {
+                self.found.shards.extend(key_scan.shards.first());
+            }
             self.found.next = key_scan.next.or_else(|| from.next_shard(slots));
             *count = count.saturating_sub(key_scan.names.len() as u32);
             let bytes = key_scan.names.iter().map(|name| size_of_val(name) + name.heap_bytes());

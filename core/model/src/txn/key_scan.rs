@@ -1,11 +1,12 @@
 //! Listing and counting keys, for `SCAN` and the commands like it.
 //!
 //! A key scan only proposes: the keys that it names may not exist, and an ordinary read of them says
-//! which do. It misses no key that exists from its start to its end.
+//! which do. It misses no key that exists from its start to its end, and the same read
+//! [asks each shard](crate::step::KeyspaceOp) for those that were created meanwhile.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, GroupId, Slot, SlotMap};
+use crate::{Blob, GroupId, Slot, SlotMap, Timestamp};
 
 /// A position in the order of all keys: a slot, and then 16 bits of a hash of the key. It depends on
 /// nothing but the key, so it means the same to any node at any time.
@@ -22,9 +23,14 @@ impl Cursor {
         Cursor(u32::from(slot.0) << 16 | u32::from(xxhash_rust::xxh3::xxh3_64(key) as u16))
     }
 
+    /// The slot in which this position lies.
+    pub fn slot(self) -> Slot {
+        Slot((self.0 >> 16) as u16)
+    }
+
     /// The shard that owns this position.
     pub fn shard(self, slots: &SlotMap) -> GroupId {
-        slots.owner(Slot((self.0 >> 16) as u16))
+        slots.owner(self.slot())
     }
 
     /// Where the range after this position's begins, if there is one.
@@ -52,7 +58,7 @@ pub enum Scope {
         /// Roughly how many keys to name.
         count: u32,
     },
-    /// Counts the keys, but names those that a transaction under way may create or delete.
+    /// Counts the keys of a pinned snapshot. Otherwise it only names the shards, for a step to count.
     Count,
 }
 
@@ -61,11 +67,14 @@ pub enum Scope {
 pub struct KeyScan {
     /// The keys that may exist.
     pub names: Vec<Blob>,
-    /// For a count, how many keys exist besides those named.
+    /// The count of a pinned snapshot's keys.
     pub others: u64,
     /// Where to go on, unless this was the end. If it is where the scan began, too many keys share
     /// that cursor for them to be named by a scan of this count.
     pub next: Option<Cursor>,
+    /// For each shard that may have changed since, one of its slots and a timestamp. Any key that the
+    /// scan has missed there was created above that. A pinned snapshot has none.
+    pub shards: Vec<(Slot, Timestamp)>,
 }
 
 #[cfg(test)]

@@ -124,6 +124,8 @@ impl Overlay {
                 self.set(key, field, Some(sum.into()));
                 Output::Integer(sum)
             }
+            // Its plan runs this, with all of its overlays.
+            Op::Keyspace(_) => return Err(Reason::Error),
             Op::ReadOp(look) => self.look(key, look)?,
             Op::WriteOp { edit, .. } => self.edit(key, field, edit)?,
             Op::Collection(_) => unreachable!("a plan runs the steps on ordered rows"),

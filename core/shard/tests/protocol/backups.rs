@@ -468,7 +468,7 @@ fn an_order_cannot_raise_a_clock_to_a_timestamp_that_no_shard_has_reached() {
         assert_eq!(ask(&mut harness, scan), ControlResponse::Lost);
         harness.submit(request(ControlRequest::OpenPin(id)));
         assert_eq!(
-            ask(&mut harness, ControlRequest::FixPin(Pin { id, at })),
+            ask(&mut harness, ControlRequest::FixPin(Pin { id, at, expired_through: None })),
             ControlResponse::Lost
         );
         assert!(harness.shard('b').clock.reading() < at);

@@ -10,9 +10,10 @@ use tallyport_model::{
 use crate::{
     harness::{Harness, Kind::*},
     script::key,
+    whole_keyspace,
 };
 
-fn key_scan(harness: &mut Harness, scope: Scope) -> KeyScan {
+pub fn key_scan(harness: &mut Harness, scope: Scope) -> KeyScan {
     let ticket = harness.submit(Request::KeyScan(scope));
     let Answer::KeyScan(key_scan) = harness.wait_for_answer(ticket) else {
         panic!("it was refused")
@@ -73,9 +74,9 @@ fn the_count_of_keys_follows_creations_and_deletions_and_leaves_out_receipts() {
     for (line, count) in [("ID d9, SET d 1, SET d1.x 1", 5), ("DEL d, DEL e", 4), ("DEL d1.x", 3)] {
         assert_eq!(harness.run(line), "ok");
         harness.pass(50);
-        assert_eq!(key_scan(&mut harness, Scope::Count).others, count, "{line}");
+        assert_eq!(whole_keyspace::count(&mut harness), count, "{line}");
         harness.fail_over('d');
-        assert_eq!(key_scan(&mut harness, Scope::Count).others, count, "{line}, after an election");
+        assert_eq!(whole_keyspace::count(&mut harness), count, "{line}, after an election");
     }
 }
 
@@ -94,8 +95,7 @@ fn a_scan_finds_keys_that_the_engine_lacks_and_keys_whose_commit_is_unresolved()
         found.sort();
         assert_eq!(found, expected, "{count} to a page");
     }
-    let KeyScan { names, others, .. } = key_scan(&mut harness, Scope::Count);
-    assert_eq!((names, others), (vec![key("d5")], 7));
+    assert_eq!(whole_keyspace::count(&mut harness), 8);
     harness.allow(Resolve);
 }
 

@@ -11,7 +11,7 @@ use tallyport_model::{
     step::UnixMillis,
 };
 
-use super::{Replay, sequential::Value};
+use super::{Replay, keyspace::Moment, sequential::Value};
 use crate::{
     backup::RestoredState,
     history::Call,
@@ -29,7 +29,7 @@ impl Replay<'_> {
         Some(match (&call.request, answer) {
             (Request::Pin, Answer::Pinned(pin)) => self.check_pin(number, *pin),
             (Request::ReadPinned(pin, steps), Answer::Snapshot { outputs, .. }) => {
-                self.check_snapshot(number, steps, pin.at, outputs)
+                self.check_snapshot(number, steps, moment_of(*pin), outputs)
             }
             (Request::KeyScanPinned(pin, scope), Answer::KeyScan(key_scan)) => {
                 self.check_pinned_key_scan(number, *pin, *scope, key_scan)
@@ -63,11 +63,11 @@ impl Replay<'_> {
             let missed = timeline.missed(None, pin.at, self.calls[number].sent);
             ensure!(missed.is_none(), FreshReads, "call {number} got {pin:?}, below {missed:?}");
         }
-        Ok(())
+        self.check_expire_together(number, &self.keys.keys().copied().collect(), moment_of(pin))
     }
 
-    fn state_at(&self, at: Timestamp) -> impl Iterator<Item = (&Blob, &Value)> {
-        let all = self.keys.iter().map(move |(&key, timeline)| (key, timeline.value_at(at)));
+    fn state_at(&self, moment: Moment) -> impl Iterator<Item = (&Blob, &Value)> {
+        let all = self.keys.keys().map(move |&key| (key, self.seen(key, moment).0));
         all.filter(|(_, value)| **value != Value::Missing)
     }
 
@@ -78,8 +78,10 @@ impl Replay<'_> {
         scope: Scope,
         key_scan: &KeyScan,
     ) -> Verdict {
-        let unnamed =
-            self.state_at(pin.at).map(|(key, _)| key).filter(|key| !key_scan.names.contains(key));
+        let unnamed = self
+            .state_at(moment_of(pin))
+            .map(|(key, _)| key)
+            .filter(|key| !key_scan.names.contains(key));
         let is_right = match scope {
             Scope::Count => unnamed.count() as u64 == key_scan.others,
             Scope::Names { from, .. } => {
@@ -95,7 +97,7 @@ impl Replay<'_> {
     /// first to the last, then together they must hold each entry once, with fields after their key.
     fn check_keys(&self, number: usize, shard: GroupId, from: &Blob, page: &Page) -> Verdict {
         let at = page.at;
-        let own = self.state_at(at).filter(|(key, _)| self.shard_of(key) == shard);
+        let own = self.state_at(Moment::at(at)).filter(|(key, _)| self.shard_of(key) == shard);
         let mut unseen: HashMap<_, _> = own
             .flat_map(|(key, value)| entries(key, value, None))
             .map(|it| (place(&it), it))
@@ -143,7 +145,8 @@ impl Replay<'_> {
     /// A restore has exactly the keys of its moment, and the outcomes of exactly the commits up to it.
     pub(super) fn check_restored(&self, state: &RestoredState) -> Verdict {
         let RestoredState { at, entries: restored, retention_cutoff } = state;
-        let expected = self.state_at(*at).flat_map(|(key, value)| entries(key, value, None));
+        let expected =
+            self.state_at(Moment::at(*at)).flat_map(|(key, value)| entries(key, value, None));
         let mut unseen: HashMap<_, _> = expected.map(|it| (place(&it), it)).collect();
         let mut outcomes = HashMap::default();
         for entry in restored {
@@ -234,6 +237,10 @@ impl Replay<'_> {
     fn shard_of(&self, key: &Blob) -> GroupId {
         Slot::of(key).shard(self.history.shards)
     }
+}
+
+fn moment_of(Pin { at, expired_through, .. }: Pin) -> Moment {
+    Moment { at, expired_through }
 }
 
 /// Receipts without a time come first, and the rest follow in the order of their times.

@@ -1,0 +1,207 @@
+//! How a shard's recent commits have changed which keys exist.
+//!
+//! The undo log says what one key was at a snapshot. The census says which keys to ask about, so that a
+//! snapshot can count or list them all, and which of them went because their time had passed.
+//!
+//! Writes to different fields of a hash may be applied in any order, so a hash can have been missing at
+//! a timestamp although no commit removed it. An entry therefore has the change in its key's *size*,
+//! which can be summed in any order. That is the number of fields, or 1 for a string.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tallyport_model::{HashMap, Timestamp, step::UnixMillis};
+
+use crate::{
+    ids::KeyId,
+    mvcc::{header::Value, key::Key},
+};
+
+/// Which commits a request sees.
+#[derive(Debug, Clone, Copy)]
+pub struct ReadPoint {
+    /// It sees all that are at or below this.
+    pub at: Timestamp,
+    /// It also sees the expiry of each key whose time is no later than this, if that is the next thing
+    /// to have happened to the key.
+    pub expired_through: Option<UnixMillis>,
+}
+
+impl ReadPoint {
+    pub const NEWEST: ReadPoint = ReadPoint { at: Timestamp(u64::MAX), expired_through: None };
+}
+
+/// The deletion of a key whose time had passed.
+#[derive(Clone, Copy)]
+pub struct Expiry {
+    pub time: UnixMillis,
+    pub at: Timestamp,
+    /// The version that it deleted.
+    pub version: Timestamp,
+}
+
+struct Entry {
+    key: KeyId,
+    at: Timestamp,
+    /// The highest `at` up to here.
+    highest: Timestamp,
+    growth: i64,
+    creates: bool,
+    /// The key's time before the commit.
+    was_expiring: Option<UnixMillis>,
+}
+
+/// Its keys are pinned by the cache's list of commits, with which its entries are forgotten.
+#[derive(Default)]
+pub struct Census {
+    entries: VecDeque<Entry>,
+    /// Each of those keys' last expiry, if that has an entry.
+    expiries: HashMap<KeyId, Expiry>,
+    /// The highest timestamp of any entry, forgotten or not.
+    highest: Timestamp,
+    /// The highest of one that is forgotten, and of one of those that created its key.
+    forgotten: Timestamp,
+    forgotten_creation: Timestamp,
+    /// No key with a later time than this has expired.
+    expired_through: Option<UnixMillis>,
+    /// The same, apart from those in `expiries`.
+    forgotten_through: Option<UnixMillis>,
+}
+
+impl Census {
+    /// A census that knows only how late earlier commits and expiries can have been.
+    pub fn after(highest: Timestamp, expired_through: Option<UnixMillis>) -> Census {
+        Census {
+            highest,
+            forgotten: highest,
+            forgotten_creation: highest,
+            expired_through,
+            forgotten_through: expired_through,
+            ..Census::default()
+        }
+    }
+
+    /// Takes a commit that is about to give a key this value. Returns whether it has made an entry.
+    #[inline]
+    pub fn note_commit(&mut self, id: KeyId, key: &Key, new: &Value, at: Timestamp) -> bool {
+        let (growth, was_expiring) =
+            (size(new) - size(&key.value), key.meta.expires.map(i64::from));
+        if growth == 0 && was_expiring.is_none() {
+            return false;
+        }
+        self.highest = self.highest.max(at);
+        let (highest, creates) = (self.highest, key.value == Value::Missing);
+        self.entries.push_back(Entry { key: id, at, highest, growth, creates, was_expiring });
+        true
+    }
+
+    /// Says that the commit at `expiry.at` deletes the key because its time has passed.
+    pub fn note_expiry(&mut self, id: KeyId, expiry: Expiry) {
+        self.expired_through = self.expired_through.max(Some(expiry.time));
+        let earlier = self.expiries.insert(id, expiry);
+        self.forgotten_through = self.forgotten_through.max(earlier.map(|it| it.time));
+    }
+
+    pub fn forget_oldest(&mut self) {
+        let entry = self.entries.pop_front().expect("its commit has an entry");
+        self.forgotten = self.forgotten.max(entry.at);
+        if entry.creates {
+            self.forgotten_creation = self.forgotten_creation.max(entry.at);
+        }
+        if entry.was_expiring.is_some()
+            && self.expiry(entry.key).is_some_and(|it| it.at == entry.at)
+        {
+            self.expiries.remove(&entry.key);
+            self.forgotten_through = self.forgotten_through.max(entry.was_expiring);
+        }
+        // A burst of writes must not leave its room taken for ever.
+        if self.entries.len() < self.entries.capacity() / 8 {
+            self.entries.shrink_to(self.entries.capacity() / 4);
+            self.expiries.shrink_to(2 * self.expiries.len());
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.entries.len() * size_of::<Entry>() + self.expiries.len() * size_of::<(KeyId, Expiry)>()
+    }
+
+    /// No later commit has changed which keys exist.
+    pub fn highest(&self) -> Timestamp {
+        self.highest
+    }
+
+    /// A bound on the times with which this key has expired, or with `None` any key.
+    #[inline]
+    pub fn expired_through(&self, key: Option<KeyId>) -> Option<UnixMillis> {
+        let Some(key) = key else { return self.expired_through };
+        self.forgotten_through.max(self.expiry(key).map(|it| it.time))
+    }
+
+    /// The key's last expiry, if it is remembered.
+    #[inline]
+    pub fn expiry(&self, key: KeyId) -> Option<Expiry> {
+        if self.expiries.is_empty() { None } else { self.expiries.get(&key).copied() }
+    }
+
+    /// The timestamp to which a request rewinds this key.
+    #[inline]
+    pub fn timestamp_for(&self, key: KeyId, point: ReadPoint) -> Timestamp {
+        let Some(through) = point.expired_through else { return point.at };
+        let seen = self.expiry(key).filter(|it| it.time <= through && it.version <= point.at);
+        seen.map_or(point.at, |expiry| expiry.at.max(point.at))
+    }
+
+    /// What the commits that a request does not see have done, unless some of those are forgotten.
+    pub fn unseen(&self, point: ReadPoint) -> Option<Unseen> {
+        let mut unseen = (point.at >= self.forgotten).then(Unseen::default)?;
+        for entry in self.later_than(point.at) {
+            unseen.entries += 1;
+            if entry.at > self.timestamp_for(entry.key, point) {
+                *unseen.growth.entry(entry.key).or_default() += entry.growth;
+                unseen.soonest = unseen.soonest.into_iter().chain(entry.was_expiring).min();
+            }
+        }
+        Some(unseen)
+    }
+
+    /// Whether a snapshot shows the expiry of a key whose time is later than `point` says, or a key that
+    /// has changed since although its time was no later.
+    pub fn is_torn_at(&self, point: ReadPoint) -> bool {
+        let is_early = |it: &Expiry| it.at <= point.at && Some(it.time) > point.expired_through;
+        let has_overdue =
+            |unseen: Unseen| unseen.soonest.is_some() && unseen.soonest <= point.expired_through;
+        self.expiries.values().any(is_early) || self.unseen(point).is_none_or(has_overdue)
+    }
+
+    /// The keys that commits above `since` have created, unless some of those are forgotten. Also
+    /// returns how many entries were searched.
+    pub fn created(&self, since: Timestamp) -> Option<(Vec<KeyId>, usize)> {
+        let (mut keys, mut searched) = ((since >= self.forgotten_creation).then(Vec::new)?, 0);
+        for entry in self.later_than(since) {
+            searched += 1;
+            keys.extend((entry.creates && entry.at > since).then_some(entry.key));
+        }
+        keys.sort_unstable();
+        keys.dedup();
+        Some((keys, searched))
+    }
+
+    /// At least the entries above `at`.
+    fn later_than(&self, at: Timestamp) -> impl Iterator<Item = &Entry> {
+        self.entries.iter().rev().take_while(move |entry| entry.highest > at)
+    }
+}
+
+#[derive(Default)]
+pub struct Unseen {
+    /// By how much they have changed each key's size.
+    pub growth: BTreeMap<KeyId, i64>,
+    /// The earliest time that any of their keys had before them.
+    pub soonest: Option<UnixMillis>,
+    /// How many entries were searched.
+    pub entries: usize,
+}
+
+/// It is zero just if the key is missing.
+pub fn size(value: &Value) -> i64 {
+    (value.fields() as i64).max((*value != Value::Missing).into())
+}
