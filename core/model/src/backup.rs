@@ -49,6 +49,8 @@ pub struct Lease {
     pub epochs_from: Timestamp,
     /// The lease ends unless it is renewed within this time. Zero ends it now.
     pub seconds: u32,
+    /// The time of the backup's latest checkpoint, if it has one and has every shard.
+    pub restorable_to: Option<UnixMillis>,
 }
 
 /// A shard's answer to a [`Lease`].

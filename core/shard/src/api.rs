@@ -177,6 +177,8 @@ pub struct Report {
     pub cached_bytes: usize,
     /// What this leader has done so far.
     pub counters: Counters,
+    /// The IDs of the latest backups, each with the time of its latest checkpoint.
+    pub backups: Vec<(u64, tallyport_model::step::UnixMillis)>,
 }
 
 /// Totals since the election.

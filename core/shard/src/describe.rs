@@ -100,7 +100,7 @@ fn describe_record(row: &[u8], value: &[u8], line: Lines) -> Result<(), Malforme
         RecordRow::Retention | RecordRow::Restoration | RecordRow::History => {
             line(format_args!("SETTING {:?} {:?}", Blob::new(row), Blob::new(value)))
         }
-        RecordRow::Marks | RecordRow::Epochs | RecordRow::Emptied(_) => {}
+        RecordRow::Marks | RecordRow::Epochs | RecordRow::Backups | RecordRow::Emptied(_) => {}
     }
     Ok(())
 }

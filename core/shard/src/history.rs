@@ -15,6 +15,7 @@
 //! | [`leases`] | recording and keeping changes for a backup |
 //! | [`epochs`] | telling this past from one that older disks have lost |
 
+mod backups;
 mod epochs;
 mod gc;
 mod key_walk;
@@ -39,7 +40,8 @@ use tallyport_model::{
 
 pub use self::record::{Origin, Writes};
 use self::{
-    epochs::Epochs, gc::Gc, leases::Leases, pages::Pages, queries::Queries, record::Shortcuts,
+    backups::Backups, epochs::Epochs, gc::Gc, leases::Leases, pages::Pages, queries::Queries,
+    record::Shortcuts,
 };
 use crate::{context::Context, outbox::Outbox, row_keys};
 
@@ -109,6 +111,7 @@ pub struct History {
     settings: Settings,
     pub pages: Pages,
     pub epochs: Epochs,
+    pub backups: Backups,
     queries: Queries,
     shortcuts: Shortcuts,
     gc: Gc,
@@ -119,10 +122,20 @@ pub struct History {
 
 impl History {
     pub fn new(seed: u64, now: Instant) -> History {
-        let (settings, queries, shortcuts) = Default::default();
+        let (settings, backups, queries, shortcuts) = Default::default();
         let (pages, epochs) = (Pages::new(seed), Epochs::new(seed));
         let (gc, next_redate) = (Gc::new(now), now + REDATE_INTERVAL);
-        History { settings, pages, epochs, queries, shortcuts, gc, wall_reached: 0, next_redate }
+        History {
+            settings,
+            pages,
+            epochs,
+            backups,
+            queries,
+            shortcuts,
+            gc,
+            wall_reached: 0,
+            next_redate,
+        }
     }
 
     /// The new leader's commits must be above the timestamps that are no longer recorded.

@@ -182,6 +182,7 @@ impl Leader {
                 }
                 RecordRow::History => leader.history.recover(row, clock),
                 RecordRow::Epochs => leader.history.epochs.recover(row, clock),
+                RecordRow::Backups => leader.history.backups.recover(row),
                 RecordRow::Emptied(attempt) => leader.intents.recover_emptied(attempt, row),
                 _ => unreachable!("the standby has read the other rows"),
             };
@@ -463,6 +464,7 @@ impl Leader {
             pins: self.pins.len(),
             cached_bytes: self.cache.bytes(),
             counters: self.counters,
+            backups: self.history.backups.list(),
         }
     }
 

@@ -10,6 +10,7 @@
 //! 0 9                          the settings of history, and how far back it goes
 //! 0 10                         the epochs that have ended
 //! 0 11                         the latest epoch
+//! 0 12                         how far the latest backups have got
 //! 1 cursor length key          a key's head: its version, its string or its size, and its
 //!                              metadata if it has any
 //! 1 cursor length key 0        a string that is too long for its head
@@ -54,6 +55,7 @@ pub const RESTORATION: &[u8] = &[LEDGER, 4];
 pub const HISTORY: &[u8] = &[LEDGER, 9];
 pub const ENDED_EPOCHS: &[u8] = &[LEDGER, 10];
 pub const LATEST_EPOCH: &[u8] = &[LEDGER, 11];
+pub const BACKUPS: &[u8] = &[LEDGER, 12];
 /// This row never exists. Its deletion marks the place in the log where an intent's resolution begins.
 /// It is a name for the attempt zero, so every other reader of the log passes over it.
 pub const RESOLUTION: &[u8] = &[LEDGER, INTENT, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
@@ -88,6 +90,7 @@ pub enum RecordRow {
     Restoration,
     History,
     Epochs,
+    Backups,
     Intent(Attempt),
     Emptied(Attempt),
     Page(u64),
@@ -111,6 +114,7 @@ impl RecordRow {
             RESTORATION => Ok(RecordRow::Restoration),
             HISTORY => Ok(RecordRow::History),
             ENDED_EPOCHS | LATEST_EPOCH => Ok(RecordRow::Epochs),
+            BACKUPS => Ok(RecordRow::Backups),
             [LEDGER, PAGE, rest @ ..] => Ok(RecordRow::Page(number(rest)?)),
             [LEDGER, INTENT, rest @ .., 0] if rest.len() == 16 => {
                 attempt(rest).map(RecordRow::Emptied)

@@ -98,6 +98,7 @@ impl Standby {
             RecordRow::Retention
             | RecordRow::History
             | RecordRow::Epochs
+            | RecordRow::Backups
             | RecordRow::Intent(_)
             | RecordRow::Emptied(_) => {
                 self.rows.insert(row.into(), value);

@@ -81,7 +81,7 @@ impl History {
         clock: &mut Clock,
         ctx: &mut Context,
     ) {
-        let Lease { backup, keep_after, epochs_from, seconds } = lease;
+        let Lease { backup, keep_after, epochs_from, seconds, restorable_to } = lease;
         if seconds > 0 && !self.can_record(ctx.intents) {
             return;
         }
@@ -95,6 +95,7 @@ impl History {
             let keep_after = held.map_or(keep_after, |held| held.keep_after.max(keep_after));
             leases.insert(backup, HeldLease { keep_after, seconds, counted: Some(clock.now()) });
         }
+        restorable_to.into_iter().for_each(|time| self.backups.note(backup, time, ctx.outbox));
         self.log_settings(was_recording, clock, ctx);
         self.seal_epoch(clock, ctx.outbox);
         let epochs = self.epochs.since(epochs_from).to_vec();

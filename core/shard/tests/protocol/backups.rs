@@ -99,6 +99,20 @@ impl Backup {
 }
 
 #[test]
+fn a_backups_last_checkpoint_is_remembered_after_its_lease_and_its_leader() {
+    let mut harness = Harness::new();
+    // The last is a late copy of an earlier renewal.
+    for (backup, time) in (1..=9).map(|it| (it, it as i64 * 100)).chain([(2, 950), (2, 940)]) {
+        let lease = Lease { backup, seconds: 5, restorable_to: Some(time), ..Lease::default() };
+        ask(&mut harness, ControlRequest::Lease(lease));
+    }
+    harness.pass(7000);
+    harness.fail_over('b');
+    let rest = (3..=9).map(|it| (it, it as i64 * 100));
+    assert_eq!(harness.report('b').backups, Vec::from_iter([(2, 950)].into_iter().chain(rest)));
+}
+
+#[test]
 fn a_backup_does_not_believe_a_date_from_clocks_in_dispute() {
     use tallyport_model::{NodeId, wall_time};
 
@@ -410,7 +424,8 @@ fn a_late_request_for_a_lease_does_not_keep_its_backup_from_resuming() {
     // The backup moves on, so the late request is for less than the shard has granted since.
     let mut renew = |harness: &mut Harness| {
         let at = seals.earliest();
-        let lease = Lease { backup: 1, keep_after: at, epochs_from: at, seconds: 1 };
+        let lease =
+            Lease { backup: 1, keep_after: at, epochs_from: at, seconds: 1, restorable_to: None };
         confirms_with(harness, lease, &mut seals)
     };
     (0..3).for_each(|_| assert!(renew(&mut harness)));

@@ -230,15 +230,21 @@ impl Backup {
         println!("backed up {} to {}", self.describe(), self.store);
         match interval {
             Some(interval) => self.follow(interval),
-            None => {
-                let lease = Lease { backup: self.id, ..Lease::default() };
-                let release = |shard| {
-                    self.cluster.notify(shard, ControlRequest::Lease(lease));
-                    Ok(())
-                };
-                self.for_each_shard(&self.stage(), release).map(drop)
-            }
+            None => self.end_with(|_| Lease {
+                backup: self.id,
+                restorable_to: self.restorable_to(),
+                ..Lease::default()
+            }),
         }
+    }
+
+    /// Tells each shard of the last checkpoint, as far as the shards answer.
+    fn end_with(&self, lease: impl Fn(usize) -> Lease + Sync) -> Result<()> {
+        let tell = |shard| {
+            self.cluster.notify(shard, ControlRequest::Lease(lease(shard)));
+            Ok(())
+        };
+        self.for_each_shard(&self.stage(), tell).map(drop)
     }
 
     /// Makes checkpoints until one has been begun after a signal. It fails if there is no time for that one.
@@ -263,7 +269,7 @@ impl Backup {
         }
         drop(progress);
         println!("stopped, with {}", self.describe());
-        Ok(())
+        self.end_with(|shard| self.lease(shard))
     }
 
     /// A checkpoint covers only the time that clocks were last seen to show. Renewing the leases has
@@ -458,7 +464,7 @@ impl Backup {
 
     /// Takes or renews a lease, and checks that the shard still continues what has been copied.
     fn take_lease(&self, shard: usize) -> Result<LeaseGrant> {
-        let grant = match self.cluster.send(shard, self.lease_request(shard))? {
+        let grant = match self.cluster.send(shard, ControlRequest::Lease(self.lease(shard)))? {
             ControlResponse::Leased(grant) => *grant,
             ControlResponse::Full => bail!("too many backups have begun in the last few minutes"),
             other => return Err(unexpected(shard, other)),
@@ -482,20 +488,22 @@ impl Backup {
         let is_running_after = |pause| ended.recv_timeout(pause) == Err(RecvTimeoutError::Timeout);
         while is_running_after(RENEWAL_INTERVAL) {
             for &shard in self.shards.iter().take_while(|_| is_running_after(Duration::ZERO)) {
-                self.cluster.notify(shard, self.lease_request(shard));
+                self.cluster.notify(shard, ControlRequest::Lease(self.lease(shard)));
             }
         }
     }
 
-    fn lease_request(&self, shard: usize) -> ControlRequest {
+    fn lease(&self, shard: usize) -> Lease {
         let (_, keep_after) = self.progress_of(shard);
         let epochs_from = self.manifest().0.seals[shard].earliest().min(keep_after);
-        ControlRequest::Lease(Lease {
-            backup: self.id,
-            keep_after,
-            epochs_from,
-            seconds: LEASE_SECONDS,
-        })
+        let restorable_to = self.restorable_to();
+        Lease { backup: self.id, keep_after, epochs_from, seconds: LEASE_SECONDS, restorable_to }
+    }
+
+    /// What the shards report as the backup's age. A partial backup must not silence an alert.
+    fn restorable_to(&self) -> Option<UnixMillis> {
+        let checkpoints = self.manifest().0.checkpoints;
+        checkpoints.filter(|_| self.excluded.shards.is_empty()).map(|[_, latest]| latest.time)
     }
 
     /// A shard's pages so far, and the timestamp after which the backup lacks its changes.

@@ -3,10 +3,12 @@
 //! Each worker counts in plain integers of its own, and publishes a copy four times a second.
 //! `INFO`, Prometheus and the console read the copies, so counting costs no atomic operation.
 
-use std::{sync::Mutex, time::Duration};
+use std::{collections::BTreeMap, sync::Mutex, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use tallyport_model::{Blob, GroupId, HashMap, Instant, placement::Participation};
+use tallyport_model::{
+    Blob, GroupId, HashMap, Instant, placement::Participation, step::UnixMillis,
+};
 use tallyport_node::{Counters, Latency, Report, ShardCounters, Worker};
 
 use crate::lifecycle::LEADER_SEARCH_TIMEOUT;
@@ -41,6 +43,17 @@ pub struct WorkerMetrics {
     pub slow: bool,
     pub draining: bool,
     pub rates: Rates,
+    /// For each backup that the led shards know of, the time of its latest checkpoint.
+    pub backups: BTreeMap<u64, UnixMillis>,
+}
+
+impl WorkerMetrics {
+    pub fn note_backups(&mut self, backups: impl IntoIterator<Item = (u64, UnixMillis)>) {
+        for (backup, time) in backups {
+            let latest = self.backups.entry(backup).or_default();
+            *latest = time.max(*latest);
+        }
+    }
 }
 
 /// The rates and latencies of the last second, for a worker, a node or a cluster.
@@ -115,6 +128,7 @@ impl MetricsPublisher {
                 latest.pushes += shard.counters.pushes.saturating_sub(old.pushes);
                 latest.lookups += shard.counters.lookups.saturating_sub(old.lookups);
                 self.shard_counters.insert(replica.group, shard.counters);
+                latest.note_backups(shard.backups.iter().copied());
                 latest.waiting += shard.waiting as u64;
                 latest.cached_bytes += shard.cached_bytes as u64;
                 latest.open_intents += shard.open_intents as u64;

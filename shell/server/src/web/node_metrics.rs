@@ -1,7 +1,7 @@
 //! A node's metrics, for `INFO` and `/metrics`. Reading them disturbs no worker, and they are at
 //! most a moment old. docs/operate/monitoring.md says what each one means.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::{sync::atomic::Ordering::Relaxed, time::SystemTime};
 
 use tallyport_node::Latency;
 use tallyport_redis::InfoField;
@@ -99,7 +99,19 @@ pub fn prometheus(node: &Shared) -> String {
     let answers = || worker_metrics.iter().map(|metrics| &metrics.counters.answers);
     text += &histogram("read", answers().map(|answers| &answers.read_latency).collect());
     text += &histogram("write", answers().map(|answers| &answers.write_latency).collect());
-    text
+    text + &backup_ages(&worker_metrics)
+}
+
+/// One series for each backup, labelled with the ID that its manifest has.
+fn backup_ages(worker_metrics: &[WorkerMetrics]) -> String {
+    let mut all = WorkerMetrics::default();
+    worker_metrics.iter().for_each(|metrics| all.note_backups(metrics.backups.clone()));
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+    let name = "tallyport_backup_age_seconds";
+    let series = all.backups.iter().map(|(backup, &time)| {
+        format!("{name}{{backup=\"{backup}\"}} {:.3}\n", (now - time as f64 / 1e3).max(0.0))
+    });
+    series.fold(format!("# TYPE {name} gauge\n"), |text, line| text + &line)
 }
 
 fn metric((_, name, value): (&str, &str, u64)) -> String {
