@@ -6,7 +6,7 @@
 //! interruption is to run the same restore once more. A shard [checks](super::check) what it was
 //! given before it serves.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
@@ -14,11 +14,9 @@ use tallyport_model::{
     codec::{self, Malformed},
     collections::CollectionKind,
     control::{Content, ControlRequest, ControlResponse, Entry, RestorePhase},
-    coverage,
     rows::{Change, Query, Range, Row},
     step::UnixMillis,
 };
-use xxhash_rust::xxh3::xxh3_128;
 
 use super::{check::Check, pin::Pins};
 use crate::{
@@ -37,8 +35,6 @@ use crate::{
 
 /// A claim that finds an empty shard busy shuts it for this long, in which time it is sent again.
 const DRAIN_TIME: Duration = Duration::from_secs(2);
-/// A leader recognises so many of its latest fills, which is one for each job that a restore can have.
-const REMEMBERED_FILLS: usize = 256;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 enum State {
@@ -59,9 +55,6 @@ pub struct Restoration {
     mark: Option<(u64, State)>,
     /// The last batch that holds entries or the claim. No key is written in a later one.
     filled_in: BatchId,
-    /// The digests of the latest fills, and their batches. Over a slow link a fill outlasts its request,
-    /// and a second copy in the log would only outlast the next.
-    fills: VecDeque<(u128, BatchId)>,
     inspection: Option<Inspection>,
     /// Until when new requests are refused, so that a claim can find the shard idle.
     drains_until: Instant,
@@ -115,16 +108,6 @@ impl Restoration {
         ctx: &mut Context,
     ) {
         let state = self.mark.clone().filter(|(id, _)| *id == backup).map(|(_, state)| state);
-        let digest = match &phase {
-            RestorePhase::Fill(entries) => xxh3_128(&codec::encode(entries)),
-            _ => 0,
-        };
-        if matches!((&phase, &state), (RestorePhase::Fill(_), Some(State::Filling)))
-            && let Some(&(_, batch)) = self.fills.iter().find(|(known, _)| *known == digest)
-        {
-            coverage::reached("restore: a fill is repeated");
-            return ctx.outbox.send_after(batch, caller.reply(ControlResponse::Done));
-        }
         let report = match (phase, state) {
             (_, Some(State::Finished)) => ControlResponse::Restored,
             (RestorePhase::Inspect | RestorePhase::Claim, Some(_)) => ControlResponse::Done,
@@ -142,8 +125,6 @@ impl Restoration {
                 ctx.txn_records.note_commit(at);
                 entries.into_iter().for_each(|entry| write_entry(entry, at, ctx.outbox));
                 self.filled_in = ctx.outbox.open_batch();
-                self.fills.truncate(REMEMBERED_FILLS - 1);
-                self.fills.push_front((digest, self.filled_in));
                 self.log_mark(Some((backup, State::Filling)), ctx.outbox)
             }
             (RestorePhase::Finish { .. }, _)
