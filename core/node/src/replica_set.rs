@@ -23,7 +23,7 @@ use tallyport_model::{
     },
     replication, verify,
 };
-use tallyport_placement::{PlacementView, ReplicaAssignment};
+use tallyport_placement::{PlacementView, ReplicaAssignment, RunStatus};
 use tallyport_replication::{Group, Identity};
 
 use self::log_budget::LogBudget;
@@ -49,6 +49,8 @@ pub(crate) struct ReplicaSet {
     peer_address: String,
     /// The node has run before this start, so its disk may have forgotten founding a group.
     has_run_before: bool,
+    /// The shard map has yet to record this run of the node.
+    is_run_unrecorded: bool,
     disk_full: bool,
     has_spare_reserve: bool,
     disk_usage: Arc<DiskUsage>,
@@ -90,6 +92,7 @@ impl ReplicaSet {
             fingerprint: recovered.fingerprint,
             peer_address,
             has_run_before: recovered.node.is_some(),
+            is_run_unrecorded: false,
             disk_full: false,
             has_spare_reserve: false,
             disk_usage: Arc::default(),
@@ -296,7 +299,9 @@ impl ReplicaSet {
     /// Restarts a replica from the disk, or makes a new one: an initial voter, or else a blank
     /// replica that waits for its leader.
     fn start(&mut self, wanted: &ReplicaAssignment, ctx: &mut WorkerContext) -> Group {
-        let (tuning, now) = (ctx.tuning.replication.clone(), ctx.router.now());
+        let (mut tuning, now) = (ctx.tuning.replication.clone(), ctx.router.now());
+        // The map's own group cannot wait for the map. It has more voters instead.
+        tuning.is_run_unrecorded = self.is_run_unrecorded && wanted.group != GroupId::MAP;
         let seed = ctx.seeds.u64(..);
         let identity = Identity {
             group: wanted.group,
@@ -352,6 +357,13 @@ impl ReplicaSet {
     /// This gives no replica anything to do, so none counts as touched.
     pub fn check_progress(&mut self, timeout: Duration, now: Instant) {
         self.running.values_mut().for_each(|slot| slot.replica.check_progress(timeout, now));
+    }
+
+    pub fn set_run_status(&mut self, status: RunStatus) {
+        self.is_run_unrecorded = status == RunStatus::Unrecorded;
+        if status == RunStatus::Recorded {
+            self.touch_all().for_each(|replica| replica.raft.note_run_recorded());
+        }
     }
 
     pub fn is_disk_full(&self) -> bool {

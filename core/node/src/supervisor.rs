@@ -241,6 +241,9 @@ impl Supervisor {
                     router.emit(Effect::Map(view.map.clone()));
                     router.tell_workers(SupervisorCommand::Adopt(Arc::new(view)));
                 }
+                placement::Effect::Run(status) => {
+                    router.tell_workers(SupervisorCommand::Run(status))
+                }
                 placement::Effect::Enforce(users) => router.emit(Effect::Users(users)),
                 placement::Effect::Event(event) => router.record(event),
                 placement::Effect::Answer { ticket, mut answer } => {

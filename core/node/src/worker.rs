@@ -651,6 +651,7 @@ impl Worker {
             SupervisorCommand::TrustDisk => {
                 self.replica_set.touch_all().for_each(|replica| replica.raft.trust_disk())
             }
+            SupervisorCommand::Run(status) => self.replica_set.set_run_status(status),
             SupervisorCommand::SlowNodes(nodes) => {
                 self.replica_set.set_slow_nodes(nodes);
                 let is_slow = self.replica_set.is_slow(self.ctx.router.node);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tallyport_model::{
     GroupId, NodeId, ReplicaId, health::NodeMetrics, placement::ReplicaReport, wall_time::Witnesses,
 };
-use tallyport_placement::PlacementView;
+use tallyport_placement::{PlacementView, RunStatus};
 
 /// A message between two workers of one node. The driver only carries it.
 #[derive(Debug, Clone)]
@@ -28,6 +28,8 @@ pub(crate) enum SupervisorCommand {
     Drain,
     /// An operator says that the disk is current.
     TrustDisk,
+    /// What the shard map has made of this start of the node.
+    Run(RunStatus),
     /// Reach this peer through these relays, or directly if there are none.
     Reroute(NodeId, Vec<NodeId>),
     /// These nodes, perhaps this one among them, should not lead.

@@ -36,6 +36,7 @@ use crate::{
         discovery::Discovery,
         redundancy::{self, RedundancyCheck},
         relocation::{self, Relocation},
+        runs::RunRecorder,
     },
     status::{self, requests::StatusRequests},
     user_confirmations::UserConfirmations,
@@ -65,6 +66,7 @@ pub struct Agent {
     status_requests: StatusRequests,
     redundancy: RedundancyCheck,
     relocation: Option<Relocation>,
+    run_recorder: RunRecorder,
     recoveries: Recoveries,
     decommissions: Decommissions,
     user_confirmations: UserConfirmations,
@@ -105,7 +107,14 @@ impl Agent {
             Heartbeater::new(rng.u64(..), workers, disk.sync_seq, tuning.report_interval, now);
         heartbeater.disk_damaged = disk.condition == DiskCondition::Damaged;
         heartbeater.evidence = disk.evidence.id;
+        let run_recorder = RunRecorder::new(
+            heartbeater.incarnation,
+            &record.runs,
+            record.map.as_deref(),
+            &mut out,
+        );
         let mut agent = Agent {
+            run_recorder,
             local_map_store: LocalMapStore::new(
                 record,
                 disk.evidence.id,
@@ -374,6 +383,7 @@ impl Agent {
             self.local_map_store.deadline(),
             self.needs_greeting().then(|| self.discovery.deadline()),
             reports.then(|| self.heartbeater.deadline()),
+            self.run_recorder.deadline(&self.local_map_store),
             self.status_requests.deadline(),
             self.user_confirmations.deadline(),
             self.users_checks.deadline(),
@@ -417,6 +427,7 @@ impl Agent {
         self.conclude_init(outcome, now);
         self.local_map_store.tick(now, &mut self.out);
         self.heartbeater.tick(self.local_map_store.record(), now, &mut self.out);
+        self.run_recorder.tick(&mut self.local_map_store, &self.heartbeater, now, &mut self.out);
         if self.needs_greeting() {
             self.discovery.tick(self.local_map_store.record(), now, &mut self.out);
         }
@@ -551,6 +562,22 @@ impl Agent {
                 self.stop(Stop::OldDisk(None));
             }
             Message::OldDisk { .. } => {}
+
+            // The map's record of each node's runs.
+            Message::RecordRun(request) => {
+                if let Some(planner) = &mut self.planner {
+                    planner.record_run(from, &request);
+                }
+            }
+            Message::RunRecorded { run } => {
+                self.run_recorder.recorded(run, &mut self.local_map_store, now, &mut self.out);
+            }
+            Message::RunRefused { run } => {
+                // Damaged files wait to be replaced already, and may be the last copies of their shards.
+                if self.run_recorder.refused(run) && !self.heartbeater.disk_damaged {
+                    self.stop(Stop::OldDisk(None));
+                }
+            }
 
             // Whether a change to the users has reached every node.
             Message::UsersQuery => {

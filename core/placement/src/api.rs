@@ -98,10 +98,21 @@ pub enum Effect {
     CompareQuarantined(ClusterId, ShardForks),
     /// An operator says that the disk is current, so its replicas need wait no longer.
     TrustDisk,
+    /// Says whether the shards' replicas must wait for the map. Without this they need not.
+    Run(RunStatus),
     /// Stops the node, for this reason.
     Stop(Stop),
     /// Enforce these users from now on. This comes before they are saved, since a disk may stall.
     Enforce(Arc<tallyport_model::users::Users>),
+}
+
+/// What the shard map has made of this start of the node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum RunStatus {
+    /// A later run may have begun from a copy of the disk, so the node's evidence does not count yet.
+    Unrecorded,
+    /// The disk names the node's latest run, and no other copy of it does any longer.
+    Recorded,
 }
 
 /// The map, and this node's part in it.

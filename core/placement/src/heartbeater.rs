@@ -37,7 +37,7 @@ pub(crate) struct Heartbeater {
     pub slow_nodes: Vec<(NodeId, Slowness)>,
     /// Names the evidence under which the node runs.
     pub evidence: u64,
-    boot_sync_seq: u64,
+    pub boot_sync_seq: u64,
     sequence: u64,
     /// Each worker's replicas.
     replicas: Vec<Vec<ReplicaReport>>,

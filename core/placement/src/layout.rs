@@ -14,14 +14,16 @@ use tallyport_model::{
 use crate::{Tuning, failure_domain::FailureDomain, worker_loads::WorkerLoads};
 
 pub(crate) const REPLICAS: usize = 3;
-/// From this many nodes on, two are down at once often enough for the map to want five replicas.
-const BIG_CLUSTER: usize = 16;
+/// From this many nodes on, the map has as many voters, and [witnesses](crate::startup::runs) each
+/// node's runs. It then keeps a majority without any two nodes, which may be most of a shard.
+pub(crate) const WITNESSED_FROM: usize = 5;
 /// Beyond this, shards would differ by more than a quarter in their numbers of slots.
 const MAX_DEFAULT_SHARDS: usize = 4096;
 
 /// The replication factor of this group, in a cluster of this many nodes.
 pub(crate) fn replicas_wanted(group: GroupId, nodes: usize) -> usize {
-    nodes.min(if group == GroupId::MAP && nodes >= BIG_CLUSTER { 5 } else { REPLICAS })
+    let is_witness = group == GroupId::MAP && nodes >= WITNESSED_FROM;
+    nodes.min(if is_witness { WITNESSED_FROM } else { REPLICAS })
 }
 
 /// The map with which these nodes start a cluster. Without `shards`, their number follows the

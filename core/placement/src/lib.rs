@@ -40,7 +40,7 @@ mod users_check;
 mod worker_loads;
 
 pub use agent::Agent;
-pub use api::{Effect, Identity, PlacementView, ReplicaAssignment, Tuning};
+pub use api::{Effect, Identity, PlacementView, ReplicaAssignment, RunStatus, Tuning};
 pub use planner::map_query;
 pub use startup::relocation::has_moved;
 pub use tallyport_model::disk::Stop;

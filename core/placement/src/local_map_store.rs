@@ -13,6 +13,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
     ClusterId, Instant, NodeId,
@@ -22,7 +23,7 @@ use tallyport_model::{
     verify,
 };
 
-use crate::{Effect, PlacementView, ReplicaAssignment, outbox::Outbox};
+use crate::{Effect, PlacementView, ReplicaAssignment, outbox::Outbox, startup::runs::RunHistory};
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Record {
@@ -36,15 +37,30 @@ pub(crate) struct Record {
     pub duplicate_at: Option<String>,
     /// A recovery has declared this node lost, so it must never run a replica of this cluster again.
     pub declared_lost: bool,
+    /// This is stored after the other fields, and only if it says anything.
+    #[serde(skip)]
+    pub runs: RunHistory,
 }
 
 impl Record {
     pub fn decode(saved: Option<&[u8]>) -> Result<Record, Malformed> {
-        let record: Record = saved.map(codec::decode).transpose()?.unwrap_or_default();
+        let Some(mut saved) = saved else { return Ok(Record::default()) };
+        let mut record: Record = codec::take(&mut saved)?;
+        if !saved.is_empty() {
+            record.runs = codec::decode(saved)?;
+        }
         if record.map.as_ref().is_some_and(|map| !map.is_sound()) {
             return Err(Malformed::new("the saved shard map is incomplete"));
         }
         Ok(record)
+    }
+
+    pub fn encode(&self) -> Bytes {
+        let mut bytes = codec::encode(self);
+        if self.runs != RunHistory::default() {
+            codec::encode_into(&self.runs, &mut bytes);
+        }
+        bytes.into()
     }
 
     /// Whether this is the record of a member that last ran at another peer address.
@@ -83,6 +99,7 @@ pub(crate) struct LocalMapStore {
     save_at: Option<Instant>,
     save_delay: Duration,
     durable_claim: Option<ClusterId>,
+    durable_run: Option<u64>,
     published: Option<PlacementView>,
 }
 
@@ -108,6 +125,7 @@ impl LocalMapStore {
             save_at: None,
             save_delay,
             durable_claim,
+            durable_run: None,
             published,
         }
     }
@@ -124,6 +142,23 @@ impl LocalMapStore {
     /// The claim that would survive a crash now.
     pub fn durable_claim(&self) -> Option<ClusterId> {
         self.durable_claim
+    }
+
+    /// The latest run that this process has made durable.
+    pub fn durable_run(&self) -> Option<u64> {
+        self.durable_run
+    }
+
+    /// Changes what the disk knows of the node's runs, and saves that at once.
+    pub fn edit_runs(
+        &mut self,
+        edit: impl FnOnce(&mut RunHistory),
+        now: Instant,
+        out: &mut Outbox,
+    ) {
+        edit(&mut self.record.runs);
+        self.save_at = Some(now);
+        self.tick(now, out);
     }
 
     pub fn claim(&mut self, claim: Claim, now: Instant, out: &mut Outbox) {
@@ -184,6 +219,7 @@ impl LocalMapStore {
     pub fn saved(&mut self, save: u64, now: Instant, out: &mut Outbox) {
         let Some(saved) = self.saving.take_if(|_| save == self.saves) else { return };
         self.durable_claim = saved.claimed_by();
+        self.durable_run = saved.runs.last();
         if let Some(new) = saved.view(self.node, self.evidence) {
             let is_news =
                 self.published.as_ref().is_none_or(|old| new.map.version > old.map.version);
@@ -199,8 +235,7 @@ impl LocalMapStore {
             self.save_at = None;
             self.saves += 1;
             self.saving = Some(self.record.clone());
-            let record = codec::encode(&self.record).into();
-            out.effects.push(Effect::Save { save: self.saves, record });
+            out.effects.push(Effect::Save { save: self.saves, record: self.record.encode() });
         }
     }
 

@@ -11,6 +11,7 @@
 //! | `repair`, `rebalance`, `moves` | which replicas move, and where to |
 //! | `leader_balance` | which replica of each group should lead |
 //! | `map_store` | the map as replicated rows |
+//! | `run_records` | each node's latest run, by which an old disk is known |
 //! | `foreign_maps` | the maps that the group has lost, because an old disk was trusted |
 
 mod cluster_load;
@@ -22,6 +23,7 @@ mod moves;
 mod quiescence;
 mod rebalance;
 mod repair;
+mod run_records;
 
 use std::{sync::Arc, time::Duration};
 
@@ -32,7 +34,7 @@ use tallyport_model::{
     consistency::Consistency,
     coverage,
     event::Event,
-    placement::{Member, Message, NodeReport, Profile, Role, ShardMap},
+    placement::{Member, Message, NodeReport, Profile, Role, RunRequest, ShardMap},
     quorum_recovery::RecoveryPlan,
     rows::Row,
     verify,
@@ -227,6 +229,21 @@ impl Planner {
         );
     }
 
+    /// Swaps in a node's new run. A disk that is behind what its node has reported gets no answer,
+    /// since its own report draws the verdict, and it must not displace the run of the right disk.
+    pub fn record_run(&mut self, node: NodeId, request: &RunRequest) {
+        let map = self.map_store.draft();
+        if request.cluster == map.cluster
+            && map.members.get(&node).is_some_and(|member| !member.role.is_gone())
+            && !self.liveness.node(node).is_ahead_of(request.run, request.boot_sync_seq)
+            && self.map_store.runs.swap(node, request)
+        {
+            // If the displaced run is still going on, its next report is then found old.
+            self.liveness.note_synced(node, request.run, request.sync_seq);
+            self.map_store.save_sync_seqs(self.liveness.take_new_sync_seqs());
+        }
+    }
+
     fn update_profile(&mut self, profile: &Profile) {
         let member = &self.map_store.draft().members[&profile.id];
         if member.profile != *profile {
@@ -287,6 +304,7 @@ impl Planner {
     pub fn committed(&mut self, batch: u64, now: Instant, out: &mut Outbox) {
         let before = Arc::clone(self.map_store.committed_map());
         let deltas = self.map_store.committed(batch);
+        self.map_store.runs.committed(batch).for_each(|(node, answer)| out.send(node, answer));
         if !deltas.is_empty() {
             self.note_change(now);
         }

@@ -4,9 +4,11 @@
 //! |---|---|
 //! | no shard map | [`discovery`] finds peers, and [`bootstrap`] forms a cluster if there is none |
 //! | files that last ran at another address | [`relocation`] tells a move from a copy |
+//! | a map of five nodes or more | [`runs`] has the map confirm that the disk is the node's latest |
 //! | damaged or old files | [`redundancy`] asks whether the cluster can do without them |
 
 pub(crate) mod bootstrap;
 pub(crate) mod discovery;
 pub(crate) mod redundancy;
 pub(crate) mod relocation;
+pub(crate) mod runs;

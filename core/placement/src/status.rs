@@ -261,12 +261,16 @@ fn note_disks(map: &ShardMap, responses: &Responses, status: &mut Status) {
         let mut doubts = nodes_with(Participation::Waiting).map(|(report, _)| doubt(report));
         status.verdict += &match doubt(report) {
             // This node may have moved too, and have kept its address.
-            None if doubts.any(|doubt| doubt == Some(DiskDoubt::Moved)) => format!(
-                "; {waiting_replicas} replicas on {addr} wait{others}, some of which have moved or \
+            None | Some(DiskDoubt::Unrecorded)
+                if doubts.any(|doubt| doubt == Some(DiskDoubt::Moved)) =>
+            {
+                format!(
+                    "; {waiting_replicas} replicas on {addr} wait{others}, some of which have moved or \
                  been copied: bring back any node that is down, or erase the files that the move left \
                  behind, for each node that moved, and then {command}, which {risk}"
-            ),
-            None => format!(
+                )
+            }
+            None | Some(DiskDoubt::Unrecorded) => format!(
                 "; {waiting_replicas} replicas on {addr} wait for {awaited} to confirm that their \
                  disk is current{others}: {remedy} {command}, which {risk}"
             ),
@@ -281,6 +285,14 @@ fn note_disks(map: &ShardMap, responses: &Responses, status: &mut Status) {
                  done, {command}, which loses the acknowledged writes that no running node has"
             ),
         };
+    }
+    let unrecorded = reports.iter().filter(|it| doubt(it) == Some(DiskDoubt::Unrecorded)).count();
+    if unrecorded > 0 && status.map.leader.is_none() {
+        status.verdict += &format!(
+            "; {unrecorded} nodes have restarted, and wait for the shard map's group to confirm \
+             that their disks are current: bring back most of {}",
+            status.map.replicas.join(", ")
+        );
     }
     let keepers = status.nodes.iter().filter(|node| node.set_aside_files > 0);
     let keepers: Vec<_> = keepers.map(|node| node.addr.as_str()).collect();

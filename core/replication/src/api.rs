@@ -172,6 +172,9 @@ pub struct Tuning {
     pub is_separating: bool,
     /// Where the node runs now.
     pub site: Option<Site>,
+    /// The shard map has yet to [record](crate::Group::note_run_recorded) this run of the node. Until
+    /// it has, a copy of the disk may have run since, whatever the machine remembers.
+    pub is_run_unrecorded: bool,
 }
 
 impl Default for Tuning {
@@ -203,6 +206,7 @@ impl Default for Tuning {
             prefer_availability: false,
             is_separating: false,
             site: None,
+            is_run_unrecorded: false,
         }
     }
 }

@@ -13,6 +13,9 @@
 //! This is the recovery protocol of Viewstamped Replication, which textbook Raft lacks. A *witness*
 //! is a replica that is asked, and a *silent* replica neither votes nor accepts entries.
 //!
+//! In a large cluster neither counts until the shard map has recorded this run of the node, which
+//! shows that no later run began from a copy of the disk. Meanwhile the replica is in doubt, as below.
+//!
 //! The answers are enough only while one disk at most is old. So a replica that knows that it was
 //! rolled back is no witness, and itself believes only those whose disks are known to be current.
 //!
@@ -35,6 +38,12 @@ use crate::{context::Context, incarnation::Incarnations, quorum};
 
 /// Replicas outside the membership that we remember having heard from; any more are not asked.
 const MAX_WITNESSES: usize = 64;
+/// A replica with evidence waits for this many times `restart_timeout` to have its run recorded. Then
+/// it may claim instead, which costs it that evidence.
+const AWAIT_RECORD_FOR: u32 = 2;
+/// Among this many voters, any majority that counts a replica has two others. So one may be missing
+/// from the witnesses of that replica's claim.
+const VOTERS_WITH_ONE_TO_SPARE: usize = 4;
 /// A replica says that it waits once it has done so for this many times `restart_timeout`.
 const REPORT_WAIT_AFTER: u32 = 3;
 /// A trusted disk skips to a term that grows with wall time, by this many a millisecond. Until the year
@@ -143,8 +152,9 @@ impl DiskStatus {
     }
 
     /// What we tell those who ask, unless the disk has moved or is known to have been rolled back.
-    pub fn credibility(&self) -> Credibility {
+    pub fn credibility(&self, ctx: &Context) -> Credibility {
         match self {
+            DiskStatus::Recovering(_) if ctx.tuning.is_run_unrecorded => Credibility::Unverified,
             DiskStatus::Recovering(recovery) if recovery.is_vouched_for() => Credibility::Current,
             DiskStatus::Verified => Credibility::Current,
             _ => Credibility::Unverified,
@@ -212,6 +222,11 @@ impl Recovery {
         self.required = Credibility::Current;
     }
 
+    /// Nothing speaks against the disk any more, so witnesses that have only rebooted count.
+    pub fn end_doubt(&mut self) {
+        self.required = Credibility::Unverified;
+    }
+
     pub fn note_superseded(&mut self) {
         self.is_superseded = true;
     }
@@ -266,6 +281,7 @@ impl Recovery {
     /// may be at work until the claim is granted.
     pub fn claim(&mut self, ctx: &mut Context, incarnation: u64, is_fenced: bool) {
         self.claim = Some(incarnation);
+        self.has_evidence = false;
         self.is_fenced = is_fenced;
         self.nonce = ctx.rng.u64(..);
         self.witnesses.values_mut().for_each(|response| *response = None);
@@ -315,9 +331,15 @@ impl Recovery {
             return NextStep::Wait;
         }
         let has_timed_out = ctx.age - self.began >= ctx.tuning.restart_timeout;
-        let all_answered = self.have_all_answered(ctx, knows_voters);
+        let all_answered = self.have_all_answered(ctx, knows_voters, has_timed_out);
         let leader_answered = self.has_leader_answered(ctx);
-        if self.has_evidence {
+        if self.has_evidence && ctx.tuning.is_run_unrecorded {
+            let has_waited = ctx.age - self.began >= ctx.tuning.restart_timeout * AWAIT_RECORD_FOR;
+            match has_waited && (all_answered || leader_answered) {
+                true => NextStep::Claim,
+                false => NextStep::Wait,
+            }
+        } else if self.has_evidence {
             match has_timed_out || ctx.is_quorum_with(|id| self.has_answered(id)) {
                 true => NextStep::FinishOnEvidence,
                 false => NextStep::Wait,
@@ -429,10 +451,14 @@ impl Recovery {
         self.responses().filter(counts).map(|response| response.last).max()
     }
 
-    fn have_all_answered(&self, ctx: &Context, knows_voters: bool) -> bool {
-        let have_answered = |membership: &Membership| {
-            quorum::voters(membership).all(|id| id == ctx.replica || self.has_answered(id))
+    /// Whether all the other voters have answered, but for one that can be spared and has had its time.
+    fn have_all_answered(&self, ctx: &Context, knows_voters: bool, has_timed_out: bool) -> bool {
+        let are_enough = |voters: &Vec<ReplicaId>| {
+            let missing = voters.iter().filter(|&&id| id != ctx.replica && !self.has_answered(id));
+            missing.count()
+                <= usize::from(has_timed_out && voters.len() >= VOTERS_WITH_ONE_TO_SPARE)
         };
+        let have_answered = |it: &Membership| are_enough(&it.voters) && are_enough(&it.outgoing);
         // Our only witness may have joined in the time that our disk has forgotten.
         let better = self.responses().filter(|witness| witness.last > ctx.last());
         let best_informed =

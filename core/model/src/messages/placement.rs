@@ -99,6 +99,18 @@ pub enum Message {
         /// The [`NodeReport::incarnation`] of the process that must stop.
         incarnation: u64,
     },
+    /// Asks the planner to record that the sender has begun another run.
+    RecordRun(RunRequest),
+    /// The map's group has committed this as the node's latest run.
+    RunRecorded {
+        /// The [`RunRequest::run`].
+        run: u64,
+    },
+    /// The node's latest run is one that this disk does not name, so the disk is old.
+    RunRefused {
+        /// The [`RunRequest::run`].
+        run: u64,
+    },
     /// Asks the planner to empty a node.
     Decommission {
         /// The sender's cluster.
@@ -262,6 +274,21 @@ pub enum Message {
     ImposedMap(Arc<ShardMap>),
 }
 
+/// A node's request to have its run recorded, in place of one of its earlier runs.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RunRequest {
+    /// The sender's cluster.
+    pub cluster: ClusterId,
+    /// The run's ID, which is its [`NodeReport::incarnation`].
+    pub run: u64,
+    /// The runs that its disk names.
+    pub earlier: Vec<u64>,
+    /// See [`NodeReport::boot_sync_seq`].
+    pub boot_sync_seq: u64,
+    /// See [`NodeReport::sync_seq`].
+    pub sync_seq: u64,
+}
+
 /// How well the worst-off group is held by running nodes whose disks are sound.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Redundancy {
@@ -364,6 +391,8 @@ pub struct ReplicaReport {
 /// Why a replica is no witness for others, the lesser reason first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum DiskDoubt {
+    /// The shard map has yet to record its node's run.
+    Unrecorded,
     /// It has come from another address or machine, or is a copy, and has yet to take part here.
     Moved,
     /// Its disk has lost synced writes, and it has yet to make up for them.

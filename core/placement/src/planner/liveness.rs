@@ -154,9 +154,7 @@ impl Liveness {
         };
 
         // A new process that started behind what its node had synced is running on an old disk.
-        if report.incarnation != node.sync_seq.incarnation
-            && report.boot_sync_seq < node.sync_seq.synced
-        {
+        if node.is_ahead_of(report.incarnation, report.boot_sync_seq) {
             // Or this is a late report from an earlier process, which is not there to be told.
             let earlier = node.old_report.replace((report.incarnation, node.sequence));
             let is_duplicate =
@@ -176,10 +174,7 @@ impl Liveness {
         if !restarted && report.sequence <= node.sequence {
             return ReportResult::Ignored;
         }
-        if report.sync_seq > node.sync_seq.synced {
-            node.sync_seq = SyncSeq { incarnation: report.incarnation, synced: report.sync_seq };
-            node.is_sync_seq_new = true;
-        }
+        node.note_synced(report.incarnation, report.sync_seq);
 
         // Take what it says, and note how soon the planner must act on that.
         let mut report_kind = ReportKind::Nothing;
@@ -357,6 +352,10 @@ impl Liveness {
         self.node(occupant).version >= self.node(other).listed_in
     }
 
+    pub fn note_synced(&mut self, node: NodeId, incarnation: u64, synced: u64) {
+        self.nodes.entry(node).and_modify(|node| node.note_synced(incarnation, synced));
+    }
+
     pub fn take_new_sync_seqs(&mut self) -> impl Iterator<Item = (NodeId, SyncSeq)> + '_ {
         let nodes = self.nodes.iter_mut();
         nodes.filter_map(|(&id, node)| {
@@ -366,6 +365,17 @@ impl Liveness {
 }
 
 impl NodeState {
+    /// Whether another process of this node has synced more than this one found when it started.
+    pub fn is_ahead_of(&self, incarnation: u64, boot_sync_seq: u64) -> bool {
+        incarnation != self.sync_seq.incarnation && boot_sync_seq < self.sync_seq.synced
+    }
+
+    fn note_synced(&mut self, incarnation: u64, synced: u64) {
+        if synced > self.sync_seq.synced {
+            (self.sync_seq, self.is_sync_seq_new) = (SyncSeq { incarnation, synced }, true);
+        }
+    }
+
     pub fn size_of(&self, group: GroupId) -> u64 {
         self.disk_usage.as_ref().map_or(0, |usage| usage.size_of(group))
     }

@@ -22,7 +22,7 @@ use tallyport_model::{
     verify,
 };
 
-use super::liveness::SyncSeq;
+use super::{liveness::SyncSeq, run_records::RunRecords};
 
 /// A node that is further behind gets the whole map.
 const KEPT_DELTAS: u64 = 128;
@@ -42,6 +42,7 @@ enum Name {
     Delta(u64),
     Users,
     Lost,
+    Run(NodeId),
 }
 
 pub(super) struct MapStore {
@@ -49,6 +50,7 @@ pub(super) struct MapStore {
     /// Edits not yet proposed.
     edits: Delta,
     sync_seqs: BTreeMap<NodeId, SyncSeq>,
+    pub runs: RunRecords,
     /// The group has no rows yet, so the next entry carries the whole founding map.
     blank: bool,
     /// The deltas in entries that have not committed, by entry.
@@ -79,6 +81,7 @@ impl MapStore {
             map.lost.clear();
         }
         let (mut sync_seqs, mut history) = (Vec::new(), Vec::<Arc<Delta>>::new());
+        let mut runs = RunRecords::default();
         for Row { name, value } in rows {
             match codec::decode(&name)? {
                 Name::Member(node) => drop(map.members.insert(node, codec::decode(&value)?)),
@@ -89,6 +92,10 @@ impl MapStore {
                     (cluster, sync_seq) if cluster == map.cluster => {
                         sync_seqs.push((node, sync_seq))
                     }
+                    _ => {}
+                },
+                Name::Run(node) => match codec::decode::<(ClusterId, u64)>(&value)? {
+                    (cluster, run) if cluster == map.cluster => runs.load(node, run),
                     _ => {}
                 },
                 Name::Delta(_) => history.push(codec::decode(&value)?),
@@ -111,6 +118,7 @@ impl MapStore {
             draft: map,
             edits: Delta::default(),
             sync_seqs: BTreeMap::new(),
+            runs,
             blank,
             proposed: VecDeque::new(),
             batches: 0,
@@ -175,6 +183,7 @@ impl MapStore {
     pub fn forget(&mut self, node: NodeId) {
         self.draft.members.remove(&node);
         self.sync_seqs.remove(&node);
+        self.runs.forget(node);
         self.edits.members.insert(node, None);
     }
 
@@ -201,7 +210,7 @@ impl MapStore {
 
     pub fn take_batch(&mut self) -> Option<Bytes> {
         let edited = self.blank || self.edits != Delta::default() || self.version_to_pass > 0;
-        if !edited && self.sync_seqs.is_empty() {
+        if !edited && self.sync_seqs.is_empty() && !self.runs.has_unproposed() {
             return None;
         }
         self.batches += 1;
@@ -218,6 +227,9 @@ impl MapStore {
         }
         for (node, sync_seq) in mem::take(&mut self.sync_seqs) {
             put(&mut changes, Name::SyncSeq(node), &(self.draft.cluster, sync_seq));
+        }
+        for (node, run) in self.runs.propose(self.batches) {
+            put(&mut changes, Name::Run(node), &(self.draft.cluster, run));
         }
         if edited {
             let version = self.draft.version.max(mem::take(&mut self.version_to_pass)) + 1;
@@ -270,7 +282,7 @@ fn put_delta(changes: &mut Changes, delta: &Delta) {
         if let Some(member) = member {
             put(changes, Name::Member(node), member);
         } else {
-            for name in [Name::Member(node), Name::SyncSeq(node)] {
+            for name in [Name::Member(node), Name::SyncSeq(node), Name::Run(node)] {
                 changes.push(Change::Delete { row: &codec::encode(&name) });
             }
         }

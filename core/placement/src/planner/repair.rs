@@ -39,8 +39,10 @@ pub(super) fn repair(
     map_store: &mut MapStore,
     tuning: &Tuning,
 ) -> BTreeSet<NodeId> {
-    let active =
-        cluster_load.node_loads.iter().filter(|node_load| node_load.role == Role::Active).count();
+    let active = cluster_load.node_loads.iter().filter(|node_load| node_load.role == Role::Active);
+    // The map's group does without a dead voter for which there is no other node.
+    let living = active.clone().filter(|it| it.silence < tuning.dead_timeout).count();
+    let active = active.count();
     let mut needs = Vec::new();
     for (&group, assignment) in &map_store.draft().groups {
         let Some(state) = cluster_load.state(group) else { continue };
@@ -86,7 +88,7 @@ pub(super) fn repair(
                 let to = node_load.node;
                 start_move(cluster_load, map_store, group, leader, replaced, to);
             }
-            (None, Some(replaced)) if assignment.target.len() > layout::REPLICAS.max(active) => {
+            (None, Some(replaced)) if assignment.target.len() > layout::REPLICAS.max(living) => {
                 coverage::reached("placement: the map's group shrinks");
                 withdraw(cluster_load, map_store, group, replaced, None);
             }

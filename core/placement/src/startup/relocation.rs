@@ -32,7 +32,7 @@ const MAX_CONTACTS: usize = 64;
 /// Whether a node with this record must establish who it is before it runs at `peer`. If so, its
 /// [`Agent`](crate::Agent) must be given a temporary name, and not the one that belongs to the disk.
 pub fn has_moved(record: Option<&[u8]>, peer: &str) -> bool {
-    record.and_then(|it| codec::decode::<Record>(it).ok()).is_some_and(|it| it.has_moved(peer))
+    Record::decode(record).is_ok_and(|it| it.has_moved(peer))
 }
 
 pub(crate) struct Relocation {
@@ -166,8 +166,7 @@ impl Relocation {
         }
         if self.outcome.is_some() {
             self.next = Instant(u64::MAX);
-            let record = codec::encode(&self.record).into();
-            return out.effects.push(Effect::Save { save: 1, record });
+            return out.effects.push(Effect::Save { save: 1, record: self.record.encode() });
         }
         // Until `--join` has led to the original cluster, nothing at all is sent to its addresses.
         let former = self.answered.map(|_| &self.former_address);

@@ -23,7 +23,7 @@ use tallyport_model::{
     request::Ticket,
     rows::{Changes, Row},
 };
-use tallyport_placement::{Agent, Effect, Identity, PlacementView, Stop, Tuning};
+use tallyport_placement::{Agent, Effect, Identity, PlacementView, RunStatus, Stop, Tuning};
 
 use crate::groups::Group;
 
@@ -61,6 +61,8 @@ pub struct Node {
     pub agent: Option<Agent>,
     pub view: Option<PlacementView>,
     pub stops: Vec<Stop>,
+    /// What its agent last said of its run.
+    pub run: Option<RunStatus>,
     /// What each of its replicas reports of itself.
     pub standing: (Participation, Option<DiskDoubt>),
     /// Replicas that it has stopped as damaged since it was started.
@@ -180,6 +182,7 @@ impl Harness {
             agent: None,
             view: None,
             stops: Vec::new(),
+            run: None,
             standing: Default::default(),
             stopped: Vec::new(),
             unsynced: None,
@@ -218,6 +221,7 @@ impl Harness {
         let node = &mut self.nodes[index];
         (node.agent, node.view, node.unsynced) = (None, None, None);
         node.stopped.clear();
+        node.run = None;
         self.planner.take_if(|(planner, ..)| *planner == index);
     }
 
@@ -267,6 +271,7 @@ impl Harness {
                     assert!(self.answers.insert(ticket, answer).is_none())
                 }
                 Effect::SetAside(_) => {}
+                Effect::Run(status) => self.nodes[index].run = Some(status),
                 Effect::CompareQuarantined(_, forks) => self.comparisons.push(forks),
                 Effect::DeleteQuarantined(cluster, forks) => {
                     self.nodes[index].disk.judged_by = forks;

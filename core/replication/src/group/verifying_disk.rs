@@ -20,7 +20,7 @@ use crate::{
 /// The recovering replica's side.
 impl Group {
     pub(super) fn begin_recovery(&mut self, has_evidence: bool, is_trusted: bool) {
-        let is_in_doubt = self.doubt().is_some();
+        let is_in_doubt = self.doubt().is_some() || self.ctx.tuning.is_run_unrecorded;
         let mut recovery = Recovery::new(&mut self.ctx, has_evidence, is_trusted, is_in_doubt);
         if self.is_rolled_back
             && self.incarnations.known(self.ctx.replica) > self.incarnations.own()
@@ -46,16 +46,38 @@ impl Group {
 
     /// Whether this replica takes part in its group, and if not, why.
     pub fn participation(&self) -> Participation {
-        self.disk_status.participation(&self.ctx)
+        match self.disk_status.participation(&self.ctx) {
+            // It is the map's group that an operator must see to, and not this one.
+            Participation::Waiting if self.doubt() == Some(DiskDoubt::Unrecorded) => {
+                Participation::Verifying
+            }
+            participation => participation,
+        }
     }
 
     /// What speaks against this replica's disk, beyond a lack of evidence.
     pub fn doubt(&self) -> Option<DiskDoubt> {
         let sites = self.ctx.tuning.site.zip(self.site);
         let has_moved = sites.is_some_and(|(present, former)| present.is_move_from(former));
+        let is_unrecorded =
+            self.ctx.tuning.is_run_unrecorded && self.disk_status.recovery().is_some();
         self.is_rolled_back
             .then_some(DiskDoubt::RolledBack)
             .or(has_moved.then_some(DiskDoubt::Moved))
+            .or(is_unrecorded.then_some(DiskDoubt::Unrecorded))
+    }
+
+    /// The shard map has recorded this run of the node, so no later one began from a copy of the disk.
+    pub fn note_run_recorded(&mut self) {
+        let was_only_doubt = self.doubt() == Some(DiskDoubt::Unrecorded);
+        self.ctx.tuning.is_run_unrecorded = false;
+        if let Some(recovery) = self.disk_status.recovery_mut() {
+            if was_only_doubt {
+                recovery.end_doubt();
+            }
+            self.wants_turn = true;
+            self.ask_witnesses();
+        }
     }
 
     /// Records that the replica's move is over, if it has moved.
@@ -270,7 +292,7 @@ impl Group {
         let membership = knows_voters.then(|| Box::new(self.ctx.membership.clone()));
         // What this replica has yet to apply may be its own promotion.
         let electable = self.is_electable() || !knows_voters;
-        let credibility = match self.disk_status.credibility() {
+        let credibility = match self.disk_status.credibility(&self.ctx) {
             Credibility::Unverified if self.doubt().is_some() => Credibility::InDoubt,
             credibility => credibility,
         };

@@ -1,0 +1,171 @@
+//! A node's side of having the shard map witness its runs. A *run* is one start of the node.
+//!
+//! From five nodes up, the map records a random ID for each node's latest run. A node that starts
+//! writes a new ID beside the earlier ones on its disk, and then asks the planner to swap it in. If
+//! the disk does not name the run that the map has, a later run began elsewhere or has been rolled
+//! back, so the disk is old. Until the swap, the node's evidence does not count for any shard.
+//!
+//! The planner's side is [`run_records`](crate::planner).
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tallyport_model::{
+    GroupId, Instant,
+    placement::{Message, Role, RunRequest, ShardMap},
+};
+
+use crate::{
+    Effect, RunStatus, heartbeater::Heartbeater, layout::WITNESSED_FROM,
+    local_map_store::LocalMapStore, outbox::Outbox,
+};
+
+/// How many of its latest runs a disk names, besides the last that it knows to be recorded.
+const KEPT_RUNS: usize = 32;
+/// A node asks again after an eighth of the time that it has waited, within these bounds.
+const MIN_RETRY: Duration = Duration::from_millis(50);
+const MAX_RETRY: Duration = Duration::from_secs(1);
+
+/// What a disk knows of its node's runs.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RunHistory {
+    /// The newest last. The map may have recorded any of them without the node's hearing of it.
+    latest: Vec<u64>,
+    /// The last that the map is known to have recorded.
+    recorded: Option<u64>,
+    /// The next run must wait to be recorded. Only a run that has been recorded clears this, so
+    /// the files that a move leaves behind cannot escape by learning that their cluster has shrunk.
+    is_witnessed: bool,
+}
+
+impl RunHistory {
+    /// The newest run.
+    pub fn last(&self) -> Option<u64> {
+        self.latest.last().copied()
+    }
+
+    fn begin(&mut self, run: u64) {
+        self.latest.drain(..(self.latest.len() + 1).saturating_sub(KEPT_RUNS));
+        self.latest.push(run);
+        self.is_witnessed = true;
+    }
+}
+
+/// Has the map record this process's run, if the cluster is large enough.
+pub(crate) struct RunRecorder {
+    run: u64,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    /// The cluster is too small, or the node is in none.
+    Unneeded,
+    /// The planner is asked once the run's ID is durable.
+    Asking {
+        since: Instant,
+        next: Instant,
+    },
+    /// By the map's group of this generation. A later one may have been founded anew, with no records.
+    Recorded {
+        generation: u16,
+    },
+    Refused,
+}
+
+impl RunRecorder {
+    /// Must come before the first view is published, since replicas start with that.
+    pub fn new(run: u64, history: &RunHistory, map: Option<&ShardMap>, out: &mut Outbox) -> Self {
+        if map.is_some_and(|map| history.is_witnessed || is_large(map)) {
+            out.effects.push(Effect::Run(RunStatus::Unrecorded));
+        }
+        RunRecorder { run, stage: Stage::Unneeded }
+    }
+
+    pub fn tick(
+        &mut self,
+        store: &mut LocalMapStore,
+        heartbeater: &Heartbeater,
+        now: Instant,
+        out: &mut Outbox,
+    ) {
+        let Some(map) = store.record().map.clone() else { return };
+        let is_witnessed = store.record().runs.is_witnessed;
+        match self.stage {
+            Stage::Unneeded if is_witnessed || is_large(&map) => {
+                store.edit_runs(|runs| runs.begin(self.run), now, out);
+                self.stage = Stage::Asking { since: now, next: now };
+            }
+            Stage::Asking { since, next } if now >= next && self.is_durable(store) => {
+                let history = &store.record().runs;
+                let request = RunRequest {
+                    cluster: map.cluster,
+                    run: self.run,
+                    earlier: history.latest.iter().copied().chain(history.recorded).collect(),
+                    boot_sync_seq: heartbeater.boot_sync_seq,
+                    sync_seq: heartbeater.sync_seq,
+                };
+                heartbeater.send_to_planner(&map, Message::RecordRun(request), out);
+                let next = now + ((now - since) / 8).clamp(MIN_RETRY, MAX_RETRY);
+                self.stage = Stage::Asking { since, next };
+            }
+            Stage::Recorded { .. } if is_witnessed != is_large(&map) => {
+                store.edit_runs(|runs| runs.is_witnessed = !is_witnessed, now, out);
+            }
+            Stage::Recorded { generation } if is_witnessed && generation != generation_of(&map) => {
+                self.stage = Stage::Asking { since: now, next: now + MIN_RETRY };
+            }
+            _ => {}
+        }
+    }
+
+    pub fn deadline(&self, store: &LocalMapStore) -> Option<Instant> {
+        let Stage::Asking { next, .. } = self.stage else { return None };
+        self.is_durable(store).then_some(next)
+    }
+
+    /// The map has committed `run` as this node's latest.
+    pub fn recorded(
+        &mut self,
+        run: u64,
+        store: &mut LocalMapStore,
+        now: Instant,
+        out: &mut Outbox,
+    ) {
+        let Some(map) = store.record().map.as_ref().filter(|_| self.is_asking_for(run)) else {
+            return;
+        };
+        self.stage = Stage::Recorded { generation: generation_of(map) };
+        if store.record().runs.recorded != Some(run) {
+            store.edit_runs(|runs| runs.recorded = Some(run), now, out);
+            out.effects.push(Effect::Run(RunStatus::Recorded));
+        }
+    }
+
+    /// The map has refused `run`. Returns whether that is news of this process.
+    pub fn refused(&mut self, run: u64) -> bool {
+        let is_news = self.is_asking_for(run);
+        if is_news {
+            self.stage = Stage::Refused;
+        }
+        is_news
+    }
+
+    fn is_asking_for(&self, run: u64) -> bool {
+        run == self.run && matches!(self.stage, Stage::Asking { .. })
+    }
+
+    /// If the map recorded a run that a crash then took off the disk, it would refuse that disk.
+    fn is_durable(&self, store: &LocalMapStore) -> bool {
+        store.durable_run() == Some(self.run)
+    }
+}
+
+fn is_large(map: &ShardMap) -> bool {
+    let present = map.members.values().filter(|it| matches!(it.role, Role::Active | Role::Leaving));
+    present.take(WITNESSED_FROM).count() == WITNESSED_FROM
+}
+
+fn generation_of(map: &ShardMap) -> u16 {
+    map.groups[&GroupId::MAP].generation
+}
