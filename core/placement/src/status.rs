@@ -179,7 +179,9 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
     status.map.leader = planner.and_then(|(node, _)| name(node));
     status.map.replicas = map.nodes_of(GroupId::MAP).into_iter().filter_map(name).collect();
     let map_is_whole = planner.is_some_and(|(_, leading)| {
-        summary.sound_voters(GroupId::MAP, leading).0 >= replicas_needed(&map.groups[&GroupId::MAP])
+        // It is not short of the voters that it has yet to gain beyond three.
+        let (sound, voters) = summary.sound_voters(GroupId::MAP, leading);
+        sound >= replicas_needed(&map.groups[&GroupId::MAP]).min(voters.max(REPLICAS))
     });
     let map_stall = planner.and_then(|(_, leading)| leading.stall);
     status.healthy = status.shards.under_replicated + status.shards.stalled == 0

@@ -451,12 +451,13 @@ impl Recovery {
         self.responses().filter(counts).map(|response| response.last).max()
     }
 
-    /// Whether all the other voters have answered, but for one that can be spared and has had its time.
+    /// Whether all the other voters have answered. A group that has enough of them does without one
+    /// that has had its time, but only if it has no leader, since that one then hears nothing of the claim.
     fn have_all_answered(&self, ctx: &Context, knows_voters: bool, has_timed_out: bool) -> bool {
+        let may_spare = has_timed_out && !self.responses().any(|witness| witness.leads);
         let are_enough = |voters: &Vec<ReplicaId>| {
             let missing = voters.iter().filter(|&&id| id != ctx.replica && !self.has_answered(id));
-            missing.count()
-                <= usize::from(has_timed_out && voters.len() >= VOTERS_WITH_ONE_TO_SPARE)
+            missing.count() <= usize::from(may_spare && voters.len() >= VOTERS_WITH_ONE_TO_SPARE)
         };
         let have_answered = |it: &Membership| are_enough(&it.voters) && are_enough(&it.outgoing);
         // Our only witness may have joined in the time that our disk has forgotten.

@@ -40,9 +40,11 @@ pub(super) fn repair(
     tuning: &Tuning,
 ) -> BTreeSet<NodeId> {
     let active = cluster_load.node_loads.iter().filter(|node_load| node_load.role == Role::Active);
-    // The map's group does without a dead voter for which there is no other node.
-    let living = active.clone().filter(|it| it.silence < tuning.dead_timeout).count();
-    let active = active.count();
+    let heard_within = |limit| active.clone().filter(|it| it.silence < limit).count();
+    // The map's group takes more than three voters only from nodes that are up, since a fourth makes it
+    // weaker until it has a fifth. It gives up a dead one for which there is no other node.
+    let nodes = heard_within(tuning.down_timeout).max(active.clone().count().min(layout::REPLICAS));
+    let living = heard_within(tuning.dead_timeout);
     let mut needs = Vec::new();
     for (&group, assignment) in &map_store.draft().groups {
         let Some(state) = cluster_load.state(group) else { continue };
@@ -60,7 +62,7 @@ pub(super) fn repair(
                 .filter(must_be_replaced)
                 .map(|it| (group, state.leader, Some(it))),
         );
-        if assignment.target.len() < layout::replicas_wanted(group, active) {
+        if assignment.target.len() < layout::replicas_wanted(group, nodes) {
             needs.push((group, state.leader, None));
         }
     }

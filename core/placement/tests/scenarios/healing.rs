@@ -232,17 +232,20 @@ fn damaged_replicas_are_kept_while_no_majority_holds_their_shard_without_them() 
 
 #[test]
 fn a_node_finds_the_maps_group_though_all_of_it_moved_while_it_was_away() {
-    let mut harness = Harness::formed(9);
+    let mut harness = Harness::formed(12);
     let local_map_stores = harness.voters_of(GroupId::MAP);
-    assert!(!local_map_stores.contains(&0) && !local_map_stores.contains(&1));
-    harness.kill(1);
+    let mut others = (0..12).filter(|node| !local_map_stores.contains(node));
+    let (asked, away) = (others.next().unwrap(), others.next().unwrap());
+    harness.nodes[away].identity.join = vec![harness.nodes[asked].identity.peer.clone()];
+    harness.kill(away);
     harness.run(seconds(30));
     local_map_stores
         .iter()
-        .for_each(|&local_map_store| drop(harness.decommission(0, local_map_store)));
-    harness.start(1);
+        .for_each(|&local_map_store| drop(harness.decommission(asked, local_map_store)));
+    harness.start(away);
     harness.run(seconds(10));
-    assert!(harness.await_stable(seconds(90)).nodes[1].replicas > 0);
+    let (status, name) = (harness.await_stable(seconds(90)), &harness.nodes[away].identity.client);
+    assert!(status.nodes.iter().any(|node| node.addr == *name && node.replicas > 0));
 }
 
 #[test]

@@ -40,7 +40,7 @@ fn a_restarted_node_does_not_count_until_the_planner_has_accepted_its_disk() {
     let mut harness = Harness::formed(9);
     let local_map_stores = harness.voters_of(GroupId::MAP);
     local_map_stores.iter().for_each(|&node| harness.kill(node));
-    let other = (0..9).find(|node| !local_map_stores.contains(node)).unwrap();
+    let other = (0..9).rfind(|node| !local_map_stores.contains(node)).unwrap();
     let short_before = harness.status_at(other).shards.under_replicated;
     harness.kill(other);
     harness.start(other);
@@ -52,7 +52,7 @@ fn a_restarted_node_does_not_count_until_the_planner_has_accepted_its_disk() {
 }
 
 #[test]
-fn without_the_maps_group_a_restarted_node_still_serves_and_explains() {
+fn without_the_maps_group_a_restarted_node_still_explains() {
     let mut harness = Harness::formed(9);
     let local_map_stores = harness.voters_of(GroupId::MAP);
     local_map_stores.iter().for_each(|&node| harness.kill(node));
@@ -63,7 +63,7 @@ fn without_the_maps_group_a_restarted_node_still_serves_and_explains() {
 
     assert_eq!(
         harness.status_at(other).verdict,
-        "UNAVAILABLE: 12 of 36 shards have no leader with a majority; 3 of 9 nodes down; \
+        "UNAVAILABLE: 24 of 36 shards have no leader with a majority; 5 of 9 nodes down; \
          the shard map's group has no leader, so nothing is repaired or moved"
     );
 }
