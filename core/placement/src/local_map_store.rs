@@ -42,6 +42,9 @@ pub(crate) struct Record {
     pub runs: RunHistory,
 }
 
+#[cfg(test)]
+tallyport_golden::stored_types!(Record);
+
 impl Record {
     pub fn decode(saved: Option<&[u8]>) -> Result<Record, Malformed> {
         let Some(mut saved) = saved else { return Ok(Record::default()) };
