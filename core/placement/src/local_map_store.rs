@@ -43,7 +43,7 @@ pub(crate) struct Record {
 }
 
 #[cfg(test)]
-tallyport_golden::stored_types!(Record);
+tallyport_golden::stored_types!(Record, RunHistory);
 
 impl Record {
     pub fn decode(saved: Option<&[u8]>) -> Result<Record, Malformed> {

@@ -73,6 +73,8 @@ pub(crate) struct Recovery {
     began: Instant,
     /// The disk is known to be current, so the answers only decide who campaigns first.
     has_evidence: bool,
+    /// The disk is as a clean stop left it. That will do for evidence if too few witnesses answer.
+    is_sealed: bool,
     /// Whether to go on without a replica that does not answer, on an operator's word.
     is_trusted: bool,
     /// The least that a witness must know of its own disk, for its answer to count.
@@ -108,6 +110,8 @@ pub(crate) enum NextStep {
     Wait,
     /// The machine's evidence covers the disk, so the recovery is over.
     FinishOnEvidence,
+    /// Too few witnesses respond, but the seal of a clean stop covers the disk.
+    FinishOnSeal,
     /// Enough witnesses respond, so the replica may ask them for a new incarnation.
     Claim,
     /// Enough witnesses have granted a first claim. But an original may have helped to commit an entry
@@ -200,6 +204,7 @@ impl Recovery {
             nonce: ctx.rng.u64(..),
             began: ctx.age,
             has_evidence,
+            is_sealed: false,
             is_trusted,
             required: if is_in_doubt { Credibility::Current } else { Credibility::Unverified },
             is_superseded: false,
@@ -227,8 +232,12 @@ impl Recovery {
         self.required = Credibility::Unverified;
     }
 
+    pub fn note_sealed(&mut self) {
+        self.is_sealed = true;
+    }
+
     pub fn note_superseded(&mut self) {
-        self.is_superseded = true;
+        (self.is_superseded, self.is_sealed) = (true, false);
     }
 
     /// Whether nothing has yet spoken for the disk.
@@ -281,7 +290,7 @@ impl Recovery {
     /// may be at work until the claim is granted.
     pub fn claim(&mut self, ctx: &mut Context, incarnation: u64, is_fenced: bool) {
         self.claim = Some(incarnation);
-        self.has_evidence = false;
+        (self.has_evidence, self.is_sealed) = (false, false);
         self.is_fenced = is_fenced;
         self.nonce = ctx.rng.u64(..);
         self.witnesses.values_mut().for_each(|response| *response = None);
@@ -350,6 +359,8 @@ impl Recovery {
                 Some(claim) if self.is_fenced => NextStep::ResumeAs(claim),
                 Some(_) => NextStep::ClaimAgain,
             }
+        } else if self.is_sealed && has_timed_out {
+            NextStep::FinishOnSeal
         } else if self.is_trusted && has_timed_out && self.may_be_needed(ctx) {
             NextStep::ResumeOnTrust
         } else {

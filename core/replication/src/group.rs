@@ -70,6 +70,8 @@ pub struct Group {
 
     disk_status: DiskStatus,
     evidence: Evidence,
+    /// The evidence that covered the replica when it was found on the disk, until it claims.
+    former_evidence: Option<u64>,
     /// The disk is known to have lost synced writes, and we have yet to make up for them.
     is_rolled_back: bool,
     /// Where this replica last took part, or was made.

@@ -11,6 +11,7 @@ pub mod disk_copies;
 pub mod links;
 pub mod single;
 pub mod slow_nodes;
+pub mod unseen_copies;
 
 use std::time::Duration;
 

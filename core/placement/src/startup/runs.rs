@@ -16,8 +16,11 @@ use tallyport_model::{
 };
 
 use crate::{
-    Effect, RunStatus, heartbeater::Heartbeater, layout::WITNESSED_FROM,
-    local_map_store::LocalMapStore, outbox::Outbox,
+    Effect, RunStatus,
+    heartbeater::Heartbeater,
+    layout::{REPLICAS, WITNESSED_FROM},
+    local_map_store::LocalMapStore,
+    outbox::Outbox,
 };
 
 /// How many of its latest runs a disk names, besides the last that it knows to be recorded.
@@ -161,9 +164,11 @@ impl RunRecorder {
     }
 }
 
+/// A map that has yet to gain its further voters would be no more available than the shards.
 fn is_large(map: &ShardMap) -> bool {
     let present = map.members.values().filter(|it| matches!(it.role, Role::Active | Role::Leaving));
-    present.take(WITNESSED_FROM).count() == WITNESSED_FROM
+    map.groups[&GroupId::MAP].target.len() > REPLICAS
+        && present.take(WITNESSED_FROM).count() == WITNESSED_FROM
 }
 
 fn generation_of(map: &ShardMap) -> u16 {

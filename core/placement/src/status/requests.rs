@@ -23,6 +23,8 @@ const MAX_WAITING: usize = 1024;
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 /// How often a silent node is asked, in case a message was lost.
 const MAX_SENDS: u32 = 3;
+/// If every node answers but a group has no leader, they are all asked once more after this long.
+const REPEAT_DELAY: Duration = Duration::from_millis(20);
 /// A cluster of this size or more gets twice the time, since connections have to be opened.
 const LARGE_CLUSTER: u32 = 1000;
 
@@ -47,11 +49,21 @@ struct Round {
     silent: usize,
     sends: u32,
     send_at: Instant,
+    is_repeat: bool,
 }
 
 impl Round {
-    fn answer(&self, out: &mut Outbox) {
+    /// Answers the requesters, unless the nodes must be asked again. Returns whether it has.
+    fn answer(&mut self, now: Instant, out: &mut Outbox) -> bool {
         let overview = status::overview(&self.map, &self.reports);
+        // A leader may have answered just after it handed over, and its successor just before.
+        let lacks_leader =
+            overview.status.shards.unavailable > 0 || overview.status.map.leader.is_none();
+        if lacks_leader && self.silent == 0 && !mem::replace(&mut self.is_repeat, true) {
+            self.reports.values_mut().for_each(|report| *report = None);
+            (self.silent, self.sends, self.send_at) = (self.reports.len(), 0, now + REPEAT_DELAY);
+            return false;
+        }
         let cluster = self.map.cluster;
         let redundancy = status::redundancy(&self.map, &self.reports, &overview.status);
         for requester in &self.requesters {
@@ -64,6 +76,7 @@ impl Round {
                 }
             }
         }
+        true
     }
 }
 
@@ -120,8 +133,15 @@ impl StatusRequests {
             let members = map.members.iter().filter(|(_, member)| !member.role.is_gone());
             let reports: BTreeMap<_, _> = members.map(|(&node, _)| (node, None)).collect();
             let (requesters, silent) = (mem::take(&mut self.waiting), reports.len());
-            let call =
-                Round { requesters, map: map.clone(), reports, silent, sends: 0, send_at: now };
+            let call = Round {
+                requesters,
+                map: map.clone(),
+                reports,
+                silent,
+                sends: 0,
+                send_at: now,
+                is_repeat: false,
+            };
             self.rounds.insert(self.last_round, call);
         }
         self.rounds.retain(|&number, call| {
@@ -129,8 +149,7 @@ impl StatusRequests {
                 return true;
             }
             if call.sends == MAX_SENDS {
-                call.answer(out);
-                return false;
+                return !call.answer(now, out);
             }
             let size = (call.reports.len() as u32).min(LARGE_CLUSTER);
             call.sends += 1;

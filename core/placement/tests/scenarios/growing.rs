@@ -13,8 +13,7 @@ fn three_nodes_grow_to_nine_and_shrink_back_and_are_healthy_throughout() {
     (0..6).for_each(|_| harness.add());
     for _ in 0..100 {
         harness.run(seconds(1) / 4);
-        let status = harness.status();
-        assert!(status.healthy, "{} {:?}", status.verdict, harness.groups[&GroupId::MAP].voters);
+        assert!(harness.status().healthy);
         for node in 0..9 {
             let copies = harness.groups.values().flat_map(|group| group.learners.keys());
             assert!(copies.filter(|copy| copy.node() == harness.nodes[node].disk.id).count() <= 2);

@@ -200,6 +200,7 @@ impl Group {
             target: Default::default(),
             disk_status: DiskStatus::Verified,
             evidence,
+            former_evidence: record.verification.evidence,
             is_rolled_back: record.verification.is_rolled_back,
             site: record.verification.site,
             wall_at_start: 0,

@@ -80,6 +80,17 @@ impl Group {
         }
     }
 
+    /// The node's last run, which had this evidence, stopped cleanly and left the disk as it is now. No
+    /// other copy of the disk will be told so, and none has that evidence and will be let use it.
+    pub fn honour_seal(&mut self, evidence: u64) {
+        if self.former_evidence == Some(evidence)
+            && !self.is_rolled_back
+            && let Some(recovery) = self.disk_status.recovery_mut()
+        {
+            recovery.note_sealed();
+        }
+    }
+
     /// Records that the replica's move is over, if it has moved.
     pub(super) fn settle_here(&mut self) {
         if self.site != self.ctx.tuning.site {
@@ -181,6 +192,12 @@ impl Group {
                 self.end_silence(self.incarnations.own());
                 self.disk_status = DiskStatus::Verified;
             }
+            NextStep::FinishOnSeal => {
+                coverage::reached("replication: took part on the seal of a clean stop");
+                self.end_silence(self.incarnations.own());
+                self.disk_status = DiskStatus::Verified;
+                self.writer.mark_record_stale();
+            }
             NextStep::Claim => self.claim_incarnation(false),
             NextStep::ClaimAgain => self.claim_incarnation(true),
             NextStep::ResumeAs(incarnation) => self.end_silence(incarnation),
@@ -203,6 +220,7 @@ impl Group {
         let Some(recovery) = self.disk_status.recovery_mut() else { return };
         let incarnation = self.incarnations.next(self.ctx.replica);
         recovery.claim(&mut self.ctx, incarnation, is_fenced);
+        self.former_evidence = None;
         self.raise_incarnation(self.ctx.replica, incarnation);
         self.ask_witnesses();
     }

@@ -4,16 +4,19 @@
 //! most stories one node's disk is copied and rolled back at will, and its copies run side by side. In
 //! the rest any node may move, and what it leaves behind runs on. No disk is ever trusted.
 //!
+//! Two more [kinds](Kind) of story cover the shard map's own group, and the shards whose runs it records.
+//!
 //! `SEEDS=0..8 STORIES=100000` in the environment runs more. A failure prints a `STORY=...`, which tells
 //! that story alone with all its messages. journal/decisions/clone-search.md says what the search has found.
 
+mod runs;
 mod search;
 mod story;
 mod world;
 
 use std::ops::Range;
 
-use self::story::Story;
+use self::story::{Kind, Story};
 
 fn setting(name: &str, default: &str) -> String {
     std::env::var(name).unwrap_or(default.into())
@@ -27,14 +30,28 @@ fn seeds(default: &str) -> Range<u64> {
 
 #[test]
 fn no_copy_of_a_disk_loses_a_commit_or_makes_a_second_leader() {
+    search_among(Kind::Shard);
+}
+
+#[test]
+fn no_copy_of_a_disk_does_so_in_a_group_that_restarts_without_one_of_its_many_voters() {
+    search_among(Kind::Map);
+}
+
+#[test]
+fn no_copy_of_any_stopped_disk_does_so_while_the_map_records_runs() {
+    search_among(Kind::Witnessed);
+}
+
+fn search_among(kind: Kind) {
     if let Some((seed, scenes)) = setting("STORY", "").split_once(':') {
         let scenes = scenes.split(',').map(|scene| scene.parse().unwrap());
-        return search::tell(&(seed.parse().unwrap(), scenes.collect()), |_, _| {}).unwrap();
+        return search::tell(kind, &(seed.parse().unwrap(), scenes.collect()), |_, _| {}).unwrap();
     }
     let stories = setting("STORIES", "8000").parse().unwrap();
     let mut is_sound = true;
     for seed in seeds("0..1") {
-        if let Some(((story, scenes), failure)) = search::search(seed, stories) {
+        if let Some(((story, scenes), failure)) = search::search(kind, seed, stories) {
             let scenes: Vec<_> = scenes.iter().map(u16::to_string).collect();
             println!("seed {seed}: {failure}: STORY={story}:{}", scenes.join(","));
             is_sound = false;
@@ -46,7 +63,7 @@ fn no_copy_of_a_disk_loses_a_commit_or_makes_a_second_leader() {
 #[test]
 fn replicas_that_reboot_on_slow_links_during_a_change_of_members_take_part_again() {
     for seed in seeds("0..4000") {
-        if let Err(failure) = Story::new(seed).reboot_on_slow_links() {
+        if let Err(failure) = Story::new(Kind::Shard, seed).reboot_on_slow_links() {
             panic!("\nseed {seed}: {failure}");
         }
     }

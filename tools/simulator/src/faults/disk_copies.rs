@@ -114,6 +114,9 @@ impl Run {
     /// and puts the right disks back.
     pub fn roll_back_two_disks(&mut self) -> Verdict {
         let mut machines = self.cluster.in_service();
+        if machines.len() >= 5 && machines == self.cluster.running() {
+            return self.start_two_unseen_copies();
+        }
         if machines.len() != 3 || machines != self.cluster.running() {
             return self.start_a_copy_across_a_partition();
         }

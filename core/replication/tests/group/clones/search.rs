@@ -8,7 +8,7 @@ use std::{
 use tallyport_replication::Report;
 
 use super::{
-    story::Story,
+    story::{Kind, Story},
     world::{Verdict, World},
 };
 
@@ -23,8 +23,8 @@ type Situation = Vec<u64>;
 pub type Plot = (u64, Vec<u16>);
 
 /// Tells a story, and shows the situation after each scene.
-pub fn tell((seed, scenes): &Plot, mut note: impl FnMut(usize, &Story)) -> Verdict {
-    let mut story = Story::new(*seed);
+pub fn tell(kind: Kind, (seed, scenes): &Plot, mut note: impl FnMut(usize, &Story)) -> Verdict {
+    let mut story = Story::new(kind, *seed);
     story.begin()?;
     for (played, &scene) in scenes.iter().enumerate() {
         story.go_on(scene)?;
@@ -125,7 +125,7 @@ impl Story {
 }
 
 /// Tells so many stories, or until one fails. Every stage gets the same share of them.
-pub fn search(seed: u64, stories: usize) -> Option<(Plot, String)> {
+pub fn search(kind: Kind, seed: u64, stories: usize) -> Option<(Plot, String)> {
     let mut rng = fastrand::Rng::with_seed(seed);
     let mut stages = BTreeMap::<Stage, Reached>::new();
     for number in 0..stories {
@@ -143,7 +143,7 @@ pub fn search(seed: u64, stories: usize) -> Option<(Plot, String)> {
                 stages.entry(stage).or_default().note(situation, so_far);
             }
         };
-        let verdict = catch_unwind(AssertUnwindSafe(|| tell(&plot, note)));
+        let verdict = catch_unwind(AssertUnwindSafe(|| tell(kind, &plot, note)));
         if let Err(failure) = verdict.unwrap_or(Err("a panic".into())) {
             return Some((plot, format!("story {number} has {failure}")));
         }

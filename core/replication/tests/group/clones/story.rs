@@ -8,10 +8,25 @@ use tallyport_model::{
 };
 use tallyport_replication::Report;
 
-use super::world::{Link, Moment, Process, Verdict, World};
+use super::{
+    runs::Runs,
+    world::{Link, Moment, Process, Verdict, World},
+};
 use crate::{disk::Disk, harness::replica};
 
 const MAX_COPIES: usize = 3;
+
+/// Which group a story is about, and so which faults it must survive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// A shard of a small cluster.
+    Shard,
+    /// The shard map's group, with four voters or more. Power cuts leave one of them out.
+    Map,
+    /// A shard whose nodes' runs the map records. Any of its disks may be copied unseen while its node
+    /// is stopped, cleanly or not, and any such copy may start at any later time.
+    Witnessed,
+}
 
 #[derive(Clone, Copy, Debug)]
 enum Scene {
@@ -24,15 +39,20 @@ enum Scene {
     Grant,
     Commit,
     Anything,
+    /// Most machines reboot, and all but one meet.
+    PowerCut,
 }
 
 pub struct Story {
+    kind: Kind,
     pub world: World,
     pub nodes: usize,
     /// The node whose disk is copied.
     pub subject: usize,
     /// Earlier states of its disk.
     images: Vec<Disk>,
+    /// Copies of any stopped node's disk, each with its node and its site.
+    stopped_images: Vec<(usize, Disk, Site, Runs)>,
     /// The copy that took part last, and the one that did before.
     pub successor: usize,
     original: usize,
@@ -51,17 +71,23 @@ pub struct Story {
 }
 
 impl Story {
-    pub fn new(seed: u64) -> Story {
+    pub fn new(kind: Kind, seed: u64) -> Story {
         let mut rng = fastrand::Rng::with_seed(seed);
-        let (nodes, founders) =
-            [(4, 3), (4, 3), (4, 3), (4, 3), (5, 3), (5, 3), (5, 5), (6, 5)][rng.usize(..8)];
+        let sizes = match kind {
+            Kind::Shard => [(4, 3), (4, 3), (4, 3), (4, 3), (5, 3), (5, 3), (5, 5), (6, 5)],
+            Kind::Map => [(5, 5), (5, 5), (5, 5), (6, 5), (6, 5), (6, 5), (5, 4), (5, 4)],
+            Kind::Witnessed => [(4, 3), (4, 3), (4, 3), (4, 3), (4, 3), (4, 3), (5, 3), (5, 3)],
+        };
+        let (nodes, founders) = sizes[rng.usize(..8)];
         let odds = std::array::from_fn(|_| [0, 0, 8, 25][rng.usize(..4)]);
         let subject = rng.usize(..nodes);
         let laggard = Some(rng.usize(..2 * founders)).filter(|it| (1..founders).contains(it));
-        let has_many_movers = rng.u8(..4) == 0;
-        let mut world = World::new(rng, nodes, founders);
+        let has_many_movers = rng.u8(..4) == 0 || kind == Kind::Witnessed;
+        let mut world = World::new(kind, rng, nodes, founders);
         world.is_traced = std::env::var_os("STORY").is_some();
         Story {
+            kind,
+            stopped_images: Vec::new(),
             world,
             nodes,
             subject,
@@ -129,6 +155,7 @@ impl Story {
 
     fn restart(&mut self, index: usize, reboots: bool) {
         self.say(format_args!("p{index} restarts, and reboots: {reboots}"));
+        let runs = self.stop(index);
         let World { processes, rng, .. } = &mut self.world;
         let process = &mut processes[index];
         if reboots {
@@ -136,7 +163,46 @@ impl Story {
         }
         let (node, evidence, site) = (process.node, process.evidence, process.site);
         let disk = std::mem::take(&mut process.disk);
-        self.world.start(index, node, disk, evidence, site);
+        self.world.start(index, node, disk, evidence, site, runs);
+    }
+
+    /// Ends a run, cleanly or not, and returns what that leaves on the disk. Someone copies the disk.
+    fn stop(&mut self, index: usize) -> Runs {
+        if self.kind != Kind::Witnessed {
+            return Runs::default();
+        }
+        let is_clean = self.chance(60);
+        self.say(format_args!("p{index} is stopped and copied, cleanly: {is_clean}"));
+        let Process { node, disk, evidence, site, runs, .. } = &mut self.world.processes[index];
+        if is_clean {
+            (disk.log_stalled, disk.engine_stalled) = (false, false);
+            disk.run();
+        }
+        let runs = if is_clean { runs.sealed(evidence.id) } else { runs.unsealed() };
+        self.stopped_images.push((*node, disk.clone(), *site, runs.clone()));
+        runs
+    }
+
+    /// Starts a copy that was made while the subject was stopped, just now or earlier.
+    fn start_stopped_copy(&mut self) -> usize {
+        let images = |story: &Story| -> Vec<_> {
+            story.stopped_images.iter().filter(|it| it.0 == story.subject).cloned().collect()
+        };
+        let is_earlier = !images(self).is_empty() && self.chance(50);
+        if !is_earlier {
+            self.restart(self.successor, false);
+        }
+        let (mut images, World { processes, rng, .. }) = (images(self), &mut self.world);
+        let chosen = if is_earlier { rng.usize(..images.len()) } else { images.len() - 1 };
+        let (node, disk, mut site, runs) = images.swap_remove(chosen);
+        if rng.u8(..4) == 0 {
+            site = Site::new(ClusterId(1), "home", Fingerprint { machine: rng.u32(..), files: 0 });
+        }
+        let (index, evidence) =
+            (processes.len(), Evidence { id: rng.u64(..), is_rolled_back: false });
+        self.say(format_args!("p{index} is copy {chosen} of node {node}, at {site:?}"));
+        self.world.start(index, node, disk, evidence, site, runs);
+        index
     }
 
     /// Starts a copy of the subject's disk, beside its original or in its place. Returns its process.
@@ -149,6 +215,9 @@ impl Story {
             self.copied.push(self.subject);
             (self.successor, self.original) =
                 (self.current[self.subject], self.current[self.subject]);
+        }
+        if self.kind == Kind::Witnessed {
+            return self.start_stopped_copy();
         }
         let (World { processes, rng, .. }, subject) = (&mut self.world, self.subject);
         let copies: Vec<_> =
@@ -171,7 +240,7 @@ impl Story {
         self.say(format_args!(
             "p{index} is a copy of p{source}, earlier: {is_image}, moved: {has_moved}"
         ));
-        self.world.start(index, subject, disk, evidence, site);
+        self.world.start(index, subject, disk, evidence, site, Runs::default());
         index
     }
 
@@ -199,7 +268,9 @@ impl Story {
         if self.chance(target / 2) {
             self.change_target();
         }
-        if self.chance(image * 2) {
+        if self.kind == Kind::Witnessed {
+            self.world.map_odds = [0, 3, 30, 30][self.world.rng.usize(..4)];
+        } else if self.chance(image * 2) {
             let subject = self.successor;
             self.say(format_args!("an image is taken of p{subject}"));
             self.images.push(self.world.processes[subject].disk.clone());
@@ -380,6 +451,23 @@ impl Story {
                 }
             }
             Scene::Commit => (leader, self.bare_quorum(leader, copy), &[Committed], times),
+            Scene::PowerCut => {
+                let hub = if self.chance(50) { self.start_copy() } else { self.anyone() };
+                let mut these = self.cast(hub);
+                let missing = these.iter().position(|&it| it != hub && self.is_voter(it));
+                these.swap_remove(missing.unwrap_or(0));
+                for index in these.clone() {
+                    if self.chance(70) {
+                        let reboots = self.chance(75);
+                        self.restart(index, reboots);
+                    }
+                }
+                self.link(Link::Cut, |a, b| these.contains(&a) && these.contains(&b));
+                self.world.processes.iter_mut().for_each(|it| it.is_paused = false);
+                self.strike();
+                let until = [Granted, Resumed, Elected, Committed][self.world.rng.usize(..4)];
+                return self.run(&[until], times, 90);
+            }
             Scene::Anything => {
                 let hub = self.anyone();
                 let these = (0..count).filter(|&it| it == hub || self.chance(70)).collect();
@@ -418,12 +506,15 @@ impl Story {
     pub fn tempt(&mut self, copy: usize) -> Verdict {
         let mut these = self.cast(copy);
         these.retain(|&it| !self.world.has_everything(it));
-        let hub = these.iter().find(|&&it| self.is_voter(it) && self.is_quorum(it, &these));
+        // One that is silent may yet be let in, by the map or by a claim that leaves a voter out.
+        let may_vote = |it| self.kind != Kind::Shard || self.is_voter(it);
+        let hub = these.iter().find(|&&it| may_vote(it) && self.is_quorum(it, &these));
         if hub.is_none() {
             return Ok(());
         }
         self.say(format_args!("{these:?} lack a commit"));
         self.heal();
+        self.world.map_odds = 30;
         self.link(Link::Cut, |a, b| these.contains(&a) && these.contains(&b));
         self.world.lose_messages();
         for (index, process) in self.world.processes.iter_mut().enumerate() {
@@ -483,6 +574,7 @@ impl Story {
         self.world.rng.seed(self.world.steps << 16 | u64::from(seed));
         let Report { replica, leader, .. } = self.world.processes[self.world.last_leader()].report;
         let scenes: &[_] = match (self.has_twin(), leader == Some(replica)) {
+            _ if self.kind != Kind::Shard && seed.is_multiple_of(5) => &[PowerCut],
             _ if seed.is_multiple_of(7) => &[Change, Claim, Grant, Commit, Anything],
             (false, true) => &[Change, Change, Election, Claim, Claim],
             (false, false) => &[Election, Claim, Claim, Grant],

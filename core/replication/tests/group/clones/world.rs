@@ -12,6 +12,7 @@ use tallyport_model::{
 };
 use tallyport_replication::{Effect, Group, Identity, Report, Tuning};
 
+use super::{runs::Runs, story::Kind};
 use crate::{disk::Disk, harness::replica};
 
 pub const STEP: Duration = Duration::from_millis(10);
@@ -50,6 +51,7 @@ pub struct Process {
     pub disk: Disk,
     pub evidence: Evidence,
     pub site: Site,
+    pub runs: Runs,
     pub is_paused: bool,
     pub is_found_old: bool,
     /// A leader reports a joint change for a while after it has left it, but `report` does not.
@@ -73,6 +75,10 @@ pub struct World {
     pub target: Vec<usize>,
     pub is_traced: bool,
     pub tuning: Tuning,
+    /// Each node's latest run, if the shard map records them.
+    pub recorded_runs: Option<Vec<Option<u64>>>,
+    /// The chance, in percent, that a process reaches the shard map in one step.
+    pub map_odds: u8,
     founders: usize,
     preferred: Option<usize>,
     /// The term of each committed entry, and the term in which it was first known to be committed.
@@ -85,8 +91,8 @@ pub struct World {
 pub type Verdict = Result<(), String>;
 
 impl World {
-    pub fn new(mut rng: fastrand::Rng, nodes: usize, founders: usize) -> World {
-        let tuning = Tuning {
+    pub fn new(kind: Kind, mut rng: fastrand::Rng, nodes: usize, founders: usize) -> World {
+        let mut tuning = Tuning {
             tail_bytes: 512,
             backlog_bytes: [64, 2048][rng.usize(..2)],
             keeps_unapplied: rng.bool(),
@@ -97,7 +103,13 @@ impl World {
             return_delay: Duration::from_millis(200),
             ..Tuning::default()
         };
+        if kind != Kind::Shard {
+            // What a replica does once it has waited must fit in a scene.
+            tuning.restart_timeout = Duration::from_millis([50, 100, 200][rng.usize(..3)]);
+        }
         let mut world = World {
+            recorded_runs: (kind == Kind::Witnessed).then(|| vec![None; nodes]),
+            map_odds: 100,
             processes: Vec::new(),
             links: Vec::new(),
             loss: 0,
@@ -116,7 +128,7 @@ impl World {
         };
         let home = Site::new(ClusterId(1), "home", Fingerprint::default());
         for node in 0..nodes {
-            world.start(node, node, Disk::default(), Evidence::default(), home);
+            world.start(node, node, Disk::default(), Evidence::default(), home, Runs::default());
         }
         world
     }
@@ -133,9 +145,14 @@ impl World {
         mut disk: Disk,
         evidence: Evidence,
         site: Site,
+        mut runs: Runs,
     ) {
         let (seed, now) = (self.rng.u64(..), self.now());
-        let tuning = Tuning { site: Some(site), ..self.tuning.clone() };
+        let is_run_unrecorded = self.recorded_runs.is_some();
+        if is_run_unrecorded {
+            runs.begin(seed);
+        }
+        let tuning = Tuning { site: Some(site), is_run_unrecorded, ..self.tuning.clone() };
         let identity = Identity { group: GroupId(0), replica: replica(node), seed, evidence };
         let founders: Vec<_> = (0..self.founders).map(replica).collect();
         let group = match disk.crash() {
@@ -150,6 +167,7 @@ impl World {
             disk,
             evidence,
             site,
+            runs,
             is_paused: false,
             is_found_old: false,
             has_left_joint: false,
@@ -213,6 +231,9 @@ impl World {
         self.moments.clear();
         for index in 0..self.processes.len() {
             if !self.processes[index].is_paused {
+                if self.recorded_runs.is_some() && self.rng.u8(..100) < self.map_odds {
+                    self.record_run(index);
+                }
                 self.turn(index)?;
             }
         }

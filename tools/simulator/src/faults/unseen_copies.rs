@@ -1,0 +1,89 @@
+//! Two disks of one shard that are copied while their nodes are stopped, in a way that neither node
+//! can see. Only the shard map can tell which copies are the latest, so this takes five nodes.
+
+use std::collections::BTreeMap;
+
+use tallyport_model::{GroupId, NodeId, coverage, disk::LastSyncSeq};
+
+use crate::{
+    disk::Contents,
+    promise::{Verdict, Violation},
+    rng::{millis, seconds},
+    run::Run,
+    trace::say,
+};
+
+/// A disk, and what its machine remembers of it.
+pub type Image = (Contents, BTreeMap<NodeId, LastSyncSeq>);
+
+impl Run {
+    /// Two replicas go on from copies of their disks, and commit without the third. Then the other
+    /// copies start in their place. The operator at last finds the mistake, and undoes it.
+    pub fn start_two_unseen_copies(&mut self) -> Verdict {
+        let shard = GroupId(self.rng.below(self.cluster.setup.shards.into()) as u16);
+        let mut voters = self.machines_of(shard);
+        self.rng.shuffle(&mut voters);
+        let [third, first, second] = voters[..] else { return Ok(()) };
+        let (pair, are_clones) = ([first, second], self.rng.chance(0.5));
+        say!(self.cluster, "== single fault: {pair:?} are copied unseen, as clones: {are_clones}");
+        coverage::reached("two disks are copied unseen");
+        self.run_clients_for(seconds(60));
+        let stale = self.go_on_from_copies(pair, are_clones)?;
+        self.run_clients_for(seconds(60));
+        self.cluster.crash(third);
+        self.pass(millis(1800))?;
+
+        let right = self.swap_disks(pair, stale)?;
+        let delay = self.rng.up_to(seconds(2));
+        self.pass(delay)?;
+        self.cluster.start(third);
+        self.pass(seconds(4))?;
+        self.swap_disks(pair, right)?;
+        self.clients_until = self.cluster.now;
+        Ok(())
+    }
+
+    /// The machines of a group's voters, if it has a leader.
+    pub fn machines_of(&self, group: GroupId) -> Vec<usize> {
+        let voters = self.cluster.leaders().remove(&group).map(|(_, it)| it.membership.voters);
+        voters.into_iter().flatten().map(|voter| self.cluster.home(voter.node())).collect()
+    }
+
+    /// Stops the machines, copies their disks, and starts them again. Returns the copies that do not
+    /// run: snapshots, which have no evidence, or else the originals of clones, which do.
+    pub fn go_on_from_copies(
+        &mut self,
+        pair: [usize; 2],
+        are_clones: bool,
+    ) -> Result<[Image; 2], Violation> {
+        let stale = pair.map(|machine| {
+            self.cluster.crash(machine);
+            let disk = &mut self.cluster.machines[machine].disk;
+            let marks = if are_clones { std::mem::take(&mut disk.last_marks) } else { [].into() };
+            (disk.contents.clone(), marks)
+        });
+        pair.into_iter().for_each(|machine| self.cluster.start(machine));
+        self.recover()?;
+        Ok(stale)
+    }
+
+    /// Starts the machines on other disks, and returns those that they had.
+    pub fn swap_disks(
+        &mut self,
+        pair: [usize; 2],
+        mut images: [Image; 2],
+    ) -> Result<[Image; 2], Violation> {
+        pair.into_iter().for_each(|machine| self.cluster.crash(machine));
+        // What one disk was sent must not reach the other.
+        self.pass(millis(500))?;
+        for (index, (contents, marks)) in pair.into_iter().zip(&mut images) {
+            self.cluster.crash(index);
+            let machine = &mut self.cluster.machines[index];
+            std::mem::swap(&mut machine.disk.contents, contents);
+            std::mem::swap(&mut machine.disk.last_marks, marks);
+            machine.disk_spoiled = true;
+            self.cluster.start(index);
+        }
+        Ok(images)
+    }
+}
