@@ -3,18 +3,18 @@
 //! So an answer rests only on what nodes said after the question arrived, it needs no planner, and
 //! it costs nothing while nobody asks.
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{cell::LazyCell, collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tallyport_model::{
-    Instant, NodeId,
+    HashSet, Instant, NodeId,
     placement::{AdminAnswer, AdminRequest, Message, NodeReport, ShardMap},
     request::Ticket,
 };
 
 use crate::{
     outbox::Outbox,
-    status::{self, summary::Responses},
+    status::{self, readiness::ReadinessCheck, summary::Responses},
 };
 
 /// Further requests are refused.
@@ -23,13 +23,14 @@ const MAX_WAITING: usize = 1024;
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 /// How often a silent node is asked, in case a message was lost.
 const MAX_SENDS: u32 = 3;
-/// If every node answers but a group has no leader, they are all asked once more after this long.
+/// How long a leader transfer is given to end, before a round that may have met one is repeated.
 const REPEAT_DELAY: Duration = Duration::from_millis(20);
 /// A cluster of this size or more gets twice the time, since connections have to be opened.
 const LARGE_CLUSTER: u32 = 1000;
 
 pub(crate) struct StatusRequests {
     timeout: Duration,
+    readiness: ReadinessCheck,
     waiting: Vec<Requester>,
     rounds: BTreeMap<u64, Round>,
     last_round: u64,
@@ -46,6 +47,8 @@ struct Round {
     requesters: Vec<Requester>,
     map: Arc<ShardMap>,
     reports: Responses,
+    /// Whether every member is asked. A round that serves only a check of readiness may not need that.
+    asks_all: bool,
     silent: usize,
     sends: u32,
     send_at: Instant,
@@ -53,38 +56,58 @@ struct Round {
 }
 
 impl Round {
-    /// Answers the requesters, unless the nodes must be asked again. Returns whether it has.
-    fn answer(&mut self, now: Instant, out: &mut Outbox) -> bool {
-        let overview = status::overview(&self.map, &self.reports);
-        // A leader may have answered just after it handed over, and its successor just before.
-        let lacks_leader =
-            overview.status.shards.unavailable > 0 || overview.status.map.leader.is_none();
-        if lacks_leader && self.silent == 0 && !mem::replace(&mut self.is_repeat, true) {
+    /// Starts again, once, if every node has answered but some group has no leader. That leader may have
+    /// answered just after it handed over, and its successor just before.
+    fn repeat_if_leaderless(&mut self, now: Instant) -> bool {
+        let replicas = self.reports.values().flatten().flat_map(|(report, _)| &report.replicas);
+        let led: HashSet<_> =
+            replicas.filter(|it| it.leading.is_some()).map(|it| it.group).collect();
+        let repeats = self.asks_all
+            && self.silent == 0
+            && !self.is_repeat
+            && led.len() < self.map.groups.len();
+        if repeats {
             self.reports.values_mut().for_each(|report| *report = None);
             (self.silent, self.sends, self.send_at) = (self.reports.len(), 0, now + REPEAT_DELAY);
-            return false;
+            self.is_repeat = true;
         }
-        let cluster = self.map.cluster;
-        let redundancy = status::redundancy(&self.map, &self.reports, &overview.status);
+        repeats
+    }
+
+    fn answer(&self, readiness: &mut ReadinessCheck, now: Instant, out: &mut Outbox) {
+        let Round { map, reports, .. } = self;
+        let overview = LazyCell::new(|| status::overview(map, reports));
+        let redundancy = LazyCell::new(|| status::redundancy(map, reports, &overview.status));
         for requester in &self.requesters {
             match requester {
+                Requester::Admin(ticket, AdminRequest::Readiness) => {
+                    let is_healthy = self.asks_all.then(|| overview.status.healthy);
+                    let found = readiness.judge(map, reports, is_healthy, now);
+                    out.answer(*ticket, AdminAnswer::Readiness(found));
+                }
                 Requester::Admin(ticket, request) => {
                     out.answer(*ticket, status::answer(request, &overview));
                 }
                 Requester::Peer(node) => {
+                    let (cluster, redundancy) = (map.cluster, *redundancy);
                     out.send(*node, Message::RedundancyResponse { cluster, redundancy });
                 }
             }
         }
-        true
     }
 }
 
 impl StatusRequests {
     /// Calls are numbered on from `last_round`, which is random so that no earlier process's match.
-    pub fn new(timeout: Duration, last_round: u64, now: Instant) -> StatusRequests {
+    pub fn new(
+        timeout: Duration,
+        readiness: ReadinessCheck,
+        last_round: u64,
+        now: Instant,
+    ) -> StatusRequests {
         StatusRequests {
             timeout,
+            readiness,
             waiting: Vec::new(),
             rounds: BTreeMap::new(),
             last_round,
@@ -131,12 +154,19 @@ impl StatusRequests {
             self.next_round_at = now + ROUND_INTERVAL;
             self.last_round = self.last_round.wrapping_add(1);
             let members = map.members.iter().filter(|(_, member)| !member.role.is_gone());
-            let reports: BTreeMap<_, _> = members.map(|(&node, _)| (node, None)).collect();
+            let only_readiness = self
+                .waiting
+                .iter()
+                .all(|requester| matches!(requester, Requester::Admin(_, AdminRequest::Readiness)));
+            let few = only_readiness.then(|| self.readiness.nodes_to_ask(map)).flatten();
+            let asked = members.filter(|(node, _)| few.as_ref().is_none_or(|it| it.contains(node)));
+            let reports: BTreeMap<_, _> = asked.map(|(&node, _)| (node, None)).collect();
             let (requesters, silent) = (mem::take(&mut self.waiting), reports.len());
             let call = Round {
                 requesters,
                 map: map.clone(),
                 reports,
+                asks_all: few.is_none(),
                 silent,
                 sends: 0,
                 send_at: now,
@@ -145,11 +175,12 @@ impl StatusRequests {
             self.rounds.insert(self.last_round, call);
         }
         self.rounds.retain(|&number, call| {
-            if now < call.send_at {
+            if now < call.send_at || call.repeat_if_leaderless(now) {
                 return true;
             }
             if call.sends == MAX_SENDS {
-                return !call.answer(now, out);
+                call.answer(&mut self.readiness, now, out);
+                return false;
             }
             let size = (call.reports.len() as u32).min(LARGE_CLUSTER);
             call.sends += 1;
