@@ -16,6 +16,8 @@ pub(crate) struct WorkerContext {
     pub step_limiter: StepLimiter,
     pub tuning: Tuning,
     pub disk_condition: DiskCondition,
+    /// Whether the shard map judges the disk at this start, by its record of the node's runs.
+    pub is_run_witnessed: bool,
     /// The source of the seeds of new groups and leaders.
     pub seeds: fastrand::Rng,
     /// A leadership began or ended during this turn.

@@ -34,6 +34,7 @@ use crate::{
     context::WorkerContext,
     health::watchdog::{CommitPhase, Sample, Watchdog},
     router::Router,
+    worker_message::WorkerReport,
 };
 
 /// One of a worker's replicas.
@@ -316,6 +317,7 @@ impl Replica {
     fn route_raft_effects(&mut self, ctx: &mut WorkerContext) {
         let endpoint = Endpoint::Group(self.group);
         let (mut elected, mut deposed) = (false, false);
+        let id = self.id();
         for effect in self.raft.effects() {
             match effect {
                 RaftEffect::Send { to, message } => {
@@ -349,6 +351,11 @@ impl Replica {
                     if let Some(leader) = self.leader_state.leader_mut() {
                         leader.confirmed(count);
                     }
+                }
+                // A disk that the map has refused may have served in the map's group first. That must
+                // not count against the right disk, when an operator has put it back.
+                RaftEffect::OldDisk if self.group == GroupId::MAP && ctx.is_run_witnessed => {
+                    ctx.router.tell_supervisor(WorkerReport::Lost(self.group, id));
                 }
                 RaftEffect::OldDisk => {
                     // If the disk already waits to be replaced, only this replica stops.

@@ -359,8 +359,9 @@ impl ReplicaSet {
         self.running.values_mut().for_each(|slot| slot.replica.check_progress(timeout, now));
     }
 
-    pub fn set_run_status(&mut self, status: RunStatus) {
+    pub fn set_run_status(&mut self, status: RunStatus, ctx: &mut WorkerContext) {
         self.is_run_unrecorded = status == RunStatus::Unrecorded;
+        ctx.is_run_witnessed |= self.is_run_unrecorded;
         if status == RunStatus::Recorded {
             self.touch_all().for_each(|replica| replica.raft.note_run_recorded());
         }

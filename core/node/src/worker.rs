@@ -107,6 +107,7 @@ impl Worker {
                 step_limiter: Default::default(),
                 tuning,
                 disk_condition: recovered.condition,
+                is_run_witnessed: false,
                 seeds,
                 leader_states_changed: false,
                 next_warmup_batch: now,
@@ -651,7 +652,9 @@ impl Worker {
             SupervisorCommand::TrustDisk => {
                 self.replica_set.touch_all().for_each(|replica| replica.raft.trust_disk())
             }
-            SupervisorCommand::Run(status) => self.replica_set.set_run_status(status),
+            SupervisorCommand::Run(status) => {
+                self.replica_set.set_run_status(status, &mut self.ctx)
+            }
             SupervisorCommand::SlowNodes(nodes) => {
                 self.replica_set.set_slow_nodes(nodes);
                 let is_slow = self.replica_set.is_slow(self.ctx.router.node);

@@ -431,6 +431,7 @@ impl Agent {
         let outcome = self.bootstrap.as_mut().and_then(|init| init.tick(now, &mut self.out));
         self.conclude_init(outcome, now);
         self.local_map_store.tick(now, &mut self.out);
+        self.heartbeater.is_run_unrecorded = self.run_recorder.is_awaited();
         self.heartbeater.tick(self.local_map_store.record(), now, &mut self.out);
         self.run_recorder.tick(&mut self.local_map_store, &self.heartbeater, now, &mut self.out);
         if self.needs_greeting() {

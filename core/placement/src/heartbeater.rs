@@ -27,6 +27,8 @@ pub(crate) struct Heartbeater {
     /// A random number that tells this process from the node's earlier ones.
     pub incarnation: u64,
     pub sync_seq: u64,
+    /// The map has yet to record this run, so its writes must not make another disk look old.
+    pub is_run_unrecorded: bool,
     pub draining: bool,
     pub disk_full: bool,
     pub broken_links: Vec<NodeId>,
@@ -64,6 +66,7 @@ impl Heartbeater {
         Heartbeater {
             incarnation,
             sync_seq,
+            is_run_unrecorded: false,
             draining: false,
             disk_full: false,
             broken_links: Vec::new(),
@@ -148,7 +151,7 @@ impl Heartbeater {
             incarnation: self.incarnation,
             sequence: self.sequence,
             boot_sync_seq: self.boot_sync_seq,
-            sync_seq: self.sync_seq,
+            sync_seq: if self.is_run_unrecorded { 0 } else { self.sync_seq },
             accepted: self.planner.is_some(),
             draining: self.draining,
             disk_full: self.disk_full,

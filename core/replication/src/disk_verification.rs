@@ -38,8 +38,8 @@ use crate::{context::Context, incarnation::Incarnations, quorum};
 
 /// Replicas outside the membership that we remember having heard from; any more are not asked.
 const MAX_WITNESSES: usize = 64;
-/// A replica with evidence waits for this many times `restart_timeout` to have its run recorded. Then
-/// it may claim instead, which costs it that evidence.
+/// A replica waits for this many times `restart_timeout` to have its run recorded. Then it may claim
+/// without that, which costs it any evidence, and makes an old disk of any other copy.
 const AWAIT_RECORD_FOR: u32 = 2;
 /// Among this many voters, any majority that counts a replica has two others. So one may be missing
 /// from the witnesses of that replica's claim.
@@ -342,13 +342,10 @@ impl Recovery {
         let has_timed_out = ctx.age - self.began >= ctx.tuning.restart_timeout;
         let all_answered = self.have_all_answered(ctx, knows_voters, has_timed_out);
         let leader_answered = self.has_leader_answered(ctx);
-        if self.has_evidence && ctx.tuning.is_run_unrecorded {
-            let has_waited = ctx.age - self.began >= ctx.tuning.restart_timeout * AWAIT_RECORD_FOR;
-            match has_waited && (all_answered || leader_answered) {
-                true => NextStep::Claim,
-                false => NextStep::Wait,
-            }
-        } else if self.has_evidence {
+        let is_unrecorded = ctx.tuning.is_run_unrecorded;
+        if is_unrecorded && ctx.age < Instant(0) + ctx.tuning.restart_timeout * AWAIT_RECORD_FOR {
+            NextStep::Wait
+        } else if self.has_evidence && !is_unrecorded {
             match has_timed_out || ctx.is_quorum_with(|id| self.has_answered(id)) {
                 true => NextStep::FinishOnEvidence,
                 false => NextStep::Wait,

@@ -11,6 +11,7 @@ mod loose_keys;
 mod memory;
 mod moves;
 mod recoveries;
+mod restarts;
 mod slow_nodes;
 mod sole_voters;
 mod stalls;

@@ -58,6 +58,8 @@ impl RunHistory {
 pub(crate) struct RunRecorder {
     run: u64,
     stage: Stage,
+    /// Whether the shards' replicas wait for the record.
+    is_awaited: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -79,10 +81,15 @@ enum Stage {
 impl RunRecorder {
     /// Must come before the first view is published, since replicas start with that.
     pub fn new(run: u64, history: &RunHistory, map: Option<&ShardMap>, out: &mut Outbox) -> Self {
-        if map.is_some_and(|map| history.is_witnessed || is_large(map)) {
+        let is_awaited = map.is_some_and(|map| history.is_witnessed || is_large(map));
+        if is_awaited {
             out.effects.push(Effect::Run(RunStatus::Unrecorded));
         }
-        RunRecorder { run, stage: Stage::Unneeded }
+        RunRecorder { run, stage: Stage::Unneeded, is_awaited }
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        self.is_awaited
     }
 
     pub fn tick(
@@ -141,6 +148,8 @@ impl RunRecorder {
         self.stage = Stage::Recorded { generation: generation_of(map) };
         if store.record().runs.recorded != Some(run) {
             store.edit_runs(|runs| runs.recorded = Some(run), now, out);
+        }
+        if std::mem::take(&mut self.is_awaited) {
             out.effects.push(Effect::Run(RunStatus::Recorded));
         }
     }

@@ -102,7 +102,7 @@ pub struct Harness {
     /// Messages and bytes that each node has sent.
     pub sent: Vec<(usize, usize)>,
     pub events: Vec<Event>,
-    dropped: BTreeSet<(GroupId, ReplicaId)>,
+    pub dropped: BTreeSet<(GroupId, ReplicaId)>,
     by_id: HashMap<NodeId, usize>,
     by_address: HashMap<String, usize>,
     /// By the step in which they arrive: sender, receiver, message.

@@ -9,6 +9,7 @@ mod harness;
 mod healing;
 mod large;
 mod readiness;
+mod runs;
 mod slow_nodes;
 mod status;
 mod users;

@@ -186,6 +186,10 @@ impl Group {
 
     fn advance_recovery(&mut self) {
         let Some(recovery) = self.disk_status.recovery() else { return };
+        // The map has refused this disk, or will. If it took part, the right one could not be put back.
+        if self.is_rolled_back && self.ctx.tuning.is_run_unrecorded {
+            return;
+        }
         match recovery.next_step(&self.ctx, &self.incarnations, self.knows_voters()) {
             NextStep::Wait => {}
             NextStep::FinishOnEvidence => {

@@ -3,10 +3,14 @@
 
 use std::collections::BTreeMap;
 
-use tallyport_model::{GroupId, NodeId, coverage, disk::LastSyncSeq};
+use tallyport_model::{
+    GroupId, NodeId, coverage,
+    disk::{DiskCondition, LastSyncSeq},
+};
 
 use crate::{
     disk::Contents,
+    machine::Machine,
     promise::{Verdict, Violation},
     rng::{millis, seconds},
     run::Run,
@@ -14,7 +18,11 @@ use crate::{
 };
 
 /// A disk, and what its machine remembers of it.
-pub type Image = (Contents, BTreeMap<NodeId, LastSyncSeq>);
+pub struct Image {
+    node: NodeId,
+    contents: Contents,
+    marks: BTreeMap<NodeId, LastSyncSeq>,
+}
 
 impl Run {
     /// Two replicas go on from copies of their disks, and commit without the third. Then the other
@@ -33,12 +41,19 @@ impl Run {
         self.cluster.crash(third);
         self.pass(millis(1800))?;
 
-        let right = self.swap_disks(pair, stale)?;
-        let delay = self.rng.up_to(seconds(2));
-        self.pass(delay)?;
+        // The shard map has a majority throughout, and the third replica is part of it.
+        pair.into_iter().for_each(|machine| self.cluster.crash(machine));
         self.cluster.start(third);
+        let right = self.swap_disks(pair, stale)?;
         self.pass(seconds(4))?;
-        self.swap_disks(pair, right)?;
+        // If no shard has needed the right disks, the cluster has replaced both nodes by itself.
+        if right
+            .iter()
+            .zip(pair)
+            .all(|(it, machine)| it.node == self.cluster.machines[machine].node)
+        {
+            self.swap_disks(pair, right)?;
+        }
         self.clients_until = self.cluster.now;
         Ok(())
     }
@@ -58,9 +73,9 @@ impl Run {
     ) -> Result<[Image; 2], Violation> {
         let stale = pair.map(|machine| {
             self.cluster.crash(machine);
-            let disk = &mut self.cluster.machines[machine].disk;
+            let Machine { node, disk, .. } = &mut self.cluster.machines[machine];
             let marks = if are_clones { std::mem::take(&mut disk.last_marks) } else { [].into() };
-            (disk.contents.clone(), marks)
+            Image { node: *node, contents: disk.contents.clone(), marks }
         });
         pair.into_iter().for_each(|machine| self.cluster.start(machine));
         self.recover()?;
@@ -76,12 +91,12 @@ impl Run {
         pair.into_iter().for_each(|machine| self.cluster.crash(machine));
         // What one disk was sent must not reach the other.
         self.pass(millis(500))?;
-        for (index, (contents, marks)) in pair.into_iter().zip(&mut images) {
+        for (index, Image { contents, marks, .. }) in pair.into_iter().zip(&mut images) {
             self.cluster.crash(index);
             let machine = &mut self.cluster.machines[index];
             std::mem::swap(&mut machine.disk.contents, contents);
             std::mem::swap(&mut machine.disk.last_marks, marks);
-            machine.disk_spoiled = true;
+            (machine.disk_spoiled, machine.condition) = (true, DiskCondition::Sound);
             self.cluster.start(index);
         }
         Ok(images)

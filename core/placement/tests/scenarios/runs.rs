@@ -1,0 +1,126 @@
+//! The shard map's record of each node's runs.
+
+use tallyport_model::GroupId;
+use tallyport_placement::{RunStatus, Stop};
+
+use crate::harness::{Disk, Harness, seconds};
+
+/// Nothing is written in it, so that only the record of runs can show a disk to be old.
+fn idle(nodes: usize) -> Harness {
+    let mut harness = Harness::unformed(1, nodes);
+    harness.busy = false;
+    harness.form();
+    harness
+}
+
+fn not_the_planner(harness: &Harness) -> usize {
+    usize::from(harness.leader_of(GroupId::MAP) == Some(0)) + 1
+}
+
+/// Starts the node on this disk, and returns what the map has made of it a little later.
+fn start_on(harness: &mut Harness, node: usize, disk: Disk) -> Option<RunStatus> {
+    // An old disk brings back the replicas that it had.
+    harness.dropped.clear();
+    harness.restart_with(node, disk);
+    harness.run(seconds(3));
+    harness.nodes[node].run
+}
+
+fn restart(harness: &mut Harness, node: usize) -> Option<RunStatus> {
+    start_on(harness, node, harness.nodes[node].disk.clone())
+}
+
+#[test]
+fn a_restart_is_recorded_from_five_nodes_up_and_makes_no_new_version_of_the_map() {
+    for (nodes, expected) in [(4, None), (5, Some(RunStatus::Recorded))] {
+        let mut harness = idle(nodes);
+        let (node, version) = (not_the_planner(&harness), harness.map().version);
+        assert_eq!(restart(&mut harness, node), expected);
+        assert_eq!((harness.map().version, &harness.nodes[node].stops[..]), (version, &[][..]));
+    }
+}
+
+#[test]
+fn a_disk_from_before_the_latest_run_is_refused_even_by_a_later_planner() {
+    let mut harness = idle(5);
+    let (node, planner) = (not_the_planner(&harness), harness.leader_of(GroupId::MAP).unwrap());
+    let copy = harness.nodes[node].disk.clone();
+    restart(&mut harness, node);
+    harness.kill(planner);
+    harness.run(seconds(3));
+    start_on(&mut harness, node, copy);
+    assert_eq!(harness.nodes[node].stops, [Stop::OldDisk(None)]);
+}
+
+#[test]
+fn no_answer_is_given_before_the_maps_group_has_committed_it() {
+    let mut harness = idle(5);
+    let node = not_the_planner(&harness);
+    let copy = harness.nodes[node].disk.clone();
+    harness.is_map_held = true;
+    assert_eq!(restart(&mut harness, node), Some(RunStatus::Unrecorded));
+    assert_eq!(start_on(&mut harness, node, copy), Some(RunStatus::Unrecorded));
+    assert_eq!(harness.nodes[node].stops, []);
+    harness.is_map_held = false;
+    harness.run(seconds(2));
+    assert_eq!(harness.nodes[node].stops, [Stop::OldDisk(None)]);
+}
+
+#[test]
+fn a_node_that_crashes_at_any_point_of_its_swap_is_never_refused() {
+    let mut harness = idle(5);
+    let node = not_the_planner(&harness);
+    for steps in (0..8).cycle().take(200) {
+        harness.restart_with(node, harness.nodes[node].disk.clone());
+        (0..steps).for_each(|_| harness.step());
+    }
+    assert_eq!(restart(&mut harness, node), Some(RunStatus::Recorded));
+    assert_eq!(harness.nodes[node].stops, []);
+}
+
+#[test]
+fn nor_is_one_that_restarts_a_hundred_times_out_of_the_maps_reach() {
+    let mut harness = idle(5);
+    let node = not_the_planner(&harness);
+    harness.cut_links = (0..5).map(|other| [node, other]).collect();
+    for _ in 0..100 {
+        harness.restart_with(node, harness.nodes[node].disk.clone());
+        (0..10).for_each(|_| harness.step());
+    }
+    harness.cut_links.clear();
+    assert_eq!(restart(&mut harness, node), Some(RunStatus::Recorded));
+}
+
+#[test]
+fn runs_are_recorded_once_a_cluster_has_grown_to_five_nodes_and_until_it_has_shrunk() {
+    let mut harness = idle(3);
+    let small = harness.nodes[1].disk.clone();
+    (0..2).for_each(|_| harness.add());
+    harness.await_stable(seconds(60));
+    assert_eq!(harness.voters_of(GroupId::MAP).len(), 5);
+    let leftover = harness.nodes[2].disk.clone();
+    assert_eq!(restart(&mut harness, 2), Some(RunStatus::Recorded));
+    start_on(&mut harness, 1, small);
+    assert_eq!(harness.nodes[1].stops, [Stop::OldDisk(None)]);
+
+    harness.await_stable(seconds(60));
+    [3, 4].into_iter().for_each(|node| drop(harness.decommission(0, node)));
+    harness.await_stable(seconds(60));
+    assert_eq!(harness.voters_of(GroupId::MAP).len(), 3);
+    assert_eq!(restart(&mut harness, 2), None);
+    start_on(&mut harness, 2, leftover);
+    assert_eq!(harness.nodes[2].stops, [Stop::OldDisk(None)]);
+}
+
+#[test]
+fn the_maps_group_gives_up_a_dead_voter_that_has_no_successor_and_takes_it_back() {
+    let mut harness = idle(5);
+    harness.kill(4);
+    harness.run(harness.tuning.dead_timeout);
+    harness.await_stable(seconds(60));
+    assert_eq!(harness.voters_of(GroupId::MAP).len(), 4);
+    harness.start(4);
+    harness.run(seconds(5));
+    harness.await_stable(seconds(60));
+    assert_eq!(harness.voters_of(GroupId::MAP).len(), 5);
+}
