@@ -1,7 +1,8 @@
 """Among five nodes, two of one shard are stopped and their machines are cloned. The clones have the same addresses,
 paths and fingerprints. They acknowledge 200 keys while the shard's third node is down. Then the old machines, which
-have not rebooted, start in their place. No read may miss those keys, the log must say why the disks are refused, and
-the clones must serve the keys once they are back. The control starts the clones again at once."""
+have not rebooted, start in their place, at first out of the other nodes' reach. No read may miss those keys, the log
+must say why the disks are refused, and the clones must serve the keys once they are back.
+The control starts the clones again at once."""
 
 import shutil
 import signal
@@ -54,9 +55,14 @@ def check():
             cluster.put_aside(pair, "clone")
             cluster.put_back(pair, "original")
             cluster.clones = set()
+            others = list(cluster.processes.values())
+            for process in others:
+                process.send_signal(signal.SIGSTOP)
             cluster.start(*pair)
-            time.sleep(2)
+            time.sleep(3)
             unserved(pair[0])
+            for process in others:
+                process.send_signal(signal.SIGCONT)
             cluster.start(third)
 
             def is_unexplained():

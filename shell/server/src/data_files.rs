@@ -32,7 +32,8 @@ const HOLDS_LOST_WRITES: &str = "holds writes that were SET ASIDE, and may have 
     see \"Set aside\" in the runbook";
 const IS_UNCLEARED: &str = "holds earlier files that their cluster has not cleared, and that may have \
     writes which a trusted disk lacked; see \"Set aside\" in the runbook";
-const KNOWN_TO_BE_OLD: &str = "the cluster has seen a later state of this disk, or replaced it";
+const KNOWN_TO_BE_OLD: &str = "the cluster has seen a later state of this disk, or replaced it. If the \
+    disk on which this node last ran still exists, stop the node and start it from that";
 
 /// What this process has found out about the data directory, across restarts of the node.
 pub struct DataFiles {

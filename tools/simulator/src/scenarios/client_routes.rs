@@ -111,17 +111,18 @@ fn no_node_names_a_lost_leader_of_a_healthy_shard_although_the_planner_is_lost_t
 }
 
 fn check_names_without_a_planner(only_replicas: bool) {
-    let mut run = cluster(5);
+    let mut run = cluster(6);
     run.pass(seconds(20)).unwrap();
     let (worker, now) = workers(&run, 0).next().unwrap();
     let map = worker.topology(now).unwrap().map;
     let holders = |group| Vec::from_iter(map.groups[&group].replicas().map(|it| it.node()));
     let voters = holders(GroupId::MAP);
-    // Two of the map's three voters are lost. One leads the shard, and the other has no part in it.
+    // Three of the map's five voters are lost. One leads the shard, and the others have no part in it.
     let choice = |shard| {
         let replicas = holders(shard);
-        let bystander = *voters.iter().find(|voter| !replicas.contains(voter))?;
-        voters.contains(&replicas[0]).then_some((shard, [replicas[0], bystander]))
+        let mut bystanders = voters.iter().copied().filter(|voter| !replicas.contains(voter));
+        let lost = [replicas[0], bystanders.next()?, bystanders.next()?];
+        voters.contains(&replicas[0]).then_some((shard, lost))
     };
     let (shard, lost) = (0..SHARDS).map(GroupId).find_map(choice).unwrap();
     // They lose power, so no connection says that they have gone.

@@ -179,8 +179,10 @@ fn a_disk_from_before_a_recovery_does_not_carry_it_out_again_for_a_peer_with_an_
     }
     let has_grown = |run: &Run| {
         let leaders = run.cluster.leaders();
-        let voters = |group| leaders.get(group).map_or(0, |(_, led)| led.membership.voters.len());
-        rebuilt.iter().all(|group| voters(group) >= 3)
+        let led = |group| leaders.get(group).map(|(_, led)| &led.membership);
+        rebuilt
+            .iter()
+            .all(|it| led(it).is_some_and(|it| it.voters.len() >= 3 && it.outgoing.is_empty()))
     };
     run.eventually(|run| Ok((!has_grown(run)).then(|| "a group has not grown".into()))).unwrap();
     let keys = [run.unused_key(rebuilt[0])];
