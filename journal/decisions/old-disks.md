@@ -2,6 +2,7 @@
 
 **Conclusion.** A replica that restarts takes part only with evidence that its disk is current. The evidence is a file in memory that outlives the process, or else the answers of the other replicas.
 Incarnation numbers fence the files that a move leaves behind. The price is that a reboot while another replica is down needs an operator.
+From five nodes up, [the shard map witnesses each node's runs](witnessed-runs.md) too.
 The first design, which waited briefly and then went on, lost acknowledged writes.
 
 Raft is safe only if no replica forgets. Suppose that A and C commit a trade while B is away, and C is then restored from last night's

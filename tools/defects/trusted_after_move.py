@@ -11,7 +11,7 @@ import time
 from power_cut_bad_disk import Machines
 from rig import CONTROL, judge, require
 
-SIZE = 6
+SIZE = 9
 
 
 def write_in_both_histories(cluster):

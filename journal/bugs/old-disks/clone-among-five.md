@@ -1,6 +1,6 @@
 # A clone and its original each made a majority of five voters
 
-Among five voters, a clone took part on the word of three, and the fourth could still lead with the original and one of those three, so now every other voter must grant a claim.
+Among five voters, a clone took part on the word of three, and the fourth could still lead with the original and one of those three, so now every other voter must grant a claim, [unless the group has no leader](../../decisions/witnessed-runs.md).
 
 **How it showed.** The shard map has five voters in a cluster of 16 nodes or more. B is cloned while E is away, and A, C and D grant the clone's claim. Then A, C and the clone are cut off from the rest, and the original cannot hear D.
 E was elected by D and the original, and committed with them. A, C and the clone elected a second leader in the same term.

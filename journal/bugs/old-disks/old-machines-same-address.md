@@ -1,6 +1,6 @@
 # The leftovers of two nodes that kept their addresses served an old state
 
-Only a new address counted as a move, so a copy of the files or another machine ID now does too, and the bug stays open only for clones that differ in nothing which a node can see.
+Only a new address counted as a move, so a copy of the files or another machine ID now does too, and the bug stays open only for clones that differ in nothing which a node can see, in a cluster [of fewer than five nodes](../../decisions/witnessed-runs.md).
 
 **How it showed.** As in [a move to new addresses](old-machines-return.md), but the addresses move too, as floating ones do. In `tools/defects/old_machines_same_address.py` a read missed 200 of 200 acknowledged keys.
 

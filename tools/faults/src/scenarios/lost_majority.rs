@@ -1,4 +1,4 @@
-//! Two nodes die, which takes the majority from some shards and from the shard map's group.
+//! Two nodes die, which takes the majority from some shards.
 
 use std::{thread::sleep, time::Duration};
 
@@ -21,7 +21,7 @@ pub fn execute(testbed: &mut Testbed) -> Result<()> {
     let (victims, lost) = choose(testbed)?;
     let healthy: Vec<_> = all_lanes().into_iter().filter(|lane| !lost.contains(lane)).collect();
     let killed =
-        testbed.note(format!("kill -9 nodes {victims:?}: the map and shards {lost:?} are lost"));
+        testbed.note(format!("kill -9 nodes {victims:?}: shards {lost:?} are lost"));
     testbed.cluster.stop(&victims, Signal::KILL)?;
     let (up, guild) = (testbed.cluster.up(), testbed.fresh_guilds(1));
 
