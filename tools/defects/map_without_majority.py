@@ -25,7 +25,7 @@ def check():
             require(len(wallets) >= 2, "too few shards have a majority")
             client = cluster.client(via)
             for payer, payee in itertools.permutations(wallets, 2):
-                client.insist("TXN", f"trade{next(ids)}", "ADD", payer, -1, "ADD", payee, 1)
+                client.insist("TXN", f"{payer}{next(ids)}", "ADD", payer, -1, "ADD", payee, 1)
             require(set(client.insist("MGET", *wallets)) == {b"0"}, "a trade took effect in part")
 
         cluster.stop(*dead)

@@ -186,10 +186,6 @@ impl Group {
 
     fn advance_recovery(&mut self) {
         let Some(recovery) = self.disk_status.recovery() else { return };
-        // The map has refused this disk, or will. If it took part, the right one could not be put back.
-        if self.is_rolled_back && self.ctx.tuning.is_run_unrecorded {
-            return;
-        }
         match recovery.next_step(&self.ctx, &self.incarnations, self.knows_voters()) {
             NextStep::Wait => {}
             NextStep::FinishOnEvidence => {
@@ -202,6 +198,8 @@ impl Group {
                 self.disk_status = DiskStatus::Verified;
                 self.writer.mark_record_stale();
             }
+            // The map has refused this disk, or will. If it took part, the right one could not be put back.
+            NextStep::Claim if self.is_rolled_back && self.ctx.tuning.is_run_unrecorded => {}
             NextStep::Claim => self.claim_incarnation(false),
             NextStep::ClaimAgain => self.claim_incarnation(true),
             NextStep::ResumeAs(incarnation) => self.end_silence(incarnation),
