@@ -32,6 +32,8 @@ def check():
             require(done.returncode == 0, f"decommission says {done.stdout.strip()[-200:]!r}")
         # A shard that two of the old disks hold goes on from them, and may lose its key.
         tags = [tag for tag, nodes in holders.items() if len(nodes & set(old)) < 2]
+        # One that has moved to those three nodes alone loses it for certain.
+        tags = [tag for tag in tags if set(cluster.locate(tag, via)[2]) != set(old)]
         for tag in tags:
             cluster.client(via).insist("SET", tag + "key", 1)
         time.sleep(1)

@@ -27,7 +27,7 @@
 use std::collections::BTreeMap;
 
 use tallyport_model::{
-    Instant, ReplicaId,
+    GroupId, Instant, ReplicaId,
     disk::{Fork, Membership, Position},
     event::Event,
     placement::Participation,
@@ -459,10 +459,13 @@ impl Recovery {
         self.responses().filter(counts).map(|response| response.last).max()
     }
 
-    /// Whether all the other voters have answered. A group that has enough of them does without one
-    /// that has had its time, but only if it has no leader, since that one then hears nothing of the claim.
+    /// Whether all the other voters have answered. The shard map's group does without one that has had
+    /// its time, if it has enough of them and no witness leads. No shard may: that one could lead, and have
+    /// its reads confirmed by the original and a witness, whose answers to those carry no numbers.
     fn have_all_answered(&self, ctx: &Context, knows_voters: bool, has_timed_out: bool) -> bool {
-        let may_spare = has_timed_out && !self.responses().any(|witness| witness.leads);
+        let may_spare = ctx.group == GroupId::MAP
+            && has_timed_out
+            && !self.responses().any(|witness| witness.leads);
         let are_enough = |voters: &Vec<ReplicaId>| {
             let missing = voters.iter().filter(|&&id| id != ctx.replica && !self.has_answered(id));
             missing.count() <= usize::from(may_spare && voters.len() >= VOTERS_WITH_ONE_TO_SPARE)

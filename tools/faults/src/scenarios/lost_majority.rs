@@ -20,8 +20,7 @@ pub fn execute(testbed: &mut Testbed) -> Result<()> {
     testbed.start_load();
     let (victims, lost) = choose(testbed)?;
     let healthy: Vec<_> = all_lanes().into_iter().filter(|lane| !lost.contains(lane)).collect();
-    let killed =
-        testbed.note(format!("kill -9 nodes {victims:?}: shards {lost:?} are lost"));
+    let killed = testbed.note(format!("kill -9 nodes {victims:?}: shards {lost:?} are lost"));
     testbed.cluster.stop(&victims, Signal::KILL)?;
     let (up, guild) = (testbed.cluster.up(), testbed.fresh_guilds(1));
 

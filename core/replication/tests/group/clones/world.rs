@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
     Blob, ClusterId, GroupId, Instant,
-    disk::{DiskOp, DiskRequest, EntryKind, Evidence, Fingerprint, Site},
+    disk::{DiskOp, DiskRequest, EntryKind, Evidence, Fingerprint, RecoveredReplica, Site},
     event::Event,
     placement::Participation,
     replication::{Body, Message},
@@ -79,6 +79,7 @@ pub struct World {
     pub recorded_runs: Option<Vec<Option<u64>>>,
     /// The chance, in percent, that a process reaches the shard map in one step.
     pub map_odds: u8,
+    group: GroupId,
     founders: usize,
     preferred: Option<usize>,
     /// The term of each committed entry, and the term in which it was first known to be committed.
@@ -110,6 +111,7 @@ impl World {
         let mut world = World {
             recorded_runs: (kind == Kind::Witnessed).then(|| vec![None; nodes]),
             map_odds: 100,
+            group: if kind == Kind::Map { GroupId::MAP } else { GroupId(0) },
             processes: Vec::new(),
             links: Vec::new(),
             loss: 0,
@@ -153,10 +155,16 @@ impl World {
             runs.begin(seed);
         }
         let tuning = Tuning { site: Some(site), is_run_unrecorded, ..self.tuning.clone() };
-        let identity = Identity { group: GroupId(0), replica: replica(node), seed, evidence };
+        let identity = Identity { group: self.group, replica: replica(node), seed, evidence };
         let founders: Vec<_> = (0..self.founders).map(replica).collect();
         let group = match disk.crash() {
-            Some(found) => Group::recover(found, evidence, seed, tuning, now),
+            Some(found) => Group::recover(
+                RecoveredReplica { group: self.group, ..found },
+                evidence,
+                seed,
+                tuning,
+                now,
+            ),
             None if node < self.founders => Group::found(identity, &founders, tuning, now),
             None => Group::join(identity, tuning, now),
         };
@@ -209,11 +217,12 @@ impl World {
             || at <= report.last_index && disk.entry(at).is_some_and(|it| it.position.term == term)
     }
 
-    /// Gives every process that believes that it leads a read, and a write too if `writes`.
+    /// Gives every process that believes that it leads a read, and a write too if `writes`. The shard
+    /// map's group serves no reads.
     pub fn offer_work(&mut self, writes: bool) {
         let now = self.now();
         for Process { group, rounds, .. } in self.processes.iter_mut().filter(|it| !it.is_paused) {
-            if group.can_confirm() {
+            if self.group != GroupId::MAP && group.can_confirm() {
                 rounds.push(self.serving_term);
                 group.confirm(now);
             }
@@ -237,7 +246,7 @@ impl World {
                 self.turn(index)?;
             }
         }
-        self.check_acks()
+        if self.group == GroupId::MAP { Ok(()) } else { self.check_acks() }
     }
 
     fn turn(&mut self, index: usize) -> Verdict {
