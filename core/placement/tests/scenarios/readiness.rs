@@ -35,7 +35,7 @@ fn assert_ready_only_once_whole(harness: &mut Harness, node: usize) {
         harness.nodes.iter().any(|node| node.disk.id == voter.node() && node.agent.is_some())
     };
     for (id, group) in &harness.groups {
-        assert_eq!(group.voters.iter().filter(runs).count(), 3, "{id:?}");
+        assert_eq!(group.voters.iter().filter(runs).count(), group.voters.len().max(3), "{id:?}");
     }
 }
 
