@@ -48,7 +48,7 @@ Both change members throughout. The simulator copies two stopped disks of a shar
 - **It also applied to any group of four voters or more.** The search found a stale read in story 31,243 of seed 0. The voter that was left out was the leader, and had a read confirmed by the original and a witness, since those answers carry no numbers.
   Adding them would cost every read. Only the map has so many voters, and it serves no reads, so the rule is now the map's alone.
 - **The map grew onto dead nodes.** Three nodes with two failed replacements count five members. A fourth voter made the group need three of them, and it stopped. It now grows only onto nodes that are up.
-- **Four nodes with a replaced disk counted as five.** In one seed of 1,500 a shard waited for a map that had only three voters, one of them lost. Runs are now recorded only if the map's target has more than three.
+- **Four nodes with a replaced disk counted as five.** In one seed of 1,500 a shard waited for a map that had only three voters, one of them lost. Runs are now recorded only if the map's target has more than three. In another, the map grew to four voters for the same reason, so the planner counts addresses.
 - **The right disk could not be put back.** In 15 of 58 seeds that made two unseen copies, the cluster did not recover or a check of deletions failed after the operator undid the mistake. The refused disks had caught up in the map's group and in other shards, which made the right ones old.
   An unrecorded replica now waits a second before it claims, a refused one never does, and a replica of the map that is proved old is replaced by itself.
 - **`status` called a shard leaderless** when its round straddled a leader transfer. The race was always there, and other timing exposed it. A round in which every node answers and a group has no leader is now repeated once.

@@ -8,7 +8,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use tallyport_model::{
-    GroupId, HashMap, NodeId, ReplicaId, coverage,
+    GroupId, HashMap, HashSet, NodeId, ReplicaId, coverage,
     disk::Membership,
     placement::{Assignment, Role},
 };
@@ -40,7 +40,12 @@ pub(super) fn repair(
     tuning: &Tuning,
 ) -> BTreeSet<NodeId> {
     let active = cluster_load.node_loads.iter().filter(|node_load| node_load.role == Role::Active);
-    let heard_within = |limit| active.clone().filter(|it| it.silence < limit).count();
+    // A node that has just lost its disk is a member twice over, at one address.
+    let heard_within = |limit| {
+        let heard = active.clone().filter(|it| it.silence < limit);
+        let addresses = heard.filter_map(|it| Some(&map_store.draft().profile(it.node)?.peer));
+        addresses.collect::<HashSet<_>>().len()
+    };
     // The map's group takes more than three voters only from nodes that are up, since a fourth makes it
     // weaker until it has a fifth. It gives up a dead one for which there is no other node.
     let nodes = heard_within(tuning.down_timeout).max(active.clone().count().min(layout::REPLICAS));

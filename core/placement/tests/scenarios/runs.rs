@@ -113,6 +113,14 @@ fn runs_are_recorded_once_a_cluster_has_grown_to_five_nodes_and_until_it_has_shr
 }
 
 #[test]
+fn four_nodes_do_not_pass_for_five_when_one_has_lost_its_disk() {
+    let mut harness = idle(4);
+    harness.wipe(not_the_planner(&harness));
+    harness.await_stable(seconds(60));
+    assert_eq!(harness.voters_of(GroupId::MAP).len(), 3);
+}
+
+#[test]
 fn the_maps_group_gives_up_a_dead_voter_that_has_no_successor_and_takes_it_back() {
     let mut harness = idle(5);
     harness.kill(4);

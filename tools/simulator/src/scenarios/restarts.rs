@@ -6,11 +6,7 @@ use tallyport_model::{
 };
 
 use super::cluster;
-use crate::{
-    faults::single::write,
-    rng::{millis, seconds},
-    run::Run,
-};
+use crate::{faults::single::write, rng::seconds, run::Run};
 
 const SHARD: GroupId = GroupId(0);
 
@@ -46,12 +42,14 @@ fn two_disks_that_were_copied_unseen_serve_nothing_and_the_right_ones_can_be_put
         run.pass(seconds(2)).unwrap();
         assert!(run.serves(first, SHARD));
 
-        // With the third away, the map's own group may have to form from the old disks too.
+        // At first the old disks meet only each other. Then the map's group may have to form with them.
+        let is_old = |machine| machine == first || machine == second;
+        run.cut(seconds(6), |from, to| is_old(from) != is_old(to));
         let right = run.swap_disks([first, second], stale).unwrap();
-        run.pass(millis(700)).unwrap();
+        run.pass(seconds(3)).unwrap();
         assert!(!run.serves(first, SHARD), "{nodes} nodes, as clones: {are_clones}");
         run.cluster.start(third);
-        run.pass(seconds(10)).unwrap();
+        run.pass(seconds(12)).unwrap();
         assert!(!run.serves(third, SHARD), "{nodes} nodes, as clones: {are_clones}");
         assert!(run.status().verdict.contains("KNOWN TO BE OLD"));
 
