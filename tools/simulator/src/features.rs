@@ -22,6 +22,8 @@ pub struct Features {
     /// They also read those counters back, which is what makes a shard delegate them.
     pub delegation: bool,
     pub expiry: bool,
+    /// Clients count, list and flush all keys.
+    pub keyspace: bool,
     /// Commands with IDs have guards, and blocks follow `WATCH`.
     pub guards: bool,
     /// Commands name more keys and fields than the shrunken thresholds, and many of them fail.
@@ -61,6 +63,7 @@ impl Features {
             history,
             history_changes: history && some.is_multiple_of(3),
             backup: some % 7 < 4,
+            keyspace: some % 11 < 4,
             small_thresholds: if large_values { 0 } else { rng.pick(&[0, some, some, u64::MAX]) },
         }
     }
@@ -88,6 +91,7 @@ impl Features {
             (self.hot_counters, "feature: hot counters"),
             (self.delegation, "feature: delegation"),
             (self.expiry, "feature: expiry"),
+            (self.keyspace, "feature: keyspace"),
             (self.guards, "feature: guards"),
             (self.large_requests, "feature: large requests"),
             (self.large_values, "feature: large values"),

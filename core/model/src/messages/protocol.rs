@@ -27,7 +27,7 @@ use crate::{
     Blob, NodeId, Pressure, ReplicaId, Slot, TimeLeft, Timestamp,
     control::{ControlRequest, ControlResponse},
     key_scan::{KeyScan, Scope},
-    step::{Output, Step, StepError},
+    step::{Lifetimes, Output, Step, StepError, UnixMillis},
     txn::receipt::{IdempotencyKey, Receipt},
 };
 
@@ -198,6 +198,9 @@ pub enum ReadPass {
     /// Not a snapshot, but a search for a guard that is false now. It waits for no intent, and each
     /// step on a key that an intent may change gives nil.
     GuardCheck,
+    /// As `Second`, after a pass that was [torn](Lifetimes::is_torn). The shard deletes every key
+    /// whose time is no later than this, and the snapshot includes those deletions.
+    Expiring(UnixMillis),
 }
 
 /// How a read shows that its leader had no successor when the read began. Either way, a majority
@@ -252,6 +255,8 @@ pub struct Decide {
     pub participants: Vec<Slot>,
     /// The highest clock among the participants.
     pub above: Timestamp,
+    /// What the participants have seen of expiry.
+    pub lifetimes: Lifetimes,
     /// How long the coordinator will still wait.
     pub time_left: TimeLeft,
 }
@@ -313,6 +318,8 @@ pub enum ToCoordinator {
         result: Result<WriteResult, Refusal>,
         /// The size of the strings that the steps edit in place. The steps themselves may be tiny.
         edited_bytes: u32,
+        /// What the steps have seen of expiry.
+        lifetimes: Lifetimes,
     },
     /// The answer to a `Decide`. A success means that the transaction has committed.
     Decided {
@@ -457,7 +464,7 @@ impl ToCoordinator {
             | ToCoordinator::Decided { result: Ok(done), .. } => done.at,
             ToCoordinator::Read { result: Ok(read), .. } => read.at.max(read.newest),
             ToCoordinator::Control { response, .. } => match &**response {
-                ControlResponse::Clock(clock) => *clock,
+                ControlResponse::Clock(clock, _) => *clock,
                 ControlResponse::History(report) => report.status.clock,
                 _ => Timestamp(0),
             },
@@ -503,6 +510,8 @@ pub struct ReadResult {
     pub newest: Timestamp,
     /// Missing if the versions at `at` are no longer kept.
     pub outputs: Option<Vec<Output>>,
+    /// What the steps have seen of expiry.
+    pub lifetimes: Lifetimes,
     /// If the leader has not confirmed that it still leads, the ack without which all this may be stale.
     pub required_ack: Option<LeaderAck>,
 }

@@ -1,12 +1,13 @@
 //! Commands that find keys or fields without being told their names.
 //!
-//! A key scan proposes keys, and then ordinary steps read or delete them all at once. So what these
-//! commands say of a key is true of one snapshot, but a key created while they run may be left out.
+//! A key scan proposes keys, and then one request reads or deletes them all. That request also has a
+//! step for each shard, which deals with the keys that were created since the scan. So a count, a
+//! listing or a page is true of one snapshot, and a flush is one transaction.
 
 use tallyport_model::{
     Blob, Slot, collections,
-    key_scan::{CROWDED_COUNT, Cursor, Scope},
-    step::{Kind, Op, Output, ReadOp},
+    key_scan::{CROWDED_COUNT, Cursor, KeyScan, Scope},
+    step::{KeyspaceOp, Kind, Op, Output, ReadOp},
 };
 
 use super::command::{
@@ -18,7 +19,7 @@ use crate::{
     glob::Pattern,
     limits::{MAX_LISTED_KEYS, MAX_SCAN_COUNT},
     plan::Plan,
-    reply::ReplyFormat,
+    reply::{Listing, ReplyFormat},
     resp::{Arguments, integer, is},
 };
 
@@ -82,7 +83,7 @@ pub fn slice(kind: Kind, arguments: Arguments, plan: &mut Plan) -> Result<ReplyF
 }
 
 /// The keys that may exist from `from` on, after the steps so far, and where to go on.
-fn candidates(from: Cursor, count: u32, plan: &mut Plan) -> Result<(Vec<Blob>, Option<Cursor>)> {
+fn candidates(from: Cursor, count: u32, plan: &mut Plan) -> Result<KeyScan> {
     let mut key_scan = plan.key_scan(Scope::Names { from, count })?;
     // A scan for many keys has room for more at one cursor, and takes its turn among the large reads.
     if key_scan.next == Some(from) && count < CROWDED_COUNT {
@@ -97,42 +98,48 @@ fn candidates(from: Cursor, count: u32, plan: &mut Plan) -> Result<(Vec<Blob>, O
     key_scan.names.extend(plan.written_keys().into_iter().filter(is_within));
     key_scan.names.sort_unstable();
     key_scan.names.dedup();
-    Ok((key_scan.names, key_scan.next))
+    Ok(key_scan)
 }
 
-fn everything(plan: &mut Plan) -> Result<Vec<Blob>> {
-    match candidates(Cursor(0), MAX_LISTED_KEYS + 1, plan)? {
-        (names, None) if names.len() <= MAX_LISTED_KEYS as usize => Ok(names),
-        _ => Err(Limit::Listing.into()),
-    }
+fn everything(plan: &mut Plan) -> Result<KeyScan> {
+    let key_scan = candidates(Cursor(0), MAX_LISTED_KEYS + 1, plan)?;
+    let is_whole = key_scan.next.is_none() && key_scan.names.len() <= MAX_LISTED_KEYS as usize;
+    if is_whole { Ok(key_scan) } else { Err(Limit::Listing.into()) }
 }
 
-/// Asks what each of the keys that fit the pattern holds.
-fn verify(mut names: Vec<Blob>, pattern: &[u8], plan: &mut Plan) -> Result<Vec<Blob>> {
-    let pattern = Pattern::new(pattern)?;
-    names.retain(|name| pattern.matches(name));
-    plan.afford(names.len(), names.iter().map(|name| name.len()).sum())?;
+fn afford(key_scan: &KeyScan, plan: &mut Plan) -> Result {
+    let KeyScan { names, shards, .. } = key_scan;
+    plan.afford(names.len() + shards.len(), names.iter().map(|name| name.len()).sum())
+}
+
+/// Asks what each of the keys that fit the pattern holds, and which others the scan has missed.
+fn list(from: Cursor, mut key_scan: KeyScan, pattern: &[u8], plan: &mut Plan) -> Result<Listing> {
+    let compiled = Pattern::new(pattern)?;
+    key_scan.names.retain(|name| compiled.matches(name));
+    afford(&key_scan, plan)?;
+    let KeyScan { names, shards, next, .. } = key_scan;
     names.iter().try_for_each(|name| plan.ask(name, Op::ReadOp(ReadOp::Kind)))?;
-    Ok(names)
+    let until = next.unwrap_or(Cursor(Cursor::LIMIT));
+    for &(slot, since) in &shards {
+        plan.ask(&slot.some_key(), Op::Keyspace(KeyspaceOp::Created { since, from, until }))?;
+    }
+    Ok(Listing { names, shards: shards.len(), pattern: pattern.into(), kind: None, next: None })
 }
 
 fn scan(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let Options { cursor, pattern, count, kind } = Options::parse(arguments)?;
-    let from = cursor.unwrap_or(u32::MAX).min(Cursor::LIMIT - 1);
-    let (names, next) = candidates(Cursor(from), count, plan)?;
+    let from = Cursor(cursor.unwrap_or(u32::MAX).min(Cursor::LIMIT - 1));
+    let key_scan = candidates(from, count, plan)?;
     // No key has a type that Tallyport lacks.
-    let (names, next) = (verify(names, pattern, plan)?, next.map_or(0, |next| next.0));
-    Ok(ReplyFormat::Keys { names, kind: kind.map(collections::type_code), next: Some(next) })
+    let (kind, next) = (kind.map(collections::type_code), key_scan.next.map_or(0, |next| next.0));
+    let listing = Listing { kind, next: Some(next), ..list(from, key_scan, pattern, plan)? };
+    Ok(ReplyFormat::Listing(Box::new(listing)))
 }
 
 fn keys(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let pattern = &arguments[0];
     Pattern::new(pattern)?;
-    Ok(ReplyFormat::Keys {
-        names: verify(everything(plan)?, pattern, plan)?,
-        kind: None,
-        next: None,
-    })
+    Ok(ReplyFormat::Listing(Box::new(list(Cursor(0), everything(plan)?, pattern, plan)?)))
 }
 
 /// One of the first few keys after a random place, or failing that after the start.
@@ -142,7 +149,7 @@ fn randomkey(_: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
         let (mut next, mut count) = (Some(Cursor(start)), RANDOM_CHOICE);
         while let Some(from) = next {
             let mut names;
-            (names, next) = candidates(from, count, plan)?;
+            KeyScan { names, next, .. } = candidates(from, count, plan)?;
             if !names.is_empty() {
                 plan.afford(names.len(), names.iter().map(|name| name.len()).sum())?;
                 let reads = names.iter().map(|name| (&**name, Op::Exists { field: None }));
@@ -161,28 +168,27 @@ fn randomkey(_: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     Ok(ReplyFormat::Nil)
 }
 
-/// Keys that are being written, by others or by this block, are read and not taken on trust.
 fn dbsize(_: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let key_scan = plan.key_scan(Scope::Count)?;
-    let (mut doubtful, mut written) = (key_scan.names, plan.written_keys());
-    doubtful.sort_unstable();
-    written.retain(|key| doubtful.binary_search(key).is_err());
-    let others = key_scan.others.saturating_sub(plan.count_stored(&written)?);
-    let read = doubtful.len() + written.len();
-    plan.afford(read, doubtful.iter().chain(&written).map(|name| name.len()).sum())?;
-    doubtful
-        .iter()
-        .chain(&written)
-        .try_for_each(|key| plan.ask(key, Op::Exists { field: None }))?;
-    Ok(ReplyFormat::Population { others, read })
+    if key_scan.shards.is_empty() {
+        return Ok(ReplyFormat::Integer(key_scan.others as i64));
+    }
+    afford(&key_scan, plan)?;
+    for (slot, _) in &key_scan.shards {
+        plan.ask(&slot.some_key(), Op::Keyspace(KeyspaceOp::Count))?;
+    }
+    Ok(ReplyFormat::Sum(key_scan.shards.len()))
 }
 
 fn flushall(options: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     if options.len() > 1 || options.iter().any(|mode| !is(mode, "ASYNC") && !is(mode, "SYNC")) {
         return Err(SYNTAX.into());
     }
-    let names = everything(plan)?;
-    plan.afford(names.len(), names.iter().map(|name| name.len()).sum())?;
-    names.iter().try_for_each(|name| plan.apply(name, Op::Delete { field: None }))?;
+    let key_scan = everything(plan)?;
+    afford(&key_scan, plan)?;
+    key_scan.names.iter().try_for_each(|name| plan.apply(name, Op::Delete { field: None }))?;
+    for (slot, since) in key_scan.shards {
+        plan.apply(&slot.some_key(), Op::Keyspace(KeyspaceOp::Flush { since }))?;
+    }
     Ok(ReplyFormat::Ok)
 }

@@ -24,6 +24,7 @@ use crate::{
     ids::{CacheLoad, LoadFor, LoadId},
     mvcc::{
         cache::{BlockedRequest, Cache},
+        census::ReadPoint,
         header::{self, Value},
     },
     outbox::Outbox,
@@ -243,7 +244,7 @@ fn report_of(plan: &Plan, cache: &Cache, room: usize) -> ControlResponse {
     if let Some(bytes) = plan.excess().filter(|&bytes| bytes > room) {
         return large(bytes);
     }
-    let Some(outputs) = plan.read(Timestamp(u64::MAX), cache) else { return ControlResponse::Lost };
+    let Some(outputs) = plan.read(ReadPoint::NEWEST, cache) else { return ControlResponse::Lost };
     match outputs.size() {
         bytes if bytes > room => large(bytes),
         _ => ControlResponse::Outputs(outputs.into_reply()),

@@ -111,7 +111,7 @@ impl History {
             let position = Position::of(attempt, stamp.at);
             let time = self.date(stamp.at, prepared_at, clock, ctx.outbox);
             let part = Transaction { position, time, receipt, keys: Vec::new() };
-            self.pages.add_record(part, Vec::new(), Vec::new(), clock);
+            self.pages.add_record(part, Vec::new(), Vec::new(), prepared_at.is_none(), clock);
         }
         plan.store_receipt(receipt, stamp, ctx.cache, ctx.outbox);
     }
@@ -177,7 +177,7 @@ impl History {
             let position = Position::of(attempt, at);
             let time = self.date(at, prepared_at, clock, ctx.outbox);
             let part = Transaction { position, time, receipt: None, keys };
-            self.pages.add_record(part, peers.to_vec(), emptied, clock);
+            self.pages.add_record(part, peers.to_vec(), emptied, prepared_at.is_none(), clock);
         }
     }
 }

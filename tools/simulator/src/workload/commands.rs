@@ -28,10 +28,11 @@ pub struct Style {
 
 impl Style {
     pub fn draw(rng: &mut SeededRng, features: Features) -> Style {
-        let optional: [(bool, MakeCommand); 3] = [
+        let optional: [(bool, MakeCommand); 4] = [
             (features.hot_counters, Workload::command_on_counter),
             (features.large_requests, Workload::large_command),
             (features.expiry, Workload::command_on_expiry),
+            (features.keyspace, Workload::command_on_keyspace),
         ];
         let mut commands =
             rng.mix::<MakeCommand>(&[Workload::plain_command, Workload::any_command_across_keys]);
@@ -163,6 +164,17 @@ impl Workload {
                 Command::new("SET", [self.owned("flag"), self.fresh_value(), "PX".into(), lifetime])
             }
             _ => Command::new("PEXPIRE", [key, lifetime]),
+        }
+    }
+
+    /// A flush is rare, since it leaves the players nothing to trade.
+    fn command_on_keyspace(&mut self) -> Command {
+        match self.rng.below(12) {
+            0 => Command::new("FLUSHALL", []),
+            1..=3 => Command::new("KEYS", ["*".into()]),
+            4 => Command::new("SCAN", ["0".into(), "COUNT".into(), "10000".into()]),
+            5..=8 => Command::new("DBSIZE", []),
+            _ => Command::new("RENAME", [self.owned("flag"), self.owned("flag")]),
         }
     }
 
