@@ -13,6 +13,9 @@
 //! This is the recovery protocol of Viewstamped Replication, which textbook Raft lacks. A *witness*
 //! is a replica that is asked, and a *silent* replica neither votes nor accepts entries.
 //!
+//! In a large cluster neither counts until the shard map has recorded this run of the node, which
+//! shows that no later run began from a copy of the disk. Meanwhile the replica is in doubt, as below.
+//!
 //! The answers are enough only while one disk at most is old. So a replica that knows that it was
 //! rolled back is no witness, and itself believes only those whose disks are known to be current.
 //!
@@ -24,7 +27,7 @@
 use std::collections::BTreeMap;
 
 use tallyport_model::{
-    Instant, ReplicaId,
+    GroupId, Instant, ReplicaId,
     disk::{Fork, Membership, Position},
     event::Event,
     placement::Participation,
@@ -35,6 +38,12 @@ use crate::{context::Context, incarnation::Incarnations, quorum};
 
 /// Replicas outside the membership that we remember having heard from; any more are not asked.
 const MAX_WITNESSES: usize = 64;
+/// A replica waits for this many times `restart_timeout` to have its run recorded. Then it may claim
+/// without that, which costs it any evidence, and makes an old disk of any other copy.
+const AWAIT_RECORD_FOR: u32 = 2;
+/// Among this many voters, any majority that counts a replica has two others. So one may be missing
+/// from the witnesses of that replica's claim.
+const VOTERS_WITH_ONE_TO_SPARE: usize = 4;
 /// A replica says that it waits once it has done so for this many times `restart_timeout`.
 const REPORT_WAIT_AFTER: u32 = 3;
 /// A trusted disk skips to a term that grows with wall time, by this many a millisecond. Until the year
@@ -64,6 +73,8 @@ pub(crate) struct Recovery {
     began: Instant,
     /// The disk is known to be current, so the answers only decide who campaigns first.
     has_evidence: bool,
+    /// The disk is as a clean stop left it. That will do for evidence if too few witnesses answer.
+    is_sealed: bool,
     /// Whether to go on without a replica that does not answer, on an operator's word.
     is_trusted: bool,
     /// The least that a witness must know of its own disk, for its answer to count.
@@ -99,6 +110,8 @@ pub(crate) enum NextStep {
     Wait,
     /// The machine's evidence covers the disk, so the recovery is over.
     FinishOnEvidence,
+    /// Too few witnesses respond, but the seal of a clean stop covers the disk.
+    FinishOnSeal,
     /// Enough witnesses respond, so the replica may ask them for a new incarnation.
     Claim,
     /// Enough witnesses have granted a first claim. But an original may have helped to commit an entry
@@ -143,8 +156,9 @@ impl DiskStatus {
     }
 
     /// What we tell those who ask, unless the disk has moved or is known to have been rolled back.
-    pub fn credibility(&self) -> Credibility {
+    pub fn credibility(&self, ctx: &Context) -> Credibility {
         match self {
+            DiskStatus::Recovering(_) if ctx.tuning.is_run_unrecorded => Credibility::Unverified,
             DiskStatus::Recovering(recovery) if recovery.is_vouched_for() => Credibility::Current,
             DiskStatus::Verified => Credibility::Current,
             _ => Credibility::Unverified,
@@ -190,6 +204,7 @@ impl Recovery {
             nonce: ctx.rng.u64(..),
             began: ctx.age,
             has_evidence,
+            is_sealed: false,
             is_trusted,
             required: if is_in_doubt { Credibility::Current } else { Credibility::Unverified },
             is_superseded: false,
@@ -212,8 +227,17 @@ impl Recovery {
         self.required = Credibility::Current;
     }
 
+    /// Nothing speaks against the disk any more, so witnesses that have only rebooted count.
+    pub fn end_doubt(&mut self) {
+        self.required = Credibility::Unverified;
+    }
+
+    pub fn note_sealed(&mut self) {
+        self.is_sealed = true;
+    }
+
     pub fn note_superseded(&mut self) {
-        self.is_superseded = true;
+        (self.is_superseded, self.is_sealed) = (true, false);
     }
 
     /// Whether nothing has yet spoken for the disk.
@@ -266,6 +290,7 @@ impl Recovery {
     /// may be at work until the claim is granted.
     pub fn claim(&mut self, ctx: &mut Context, incarnation: u64, is_fenced: bool) {
         self.claim = Some(incarnation);
+        (self.has_evidence, self.is_sealed) = (false, false);
         self.is_fenced = is_fenced;
         self.nonce = ctx.rng.u64(..);
         self.witnesses.values_mut().for_each(|response| *response = None);
@@ -315,9 +340,12 @@ impl Recovery {
             return NextStep::Wait;
         }
         let has_timed_out = ctx.age - self.began >= ctx.tuning.restart_timeout;
-        let all_answered = self.have_all_answered(ctx, knows_voters);
+        let all_answered = self.have_all_answered(ctx, knows_voters, has_timed_out);
         let leader_answered = self.has_leader_answered(ctx);
-        if self.has_evidence {
+        let is_unrecorded = ctx.tuning.is_run_unrecorded;
+        if is_unrecorded && ctx.age < Instant(0) + ctx.tuning.restart_timeout * AWAIT_RECORD_FOR {
+            NextStep::Wait
+        } else if self.has_evidence && !is_unrecorded {
             match has_timed_out || ctx.is_quorum_with(|id| self.has_answered(id)) {
                 true => NextStep::FinishOnEvidence,
                 false => NextStep::Wait,
@@ -328,6 +356,8 @@ impl Recovery {
                 Some(claim) if self.is_fenced => NextStep::ResumeAs(claim),
                 Some(_) => NextStep::ClaimAgain,
             }
+        } else if self.is_sealed && has_timed_out {
+            NextStep::FinishOnSeal
         } else if self.is_trusted && has_timed_out && self.may_be_needed(ctx) {
             NextStep::ResumeOnTrust
         } else {
@@ -429,10 +459,18 @@ impl Recovery {
         self.responses().filter(counts).map(|response| response.last).max()
     }
 
-    fn have_all_answered(&self, ctx: &Context, knows_voters: bool) -> bool {
-        let have_answered = |membership: &Membership| {
-            quorum::voters(membership).all(|id| id == ctx.replica || self.has_answered(id))
+    /// Whether all the other voters have answered. The shard map's group does without one that has had
+    /// its time, if it has enough of them and no witness leads. No shard may: that one could lead, and have
+    /// its reads confirmed by the original and a witness, whose answers to those carry no numbers.
+    fn have_all_answered(&self, ctx: &Context, knows_voters: bool, has_timed_out: bool) -> bool {
+        let may_spare = ctx.group == GroupId::MAP
+            && has_timed_out
+            && !self.responses().any(|witness| witness.leads);
+        let are_enough = |voters: &Vec<ReplicaId>| {
+            let missing = voters.iter().filter(|&&id| id != ctx.replica && !self.has_answered(id));
+            missing.count() <= usize::from(may_spare && voters.len() >= VOTERS_WITH_ONE_TO_SPARE)
         };
+        let have_answered = |it: &Membership| are_enough(&it.voters) && are_enough(&it.outgoing);
         // Our only witness may have joined in the time that our disk has forgotten.
         let better = self.responses().filter(|witness| witness.last > ctx.last());
         let best_informed =
