@@ -4,20 +4,23 @@ import os
 import re
 import signal
 import sys
+import time
 from pathlib import Path
 
 import pytest
 import redis
 from tallyport import Client, Transaction
 
-from rig import BUILT, Cluster, eventually
-from trading import PACKAGES, Traders
+from cuttable import CuttableCluster
+from rig import BUILT, Cluster, eventually, is_open
+from trading import CALLERS, PACKAGES, Traders
 
 PROGRAMS = {
     "redis-py": [sys.executable, f"{BUILT}/redis-py/cluster.py"],
     "ioredis": ["node", f"{BUILT}/ioredis/cluster.js", "ioredis"],
     "ioredis-call": ["node", f"{BUILT}/ioredis/cluster.js", "ioredis-call"],
     "go-redis": [f"{BUILT}/go-redis/cluster/main"],
+    "jedis": ["java", "-cp", f"{BUILT}/jedis:{BUILT}/jedis/lib/*", "Cluster"],
     "lettuce": ["java", "-cp", f"{BUILT}/lettuce:{BUILT}/lettuce/lib/*", "Cluster"],
 } | {language: [*program, "--routed"] for language, program in PACKAGES.items()}
 ROUTE_TRADES = set(PROGRAMS) - {"ioredis-call"}
@@ -79,6 +82,43 @@ def test_clients_that_know_one_node_trade_through_its_death_and_a_rolling_restar
             cluster.restart(node)
             traders.await_trades()
         await_routing_to_leaders(traders, refreshing)
+
+
+def cut_off(traders, node):
+    """Cuts a node off until all callers have left it. No request is under way as the cut begins, since a client
+    may time out on one that is in doubt, and repeat it for that reason."""
+    cluster = traders.cluster
+    for process in traders.processes:
+        process.send_signal(signal.SIGSTOP)
+    time.sleep(0.5)
+    cluster.cut_off = node
+    for process in traders.processes:
+        process.send_signal(signal.SIGCONT)
+    eventually(lambda: not is_open(cluster.ports[node] + 10))
+    traders.await_trades()
+    assert [is_open(port + 10) for port in cluster.ports] == [other != node for other in range(3)]
+    cluster.cut_off = -1
+    eventually(lambda: is_open(cluster.ports[node] + 10) and cluster.is_healthy())
+
+
+@pytest.mark.parametrize("all_refresh", [False, True], ids=["defaults", "refreshing"])
+def test_clients_leave_a_node_that_is_cut_off_and_come_back_to_it(all_refresh, monkeypatch):
+    if all_refresh:
+        monkeypatch.setenv("REFRESH_SECONDS", "5")
+    with CuttableCluster(shards=6) as cluster, Traders(cluster, PROGRAMS, cluster.cluster_mode_hosts[:1]) as traders:
+        await_routing_by_id(traders)
+        cut_off(traders, 0)
+        await_routing_to_leaders(traders, ROUTE_TRADES if all_refresh else REFRESH_BY_DEFAULT)
+        if not all_refresh:
+            # The others fetch a map only when a node fails them.
+            cut_off(traders, 1)
+            on_first = {(program, cluster.hosts[0]) for program in ROUTE_TRADES}
+            eventually(lambda: on_first <= {(program, host) for program, _, host in routes(traders, ROUTE_TRADES)})
+        with Client(cluster.hosts) as client:
+            for program in set(PROGRAMS) - set(PACKAGES):
+                for log in client.insist("MGET", *[f"{program}:{it}:payer:{{p{it}}}:log" for it in CALLERS]):
+                    entries = [int(entry) for entry in re.findall(r"\d+", str(log))]
+                    assert entries and entries == sorted(set(entries)), program
 
 
 def test_redis_py_runs_pipelines_and_blocks(cluster):

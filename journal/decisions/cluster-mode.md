@@ -1,7 +1,7 @@
 # The cluster-mode port
 
 **Conclusion.** A second port looks like a Redis Cluster, but any node still serves any key, so routing is only a hint. A node names the shard map's preferred leaders, corrected by what it has seen itself, and sends no message to do so.
-`MOVED` goes only to a read or a command with an ID that arrived by itself, and [only from a node that is cut off](../bugs/connections/write-after-moved.md). It [never shares a connection with a write that it could repeat](../bugs/connections/moved-pipeline.md). A dead node is left out of `CLUSTER NODES`.
+No node answers `MOVED`. One that is cut off [closes the port](closing-when-cut-off.md). A dead node is left out of `CLUSTER NODES`.
 
 **The problem.** On 40 machines the median trade took 13 network round trips, and a request reached the leader that it needed only by a further hop. A stock client also knew one address, and got "connection refused" when that node stopped.
 Cluster clients solve both, but they expect Redis's rules: one slot for each command, and `MOVED` for every misrouted one.

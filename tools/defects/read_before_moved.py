@@ -2,7 +2,7 @@
 holds those back, and they reach the node one by one when it has been cut off. If one is answered MOVED, the client
 sends its whole pipeline again. The GET must not see the TXN that was behind it.
 
-Only a read was spared a redirect after a write with an ID (core/redis/src/session/redirects.rs). The control
+Only a read was spared a redirect after a write with an ID. The control
 cuts no node off."""
 
 import signal

@@ -1,14 +1,12 @@
-"""A cluster-mode client is answered MOVED, and goes on sending commands faster than it reads their replies. All are
-refused, so the node must close the connection (docs/reference/commands.md), or the client never writes again.
-The time until then ran only while no reply was left to send (core/redis/src/session/redirects.rs).
-The control sends nothing more."""
+"""A node closes its cluster-mode port for being cut off, and the cut ends. One of its clients goes on sending
+commands faster than it reads their replies. The node must serve them or end the connection, or the client never
+writes again. The control sends one command."""
 
-import signal
 import threading
 import time
 from contextlib import suppress
 
-from overtaken_redirect import RoutingCluster, is_error
+from overtaken_redirect import RoutingCluster, cut_off_first_node, mend
 from rig import CONTROL, Client, encode, judge, require
 
 LIMIT = 20
@@ -18,14 +16,11 @@ def check():
     with RoutingCluster(memory_mib=512) as cluster:
         cluster.settle()
         key = next(tag for tag in cluster.tags if cluster.locate(tag)[1] != 0) + "owner"
-        client, deadline = Client(cluster.cluster_port(0)), time.monotonic() + 60
-        for node in (1, 2):
-            cluster.processes[node].send_signal(signal.SIGSTOP)
-        while not is_error(client("GET", key), "MOVED"):
-            require(time.monotonic() < deadline, "a node that was cut off redirected nothing")
-            time.sleep(0.02)
-        for node in (1, 2):
-            cluster.processes[node].send_signal(signal.SIGCONT)
+        client = Client(cluster.cluster_port(0))
+        client.insist("GET", key)
+        cut_off_first_node(cluster)
+        client.send([("SET", key, "bob")])
+        mend(cluster)
 
         def stream():
             with suppress(OSError):
@@ -35,8 +30,8 @@ def check():
         threading.Thread(target=stream, daemon=True).start()
         deadline = time.monotonic() + LIMIT
         with suppress(ConnectionError):
-            while client.socket.recv(1 << 20):
-                require(time.monotonic() < deadline, f"a redirected connection is still refused after {LIMIT} s")
+            while (replies := client.socket.recv(1 << 20)) and b"+OK" not in replies and not CONTROL:
+                require(time.monotonic() < deadline, f"a connection is still refused after {LIMIT} s")
 
 
 judge(check)

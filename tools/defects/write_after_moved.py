@@ -2,7 +2,7 @@
 writes on the same connection. The cluster is healthy and idle, so the write must succeed.
 
 A read was answered MOVED to freshen the client's map, and a session then refused every write with OVERLOADED, in
-case it belonged to the redirected read's pipeline (core/redis/src/session/redirects.rs). Stock clients hand that
+case it belonged to the redirected read's pipeline. Stock clients hand that
 error to the application. The control sends everything to the key's leader."""
 
 import time

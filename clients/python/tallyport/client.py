@@ -175,4 +175,4 @@ def is_final(error: redis.RedisError) -> bool:
     # redis-py counts a wrong password as a connection error.
     if isinstance(error, redis.AuthenticationError):
         return True
-    return not isinstance(error, (*UNREACHABLE, redis.exceptions.MovedError)) and not str(error).startswith(NOT_FINAL)
+    return not isinstance(error, UNREACHABLE) and not str(error).startswith(NOT_FINAL)

@@ -34,6 +34,7 @@ async function trade(_, caller) {
   for (let count = 1; !isDone; count++) {
     const [ending] = await insist(() => txn(`{p${caller}}${name}:${count}`, "ADD", payer, -1, "ADD", payee, 1));
     const isSeen = (await insist(() => cluster.get(payee))) === `${count}`;
+    await cluster.append(`${payer}:log`, `${count},`).catch(() => {});
     console.log(`${caller} ${isSeen ? ending : "misread"} -`);
     await sleep(10);
   }

@@ -42,6 +42,11 @@ public class Cluster {
       words.add("ADD").add(payer).add(-1).add("ADD").add(payee).add(1);
       var ending = insist(() -> redis.dispatch(TXN, new ArrayOutput<>(StringCodec.UTF8), words)).get(0);
       boolean isSeen = Integer.toString(count).equals(insist(() -> redis.get(payee)));
+      try {
+        redis.append(payer + ":log", count + ",");
+      } catch (RedisException failed) {
+        // A write without an ID must not be sent again.
+      }
       System.out.println(caller + " " + (isSeen ? ending : "misread") + " -");
       Thread.sleep(10);
     }

@@ -33,6 +33,8 @@ def trade(caller):
     for count in itertools.takewhile(lambda _: not done.is_set(), itertools.count(1)):
         ending, _ = insist("TXN", f"{{p{caller}}}redis-py:{count}", "ADD", payer, -1, "ADD", payee, 1)
         is_seen = insist("GET", payee) == str(count)
+        with suppress(redis.RedisError, RedisClusterException):
+            client.append(f"{payer}:log", f"{count},")
         sys.stdout.write(f"{caller} {ending if is_seen else 'misread'} -\n")
         sys.stdout.flush()
         time.sleep(0.01)

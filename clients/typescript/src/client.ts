@@ -12,7 +12,7 @@ import { SlotMap, type SlotRange } from "./slot-map.js";
 import { toArgument, toOutcome } from "./transaction.js";
 import type { Key, Outcome, Transaction, Value } from "./transaction.js";
 
-const NOT_FINAL = /^(MOVED|UNAVAILABLE|OVERLOADED|UNKNOWN)\b/;
+const NOT_FINAL = /^(UNAVAILABLE|OVERLOADED|UNKNOWN)\b/;
 /** These would change the connection for all its callers, or give one caller another's reply. */
 const UNSHAREABLE = /^(ASYNC|AUTH|CLIENT|DISCARD|EXEC|HELLO|MULTI|QUIT|RESET|SNAPSHOT|TXID|(UN)?WATCH)$/i;
 

@@ -4,13 +4,17 @@
 //! shard's preferred leader, and the planner changes that preference when the node stops, dies or
 //! is slow. What the worker has seen for itself fills the second or two before it does, and stands
 //! in for the planner while that cannot be heard.
+//!
+//! A node that can reach no shard at all is *cut off*, and closes its cluster-mode port, since nothing
+//! else makes a stock client fetch a new map. It must not do so while it could serve anything. So once
+//! all of its own replicas have lost their leaders, it asks every shard before it decides.
 
 use std::{sync::Arc, time::Duration};
 
 use tallyport_coordinator::Coordinator;
 use tallyport_model::{
-    GroupId, HashMap, Instant, NodeId, Slot,
-    placement::{Profile, Redirect, ShardMap, Topology},
+    GroupId, HashMap, Instant, NodeId,
+    placement::{Profile, ShardMap, Topology},
 };
 
 use crate::Config;
@@ -24,8 +28,19 @@ const CUT_OFF_TIMEOUT: Duration = Duration::from_secs(2);
 const EXIT_DELAY: Duration = Duration::from_secs(5);
 /// A planner that can act needs less time than this to make the map and a shard's leader agree.
 const PLANNER_DELAY: Duration = Duration::from_secs(2);
+/// A node that may be cut off asks so many shards at a time, so often.
+const SHARDS_PER_ROUND: u16 = 64;
+const ROUND_INTERVAL: Duration = Duration::from_millis(250);
+/// It is cut off after so many further rounds with no answer. They are counted, and not timed, since
+/// the node may stand still.
+const ROUNDS_TO_ANSWER: u32 = 4;
 
 pub(crate) struct ClientRoutes {
+    /// Whether this is the worker that finds out whether the node is cut off.
+    watches_shards: bool,
+    /// How many rounds have found no shard, and when the next is due.
+    rounds: u32,
+    next_round: Instant,
     me: Profile,
     map: Option<Arc<ShardMap>>,
     map_changed: Instant,
@@ -41,7 +56,9 @@ impl ClientRoutes {
     pub fn new(config: &Config) -> ClientRoutes {
         let me = config.identity.profile(config.node, config.workers);
         let (map, map_changed, exits, followed) = Default::default();
-        ClientRoutes { me, map, map_changed, exits, followed }
+        let (rounds, next_round) = Default::default();
+        let watches_shards = config.index == 0 && !me.cluster_mode.is_empty();
+        ClientRoutes { watches_shards, rounds, next_round, me, map, map_changed, exits, followed }
     }
 
     pub fn set_map(&mut self, map: &Arc<ShardMap>, now: Instant) {
@@ -79,26 +96,45 @@ impl ClientRoutes {
         Some(Topology { map, me: self.me.clone(), leaders, exited })
     }
 
-    /// Names another node only if this one seems to be cut off, since nothing else would make its
-    /// clients fetch a new map. That ends their connections, so it is not done for a shard that is
-    /// down while most others answer.
-    pub fn redirect(
-        &self,
-        slot: Slot,
-        coordinator: &Coordinator,
-        now: Instant,
-    ) -> Option<Redirect> {
-        let map = self.map.as_ref()?;
-        let shard = coordinator.slots().owner(slot);
-        let is_silent = |&shard: &GroupId| coordinator.silence(shard, now) >= CUT_OFF_TIMEOUT;
-        let answers =
-            |&shard: &GroupId| coordinator.recent_leader(shard, LEADER_TTL, now).is_some();
-        let shards = || (0..map.shards).map(GroupId);
-        let is_cut_off = is_silent(&shard)
-            && shards().filter(is_silent).count() > shards().filter(answers).count();
-        let chosen = is_cut_off.then(|| self.choose(map, shard, coordinator, now));
-        let address = map.cluster_mode_address(chosen.filter(|&node| node != self.me.id)?)?;
-        Some(Redirect { address: address.to_owned() })
+    pub fn is_cut_off(&self) -> bool {
+        let rounds_to_ask = |map: &Arc<ShardMap>| u32::from(map.shards.div_ceil(SHARDS_PER_ROUND));
+        self.map.as_ref().is_some_and(|map| self.rounds >= rounds_to_ask(map) + ROUNDS_TO_ANSWER)
+    }
+
+    /// Asks the next few shards, if it is time to and the node may be cut off.
+    pub fn tick(&mut self, coordinator: &mut Coordinator, now: Instant) {
+        let Some(map) = self.map.as_ref().filter(|_| self.watches_shards && now >= self.next_round)
+        else {
+            return;
+        };
+        self.next_round = now + ROUND_INTERVAL;
+        if !self.may_be_cut_off(map, coordinator, now) {
+            self.rounds = 0;
+            return;
+        }
+        let turns = u32::from(map.shards.div_ceil(SHARDS_PER_ROUND));
+        for shard in ((self.rounds % turns) as u16..map.shards).step_by(turns as usize) {
+            coordinator.leader(GroupId(shard), now);
+        }
+        self.rounds += 1;
+    }
+
+    /// A node whose replicas have no leaders keeps turning anyway, for their elections.
+    pub fn deadline(&self) -> Option<Instant> {
+        (self.rounds > 0).then_some(self.next_round)
+    }
+
+    fn may_be_cut_off(&self, map: &ShardMap, coordinator: &Coordinator, now: Instant) -> bool {
+        let mut own = self.followed.iter().filter(|(group, _)| {
+            map.groups.get(group).is_some_and(|it| it.replica_on(self.me.id).is_some())
+        });
+        let mut shards = (0..map.shards).map(GroupId);
+        let has_reason = own.clone().next().is_some();
+        own.all(|(_, &(leader, since))| leader.is_none() && now - since >= LEADER_TTL)
+            && shards
+                .clone()
+                .all(|it| coordinator.recent_leader(it, CUT_OFF_TIMEOUT, now).is_none())
+            && (has_reason || shards.any(|it| coordinator.silence(it, now) >= CUT_OFF_TIMEOUT))
     }
 
     /// Every shard gets a node, since clients refuse a map that has a gap. It is this one if no

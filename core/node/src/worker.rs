@@ -6,12 +6,12 @@
 use std::{time::Duration, vec::Drain};
 
 use tallyport_model::{
-    Endpoint, Envelope, GroupId, Instant, Message, NodeId, Slot, SlotMap, Timestamp,
+    Endpoint, Envelope, GroupId, Instant, Message, NodeId, SlotMap, Timestamp,
     codec::Malformed,
     consistency::Consistency,
     disk::{DiskCompletion, DiskEvent, Recovered},
     health::PacketCount,
-    placement::{self, Redirect, Topology},
+    placement::{self, Topology},
     protocol::{ToCoordinator, ToShard},
     request::Ticket,
     wall_time::Interval,
@@ -174,6 +174,7 @@ impl Worker {
         // Run the timers that are due, and let each replica act on what has arrived.
         ctx.router.report_suppressed_events();
         ctx.router.report_silent_peers();
+        self.client_routes.tick(&mut ctx.coordinator_host.coordinator, now);
         ctx.coordinator_host.tick(&mut ctx.router);
         if let Some(supervisor) = &mut ctx.supervisor {
             supervisor.tick(&mut ctx.router);
@@ -222,6 +223,7 @@ impl Worker {
             supervisor.as_ref().map(|supervisor| supervisor.deadline(now)),
             self.replica_set.deadline(now),
             self.status_reporter.deadline(),
+            self.client_routes.deadline(),
         ];
         Some(deadlines.into_iter().flatten().min()?.max(now))
     }
@@ -232,9 +234,10 @@ impl Worker {
         self.client_routes.topology(&self.ctx.coordinator_host.coordinator, now)
     }
 
-    /// Where a cluster-mode client should send a slot's commands, if that is surely another node.
-    pub fn redirect(&self, slot: Slot, now: Instant) -> Option<Redirect> {
-        self.client_routes.redirect(slot, &self.ctx.coordinator_host.coordinator, now)
+    /// Whether the node has asked every shard in vain, and so should send its cluster-mode clients away.
+    /// Only worker 0 finds out.
+    pub fn is_cut_off(&self) -> bool {
+        self.client_routes.is_cut_off()
     }
 
     /// Asks for an [`Effect::Slow`] about each request that takes at least this long.

@@ -230,7 +230,7 @@ impl Access {
         match call {
             Call::Verify { .. } | Call::Request(Request::Unpin(_)) => Ok(()),
             Call::InfoFields | Call::Moment | Call::Locate(_) => Ok(login().map(drop)?),
-            Call::Topology | Call::Redirect(_) => Ok(login().map(drop)?),
+            Call::Topology => Ok(login().map(drop)?),
             Call::SlowLog(SlowLogCall::Settings) => Ok(login().map(drop)?),
             // The node may have joined by the time that the call is served, and the first password
             // may mean nothing in its cluster.

@@ -3,8 +3,8 @@
 use std::{net::SocketAddr, time::Duration};
 
 use tallyport_model::{
-    Blob, Instant, Slot, Timestamp,
-    placement::{Redirect, Topology},
+    Blob, Instant, Timestamp,
+    placement::Topology,
     request::{Answer, Request},
     request_stage::StageTimes,
 };
@@ -28,8 +28,6 @@ pub(crate) enum Caller {
     Queued(Sequence),
     /// The pipeline, which wants the time for the commands that are about to start.
     Clock,
-    /// The next command, which may be answered `MOVED` instead of being compiled.
-    Redirects,
     /// An `ASYNC` command, by its place among those that are unanswered.
     Async(usize),
 }
@@ -43,8 +41,6 @@ pub enum Call {
     Locate(Blob),
     /// `CLUSTER SLOTS` and its kin. Wants [`Response::Topology`].
     Topology,
-    /// Is the node cut off from this slot? Wants [`Response::Redirect`].
-    Redirect(Slot),
     /// `TALLYPORT verb [argument ...]`, with the verb in lower case. The node gives the words
     /// their meaning. Wants [`Response::Admin`].
     Admin {
@@ -79,8 +75,6 @@ pub enum Response {
     Location(Option<Location>),
     /// `None` until the node belongs to a cluster.
     Topology(Option<Box<Topology>>),
-    /// `None` if this node leads the slot, or is not sure who does.
-    Redirect(Option<Redirect>),
     /// A payload, sent as one string, or a complaint, sent after `ERR `.
     Admin(Result<String, String>),
     /// The node's lines of `INFO`.

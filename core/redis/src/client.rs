@@ -48,7 +48,6 @@ pub struct Client {
     pub is_unordered: bool,
     /// Whether the connection came to the cluster-mode port, and whether it has sent `READONLY`.
     pub is_cluster_mode: bool,
-    pub is_read_only: bool,
     /// No more commands will run.
     pub closing: bool,
     /// A call that the node has yet to collect.

@@ -25,7 +25,6 @@ pub const SYNTAX: &str = "ERR syntax error";
 pub const NO_AGREED_TIME: &str =
     "UNAVAILABLE no other node confirms this node's wall clock; the command had no effect";
 pub const STALE: &str = "OVERLOADED this request may have waited while the node stood still, and had no effect; send it again with an ID, on a new connection, or after 2 idle seconds";
-pub const REDIRECTED: &str = "UNAVAILABLE this node is cut off, and has redirected an earlier command; this request had no effect, so send it again later";
 pub const UNREAD: &str = "OVERLOADED the node can hold no more of a pipeline whose replies are not being read; this request had no effect";
 const OUT_OF_MEMORY: &str = "OVERLOADED too many large requests are under way; this one had no effect, so back off and send it again";
 

@@ -13,7 +13,6 @@ mod dispatch;
 mod flow_control;
 mod overload;
 mod pipeline;
-mod redirects;
 mod refusals;
 mod resume;
 #[cfg(test)]
@@ -33,7 +32,6 @@ use crate::{
         arrivals::Arrivals,
         overload::Overload,
         pipeline::{Pipeline, Source},
-        redirects::Redirects,
         refusals::Refusals,
     },
 };
@@ -67,7 +65,6 @@ pub struct Session {
     is_time_fresh: bool,
     arrivals: Arrivals,
     overload: Overload,
-    redirects: Redirects,
     refusals: Refusals,
     /// Whether something has happened since a poll last found nothing to do.
     needs_poll: bool,
@@ -102,7 +99,6 @@ impl Session {
             is_time_fresh: false,
             arrivals: Arrivals::default(),
             overload: Overload::default(),
-            redirects: Redirects::default(),
             refusals: Refusals::default(),
             has_served: false,
             served_at_poll: 0,
@@ -156,7 +152,6 @@ impl Session {
         }
         self.arrivals.note_read(bytes, now);
         self.overload.note_read(bytes, !self.pipeline.is_empty(), now);
-        self.redirects.is_read_fresh = self.client.is_cluster_mode && self.parser.backlog() == 0;
         self.parser.receive(bytes);
         self.needs_poll = true;
     }
@@ -175,6 +170,23 @@ impl Session {
     /// Whether it has taken up all of its input, which ends with a whole command.
     pub fn is_between_commands(&self) -> bool {
         self.parser.backlog() == 0
+    }
+
+    /// Whether its client could go on from here on a new connection. It could not within a block, after
+    /// a `WATCH` or in a snapshot, since the commands that follow would run without those.
+    pub fn can_be_left(&self) -> bool {
+        let Client { awaited, block, pin, .. } = &self.client;
+        self.is_between_commands() && awaited.is_none() && !block.is_in_use() && pin.is_none()
+    }
+
+    /// Whether its input looks like the commands of many callers, and not like one pipeline.
+    pub fn is_shared(&self) -> bool {
+        self.overload.is_shared()
+    }
+
+    /// Whether it is on the cluster-mode port.
+    pub fn is_cluster_mode(&self) -> bool {
+        self.client.is_cluster_mode
     }
 
     /// Whether the connection acts as some user. Until it does, it is allowed very little memory.
@@ -206,7 +218,6 @@ impl Session {
     /// The first `count` bytes of the output have been sent.
     pub fn written(&mut self, count: usize) {
         self.needs_poll |= self.must_yield();
-        self.note_sent(count);
         self.client.replies.mark_sent(count);
         self.run_bytes = 0;
         self.is_client_stalled |= self.is_output_full();
@@ -216,7 +227,6 @@ impl Session {
     /// Gives up all of [`Session::output`], for the caller to send.
     pub fn take_output(&mut self) -> Vec<u8> {
         self.needs_poll |= self.must_yield();
-        self.note_sent(self.output().len());
         self.is_client_stalled = true;
         self.client.replies.take_unsent()
     }
@@ -236,7 +246,7 @@ impl Session {
     pub fn commands_of(&self, id: CallId) -> Vec<u64> {
         match id.0 {
             Caller::Current | Caller::Async(_) => vec![self.current.end],
-            Caller::Clock | Caller::Redirects => Vec::new(),
+            Caller::Clock => Vec::new(),
             Caller::Queued(sequence) => vec![self.pipeline.source(sequence).end],
             Caller::Batch => self.pipeline.batch_sources().map(|source| source.end).collect(),
         }
@@ -255,7 +265,6 @@ impl Session {
     fn has_commands_under_way(&self) -> bool {
         self.client.awaited.is_some()
             || self.client.async_requests.len() > 0
-            || self.redirects.asked.is_some()
             || !self.pipeline.is_empty()
     }
 

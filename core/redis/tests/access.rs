@@ -76,7 +76,6 @@ impl Harness {
             Call::Admin { .. } | Call::SlowLog(_) => panic!("no user here may administer"),
             Call::Locate(_) => Response::Location(None),
             Call::Topology => Response::Topology(None),
-            Call::Redirect(_) => Response::Redirect(None),
             Call::Moment => Response::Moment(Moment {
                 now: Instant(0),
                 wall: Timestamp(0),

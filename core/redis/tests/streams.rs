@@ -57,7 +57,6 @@ impl Harness {
                 Call::Request(request) => Response::Answer(self.answer(request)),
                 Call::Locate(_) => Response::Location(None),
                 Call::Topology => Response::Topology(None),
-                Call::Redirect(_) => Response::Redirect(None),
                 Call::Admin { verb, .. } => Response::Admin(Err(verb)),
                 Call::Verify { .. } => Response::Verified(None),
                 Call::EditUsers(..) => Response::UsersEdited { removed: 0 },

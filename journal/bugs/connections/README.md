@@ -27,7 +27,7 @@
 | [moved-after-setting](moved-after-setting.md) | A command was answered `MOVED` although its connection had changed a setting or a user, so a client that resends whole pipelines could make that change again, over a newer one. |
 | [moved-pipeline](moved-pipeline.md) | A read in a pipeline that TCP had cut was answered `MOVED` although a write beside it ran, so a client that resends whole pipelines made that write twice. |
 | [overtaken-after-pause](overtaken-after-pause.md) | The two seconds for which a redirected connection stays open could pass before its client had seen the `MOVED`, so the write behind it was left unanswered, and was sent again first. |
-| [overtaken-on-the-wire](overtaken-on-the-wire.md) | This bug is open: if a write is delayed for over two seconds behind a command that is answered `MOVED`, it gets no reply, and a client that sends it again may have it run first. |
+| [overtaken-on-the-wire](overtaken-on-the-wire.md) | A write that was delayed for over two seconds behind a `MOVED` got no reply, and could be sent again and run first. |
 | [overtaken-redirect](overtaken-redirect.md) | A write that was on its way behind a redirected read got no reply, so its client sent it again, and it could land before the read did. |
 | [paused-bursts](paused-bursts.md) | After a standstill a node read every connection's burst at once, and answered some up to 15 seconds later. |
 | [pipeline-gap](pipeline-gap.md) | When a disk that several shards shared stalled for 2.8 seconds, some writes of a batch were dropped and later ones took effect, though no shard was lost. |
@@ -49,5 +49,5 @@
 | [stale-for-good](stale-for-good.md) | This bug is open: after a node has stood still, a connection that streams writes without IDs, and never waits, has them refused until it is idle for a moment or connects again. |
 | [stale-for-minutes](stale-for-minutes.md) | This bug is open: after a node has stood still, a connection that had much waiting and is never quiet for a second has its writes without IDs refused until it is quiet or connects again. |
 | [stream-after-pause](stream-after-pause.md) | After a standstill a session ran further commands while it was streaming a long line of history, which ended the node, and a stream now always holds them back. |
-| [stuck-on-cut-off-node](stuck-on-cut-off-node.md) | This bug is open, and is the price of a right answer: a stock cluster client that reads and trades is never redirected, so it stays with a node that is cut off until it refreshes its map. |
+| [stuck-on-cut-off-node](stuck-on-cut-off-node.md) | A stock cluster client that read and traded was never redirected, so it stayed with a node that was cut off. |
 | [write-after-moved](write-after-moved.md) | A connection that had been answered `MOVED` had its next write refused with `OVERLOADED`, although nothing was wrong with the cluster. |

@@ -1,6 +1,6 @@
 # A write that the network holds back can overtake a redirected read
 
-This bug is open: if a write is delayed for over two seconds behind a command that is answered `MOVED`, it gets no reply, and a client that sends it again may have it run first.
+A write that was delayed for over two seconds behind a `MOVED` got no reply, and could be sent again and run first. `MOVED` is gone, and such a node [closes its port](../../decisions/closing-when-cut-off.md). The rest of this entry is from before that.
 
 **How it shows.** In `tools/defects/overtaken_on_the_wire.py`, a `SET` reaches a cut-off node four seconds after the `GET` before it. The connection has been closed, the client sends both again, and the `GET` returns what the `SET` wrote. The script is expected to fail.
 

@@ -1,6 +1,6 @@
 # A stock cluster client stays with a node that is cut off
 
-This bug is open, and is the price of a right answer: a stock cluster client that reads and trades is never redirected, so it stays with a node that is cut off until it refreshes its map.
+A stock cluster client that read and traded was never redirected, so it stayed with a node that was cut off. `MOVED` is gone, and such a node [closes its port](../../decisions/closing-when-cut-off.md). The rest of this entry is from before that.
 
 **How it showed.** A firewall cut one of three nodes off from the others, while the [stock programs](../../../clients/stock/README.md) alternated `TXN` and `GET`. These are the seconds until all of a program's callers were trading again, with default settings:
 

@@ -24,8 +24,7 @@ const REFUSALS_PER_HOST: u32 = 4;
 /// A leader that has failed to answer is sent no first copies for this long.
 const SKIP_DURATION: Duration = Duration::from_secs(5);
 /// The prefixes of temporary errors, which describe one node at one moment and not the request.
-const NOT_FINAL: [&str; 5] =
-    ["MOVED", "UNAVAILABLE", "OVERLOADED", "UNKNOWN", "ERR max number of clients"];
+const NOT_FINAL: [&str; 4] = ["UNAVAILABLE", "OVERLOADED", "UNKNOWN", "ERR max number of clients"];
 /// The commands that change what later ones on their connection do.
 const STATEFUL: [&str; 9] =
     ["ASYNC", "AUTH", "CLIENT", "HELLO", "MULTI", "QUIT", "RESET", "SNAPSHOT", "WATCH"];

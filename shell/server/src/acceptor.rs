@@ -10,6 +10,7 @@ pub mod tls_handshaker;
 use std::{
     collections::VecDeque,
     io::{ErrorKind, Write},
+    net::SocketAddr,
     sync::{Arc, Weak, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
@@ -59,6 +60,8 @@ pub struct Acceptor {
     notices: VecDeque<Notice>,
     /// The ordinary port, and the cluster-mode port if there is one.
     client_ports: Vec<BatchListener>,
+    /// The address of the cluster-mode port, while that is closed.
+    closed_port: Option<SocketAddr>,
     takes_clients: bool,
     peer_port: BatchListener,
     /// Through which the pages of `--http` see the node.
@@ -92,6 +95,7 @@ impl Acceptor {
         receiver.registry().register(&mut peer_port, PEER_PORT, Interest::READABLE)?;
         Ok(Acceptor {
             client_ports,
+            closed_port: None,
             takes_clients: false,
             peer_port: BatchListener::new(peer_port, PEER_PORT),
             node_handle: http.map(|listener| web::serve(listener, config)).transpose()?,
@@ -175,6 +179,7 @@ impl Acceptor {
             for stream in self.peer_port.accept_batch(&events) {
                 self.admit_peer(stream, node);
             }
+            self.follow_cut_off(self.takes_clients && node.clients.is_cut_off());
             for index in 0..self.client_ports.len() {
                 let is_cluster_mode = self.client_ports[index].token == CLUSTER_MODE_PORT;
                 let port = &mut self.client_ports[index];
@@ -188,6 +193,35 @@ impl Acceptor {
             }
         }
         self.notices.pop_front()
+    }
+
+    /// Closes the cluster-mode port while the node is cut off, so that its clients leave as they would
+    /// leave a node that had died. If it cannot be opened again, the next pass tries once more.
+    fn follow_cut_off(&mut self, is_cut_off: bool) {
+        if is_cut_off
+            && let Some(port) = self.client_ports.pop_if(|it| it.token == CLUSTER_MODE_PORT)
+        {
+            tracing::warn!("closed the cluster-mode port, since this node can reach no shard");
+            self.closed_port = port.listener.local_addr().ok();
+        } else if !is_cut_off && let Some(address) = self.closed_port {
+            let open = || {
+                let mut listener = ports::reopen(address)?;
+                self.receiver.registry().register(
+                    &mut listener,
+                    CLUSTER_MODE_PORT,
+                    Interest::READABLE,
+                )?;
+                std::io::Result::Ok(BatchListener::new(listener, CLUSTER_MODE_PORT))
+            };
+            match open() {
+                Ok(port) => {
+                    tracing::info!("opened the cluster-mode port again");
+                    self.client_ports.push(port);
+                    self.closed_port = None;
+                }
+                Err(error) => tracing::warn!("cannot open the cluster-mode port again: {error}"),
+            }
+        }
     }
 
     /// Gives the client to the worker that has fewest.

@@ -15,9 +15,11 @@
 //!
 //! After a [standstill](STANDSTILL), nobody knows how long the bytes in a socket have waited. They
 //! are given to the session as stale, and so is all that follows until the [`backlog`] has ended.
+//! A node that is cut off sends its cluster-mode clients away; see [`departure`].
 
 mod backlog;
 pub mod console_requests;
+mod departure;
 mod large_pages;
 mod large_requests;
 mod memory;
@@ -45,6 +47,7 @@ use tallyport_model::{
 use tallyport_redis::{Call, CallId, LoadShedder, Policy, Response, Session, limits::BUFFER_BYTES};
 
 use self::backlog::{Backlog, LOOK_INTERVAL};
+use self::departure::Departure;
 use self::large_requests::{Arriving, LargeRequests};
 use self::rotation::{Rotation, Visit};
 use self::timing::RequestTimes;
@@ -112,13 +115,25 @@ pub struct ClientLoad {
     max_buffered: usize,
     has_large_page: AtomicBool,
     pub spooler: Spooler,
+    is_cut_off: AtomicBool,
 }
 
 impl ClientLoad {
     pub fn new(workers: u16, max_buffered: usize, spooler: Spooler) -> ClientLoad {
         let connections = (0..workers).map(|_| AtomicUsize::new(0)).collect();
-        let (buffered, has_large_page) = Default::default();
-        ClientLoad { connections, buffered, max_buffered, has_large_page, spooler }
+        let (buffered, has_large_page, is_cut_off) = Default::default();
+        ClientLoad { connections, buffered, max_buffered, has_large_page, spooler, is_cut_off }
+    }
+
+    /// Whether the node can reach no shard, and so takes no cluster-mode clients.
+    pub fn is_cut_off(&self) -> bool {
+        self.is_cut_off.load(Relaxed)
+    }
+
+    pub fn set_cut_off(&self, is_cut_off: bool) {
+        if self.is_cut_off() != is_cut_off {
+            self.is_cut_off.store(is_cut_off, Relaxed);
+        }
     }
 
     pub fn total_connections(&self) -> usize {
@@ -155,7 +170,9 @@ struct Connection {
     last_read: (Option<Instant>, u64),
     /// Set while its input may have waited during a standstill.
     backlog: Option<Backlog>,
-    /// How much of its output is being kept from the client because of that.
+    /// Set while it is being sent away.
+    departure: Option<Departure>,
+    /// How much of its output is being kept from the client because of either.
     withheld: usize,
     /// Whether its socket has left some output untaken, all of which must be offered again.
     is_backed_up: bool,
@@ -245,6 +262,29 @@ impl Connection {
         backlog.map_or(0, |it| it.withheld_bytes(session, limit))
     }
 
+    /// Stops reading if it is being sent away and that is safe. Otherwise says how much to withhold.
+    fn review_departure(&mut self) -> usize {
+        let Some(departure) = self.departure.as_ref().filter(|_| !self.ended) else { return 0 };
+        self.ended = !self.wire.has_spooled_input()
+            && departure.may_end(self.wire.socket.received(), &self.session);
+        if self.ended || self.is_backed_up { 0 } else { departure.withheld_bytes(&self.session) }
+    }
+
+    /// Ends a connection that is owed nothing more. Says whether it can be closed yet.
+    fn finish(&mut self) -> bool {
+        let Some(departure) = &mut self.departure else { return true };
+        if !departure.is_draining() {
+            self.ended = true;
+            departure.begin_draining();
+            self.wire.socket.end_output();
+        }
+        departure.has_drained()
+    }
+
+    fn is_draining(&self) -> bool {
+        self.departure.as_ref().is_some_and(Departure::is_draining)
+    }
+
     /// Keeps a sum of the connections' memory true for this one. A user's connection does not count
     /// for merely being open, since it would then be closed for what it cannot give back.
     fn update_buffered(&mut self, sum: &mut usize) {
@@ -295,7 +335,7 @@ pub struct Clients {
     awake_at: Option<Instant>,
     /// How many connections have backlogs.
     backlogs: usize,
-    /// When next to look at the connections that have backlogs or are redirected, if there may be any.
+    /// When next to look at the connections that have backlogs or are being sent away, if there may be any.
     look_at: Option<Instant>,
     calls: u64,
     evicted: u64,
@@ -361,6 +401,7 @@ impl Clients {
             was_read: false,
             last_read: (None, 0),
             backlog: None,
+            departure: None,
             withheld: 0,
             is_backed_up: false,
             ended: false,
@@ -391,6 +432,9 @@ impl Clients {
                 self.begin_backlog(key, if awake_at == before { earlier } else { received });
             }
         }
+        if self.load.is_cut_off() {
+            self.look_at.get_or_insert(now);
+        }
         if self.look_at.take_if(|at| *at <= now).is_some() {
             self.look(now);
         }
@@ -408,18 +452,22 @@ impl Clients {
     }
 
     fn look(&mut self, now: Instant) {
+        let is_cut_off = self.load.is_cut_off();
+        self.look_at = is_cut_off.then(|| now + LOOK_INTERVAL);
         for key in 0..self.connections.capacity() {
             let Some(connection) = self.connections.get_mut(key) else { continue };
-            let Connection { wire, session, backlog, .. } = connection;
-            if let Some(backlog) = backlog {
-                let has_input = wire.has_spooled_input() || wire.socket.has_input();
-                backlog.note_look(wire.socket.received(), has_input);
-            } else if !session.is_redirected() {
+            let Connection { wire, session, backlog, departure, ended, .. } = connection;
+            if is_cut_off && session.is_cluster_mode() {
+                departure.get_or_insert_default();
+            } else if backlog.is_none() && departure.is_none() {
                 continue;
+            } else if !*ended {
+                *departure = None;
             }
-            if session.is_redirected() {
-                self.add_to_rotation(key);
-            }
+            let received = wire.socket.received();
+            let has_input = wire.has_spooled_input() || wire.socket.has_input();
+            backlog.iter_mut().for_each(|backlog| backlog.note_look(received, has_input));
+            departure.iter_mut().for_each(|departure| departure.note_look(received, has_input));
             self.schedule_flush(key);
             self.look_at = Some(now + LOOK_INTERVAL);
         }
@@ -560,6 +608,13 @@ impl Clients {
     fn read(&mut self, key: usize, scratch: &mut [u8], now: Instant) -> Option<()> {
         let unit = self.unit();
         let connection = &mut self.connections[key];
+        if connection.is_draining() {
+            let is_new = !std::mem::replace(&mut connection.was_read, true);
+            if is_new && connection.wire.read(&mut scratch[..BUFFER_BYTES]).is_err() {
+                self.close(key);
+            }
+            return None;
+        }
         connection.session.limit_input(unit);
         let most = match self.rotation.reduced_read() {
             Some(_) if connection.session.has_input_to_run() => return Some(()),
@@ -608,9 +663,6 @@ impl Clients {
         let connection = &mut self.connections[key];
         room.into_iter().for_each(|room| connection.session.limit_block_growth(room));
         connection.session.respond(id, response);
-        if connection.session.is_redirected() {
-            self.look_at.get_or_insert(Instant(0));
-        }
         let is_counted = room.is_some() || connection.session.output().len() > UNCOUNTED_BYTES;
         if is_counted {
             connection.update_buffered(&mut self.buffered);
@@ -689,7 +741,8 @@ impl Clients {
             Ok(_) => connection.written_at = Some(now),
             Err(_) => return self.close(key),
         }
-        connection.withheld = connection.review_backlog(unit, spare);
+        connection.withheld =
+            connection.review_departure().max(connection.review_backlog(unit, spare));
         self.backlogs -= usize::from(has_backlog && connection.backlog.is_none());
         let write_at = connection.after_last_write(COALESCE_DELAY);
         let coalesces = connection.calls.len() >= BURST
@@ -712,18 +765,17 @@ impl Clients {
             Some(_) if connection.arriving.is_some() => {}
             Some(_) => connection.arriving = Some(self.large_requests.enqueue(key, now)),
         }
-        let may_read = match connection.may_read() {
-            true => connection.wire.is_readable(),
-            false => connection.may_spool(),
-        };
         connection.update_count(&mut self.pipelining);
         let session = &connection.session;
         let idle = !has_more && !session.is_waiting() && session.output().is_empty();
-        if (session.is_finished() || connection.ended && idle)
-            && !connection.wire.has_spooled_output()
-        {
+        let is_over = session.is_finished() || connection.ended && idle;
+        if is_over && !connection.wire.has_spooled_output() && connection.finish() {
             return self.close(key);
         }
+        let may_read = match connection.may_read() || connection.is_draining() {
+            true => connection.wire.is_readable(),
+            false => connection.may_spool(),
+        };
         connection.update_buffered(&mut self.buffered);
         (connection.to_flush, connection.was_read) = (false, false);
         if has_more || may_read || may_write {

@@ -84,7 +84,7 @@ impl Recorder {
 pub struct Actor {
     pub recorder: Arc<Recorder>,
     host: usize,
-    /// Whether it connects to the cluster-mode port, where alone `MOVED` is a possible answer.
+    /// Whether it connects to the cluster-mode port.
     is_cluster_mode: bool,
     connection: Option<(BufReader<TcpStream>, redis::Parser)>,
 }
@@ -136,15 +136,6 @@ impl Actor {
                 let last = replies.and_then(|mut it| it.pop());
                 last.map_or(Answer::Silence, |reply| answer_to(verb, reply))
             }
-        };
-        let may_move = self.is_cluster_mode && commands.len() == 1;
-        let answer = match answer {
-            Answer::Nonsense(line) if may_move && line.starts_with("MOVED ") => {
-                // The node would refuse this connection's next request, and close it.
-                self.connection = None;
-                Answer::Refused(line)
-            }
-            answer => answer,
         };
         op.tries.push(Try {
             verb,

@@ -105,7 +105,7 @@ pub enum Answer {
     /// Committed, or read. Nil is zero.
     Values(Vec<i64>),
     Aborted(String),
-    /// `UNAVAILABLE`, `OVERLOADED` or `MOVED`, with the whole line.
+    /// `UNAVAILABLE` or `OVERLOADED`, with the whole line.
     Refused(String),
     Unknown,
     /// `PEEK` found nothing.

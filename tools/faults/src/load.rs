@@ -76,8 +76,8 @@ impl Load {
         })
     }
 
-    /// Transfers and looks on the cluster-mode port. These clients keep no map, so some are told
-    /// `MOVED`, which must have had no effect.
+    /// Transfers and looks on the cluster-mode port. These clients keep no map, and a node that is
+    /// cut off ends their connections.
     pub fn cluster_mode(recorder: &Arc<Recorder>, seed: u64) -> Load {
         Load::start(recorder, Pace { clients: 8, rate: 200 }, seed, |actor, rng| {
             actor.use_cluster_mode_port();

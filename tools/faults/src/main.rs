@@ -209,17 +209,14 @@ fn summarise(history: &History) {
         .iter()
         .flat_map(|op| &op.tries)
         .filter(|it| matches!(it.answer, Answer::Refused(_)));
-    let is_moved =
-        |answer: &Answer| matches!(answer, Answer::Refused(it) if it.starts_with("MOVED"));
     println!(
-        "  {} writes, of which {} took effect; {} were in doubt, of which {} took effect; {} reads; {} refusals, of which {} were MOVED",
+        "  {} writes, of which {} took effect; {} were in doubt, of which {} took effect; {} reads; {} refusals",
         writes.len(),
         writes.iter().filter(|op| op.took_effect()).count(),
         doubted.clone().count(),
         doubted.filter(|op| op.took_effect()).count(),
         reads.len(),
-        refusals.clone().count(),
-        refusals.filter(|it| is_moved(&it.answer)).count(),
+        refusals.count(),
     );
 }
 

@@ -30,7 +30,7 @@ pub enum Promise {
     WholeBackup,
     /// The reason given for an abort was true while the request ran: no false "sold out".
     TrueReasons,
-    /// `UNAVAILABLE`, `OVERLOADED` and `MOVED` mean that nothing happened.
+    /// `UNAVAILABLE` and `OVERLOADED` mean that nothing happened.
     NoEffect,
     /// While nothing fails, no request is answered `UNKNOWN`.
     NoNeedlessUnknown,

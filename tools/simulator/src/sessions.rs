@@ -46,8 +46,6 @@ struct Connection {
     partial_reply: Vec<u8>,
     unanswered: VecDeque<Unanswered>,
     is_unordered: bool,
-    /// Whether it has been answered `MOVED`, without which its session has no reason to end.
-    was_moved: bool,
     /// When the session last ran, and the wall time then.
     told: Option<(Instant, Option<[i64; 2]>)>,
 }
@@ -141,7 +139,6 @@ impl Connections {
             partial_reply: Vec::new(),
             unanswered: VecDeque::new(),
             is_unordered: false,
-            was_moved: false,
         };
         open.insert(number, connection);
         Some(number)
@@ -188,13 +185,6 @@ impl Connections {
                         );
                         awaited.insert(call, (number, id));
                     }
-                    Call::Redirect(slot) => {
-                        let threads = &connection.process(cluster).expect("it is running").threads;
-                        let worker = &threads[connection.worker % threads.len()].worker;
-                        connection
-                            .session
-                            .respond(id, Response::Redirect(worker.redirect(slot, now)));
-                    }
                     call => panic!("no simulated command makes {call:?}"),
                 }
             }
@@ -212,9 +202,7 @@ impl Connections {
 impl Connection {
     fn process<'a>(&self, cluster: &'a Cluster) -> Option<&'a Process> {
         let process = cluster.machines[self.machine].process.as_ref();
-        // A session ends when it has answered `MOVED`.
-        let is_open = !(self.was_moved && self.session.is_finished());
-        process.filter(|process| is_open && process.clock.origin == self.clock_origin)
+        process.filter(|process| process.clock.origin == self.clock_origin)
     }
 
     /// Gives the session some of the input, which may end in the middle of a command.
@@ -247,7 +235,6 @@ impl Connection {
 
     /// `resumed` is when the node's last pause ended, before which it could not have answered.
     fn take_replies(&mut self, cluster: &mut Cluster, now: Instant, resumed: Instant) -> Verdict {
-        self.was_moved |= self.session.output().windows(7).any(|bytes| bytes == b"-MOVED ");
         self.partial_reply.extend(self.session.output());
         self.session.written(self.session.output().len());
         let (mut rest, mut taken) = (&self.partial_reply[..], 0);

@@ -137,7 +137,7 @@ impl Reply {
 
     /// Whether it is one of the errors that tell a client to send the statement again.
     pub fn is_transient(&self) -> bool {
-        matches!(self.error_code(), Some("UNKNOWN" | "UNAVAILABLE" | "OVERLOADED" | "MOVED"))
+        matches!(self.error_code(), Some("UNKNOWN" | "UNAVAILABLE" | "OVERLOADED"))
     }
 
     /// Takes the first reply from `bytes`, if all of it is there. It panics at what is not RESP2.

@@ -41,6 +41,7 @@ func trade(client *redis.ClusterClient, caller int, isDone *atomic.Bool) {
 		if insist(client, "GET", payee) != strconv.Itoa(count) {
 			ending = "misread"
 		}
+		client.Append(context.Background(), payer+":log", fmt.Sprint(count, ","))
 		fmt.Println(caller, ending, "-")
 		time.Sleep(10 * time.Millisecond)
 	}

@@ -14,7 +14,7 @@ pub use admin::{
 use bytes::Bytes;
 pub use map::{Assignment, Delta, LostVersions, Member, Profile, Role, ShardMap};
 use serde::{Deserialize, Serialize};
-pub use topology::{Redirect, Topology};
+pub use topology::Topology;
 
 use crate::{
     ClusterId, GroupId, NodeId, ReplicaId,

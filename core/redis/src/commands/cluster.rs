@@ -20,10 +20,10 @@ pub const COMMANDS: &[Command] = &[
         "(SLOTS | SHARDS | NODES | INFO | MYID | KEYSLOT key)",
         "Names each slot's leader and replicas, on the cluster-mode port.",
     ),
-    Command::new("readonly", 1, Keys::None, Alone(|client, _| set_read_only(client, true)))
-        .doc("", "Says that this connection reads from replicas, so its reads are never MOVED."),
-    Command::new("readwrite", 1, Keys::None, Alone(|client, _| set_read_only(client, false)))
-        .doc("", "Undoes READONLY."),
+    Command::new("readonly", 1, Keys::None, Alone(change_nothing))
+        .doc("", "Changes nothing, since any node serves fresh reads of any key."),
+    Command::new("readwrite", 1, Keys::None, Alone(change_nothing))
+        .doc("", "Changes nothing either."),
 ];
 
 const DISABLED: &str =
@@ -53,11 +53,10 @@ fn cluster(client: &mut Client, arguments: Arguments) -> Result {
     client.call(Call::Topology, Awaited::Topology(format))
 }
 
-fn set_read_only(client: &mut Client, is_read_only: bool) -> Result {
+fn change_nothing(client: &mut Client, _: Arguments) -> Result {
     if !client.is_cluster_mode {
         return Err(DISABLED.into());
     }
-    client.is_read_only = is_read_only;
     client.ok()
 }
 
@@ -205,7 +204,7 @@ fn node_name(node: NodeId) -> [u8; 40] {
 }
 
 /// Redis writes an IPv6 address without brackets.
-pub fn host_and_port(address: &str) -> (&str, u16) {
+fn host_and_port(address: &str) -> (&str, u16) {
     let (host, port) = address.rsplit_once(':').unwrap_or((address, ""));
     (host.trim_matches(['[', ']']), port.parse().unwrap_or(0))
 }

@@ -204,7 +204,6 @@ fn reset(client: &mut Client, _: Arguments) -> Result {
     client.access = Access::new(client.access.policy().clone());
     client.name = Blob::default();
     client.is_unordered = false;
-    client.is_read_only = false;
     client.replies.protocol = Protocol::Resp2;
     client.replies.status("RESET");
     snapshots::release(client)

@@ -22,8 +22,6 @@ use crate::{
 
 /// A count or length with more digits than this is taken for garbage.
 const MAX_DIGITS: usize = 9;
-/// Clients write a pipeline in pieces that are larger than this.
-const PACKET_BYTES: usize = 1400;
 
 pub enum Frame<'a> {
     /// A name and its arguments.
@@ -156,11 +154,6 @@ impl Parser {
     /// Whether nothing more can be parsed without more bytes.
     pub fn is_starved(&self) -> bool {
         self.starved
-    }
-
-    /// Whether the frame that [`Parser::peek`] has found is all of the input, and fits in a packet.
-    pub fn holds_one_small_command(&self) -> bool {
-        self.cursor == self.buffer.len() && self.backlog() <= PACKET_BYTES
     }
 
     /// Bytes received and not yet consumed.

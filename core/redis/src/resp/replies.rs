@@ -1,7 +1,7 @@
 //! Writes replies in the connection's version of RESP, and holds them until they are sent.
 
 use crate::{
-    error::{Error, is_not_final},
+    error::Error,
     limits::{BUFFER_BYTES, IDLE_BUFFER_BYTES},
 };
 
@@ -18,8 +18,6 @@ pub enum Protocol {
 #[derive(Default)]
 pub struct Replies {
     pub protocol: Protocol,
-    /// Whether an error has told the client to send a command again, since this was last cleared.
-    pub has_failure: bool,
     buffer: Vec<u8>,
     sent: usize,
     /// What must be sent before the buffer.
@@ -129,17 +127,12 @@ impl Replies {
 
     /// An error whose text is known to have no line break.
     pub fn fixed_error(&mut self, error: &'static str) {
-        self.error_line(error);
+        self.line(b'-', error.as_bytes());
     }
 
     pub fn error(&mut self, error: impl Into<Error>) {
         // A line break would let the rest of the text pass for another reply.
-        self.error_line(&error.into().into_text().replace(['\r', '\n'], " "));
-    }
-
-    fn error_line(&mut self, text: &str) {
-        self.has_failure |= is_not_final(text);
-        self.line(b'-', text.as_bytes());
+        self.line(b'-', error.into().into_text().replace(['\r', '\n'], " ").as_bytes());
     }
 
     pub fn integer(&mut self, integer: i64) {

@@ -15,7 +15,7 @@ use crate::{
     api::{Call, CallId, Caller, Moment, Response},
     client::{Awaited, read_modify_write::ReadModifyWrite},
     commands::async_requests,
-    error::{REDIRECTED, STALE, is_not_final},
+    error::{STALE, is_not_final},
     limits::{
         BUFFER_BYTES, BULK_LOAD_DEPTH, LONG_BACKLOG_BYTES, MAX_CALL_WAIT, MAX_EDIT_WAIT, PROMPT_RUN,
     },
@@ -27,17 +27,13 @@ const BULK_BACKLOG_BYTES: usize = BUFFER_BYTES / 4;
 
 impl Session {
     /// Runs commands until one needs the node. After each `receive`, `respond` and `written`, call it
-    /// until it returns nothing. It need not be called otherwise, unless [`Session::is_redirected`].
+    /// until it returns nothing. It need not be called otherwise.
     pub fn poll(&mut self, now: Instant) -> Option<(CallId, Call)> {
         self.note_progress(now);
-        self.linger(now);
         while let Some((id, call)) = self.next_call(now) {
             // An `ASYNC` command was authorized as it was compiled, and the pipeline acts for no user.
-            let is_authorized = matches!(id, Caller::Async(_) | Caller::Clock | Caller::Redirects);
+            let is_authorized = matches!(id, Caller::Async(_) | Caller::Clock);
             match if is_authorized { Ok(call) } else { self.client.authorize(call) } {
-                Ok(call) if self.is_redirected() && is_work(&call) => {
-                    self.respond(CallId(id), Response::Refused(REDIRECTED.into()));
-                }
                 Ok(call) if self.arrivals.is_stale(self.client.read_at) && must_be_fresh(&call) => {
                     self.has_refused_stale_input = true;
                     self.respond(CallId(id), Response::Refused(STALE.into()));
@@ -45,12 +41,10 @@ impl Session {
                 Ok(call) if self.is_too_late_for(&call, now) => {
                     self.respond(CallId(id), Response::Refused(OVERLOADED.into()));
                 }
-                Ok(call @ Call::Request(_)) if self.has_waited_too_long(id, now) => {
-                    self.redirects.note_call(&call, self.client.is_unordered);
+                Ok(Call::Request(_)) if self.has_waited_too_long(id, now) => {
                     self.respond(CallId(id), Response::Answer(Answer::Overloaded));
                 }
                 Ok(call) => {
-                    self.redirects.note_call(&call, self.client.is_unordered);
                     let Call::Request(request) = call else { return Some((CallId(id), call)) };
                     // With no input left, a lone request is all that there is to do.
                     self.needs_poll = self.is_pipelining()
@@ -114,16 +108,8 @@ impl Session {
     fn next_call(&mut self, now: Instant) -> Option<(Caller, Call)> {
         // It is spent however this ends, since the next poll may be much later.
         let is_time_fresh = std::mem::take(&mut self.is_time_fresh);
-        if let Some(slot) = self.sample_route(now) {
-            return Some((Caller::Redirects, Call::Redirect(slot)));
-        }
         self.write_refusals();
-        let is_held = self.redirects.asked.is_some();
-        while !is_held
-            && self.client.awaited.is_none()
-            && self.may_run()
-            && self.run_next().is_some()
-        {}
+        while self.client.awaited.is_none() && self.may_run() && self.run_next().is_some() {}
         self.pipeline.note_length(self.parser.backlog(), self.overload.is_falling_behind(), now);
         if let Some((place, request)) = self.client.async_requests.uncollected.take() {
             return Some((Caller::Async(place), Call::Request(request)));
@@ -171,7 +157,7 @@ impl Session {
         let has_fallback = match caller {
             Caller::Batch => self.pipeline.batch_len() > 1,
             Caller::Current => matches!(self.client.awaited, Some(Awaited::WholeSets(..))),
-            Caller::Queued(_) | Caller::Async(_) | Caller::Clock | Caller::Redirects => false,
+            Caller::Queued(_) | Caller::Async(_) | Caller::Clock => false,
         };
         let begun = self.arrivals.begun(self.client.read_at);
         let request = match request {
@@ -206,8 +192,6 @@ impl Session {
         };
         // An operator's command is answered even if it has waited in vain for other nodes.
         let is_success = !has_failed && !matches!(response, Response::Admin(_));
-        self.note_failures();
-        self.redirects.note_response(&response);
         let is_input_held = has_failed && !self.wants_input();
         let is_queued = matches!(id.0, Caller::Batch | Caller::Queued(_));
         let unqueued_failures = usize::from(!is_queued && lacks_shard(&response));
@@ -217,7 +201,6 @@ impl Session {
         }
         match id.0 {
             Caller::Clock => {}
-            Caller::Redirects => self.finish_sample(response),
             Caller::Current => self.finish_current(response),
             Caller::Batch => self.pipeline.finish_batch(client, response),
             Caller::Queued(sequence) => self.pipeline.finish_single(client, sequence, response),
@@ -284,11 +267,6 @@ impl Session {
             (Some(Call::Moment), Some(Awaited::ReadModifyWrite(read_modify_write)));
         None
     }
-}
-
-/// Whether a call reads or changes data, or changes the cluster.
-fn is_work(call: &Call) -> bool {
-    matches!(call, Call::Request(_)) || must_be_fresh(call)
 }
 
 /// Whether a call may change something that outlasts its connection, and has no ID by which a client

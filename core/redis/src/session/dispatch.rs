@@ -30,7 +30,6 @@ const COMPILED_AHEAD: [&str; 7] = ["txn", "outcome", "peek", "multi", "txid", "e
 impl Session {
     /// Runs or queues the next command, unless it has not arrived or must wait for earlier ones.
     pub(super) fn run_next(&mut self) -> Option<()> {
-        self.note_failures();
         let (client, is_behind_others) = (&mut self.client, !self.pipeline.is_empty());
         let (frame, unsent) = (self.parser.peek()?, client.replies.unsent().len());
         let is_async = match frame {
@@ -41,13 +40,7 @@ impl Session {
         if client.async_requests.holds_back(is_async) {
             return None;
         }
-        // What is dropped for want of memory may have been anything, and may be sent again.
-        if client.block.lacked_memory
-            || matches!(frame, Frame::Oversized { limit: Limit::Memory, .. })
-        {
-            self.redirects.note_write_without_id();
-        }
-        let (mut bytes, was_unordered) = (client.block.memory(), client.is_unordered);
+        let mut bytes = client.block.memory();
         match frame {
             Frame::Command(words) => {
                 let command = TABLE.resolve(words);
@@ -64,9 +57,6 @@ impl Session {
                 {
                     // This is only a cheaper way to the refusal in `enqueue_current`.
                     self.overload.note_offered(true);
-                    if command.is_ok_and(|it| matches!(it.run, Run::Write(_))) {
-                        self.redirects.note_write_without_id();
-                    }
                     client.replies.fixed_error(OVERLOADED);
                 } else if let Err(error) = command.and_then(|command| run(client, command, words)) {
                     refuse(client, &words[0], error);
@@ -88,10 +78,6 @@ impl Session {
                 client.closing = true;
             }
         }
-        // Its reads and failures were not noted, and what follows is now ordered behind them.
-        if was_unordered && !client.is_unordered {
-            self.redirects.note_write_without_id();
-        }
         self.parser.consume();
         let end = self.arrivals.received() - self.parser.backlog() as u64;
         client.read_at = self.arrivals.read_at(end);
@@ -110,9 +96,7 @@ impl Session {
             let is_refused = self.overload.refuses(self.pipeline.len());
             self.overload.note_offered(is_refused);
             if is_refused {
-                if let Some(call) = client.call.take() {
-                    self.redirects.note_call(&call, client.is_unordered);
-                }
+                client.call = None;
                 let awaited = client.awaited.take().expect("it was matched above");
                 if let Err(error) = client.resume(awaited, Response::Answer(Answer::Overloaded)) {
                     client.replies.error(error);

@@ -106,11 +106,6 @@ impl Pipeline {
         self.entries.len()
     }
 
-    /// How many commands have left it, with their replies in the output.
-    pub fn answered(&self) -> u64 {
-        self.first
-    }
-
     /// How many plain commands are unanswered.
     pub fn plain_len(&self) -> usize {
         self.plain.len()
@@ -208,11 +203,6 @@ impl Pipeline {
         if let Some(bytes) = self.answer(client, sequence, response) {
             client.async_requests.note_reply(bytes);
         }
-    }
-
-    /// The requests of the queued commands, apart from those that have gone alone.
-    pub fn unstarted(&self) -> impl Iterator<Item = &Request> {
-        self.entries.iter().filter_map(|entry| entry.request.as_ref())
     }
 
     pub fn source(&self, sequence: Sequence) -> Source {

@@ -80,7 +80,6 @@ impl Session {
             } else if is(name, "watch") {
                 block.watch_failed = true;
             }
-            self.redirects.note_write_without_id();
             self.parser.consume();
             self.needs_poll = true;
         }

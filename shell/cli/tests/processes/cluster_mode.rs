@@ -1,5 +1,7 @@
 //! The cluster-mode port, and the clients of this project that route by it.
 
+use std::net::TcpStream;
+
 use rustix::process::Signal;
 use tallyport_client::{Client, SlotRange, Transaction};
 use tallyport_model::Slot;
@@ -19,7 +21,7 @@ fn leader_of(ranges: &[SlotRange], key: &str) -> String {
 }
 
 #[test]
-fn the_port_names_the_leaders_serves_any_key_and_redirects_only_when_cut_off() {
+fn the_port_names_the_leaders_serves_any_key_and_closes_only_when_cut_off() {
     let mut cluster = Cluster::start_with(3, "--cluster-port");
     let hosts = [0, 1, 2].map(|node| cluster.cluster_mode_host(node));
     Session::open(cluster.host(0)).expect("CLUSTER SLOTS", "-ERR This instance has cluster");
@@ -41,12 +43,14 @@ fn the_port_names_the_leaders_serves_any_key_and_redirects_only_when_cut_off() {
     session.expect("GET k", "1");
     let rest = [leader, (leader + 2) % 3];
     rest.iter().for_each(|&node| cluster.signal(node, Signal::STOP));
-    let is_served = |reply: &str| reply == "1" || had_no_effect(reply);
-    let moved = eventually("MOVED", || Some(session.send("GET k")).filter(|it| !is_served(it)));
-    assert!(moved.starts_with(&format!("-MOVED {} 127.0.0.1:", Slot::of(b"k").0)), "{moved}");
+    assert!(had_no_effect(&session.send("GET k")));
+    let is_open = || TcpStream::connect(&hosts[other]).is_ok();
+    eventually("the port to close", || (!is_open()).then_some(()));
     session.expect_end();
+    Session::open(cluster.host(other)).expect("PING", "PONG");
     rest.iter().for_each(|&node| cluster.signal(node, Signal::CONT));
     Session::open(cluster.host(other)).expect("GET k", "1");
+    eventually("the port to open", || is_open().then_some(()));
     let mut session = Session::open(&hosts[other]);
 
     // A node that has died leads nothing, and one that has come back leads again.

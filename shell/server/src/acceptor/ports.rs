@@ -56,18 +56,27 @@ pub fn start_listening(port: &impl std::os::fd::AsFd) -> std::io::Result<()> {
 fn open(option: &str, address: &str, listens: bool) -> Result<std::net::TcpListener> {
     let context = || format!("choose another {option}: cannot listen on {address}");
     let found = peers::resolve(address).with_context(context)?;
-    let bind = || {
-        let socket = socket2::Socket::new(Domain::for_address(found), Type::STREAM, None)?;
-        socket.set_reuse_address(true)?;
-        socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
-        socket.bind(&found.into())?;
-        if listens {
-            socket.listen(BACKLOG)?;
-        }
-        Ok(socket.into())
-    };
+    let bind = || take(found, listens);
     retry_while_held(bind, |error: &std::io::Error| error.kind() == ErrorKind::AddrInUse)
         .with_context(context)
+}
+
+/// Listens again on a port that was closed. It never waits.
+pub fn reopen(address: SocketAddr) -> std::io::Result<mio::net::TcpListener> {
+    let listener = take(address, true)?;
+    listener.set_nonblocking(true)?;
+    Ok(mio::net::TcpListener::from_std(listener))
+}
+
+fn take(address: SocketAddr, listens: bool) -> std::io::Result<std::net::TcpListener> {
+    let socket = socket2::Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
+    socket.bind(&address.into())?;
+    if listens {
+        socket.listen(BACKLOG)?;
+    }
+    Ok(socket.into())
 }
 
 fn check_exposure(config: &Config) -> Result<()> {

@@ -23,7 +23,7 @@ use crate::net::socket::Inflow;
 /// How often a socket that has a backlog is looked at, to see whether it is still empty.
 pub(super) const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 /// So many looks span a second. They are counted, and not timed, since the node may stand still again.
-const QUIET_LOOKS: u8 = 5;
+pub(super) const QUIET_LOOKS: u8 = 5;
 /// All replies may be withheld for so many looks after a standstill, which leaves them in time.
 const WITHHOLDING_LOOKS: u8 = 8;
 
@@ -62,8 +62,7 @@ impl Backlog {
     pub fn withheld_bytes(&self, session: &Session, output_limit: usize) -> usize {
         let bytes = session.output().len();
         // A session that is closing is read no more, so its socket may never be found empty.
-        // One that is redirected does not begin to close until its output has been sent.
-        if !session.has_refused_stale_input() || session.is_closing() || session.is_redirected() {
+        if !session.has_refused_stale_input() || session.is_closing() {
             0
         } else if self.looks < WITHHOLDING_LOOKS && bytes < output_limit {
             bytes
@@ -96,8 +95,7 @@ impl Backlog {
 
 #[cfg(test)]
 mod tests {
-    use tallyport_model::{Instant, placement::Redirect};
-    use tallyport_redis::{Call, Response};
+    use tallyport_model::Instant;
 
     use super::*;
 
@@ -161,31 +159,6 @@ mod tests {
         (0..100).for_each(|_| backlog.note_look(100_000, false));
         assert!(!backlog.has_ended(100_000, &session, inflow));
         assert!(backlog.has_ended(100_000, &session, || INFLOW));
-    }
-
-    #[test]
-    fn nothing_is_withheld_from_a_client_that_has_been_redirected() {
-        let (backlog, mut session) =
-            (Backlog::new(0, false), Session::new(1).in_cluster_mode(true));
-        for second in 0..10 {
-            let now = Instant(0) + Duration::from_secs(second);
-            session.receive(if second == 0 { b"SET k v\r\n" } else { b"GET k\r\n" }, now);
-            session.mark_input_stale(now);
-            while let Some((id, call)) = session.poll(now) {
-                let response = match call {
-                    Call::Redirect(_) => {
-                        Response::Redirect(Some(Redirect { address: "a:1".into() }))
-                    }
-                    _ => Response::Refused("UNAVAILABLE".into()),
-                };
-                session.respond(id, response);
-            }
-            assert_eq!(
-                backlog.withheld_bytes(&session, BUFFER_BYTES) == 0,
-                second >= 8,
-                "{second}"
-            );
-        }
     }
 
     #[test]

@@ -18,6 +18,7 @@ use tallyport_model::{
 use super::*;
 use crate::net::socket::Socket;
 
+mod departures;
 mod unread;
 
 struct Node {
@@ -47,11 +48,11 @@ impl Node {
     }
 
     fn connect(&mut self) -> TcpStream {
-        self.connect_after(Duration::ZERO)
+        self.connect_after(Duration::ZERO, false)
     }
 
     /// The connection may have waited this long to be accepted.
-    fn connect_after(&mut self, wait: Duration) -> TcpStream {
+    fn connect_after(&mut self, wait: Duration, is_cluster_mode: bool) -> TcpStream {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let (ours, _) = listener.accept().unwrap();
@@ -59,7 +60,7 @@ impl Node {
         self.clients.load.connections[0].fetch_add(1, Relaxed);
         let socket = Socket::new(mio::net::TcpStream::from_std(ours));
         let not_before = std::time::Instant::now() - wait;
-        self.clients.accept(NewClient { socket, id: 1, is_cluster_mode: false, not_before });
+        self.clients.accept(NewClient { socket, id: 1, is_cluster_mode, not_before });
         client
     }
 
@@ -427,7 +428,8 @@ fn writes_that_waited_in_a_socket_or_a_listen_queue_during_a_standstill_are_refu
     for was_accepted in [true, false] {
         let mut node = Node::new(usize::MAX);
         node.clients.note_time(Instant(0));
-        let mut client = node.connect_after(if was_accepted { Duration::ZERO } else { STANDSTILL });
+        let mut client =
+            node.connect_after(if was_accepted { Duration::ZERO } else { STANDSTILL }, false);
         let mut events = Events::with_capacity(16);
         let mut send = |node: &mut Node, command: &[u8], now| {
             client.write_all(command).unwrap();

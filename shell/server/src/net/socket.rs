@@ -229,6 +229,12 @@ impl Socket {
         Ok(count)
     }
 
+    /// Tells the other end that nothing more will be written.
+    pub fn end_output(&self) {
+        // This fails only on a broken connection, which the next read reports.
+        _ = self.stream.shutdown(std::net::Shutdown::Write);
+    }
+
     fn readable_after(&mut self, error: io::Error) -> io::Result<()> {
         self.readable = false;
         if error.kind() == ErrorKind::WouldBlock { Ok(()) } else { Err(error) }

@@ -211,6 +211,10 @@ impl Driver {
             self.work(now);
         }
 
+        if self.dispatcher.index == 0 {
+            self.dispatcher.node.clients.set_cut_off(self.worker.is_cut_off());
+        }
+
         // Send output: to the disk, the other workers and the peers, and last to the clients.
         self.dispatcher.flush(now);
         if self.dispatcher.peers.take_sent_bulk() {
@@ -403,7 +407,6 @@ impl Driver {
                     Response::Moment(Moment { now, wall, agreed, serial: ticket.0 })
                 }
                 Call::Topology => Response::Topology(self.worker.topology(now).map(Box::new)),
-                Call::Redirect(slot) => Response::Redirect(self.worker.redirect(slot, now)),
                 Call::SlowLog(call) => Response::SlowLog(self.dispatcher.node.slow_log.serve(call)),
                 Call::InfoFields => Response::InfoFields(web::info_fields(&self.dispatcher.node)),
             };

@@ -87,14 +87,6 @@ impl Replay<'_> {
         if reply.error_code() == Some("UNKNOWN") {
             return Ok(());
         }
-        if replies.iter().any(|reply| reply.error_code() == Some("MOVED")) {
-            let is_block = matches!(statement, Statement::Block { .. });
-            if is_block || statement.id().is_none() && !statement.is_read() {
-                return wrong(Promise::PipelineOrder, "and would be sent again out of order");
-            } else if !exchange.calls.is_empty() {
-                return wrong(Promise::NoEffect, "and was run");
-            }
-        }
         if reply.is_transient() {
             return if has_committed { wrong(Promise::NoEffect, "and committed") } else { Ok(()) };
         }

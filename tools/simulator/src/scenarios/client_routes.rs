@@ -1,6 +1,8 @@
 //! Where nodes send cluster-mode clients while other nodes fail.
 
-use tallyport_model::{GroupId, Instant, NodeId, SlotMap, disk::DiskEvent, request::Request};
+use std::collections::BTreeSet;
+
+use tallyport_model::{GroupId, Instant, NodeId, disk::DiskEvent, request::Request};
 use tallyport_node::Worker;
 
 use super::{SHARDS, cluster};
@@ -20,9 +22,8 @@ fn named_by(run: &Run, machine: usize) -> Vec<NodeId> {
     workers(run, machine).map(named).collect()
 }
 
-fn redirects(run: &Run, machine: usize) -> bool {
-    let slot = SlotMap::even(SHARDS).range(SHARD).expect("there is such a shard").first;
-    workers(run, machine).any(|(worker, now)| worker.redirect(slot, now).is_some())
+fn is_cut_off(run: &Run, machine: usize) -> bool {
+    workers(run, machine).any(|(worker, _)| worker.is_cut_off())
 }
 
 /// Sends the machine some writes for the shard, whatever comes of them.
@@ -41,13 +42,13 @@ fn a_leader_that_is_cut_off_sends_its_clients_away_and_idle_nodes_name_its_succe
     let node = run.cluster.machines[leader].node;
     assert!((0..5).all(|machine| named_by(&run, machine) == [node; 2]));
     send_writes(&mut run, leader);
-    assert!(!redirects(&run, leader));
+    assert!(!is_cut_off(&run, leader));
 
     let others = (0..5).filter(|&other| other != leader);
     run.cluster.network.cuts.extend(others.clone().flat_map(|it| [(it, leader), (leader, it)]));
     send_writes(&mut run, leader);
     run.pass(seconds(3)).unwrap();
-    assert!(redirects(&run, leader));
+    assert!(is_cut_off(&run, leader));
     assert!(named_by(&run, leader).iter().any(|&named| named != node));
     let successor = run.cluster.machines[run.cluster.leaders()[&SHARD].0].node;
     for other in others {
@@ -62,8 +63,49 @@ fn no_node_of_a_healthy_cluster_sends_its_clients_away() {
     for machine in 0..5 {
         send_writes(&mut run, machine);
         run.pass(seconds(1) / 2).unwrap();
-        assert!(!redirects(&run, machine), "machine {machine} would close a connection");
+        assert!(!is_cut_off(&run, machine), "machine {machine} would close a connection");
     }
+}
+
+/// All the shards of which a node has replicas lose their majorities, and clients ask it only for one of those.
+#[test]
+fn a_node_that_can_reach_any_shard_does_not_send_its_clients_away() {
+    let mut run = cluster(9);
+    run.pass(seconds(20)).unwrap();
+    let map = run.cluster.map.clone().unwrap();
+    let groups = || (0..SHARDS).map(GroupId).chain([GroupId::MAP]).map(|it| map.nodes_of(it));
+    let choice = |node| {
+        let own = groups().filter(|nodes| nodes.contains(&node));
+        let lost = Vec::from_iter(own.flatten().filter(|&it| it != node));
+        let survives = |nodes: Vec<NodeId>| nodes.iter().filter(|it| lost.contains(it)).count() < 2;
+        groups().take(SHARDS.into()).any(survives).then_some((node, lost))
+    };
+    let (node, lost) = map.nodes_of(SHARD).into_iter().find_map(choice).unwrap();
+    let machine = run.cluster.home(node);
+    BTreeSet::from_iter(lost).into_iter().for_each(|it| run.cluster.crash(run.cluster.home(it)));
+    send_writes(&mut run, machine);
+    for _ in 0..120 {
+        run.pass(seconds(1) / 4).unwrap();
+        assert!(!is_cut_off(&run, machine));
+    }
+}
+
+#[test]
+fn both_nodes_of_a_minority_that_has_no_shard_send_their_clients_away() {
+    let mut run = cluster(7);
+    run.pass(seconds(20)).unwrap();
+    let map = run.cluster.map.clone().unwrap();
+    let shares_group = |[a, b]: [usize; 2]| {
+        let nodes = [a, b].map(|it| run.cluster.machines[it].node);
+        map.groups.keys().any(|&group| nodes.iter().all(|it| map.nodes_of(group).contains(it)))
+    };
+    let pairs = (0..7).flat_map(|a| (0..a).map(move |b| [a, b]));
+    let minority = pairs.into_iter().find(|&pair| !shares_group(pair)).unwrap();
+    for other in (0..7).filter(|it| !minority.contains(it)) {
+        run.cluster.network.cuts.extend(minority.iter().flat_map(|&it| [(it, other), (other, it)]));
+    }
+    run.pass(seconds(6)).unwrap();
+    assert!((0..7).all(|machine| is_cut_off(&run, machine) == minority.contains(&machine)));
 }
 
 /// Nothing asks for the shard once the clients have left, and some workers never had a client.
@@ -85,6 +127,7 @@ fn a_node_that_is_cut_off_does_not_call_its_clients_back_until_the_cut_ends() {
             run.pass(seconds(1)).unwrap();
         }
 
+        assert!(is_cut_off(&run, leader));
         run.cluster.network.cuts.clear();
         // It may be given other shards than it had.
         run.pass(seconds(60)).unwrap();
@@ -92,6 +135,7 @@ fn a_node_that_is_cut_off_does_not_call_its_clients_back_until_the_cut_ends() {
         let leader_of = |shard| run.cluster.machines[leaders[&GroupId(shard)].0].node;
         let leaders = Vec::from_iter((0..SHARDS).map(leader_of));
         assert!(leaders.contains(&node), "it leads again");
+        assert!(!is_cut_off(&run, leader));
         for (worker, now) in workers(&run, leader) {
             assert_eq!(worker.topology(now).unwrap().leaders, leaders);
         }

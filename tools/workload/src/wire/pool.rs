@@ -63,7 +63,6 @@ impl<T> Request<T> {
 enum Setback {
     Overloaded,
     Unavailable,
-    Moved,
     /// The reply was `UNKNOWN`, or the connection was lost.
     Unknown,
 }
@@ -73,7 +72,6 @@ impl Setback {
         match reply.error()?.split(|&byte| byte == b' ').next()? {
             b"OVERLOADED" => Some(Setback::Overloaded),
             b"UNAVAILABLE" => Some(Setback::Unavailable),
-            b"MOVED" => Some(Setback::Moved),
             b"UNKNOWN" => Some(Setback::Unknown),
             _ => None,
         }

@@ -39,10 +39,3 @@ impl Topology {
         })
     }
 }
-
-/// Says that some slot's commands had better go to another node.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Redirect {
-    /// The address of that node's cluster-mode port.
-    pub address: String,
-}

@@ -1,0 +1,58 @@
+//! How a node that is cut off ends a connection to its cluster-mode port.
+//!
+//! A client that loses its connection sends again what was unanswered, and some send their whole pipeline.
+//! So the node ends one only between pipelines, and answers all that it has read. The evidence for that is
+//! a second in which nothing arrives. A client that waits for each reply is made to give it, since the last
+//! byte of its reply is withheld meanwhile. A connection of many callers may never fall quiet. But such
+//! clients send again only what was unanswered, which the node has not read, so any command will do as its last.
+//!
+//! The node then sends the end of its output, and discards what still arrives. Closing a socket that has
+//! input would reset it, and the client might lose replies.
+
+use tallyport_redis::Session;
+
+use super::backlog::QUIET_LOOKS;
+
+/// A client that has been sent the end has so many looks in which to close its own side.
+const DRAINING_LOOKS: u8 = 8;
+
+#[derive(Default)]
+pub(super) struct Departure {
+    /// How many bytes the socket had received at the last look, and for how many that has not changed.
+    received: u64,
+    quiet_looks: u8,
+    /// How many looks there have been since the end of the output was sent, if it has been.
+    draining_looks: Option<u8>,
+}
+
+impl Departure {
+    /// Takes a look at the socket, which has received so many bytes in all.
+    pub fn note_look(&mut self, received: u64, has_input: bool) {
+        let is_quiet = std::mem::replace(&mut self.received, received) == received && !has_input;
+        self.quiet_looks = if is_quiet { self.quiet_looks.saturating_add(1) } else { 0 };
+        self.draining_looks = self.draining_looks.map(|looks| looks.saturating_add(1));
+    }
+
+    /// Whether the node may stop reading here.
+    pub fn may_end(&self, received: u64, session: &Session) -> bool {
+        let is_quiet = self.quiet_looks >= QUIET_LOOKS && received == self.received;
+        session.can_be_left() && (is_quiet || session.is_shared())
+    }
+
+    /// How much of its output to keep from the client, so that it falls quiet.
+    pub fn withheld_bytes(&self, session: &Session) -> usize {
+        usize::from(session.can_be_left() && !session.is_waiting() && !session.is_closing())
+    }
+
+    pub fn begin_draining(&mut self) {
+        self.draining_looks = Some(0);
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.draining_looks.is_some()
+    }
+
+    pub fn has_drained(&self) -> bool {
+        self.draining_looks >= Some(DRAINING_LOOKS)
+    }
+}
