@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tallyport_model::{
     Blob, Clock, Instant, Timestamp,
     codec::{self, Malformed},
+    collections::CollectionKind,
     control::{Content, ControlRequest, ControlResponse, Entry, RestorePhase},
     rows::{Change, Query, Range, Row},
     step::UnixMillis,
@@ -29,7 +30,7 @@ use crate::{
     },
     outbox::Outbox,
     row_keys::{self, FieldKey, Space},
-    txn::{receipt_gc::ReceiptGc, records::TxnRecords},
+    txn::receipt_gc::ReceiptGc,
 };
 
 /// A claim that finds an empty shard busy shuts it for this long, in which time it is sent again.
@@ -67,12 +68,9 @@ pub struct Restoration {
 
 /// What a restore needs of its leader, besides a [`Context`].
 pub struct RestoreTarget<'a> {
-    pub txn_records: &'a mut TxnRecords,
     pub receipt_gc: &'a mut ReceiptGc,
     pub clock: &'a mut Clock,
-    pub disk_is_full: bool,
     pub batch_is_full: bool,
-    pub has_stored_inherited: bool,
 }
 
 /// A search of the engine for receipts, which an empty shard does not have.
@@ -117,20 +115,20 @@ impl Restoration {
             (RestorePhase::Claim, None) => return self.inspect(caller, Some(backup), ctx),
             (RestorePhase::Cancel, Some(State::Claimed)) => self.log_mark(None, ctx.outbox),
             (RestorePhase::Cancel, _) | (_, None) => ControlResponse::Occupied,
-            (RestorePhase::Fill(_), _) if target.disk_is_full => ControlResponse::Full,
+            (RestorePhase::Fill(_), _) if ctx.disk_is_full => ControlResponse::Full,
             (RestorePhase::Fill(entries), _) if logged_bytes(&entries) > MAX_CHANGE_BYTES => {
                 ControlResponse::Full
             }
             (RestorePhase::Fill(_), _) if target.batch_is_full => return,
             (RestorePhase::Fill(entries), _) => {
                 let at = target.clock.issue();
-                target.txn_records.note_commit(at);
+                ctx.txn_records.note_commit(at);
                 entries.into_iter().for_each(|entry| write_entry(entry, at, ctx.outbox));
                 self.filled_in = ctx.outbox.open_batch();
                 self.log_mark(Some((backup, State::Filling)), ctx.outbox)
             }
             (RestorePhase::Finish { .. }, _)
-                if self.filled_in > ctx.cache.stored() || !target.has_stored_inherited =>
+                if self.filled_in > ctx.cache.stored() || !ctx.has_stored_inherited() =>
             {
                 return;
             }
@@ -259,21 +257,26 @@ impl Restoration {
 fn write_entry(entry: Entry, at: Timestamp, outbox: &mut Outbox) {
     let space = if entry.is_receipt() { Space::Receipts } else { Space::Data };
     let head = row_keys::head(space, entry.slot(), &entry.name);
-    let meta = |is_set, expires: Option<UnixMillis>| KeyMeta {
-        is_set,
+    let meta = |kind, expires: Option<UnixMillis>| KeyMeta {
+        kind,
         expires: expires.and_then(|at| at.max(1).try_into().ok()),
     };
+    let mut put_field = |field: FieldKey, value: &[u8]| {
+        outbox.log(Change::Put { row: &row_keys::field(&head, &field), value })
+    };
     let (value, meta) = match entry.content {
-        Content::Field { field, value } => {
-            let row = &row_keys::field(&head, &FieldKey::of(field));
-            return outbox.log(Change::Put { row, value: &value });
+        Content::Field { field, value } => return put_field(FieldKey::of(field), &value),
+        Content::Row { place, name, value } => {
+            return put_field(FieldKey::new(place, name), &value);
         }
-        Content::String { value, expires } => (Value::String(value), meta(false, expires)),
-        Content::Collection { size, is_set, expires, bytes } => {
-            (Value::Hash { fields: size, bytes }, meta(is_set, expires))
+        Content::String { value, expires } => {
+            (Value::String(value), meta(CollectionKind::HASH, expires))
         }
-        Content::UnweighedCollection { size, is_set, expires } => {
-            (Value::Hash { fields: size, bytes: 0 }, meta(is_set, expires))
+        Content::Collection { size, kind, expires, bytes } => {
+            (Value::Hash { fields: size, bytes }, meta(kind, expires))
+        }
+        Content::UnweighedCollection { size, kind, expires } => {
+            (Value::Hash { fields: size, bytes: 0 }, meta(kind, expires))
         }
         Content::Receipt(receipt) => {
             (Value::String(Blob::new(&codec::encode(&receipt))), KeyMeta::default())
