@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import redis.clients.jedis.CommandArguments;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.RedisClusterClient;
@@ -13,16 +14,21 @@ import redis.clients.jedis.exceptions.JedisException;
 
 /** Jedis in cluster mode, with its default settings. ../README.md explains what it does. */
 public class Cluster {
+  /** A caller that waits for one of a pool's eight connections may never wake if their node stops. */
+  static final Semaphore CONNECTIONS = new Semaphore(8, true);
   static volatile boolean isDone;
 
   /** Sends a command, and returns null unless its answer is final. */
   static <T> T attempt(Callable<T> send) throws Exception {
+    CONNECTIONS.acquire();
     try {
       return send.call();
     } catch (JedisDataException error) {
       if (!error.getMessage().matches("(UNAVAILABLE|OVERLOADED|UNKNOWN) .*")) throw error;
     } catch (JedisException lost) {
       // The node could not be reached, or did not answer.
+    } finally {
+      CONNECTIONS.release();
     }
     return null;
   }
