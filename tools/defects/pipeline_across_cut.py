@@ -6,6 +6,7 @@ import threading
 import time
 
 import redis
+
 from overtaken_redirect import RoutingCluster, cut_off_first_node, mend
 from rig import judge, require
 
