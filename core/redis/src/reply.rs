@@ -4,6 +4,7 @@
 //! node can then give the same reply again, in either protocol, without seeing the commands.
 
 mod lcs;
+mod listing;
 pub mod outcome;
 mod set_operations;
 
@@ -16,6 +17,7 @@ use tallyport_model::{
 
 pub use self::{
     lcs::Lcs,
+    listing::Listing,
     set_operations::{SetOp, pairs},
 };
 use crate::{
@@ -85,13 +87,13 @@ pub enum ReplyFormat {
         count: u32,
         pattern: Blob,
     },
-    /// Those of the names that exist, or are of this kind. A scan also gives its next cursor.
+    /// Only in old receipts: those of the names that exist, or are of this kind. A scan also gives its next cursor.
     Keys {
         names: Vec<Blob>,
         kind: Option<i64>,
         next: Option<u32>,
     },
-    /// A count of keys, and so many more that are each read.
+    /// Only in old receipts: a count of keys, and so many more that are each read.
     Population {
         others: u64,
         read: usize,
@@ -103,6 +105,9 @@ pub enum ReplyFormat {
     },
     /// A set that was worked out before the steps ran.
     Members(Vec<Blob>),
+    /// The sum of this many integers.
+    Sum(usize),
+    Listing(Box<Listing>),
 }
 
 #[cfg(test)]
@@ -136,10 +141,12 @@ impl ReplyFormat {
             | ReplyFormat::Members(_) => 0,
             ReplyFormat::Values(count)
             | ReplyFormat::Total(count)
+            | ReplyFormat::Sum(count)
             | ReplyFormat::Combined(_, count)
             | ReplyFormat::Shared { sets: count, .. }
             | ReplyFormat::Population { read: count, .. } => *count,
             ReplyFormat::Keys { names, .. } => names.len(),
+            ReplyFormat::Listing(listing) => listing.names.len().saturating_add(listing.shards),
             ReplyFormat::Lcs(_) | ReplyFormat::Slice { .. } | ReplyFormat::Page { .. } => 2,
             _ => 1,
         }
@@ -220,11 +227,16 @@ impl ReplyFormat {
                 page(integer(&outputs[0]) as u32, *kind, pattern, &outputs[1], replies);
             }
             ReplyFormat::Keys { names, kind, next } => {
-                next.iter().for_each(|&next| cursor(next, replies));
-                let is_wanted =
-                    |held| held != Kind::Missing as i64 && kind.is_none_or(|it| it == held);
-                let found = names.iter().zip(outputs).filter(|(_, held)| is_wanted(integer(held)));
-                list(found.map(|(name, _)| &**name), replies);
+                listing::reply(
+                    names.iter().map(|name| &**name).zip(outputs.iter().map(integer)),
+                    *kind,
+                    *next,
+                    replies,
+                );
+            }
+            ReplyFormat::Listing(listing) => listing.reply(outputs, replies),
+            ReplyFormat::Sum(_) => {
+                replies.integer(outputs.iter().map(integer).fold(0, i64::saturating_add));
             }
             ReplyFormat::Population { others, .. } => {
                 replies.integer(ones(outputs).saturating_add_unsigned(*others));

@@ -169,8 +169,20 @@ impl Node {
                 names: names.iter().map(|&name| name.into()).collect(),
                 others: others.parse().unwrap(),
                 next: next.parse().ok().map(Cursor),
+                shards: Vec::new(),
             }),
-            ["pinned"] => Answer::Pinned(Pin { id: Default::default(), at: Timestamp(50) }),
+            ["shards", ref slots @ ..] => Answer::KeyScan(KeyScan {
+                shards: slots
+                    .iter()
+                    .map(|it| (tallyport_model::Slot(it.parse().unwrap()), Timestamp(5)))
+                    .collect(),
+                ..KeyScan::default()
+            }),
+            ["pinned"] => Answer::Pinned(Pin {
+                id: Default::default(),
+                at: Timestamp(50),
+                expired_through: None,
+            }),
             ["lost"] => Answer::SnapshotLost,
             ["reports"] => Answer::Control(Vec::new()),
             ["outdated"] => Answer::Outdated,

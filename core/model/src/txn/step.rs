@@ -2,10 +2,11 @@
 
 mod edit;
 pub mod float;
+mod keyspace;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::edit::*;
+pub use self::{edit::*, keyspace::*};
 use crate::{
     Blob, Timestamp, codec,
     collections::{Access, CollectionOp},
@@ -122,6 +123,8 @@ pub enum Op {
     },
     /// A step on a collection that is neither a hash nor a set.
     Collection(Box<CollectionOp>),
+    /// A step on all of the keys of its key's shard.
+    Keyspace(KeyspaceOp),
 }
 
 impl Op {
@@ -141,7 +144,8 @@ impl Op {
             | Op::Count
             | Op::Fields
             | Op::ReadOp(_)
-            | Op::Collection(_) => None,
+            | Op::Collection(_)
+            | Op::Keyspace(_) => None,
         }
     }
 
@@ -149,7 +153,7 @@ impl Op {
     /// to live does not count, because that is a way to delete it.
     pub fn may_add_data(&self) -> bool {
         match self {
-            Op::Delete { .. } => false,
+            Op::Delete { .. } | Op::Keyspace(_) => false,
             Op::WriteOp { edit, .. } => {
                 !matches!(**edit, WriteOp::Remove(_) | WriteOp::Pop { .. } | WriteOp::Expire { .. })
             }
@@ -168,6 +172,7 @@ impl Op {
         match self {
             Op::Set { .. } | Op::Delete { .. } | Op::Add { .. } | Op::WriteOp { .. } => true,
             Op::Collection(op) => op.access() != Access::Read,
+            Op::Keyspace(op) => matches!(op, KeyspaceOp::Flush { .. }),
             _ => false,
         }
     }

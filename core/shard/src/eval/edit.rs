@@ -191,7 +191,7 @@ impl Overlay {
         Ok(Output::String(sum))
     }
 
-    fn type_code(&self) -> i64 {
+    pub fn type_code(&self) -> i64 {
         match self.value {
             Value::Missing => Kind::Missing as i64,
             Value::String(_) | Value::LongString { .. } => Kind::String as i64,

@@ -10,12 +10,12 @@ use std::collections::BTreeMap;
 
 use smallvec::{SmallVec, smallvec};
 use tallyport_model::{
-    Blob, HashSet, Threshold, Timestamp,
+    Blob, HashSet, Threshold,
     activity::{self, Action, RequestName, Scope},
     codec,
     protocol::Attempt,
     request::Receipt,
-    step::{MAX_WRITE_REPLY_BYTES, Op, Output, Reason, Step, StepError},
+    step::{KeyspaceOp, MAX_WRITE_REPLY_BYTES, Op, Output, Reason, Step, StepError},
 };
 
 use self::order::{Order, PlanIndex};
@@ -30,9 +30,11 @@ use crate::{
         sample::Draws,
     },
     ids::{BatchId, KeyId},
+    keyspace::steps::Keyspace,
     locks::{LockId, LockRequest, LockTable, Mode, escrow::Escrow},
     mvcc::{
         cache::{Cache, Stamp},
+        census::ReadPoint,
         key::Key,
         overlay::{Overlay, Pool},
     },
@@ -294,7 +296,8 @@ impl Plan {
     /// Runs the writes of an intent. Its claims have kept its guards true, so they cannot fail, and
     /// have kept what it changes as it was, so they log no more than the evaluation allowed for.
     pub fn replay(&self, cache: &Cache) -> Evaluation {
-        let replayed = self.run(cache, Spent::new(true), |step, _| step.op.writes());
+        let writes = |step: &Step, _| step.op.writes() && !matches!(step.op, Op::Keyspace(_));
+        let replayed = self.run(cache, Spent::new(true), writes);
         replayed.expect("an intent's writes stay possible").0
     }
 
@@ -310,8 +313,13 @@ impl Plan {
         for (step, &place) in steps.filter(|&(step, &it)| chosen(step, self.keys[it as usize])) {
             let fault = |reason| StepError { reason, position: step.position };
             let key = &cache[self.keys[place as usize]];
-            let output =
-                spent.run(&mut overlays[place as usize], key, step, &cache.cost).map_err(fault)?;
+            let output = match step.op {
+                Op::Keyspace(op) => spent
+                    .run_on_all(op, self.keyspace(&overlays, ReadPoint::NEWEST, cache))
+                    .expect("the newest snapshot is never too old"),
+                _ => spent.run(&mut overlays[place as usize], key, step, &cache.cost),
+            };
+            let output = output.map_err(fault)?;
             if step.answered {
                 size += output.size();
                 if size > MAX_WRITE_REPLY_BYTES {
@@ -355,8 +363,17 @@ impl Plan {
         }
     }
 
-    /// Runs the steps on the snapshot at `at`, unless that is too long ago.
-    pub fn read(&self, at: Timestamp, cache: &Cache) -> Option<RequestOutputs> {
+    fn keyspace<'a>(
+        &'a self,
+        overlays: &'a [Overlay],
+        point: ReadPoint,
+        cache: &'a Cache,
+    ) -> Keyspace<'a> {
+        Keyspace { cache, point, keys: &self.keys, overlays }
+    }
+
+    /// Runs the steps on a snapshot, unless that is too long ago.
+    pub fn read(&self, point: ReadPoint, cache: &Cache) -> Option<RequestOutputs> {
         let too_large = Output::Failed(Reason::TooLarge);
         if self.excess().is_some() {
             return Some(Order::restore(
@@ -364,7 +381,7 @@ impl Plan {
                 vec![too_large; self.answered_steps().count()],
             ));
         }
-        let rewound = self.keys.iter().map(|&key| cache.rewind(key, at));
+        let rewound = self.keys.iter().map(|&key| cache.rewind_to(key, point));
         let mut overlays: Overlays = rewound.collect::<Option<_>>()?;
         // A block may try out its writes in a read, so these too must know what was not loaded.
         self.fit_to_keys(&mut overlays, cache);
@@ -372,8 +389,14 @@ impl Plan {
         for (step, &place) in self.steps.iter().zip(&self.places) {
             let key = &cache[self.keys[place as usize]];
             let has_room = size <= MAX_OUTPUT_BYTES;
-            let overlay = &mut overlays[place as usize];
-            let output = match has_room.then(|| spent.run(overlay, key, step, &cache.cost)) {
+            let output = match step.op {
+                _ if !has_room => None,
+                Op::Keyspace(op) => {
+                    Some(spent.run_on_all(op, self.keyspace(&overlays, point, cache))?)
+                }
+                _ => Some(spent.run(&mut overlays[place as usize], key, step, &cache.cost)),
+            };
+            let output = match output {
                 Some(Err(Reason::Outdated)) if Draws::seed_of(&step.op).is_some() => return None,
                 // The rows that were loaded are those that the newest snapshot needs.
                 Some(Err(_)) if spent.rows.missing.is_some() => return None,
@@ -471,6 +494,17 @@ impl Spent {
         let units = (self.effort - effort).saturating_add(1 + fields as u64);
         cost.charge(units as usize, returned + self.built - built);
         output
+    }
+
+    /// The same for a step on all keys, unless its snapshot is too long ago.
+    fn run_on_all(&mut self, op: KeyspaceOp, keyspace: Keyspace) -> Option<Result<Output, Reason>> {
+        if self.effort > MAX_EFFORT {
+            return Some(Err(Reason::TooLarge));
+        }
+        let (output, work) = keyspace.run(op)?;
+        self.effort += work as u64;
+        keyspace.cache.cost.charge(1 + work, output.as_ref().map_or(0, Output::size));
+        Some(output)
     }
 
     #[inline]
