@@ -9,9 +9,17 @@
 #include <string.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
+#include <time.h>
 #include <unistd.h>
 
 static _Atomic enum { AT_REST, CHANGING, FULL } stage;
+
+// A node that changes no option within five seconds of its start meets the fault all the same.
+static time_t started;
+__attribute__((constructor)) static void note_start(void) { started = time(NULL); }
+static void stop_waiting(void) {
+  if (stage == AT_REST && time(NULL) - started > 5) stage = CHANGING;
+}
 
 static int is_struck(const char *thread_start, int file, const char *name) {
   char link[32], path[4096] = "", thread[16] = "";
@@ -30,6 +38,7 @@ int fsync(int file) {
 }
 
 ssize_t write(int file, const void *bytes, size_t count) {
+  stop_waiting();
   if (stage != CHANGING || !is_struck("rocksdb:high", file, ".sst")) return syscall(SYS_write, file, bytes, count);
   stage = FULL;
   errno = ENOSPC;

@@ -10,11 +10,19 @@
 #include <string.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
+#include <time.h>
 #include <unistd.h>
 
 static _Atomic enum { AT_REST, CHANGING, FULL } stage;
 // Whether this thread has written a record that lists a new table, and has not synced it yet.
 static __thread int has_record, has_table;
+
+// A node that changes no option within five seconds of its start meets the fault all the same.
+static time_t started;
+__attribute__((constructor)) static void note_start(void) { started = time(NULL); }
+static void stop_waiting(void) {
+  if (stage == AT_REST && time(NULL) - started > 5) stage = CHANGING;
+}
 
 static int is_struck(const char *thread_start, int file, const char *name) {
   char link[32], path[4096] = "", thread[16] = "";
@@ -42,6 +50,7 @@ int fdatasync(int file) {
 }
 
 ssize_t write(int file, const void *bytes, size_t count) {
+  stop_waiting();
   if (stage == AT_REST || !is_struck("", file, "MANIFEST")) return syscall(SYS_write, file, bytes, count);
   if (stage != FULL && !has_record) {
     has_record = has_table;

@@ -25,6 +25,7 @@
 | [restore-large-value](restore-large-value.md) | This bug is open: a restore fails every time if a single value cannot reach a majority within a deadline. |
 | [restore-slow-link](restore-slow-link.md) | A restore failed every time if a batch could not reach a majority within a deadline, so it now sends smaller ones once its requests fail. |
 | [restore-until-again](restore-until-again.md) | A restore was named by a position that moved with every checkpoint, and is now named by its last transaction. |
+| [restored-as-missing](restored-as-missing.md) | A test once found a restored key missing on a full disk. No way was found for a restore to lose one, and the test had not checked that its own writes were taken. |
 | [restored-over](restored-over.md) | raft-engine panicked at a gap between two log files, so the files are now checked to follow on from each other first, and a gap is reported as damage. |
 | [s3-errors](s3-errors.md) | A restore died after five seconds of 503s, and a continuous backup retried for ever with a token that had expired. |
 | [s3-late-manifest](s3-late-manifest.md) | An upload that a gateway had held landed on top of the last manifest, so the manifest is now replaced only by compare-and-swap. |

@@ -13,17 +13,17 @@
 | [empty-log-file](empty-log-file.md) | A crash that left the newest log file without a header made a later start call the disk damaged, and hid that file's writes from `salvage`, but both now read it. |
 | [empty-node-damaged](empty-node-damaged.md) | A node that had given up its last replica could refuse its own sound files at the next start, because a compaction had made its engine look as if it had lost a table. |
 | [failed-directory-sync](failed-directory-sync.md) | A failed sync of the log's directory made the node abort and blame a bug, and it now exits with advice, as it does after any other failed sync. |
-| [failed-manifest-sync](failed-manifest-sync.md) | After a failed sync of its manifest, a change of options made RocksDB delete files that the manifest listed, and it may now delete nothing once it has failed. |
+| [failed-manifest-sync](failed-manifest-sync.md) | After a failed sync of its manifest, a change of options made RocksDB delete files that the manifest listed. |
 | [failed-probe](failed-probe.md) | If opening `CURRENT` failed at one moment of a start, the node called its healthy disk damaged, and it now stops with an I/O error. |
 | [flipped-log-header](flipped-log-header.md) | Eight bytes of a log file's header have no checksum, and one flipped bit there made the node abort or use gigabytes at every start, but now counts as damage. |
 | [full-beside-empty](full-beside-empty.md) | A leader counted on a follower that had no rows, so its full follower declined every entry and even deletes waited, and it now counts such a follower as missing. |
 | [full-follower-ahead](full-follower-ahead.md) | A late offer of a smaller snapshot made a full follower delete its rows although its log had since become the best of the followers', so it now keeps them if its log goes beyond the snapshot. |
 | [full-follower-wiped](full-follower-wiped.md) | A follower on a full disk gave up its rows for a smaller snapshot and then had no room to fetch it, so its shard stopped when one more node failed. |
-| [full-manifest-sync](full-manifest-sync.md) | RocksDB hid a failed sync of its manifest behind an earlier want of space, so it was allowed to delete files that the manifest listed, and such a sync is now learnt from its log. |
+| [full-manifest-sync](full-manifest-sync.md) | RocksDB hid a failed sync of its manifest behind an earlier want of space, so a change of options let it delete files that the manifest listed. |
 | [late-quarantine-alarm](late-quarantine-alarm.md) | Files in quarantine were compared with the forks only when they would have been deleted, so they are now compared as soon as every shard has a majority. |
 | [leaked-log-files](leaked-log-files.md) | Purged log files that lay before a gap in the numbers were never deleted after a kill, and a start now deletes them once the log has proved whole. |
 | [no-descriptors](no-descriptors.md) | Clients got three quarters of the limit on open files, whatever the rest of the node held, so the log could fail to open its next file. |
 | [overlooked-log-file](overlooked-log-file.md) | If asking for a log file's status failed at a start, the node went on without that file, and called its disk damaged or lost its last write, but it now stops with an I/O error. |
 | [stalled-disk-hang](stalled-disk-hang.md) | Measuring the disk takes the engine's lock, and both `INFO` and the main thread measured it for themselves. |
 | [stalled-disk-read](stalled-disk-read.md) | RocksDB wrote to its own log file with its mutex held, and a worker's look into the engine's caches may need that mutex. |
-| [torn-manifest-batch](torn-manifest-batch.md) | A volume that filled between two records of the manifest let a change of options delete the files that the first one listed, and such a change is now put off, or else stops the disk. |
+| [torn-manifest-batch](torn-manifest-batch.md) | A volume that filled between two records of the manifest let a change of options delete the files that the first one listed. |

@@ -1,6 +1,6 @@
 # One failed sync of the manifest could destroy the engine's newest files
 
-After a failed sync of its manifest, a change of options made RocksDB delete files that the manifest listed, and it may now delete nothing once it has failed.
+After a failed sync of its manifest, a change of options made RocksDB delete files that the manifest listed. The guard that is described below has gone, since [the options are never changed](../../decisions/blob-collection.md).
 
 **How it showed.** File operations were made to fail at random. After one `EIO` from a sync of `MANIFEST`, a lone node stopped as it should. At its next start a table was missing, and a shard was damaged for good.
 With only such faults, that followed about one in six. A fault that struck all of a shard's nodes could have done the same to each.

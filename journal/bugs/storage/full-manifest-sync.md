@@ -1,6 +1,6 @@
 # A sync of the manifest that found no space could still destroy the engine's newest files
 
-RocksDB hid a failed sync of its manifest behind an earlier want of space, so it was allowed to delete files that the manifest listed, and such a sync is now learnt from its log.
+RocksDB hid a failed sync of its manifest behind an earlier want of space, so a change of options let it delete files that the manifest listed. The guard that is described below has gone, since [the options are never changed](../../decisions/blob-collection.md).
 
 **How it showed.** A lone node's volume filled while the engine's options were being changed. A write of a flush found no space, and then the sync of the manifest found none, as it can on a network or thin volume.
 At the next start a table was missing, and the disk was damaged for good.

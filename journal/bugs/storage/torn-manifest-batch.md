@@ -1,6 +1,6 @@
 # A volume that filled between two records of the manifest could destroy the engine's newest files
 
-A volume that filled between two records of the manifest let a change of options delete the files that the first one listed, and such a change is now put off, or else stops the disk.
+A volume that filled between two records of the manifest let a change of options delete the files that the first one listed. The guard that is described below has gone, since [the options are never changed](../../decisions/blob-collection.md).
 
 **How it showed.** A lone node with four threads had a slow manifest, so that the records of a compaction and a flush were written together. The compaction's record was appended, and the next found no space. No sync failed.
 The engine's options were then changed, and the node was killed. At the next start the compaction's table was missing, and the disk was damaged for good.

@@ -6,6 +6,7 @@
 
 mod activity;
 mod change;
+mod compaction;
 mod convert;
 mod cursor;
 pub mod keys;
@@ -19,9 +20,8 @@ mod writer;
 
 use std::{
     collections::BTreeMap,
-    fs,
     path::Path,
-    sync::{Arc, Mutex, OnceLock},
+    sync::{Arc, Mutex},
     thread,
     time::{Duration, Instant},
 };
@@ -65,50 +65,6 @@ pub(crate) struct Engine {
     activity: Mutex<Activity>,
     /// Held for the whole of a flush, so that only one thread retries one.
     flushing: Mutex<()>,
-    failed_sync: Arc<FailedSync>,
-    failed_appends: Arc<FailedAppends>,
-}
-
-/// The failed writes to a manifest that RocksDB has logged. It appends several records at a time, and
-/// takes them all for failed although the first ones may be there. Its next write begins a new manifest.
-#[derive(Default)]
-struct FailedAppends(Mutex<Vec<String>>);
-
-impl FailedAppends {
-    fn look_in(&self, line: &str) {
-        // RocksDB does not hold its mutex as it logs this.
-        if line.contains("MANIFEST write ") {
-            self.0.lock().expect("not poisoned").push(line.trim_end().into());
-        }
-    }
-
-    /// Fails if one was to the manifest that the next start would read.
-    fn check(&self, engine: &Path) -> Result<(), DiskError> {
-        let mut lines = self.0.lock().expect("not poisoned");
-        if !lines.is_empty()
-            && let Ok(current) = fs::read_to_string(engine.join("CURRENT"))
-        {
-            lines.retain(|line| line.contains(current.trim_end()));
-        }
-        lines.first().map_or(Ok(()), |line| Err(DiskError::Failed(format!("engine: {line}"))))
-    }
-}
-
-/// The first failed sync that RocksDB has logged. No write need ever report one that found no space:
-/// RocksDB resumes by itself after it, or goes on reporting an earlier write that found none.
-#[derive(Default)]
-struct FailedSync(OnceLock<String>);
-
-impl FailedSync {
-    fn look_in(&self, line: &str) {
-        if is_sync(line) {
-            self.0.get_or_init(|| format!("engine: {}", line.trim_end()));
-        }
-    }
-
-    fn check(&self) -> Result<(), DiskError> {
-        self.0.get().cloned().map(DiskError::Failed).map_or(Ok(()), Err)
-    }
 }
 
 impl Engine {
@@ -119,13 +75,7 @@ impl Engine {
         access: Access,
     ) -> Result<Engine, OpenError> {
         let cache = options::cache(config);
-        let failed_sync = Arc::<FailedSync>::default();
-        let failed_appends = Arc::<FailedAppends>::default();
-        let failures = (failed_sync.clone(), failed_appends.clone());
-        let database = options::database(config, directory.is_new(), move |line| {
-            failures.0.look_in(line);
-            failures.1.look_in(line);
-        });
+        let database = options::database(config, directory.is_new());
         let families = Family::ALL.map(|family| options::family(family, config, &cache));
         let path = config.dir.join(ENGINE);
         let db = match access {
@@ -154,8 +104,6 @@ impl Engine {
             scan_miss_estimator: Default::default(),
             activity: Default::default(),
             flushing: Mutex::default(),
-            failed_sync,
-            failed_appends,
         };
         let (newest, synced) = (engine.newest_table()?, directory.watermarks().table);
         if newest < synced {
@@ -241,27 +189,6 @@ impl Engine {
         self.with_retries(|| self.try_write(WriteBatch::default()))
     }
 
-    /// After a failed sync of the manifest, RocksDB keeps the new files that it may list. A change of
-    /// options makes it forget that, and delete them. So it may delete nothing from then on, unless it
-    /// proves to have had no such failure. A failed append is as bad until the manifest has been
-    /// replaced, but needs only a full disk, so the change is put off if that is known in time.
-    fn change_options(&self, change: impl FnOnce() -> bool) -> Result<bool, DiskError> {
-        if self.failed_appends.check(self.db.path()).is_err() {
-            return Ok(false);
-        }
-        self.db.disable_file_deletions()?;
-        let is_changed = change();
-        self.failed_sync.check()?;
-        self.failed_appends.check(self.db.path())?;
-        match self.try_write(WriteBatch::default()) {
-            Err(error) if !is_out_of_space(&error) && error.kind() != ErrorKind::Incomplete => {
-                return Err(error.into());
-            }
-            _ => self.db.enable_file_deletions()?,
-        }
-        Ok(is_changed)
-    }
-
     /// Waits a while for RocksDB to take writes again. Returns whether to try again.
     fn wait_out_stall(&self) -> bool {
         let is_stalled = || self.db.property_int_value(properties::IS_WRITE_STOPPED) == Ok(Some(1));
@@ -324,8 +251,11 @@ impl Engine {
     }
 
     fn total(&self, property: impl rocksdb::CStrLike + Copy) -> u64 {
-        let value = |family| self.db.property_int_value_cf(self.family(family), property).ok()?;
-        Family::ALL.into_iter().filter_map(value).sum()
+        Family::ALL.into_iter().map(|family| self.property(family, property)).sum()
+    }
+
+    fn property(&self, family: Family, property: impl rocksdb::CStrLike) -> u64 {
+        self.db.property_int_value_cf(self.family(family), property).ok().flatten().unwrap_or(0)
     }
 
     fn family(&self, family: Family) -> &ColumnFamily {
@@ -404,6 +334,7 @@ mod tests {
         let ledger = engine.family(Family::Ledger);
         let compact =
             || engine.db.compact_range_cf(ledger, None::<&[u8]>, Some(&[keys::APPLIED, 1]));
+        #[expect(clippy::disallowed_methods, reason = "no write fails here")]
         engine.db.set_options_cf(ledger, &[("disable_auto_compactions", "true")]).unwrap();
         engine.db.compact_range_cf(ledger, None::<&[u8]>, None::<&[u8]>);
         for applied in [Some(&applied), None] {
@@ -423,68 +354,5 @@ mod tests {
             "Found options incompatible with filesystem: IO error: While open"
         ));
         assert!(!is_failed_probe("Column family not found: ledger"));
-    }
-
-    #[test]
-    fn an_engine_that_has_failed_deletes_no_file_once_its_options_have_been_changed() {
-        let dir = tempfile::tempdir().unwrap();
-        let config = Config { reserve: Some(0), ..Config::new(dir.path(), 8 << 20, 1) };
-        let (disk, _) = Disk::open(&config, |_, _| {}).unwrap();
-        let engine = &disk.shared.engine;
-        let may_delete =
-            || engine.db.property_int_value(c"rocksdb.is-file-deletions-enabled") == Ok(Some(1));
-        assert!(engine.change_options(|| !may_delete()).unwrap() && may_delete());
-
-        let fail = || {
-            let mut batch = WriteBatch::default();
-            batch.put_cf(engine.family(Family::Ledger), keys::OWNER, "");
-            engine.try_write(batch).unwrap();
-            fs::rename(dir.path().join(ENGINE), dir.path().join("aside")).unwrap();
-            engine.try_flush().is_err()
-        };
-        assert!(engine.change_options(fail).is_err() && !may_delete());
-    }
-
-    /// The script `full_manifest_sync` has RocksDB say this.
-    #[test]
-    fn nor_does_one_that_has_resumed_after_a_sync_found_no_space() {
-        let dir = tempfile::tempdir().unwrap();
-        let config = Config { reserve: Some(0), ..Config::new(dir.path(), 8 << 20, 1) };
-        let (disk, _) = Disk::open(&config, |_, _| {}).unwrap();
-        let engine = &disk.shared.engine;
-        let may_delete_after = |operation| {
-            let line = format!("MANIFEST write IO error: No space left on device: {operation}");
-            _ = engine.change_options(|| {
-                engine.failed_sync.look_in(&line);
-                true
-            });
-            engine.db.property_int_value(c"rocksdb.is-file-deletions-enabled") == Ok(Some(1))
-        };
-        assert!(may_delete_after("While appending to file"));
-        assert!(!may_delete_after("While fdatasync"));
-    }
-
-    /// The script `torn_manifest_batch` has RocksDB say this.
-    #[test]
-    fn nor_does_one_whose_manifest_may_hold_a_part_of_a_failed_append() {
-        let dir = tempfile::tempdir().unwrap();
-        let config = Config { reserve: Some(0), ..Config::new(dir.path(), 8 << 20, 1) };
-        let (disk, _) = Disk::open(&config, |_, _| {}).unwrap();
-        let engine = &disk.shared.engine;
-        let may_delete =
-            || engine.db.property_int_value(c"rocksdb.is-file-deletions-enabled") == Ok(Some(1));
-        let fail = |file: &str| {
-            let error = "IO error: No space left on device: While appending to file";
-            engine.failed_appends.look_in(&format!("MANIFEST write {error}: {file}"));
-            true
-        };
-        let current = fs::read_to_string(engine.db.path().join("CURRENT")).unwrap();
-        assert!(engine.change_options(|| fail("MANIFEST-999999")).unwrap() && may_delete());
-
-        fail(&current);
-        assert!(!engine.change_options(|| unreachable!()).unwrap() && may_delete());
-
-        engine.failed_appends.0.lock().unwrap().clear();
-        assert!(engine.change_options(|| fail(&current)).is_err() && !may_delete());
     }
 }

@@ -6,8 +6,8 @@
 use std::{sync::Once, thread};
 
 use rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, ColumnFamilyDescriptor, DBCompressionType, Env,
-    InfoLogger, LogLevel, Options, SliceTransform,
+    BlockBasedIndexType, BlockBasedOptions, Cache, ChecksumType, ColumnFamilyDescriptor,
+    DBCompressionType, Env, InfoLogger, LogLevel, Options, SliceTransform,
 };
 
 use super::keys::{Family, stem};
@@ -20,6 +20,9 @@ const COMPACTION_NICENESS: i32 = 5;
 const BLOB_BYTES: u64 = 1024;
 /// A hash of a few kilobytes usually lies in one block of this size, and so takes one read.
 const CONTENTS_BLOCK_BYTES: usize = 8 << 10;
+/// A newer RocksDB would otherwise write its own default, which the release before could not read.
+/// Raising this is a change of the disk's format.
+const TABLE_FORMAT: i32 = 7;
 /// With this many files in level 0, writes wait for a compaction.
 pub const LEVEL_ZERO_LIMIT: i32 = 24;
 
@@ -28,12 +31,7 @@ pub fn cache(config: &Config) -> Cache {
     Cache::new_hyper_clock_cache(config.memory / 2, 0)
 }
 
-/// `look_in` is given each warning and error that RocksDB logs.
-pub fn database(
-    config: &Config,
-    new: bool,
-    look_in: impl Fn(&str) + Send + Sync + 'static,
-) -> Options {
+pub fn database(config: &Config, new: bool) -> Options {
     let compactions = i32::from(config.workers.div_ceil(2));
     start_compaction_threads(compactions);
     let mut options = Options::default();
@@ -62,10 +60,7 @@ pub fn database(
     );
     let mut options = options.get_options_from_string(more).expect("valid options");
     options.set_log_level(LogLevel::Warn);
-    options.set_info_logger(InfoLogger::new_callback_logger(LogLevel::Warn, move |level, line| {
-        look_in(line);
-        log_line(level, line);
-    }));
+    options.set_info_logger(InfoLogger::new_callback_logger(LogLevel::Warn, log_line));
     options
 }
 
@@ -108,6 +103,8 @@ pub fn family(family: Family, config: &Config, cache: &Cache) -> ColumnFamilyDes
     options.set_target_file_size_base((config.compaction_space() / 8).min(64 * MIB));
 
     let mut table = BlockBasedOptions::default();
+    table.set_format_version(TABLE_FORMAT);
+    table.set_checksum_type(ChecksumType::XXH3);
     table.set_block_cache(cache);
     table.set_cache_index_and_filter_blocks(true);
     // In pieces, so that a miss reads one block of an index or filter and not megabytes.
@@ -122,8 +119,8 @@ pub fn family(family: Family, config: &Config, cache: &Cache) -> ColumnFamilyDes
         options.set_min_blob_size(BLOB_BYTES);
         options.set_blob_file_size(blob_file_size(config));
         options.set_blob_cache(cache);
-        // Collection is off until there is garbage: see `reclaim`.
-        options.set_blob_gc_force_threshold(0.8);
+        // Only `reclaim` collects blob files. Otherwise every compaction would move the oldest values.
+        options.set_enable_blob_gc(false);
     }
     if family == Family::Receipts {
         // Retired outcomes give their room back even when little else is being written.

@@ -7,11 +7,15 @@
 //!
 //! Large values are in blob files, each of which has rows from all over the key space. Such a file
 //! is freed only once all its live values have been moved, so those steps go by age and not by key.
+//! Overwrites leave garbage there too, which no compaction but these collects.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError};
-use rocksdb::{BottommostLevelCompaction, CompactOptions, properties};
+use rocksdb::properties;
 use tallyport_model::GroupId;
 
 use super::{
@@ -29,13 +33,16 @@ const TABLES_IN_A_STEP: usize = 4;
 const MASS_DELETION_DIVISOR: u64 = 8;
 /// A smaller engine has too little to give back, unless its disk is full.
 const LEAST_ENGINE_BYTES: u64 = 8 * MIB;
-/// The share of blob files that is garbage when its collection starts, and when it stops.
-const COLLECT_FROM_PERCENT: u64 = 20;
-const COLLECT_UNTIL_PERCENT: u64 = 10;
-/// On a full disk, collection goes on to this.
-const COLLECT_UNTIL_PERCENT_IF_FULL: u64 = 1;
-/// In the ordinary course, compactions move the live values of at most this share of blob files.
-const USUAL_CUTOFF: f64 = 0.25;
+/// After a mass deletion, blob files are collected until less than this share of them is garbage.
+const GARBAGE_PERCENT: u64 = 20;
+const GARBAGE_PERCENT_IF_FULL: u64 = 1;
+/// At any other time they are collected from this share on, the older half at a time.
+const USUAL_GARBAGE_PERCENT: u64 = 40;
+/// That rewrites all of the family's tables, so it also waits until they are no more than so many times
+/// the garbage.
+const TABLES_PER_GARBAGE: u64 = 4;
+/// A compaction that fails stops all writes until RocksDB has resumed, so the tries grow further apart.
+const RETRY_DELAYS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(64)];
 
 struct Reclaimer<'a> {
     engine: &'a Engine,
@@ -43,17 +50,39 @@ struct Reclaimer<'a> {
     was_full: bool,
     /// What the engine had not flushed at the last check. If that stays the same, it is idle.
     unflushed: u64,
-    /// Deletions through this sequence number have been compacted, with no view in the way.
+    /// Deletions through this sequence number are in `owed`, or compacted, with no view in the way.
     reclaimed_through: u64,
-    /// The oldest share of blob files that compactions now collect.
-    cutoff: f64,
+    /// The groups that are still to be compacted. The blob files are collected after them.
+    owed: Option<BTreeSet<GroupId>>,
+    retry_at: Instant,
+    retry_delay: Duration,
+}
+
+/// Why a compaction did not finish.
+enum Failure {
+    /// RocksDB has met an error from which it may resume, as it does when space is freed.
+    Compaction,
+    Disk(DiskError),
+}
+
+impl From<DiskError> for Failure {
+    fn from(error: DiskError) -> Failure {
+        Failure::Disk(error)
+    }
 }
 
 /// Runs until `stop`'s sender is dropped.
 pub(crate) fn run(engine: &Engine, config: &Config, stop: &Receiver<()>) -> Result<(), DiskError> {
-    let (was_full, unflushed, reclaimed_through, cutoff) = Default::default();
-    let mut reclaimer =
-        Reclaimer { engine, config, was_full, unflushed, reclaimed_through, cutoff };
+    let mut reclaimer = Reclaimer {
+        engine,
+        config,
+        was_full: false,
+        unflushed: 0,
+        reclaimed_through: 0,
+        owed: None,
+        retry_at: Instant::now(),
+        retry_delay: RETRY_DELAYS[0],
+    };
     while stop.recv_timeout(CHECK_INTERVAL) == Err(RecvTimeoutError::Timeout) {
         reclaimer.check()?;
     }
@@ -63,7 +92,6 @@ pub(crate) fn run(engine: &Engine, config: &Config, stop: &Receiver<()>) -> Resu
 impl Reclaimer<'_> {
     fn check(&mut self) -> Result<(), DiskError> {
         let (engine, is_full) = (self.engine, self.engine.space.is_full());
-        engine.failed_sync.check()?;
         let is_idle = std::mem::replace(&mut self.unflushed, engine.unflushed()) == self.unflushed;
         if is_full || is_idle && engine.size() >= LEAST_ENGINE_BYTES {
             // Deletes are counted as they leave the stage.
@@ -72,11 +100,24 @@ impl Reclaimer<'_> {
         let has_filled = !std::mem::replace(&mut self.was_full, is_full) && is_full;
         if has_filled {
             // Overwrites leave garbage too, and so may an earlier process.
-            self.reclaim(engine.groups())?;
+            self.owe(engine.groups());
         } else if self.is_due(is_full) {
-            self.reclaim(Vec::new())?;
+            self.owe(Vec::new());
         }
-        self.tend_blobs()
+        if Instant::now() < self.retry_at {
+            return Ok(());
+        }
+        match self.reclaim().and_then(|()| self.tend_blobs()) {
+            Ok(()) => self.retry_delay = RETRY_DELAYS[0],
+            Err(Failure::Compaction) => {
+                self.retry_at = Instant::now() + self.retry_delay;
+                self.retry_delay = RETRY_DELAYS[1].min(2 * self.retry_delay);
+                // Only a write reports an error from which RocksDB does not resume, such as damage.
+                engine.wait_until_writable()?;
+            }
+            Err(Failure::Disk(error)) => return Err(error),
+        }
+        Ok(())
     }
 
     fn is_due(&self, is_full: bool) -> bool {
@@ -97,25 +138,37 @@ impl Reclaimer<'_> {
         oldest.filter(|&sequence| sequence > 0).unwrap_or_else(|| db.latest_sequence_number())
     }
 
-    /// Compacts the groups that have had deletions, and the `others`.
-    fn reclaim(&mut self, others: Vec<GroupId>) -> Result<(), DiskError> {
+    /// Notes that the groups which have had deletions are to be compacted, and the `others`.
+    fn owe(&mut self, others: Vec<GroupId>) {
         let deletions = std::mem::take(&mut self.engine.activity().deletions);
         self.reclaimed_through = self.oldest_visible();
-        self.engine.flush()?;
-        self.set_cutoff(0.0)?;
-        for group in deletions.groups.iter().copied().chain(others).collect::<BTreeSet<_>>() {
-            let (start, end) = (keys::row(group, &[]), keys::after_rows(group, &[]));
-            Family::ALL.into_iter().try_for_each(|family| self.compact(family, &start, &end))?;
-        }
-        self.collect_blobs()?;
+        self.owed.get_or_insert_default().extend(deletions.groups.iter().copied().chain(others));
         if deletions.sequence > self.reclaimed_through {
             self.engine.activity().deletions.merge(deletions);
         }
+    }
+
+    /// Does what is owed. Whatever fails stays owed.
+    fn reclaim(&mut self) -> Result<(), Failure> {
+        let Some(groups) = self.owed.clone() else { return Ok(()) };
+        self.engine.flush()?;
+        for group in groups {
+            let range = [&keys::row(group, &[])[..], &keys::after_rows(group, &[])];
+            Family::ALL.into_iter().try_for_each(|family| self.compact(family, range, 0))?;
+            self.owed.get_or_insert_default().remove(&group);
+        }
+        BLOB_FAMILIES.into_iter().try_for_each(|family| self.collect_blobs(family))?;
+        self.owed = None;
         Ok(())
     }
 
     /// Compacts a range a few tables at a time, so that the disk can close in between.
-    fn compact(&self, family: Family, start: &[u8], end: &[u8]) -> Result<(), DiskError> {
+    fn compact(
+        &self,
+        family: Family,
+        [start, end]: [&[u8]; 2],
+        blob_files: u64,
+    ) -> Result<(), Failure> {
         let Engine { db, space, .. } = self.engine;
         let tables = db.live_files().unwrap_or_default().into_iter();
         let tables = tables.filter(|table| table.column_family_name == family.name());
@@ -125,76 +178,59 @@ impl Reclaimer<'_> {
         let inner = starts.chunks_exact(TABLES_IN_A_STEP).map(|step| &step[step.len() - 1][..]);
         let bounds: Vec<_> = [start].into_iter().chain(inner).chain([end]).collect();
 
-        let mut options = CompactOptions::default();
-        options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
         for step in bounds.windows(2).take_while(|_| !space.is_stopping()) {
-            // While RocksDB is out of space, each compaction would fail unreported, and put off
+            // While RocksDB is out of space, each compaction would fail, and put off
             // its recovery by another second.
             self.engine.wait_until_writable()?;
-            let family = self.engine.family(family);
-            db.compact_range_cf_opt(family, Some(step[0]), Some(step[1]), &options);
+            let is_done = self.engine.compact(family, [step[0], step[1]], blob_files);
             space.check();
+            if !is_done {
+                return Err(Failure::Compaction);
+            }
         }
         Ok(())
     }
 
     /// Moves the live values out of the oldest blob files, as many at a time as there is space for,
     /// until little garbage is left or every file has had its turn.
-    fn collect_blobs(&mut self) -> Result<(), DiskError> {
+    fn collect_blobs(&self, family: Family) -> Result<(), Failure> {
         let space = &self.engine.space;
-        let mut files_left = self.blob_files();
-        let target =
-            if space.is_full() { COLLECT_UNTIL_PERCENT_IF_FULL } else { COLLECT_FROM_PERCENT };
-        while files_left > 0 && self.garbage_percent() >= target && !space.is_stopping() {
-            files_left = files_left.saturating_sub(self.affordable_files());
-            self.set_cutoff(self.affordable_cutoff())?;
-            for family in BLOB_FAMILIES {
-                self.compact(family, &keys::row(GroupId(0), &[]), &[keys::APPLIED])?;
+        let mut files_left = self.engine.blob_files(family);
+        let target = if space.is_full() { GARBAGE_PERCENT_IF_FULL } else { GARBAGE_PERCENT };
+        while files_left > 0 && self.garbage_percent(family) >= target && !space.is_stopping() {
+            files_left -= self.empty_oldest(family, files_left)?;
+        }
+        Ok(())
+    }
+
+    /// Collects the garbage that overwrites leave, once there is enough to be worth that.
+    fn tend_blobs(&self) -> Result<(), Failure> {
+        for family in BLOB_FAMILIES {
+            let tables = self.engine.property(family, properties::LIVE_SST_FILES_SIZE);
+            if self.garbage_percent(family) >= USUAL_GARBAGE_PERCENT
+                && self.garbage(family) >= LEAST_ENGINE_BYTES.max(tables / TABLES_PER_GARBAGE)
+            {
+                self.empty_oldest(family, self.engine.blob_files(family).div_ceil(2))?;
             }
         }
         Ok(())
     }
 
-    /// While collection is on, every compaction moves the oldest blobs, even if they all live. So it
-    /// is on only while there is garbage enough to be worth that.
-    fn tend_blobs(&mut self) -> Result<(), DiskError> {
-        let from = if self.cutoff > 0.0 { COLLECT_UNTIL_PERCENT } else { COLLECT_FROM_PERCENT };
-        let is_on = self.garbage_percent() >= from;
-        self.set_cutoff(if is_on { self.affordable_cutoff().min(USUAL_CUTOFF) } else { 0.0 })
+    /// Empties at most so many blob files, and no more than could be copied into the space that there is.
+    /// Returns how many.
+    fn empty_oldest(&self, family: Family, most: u64) -> Result<u64, Failure> {
+        let affordable = self.engine.space.working_space() / options::blob_file_size(self.config);
+        let files = most.min(affordable.max(1));
+        self.compact(family, [&keys::row(GroupId(0), &[]), &[keys::APPLIED]], files)?;
+        Ok(files)
     }
 
-    fn blob_files(&self) -> u64 {
-        self.engine.total(c"rocksdb.num-blob-files")
+    fn garbage(&self, family: Family) -> u64 {
+        self.engine.property(family, c"rocksdb.live-blob-file-garbage-size")
     }
 
-    fn garbage_percent(&self) -> u64 {
-        let garbage = self.engine.total(c"rocksdb.live-blob-file-garbage-size");
-        garbage * 100 / self.engine.total(c"rocksdb.live-blob-file-size").max(1)
-    }
-
-    /// How many blob files could be copied into the space that there is.
-    fn affordable_files(&self) -> u64 {
-        (self.engine.space.working_space() / options::blob_file_size(self.config)).max(1)
-    }
-
-    /// RocksDB multiplies this by the number of files, and rounds down.
-    fn affordable_cutoff(&self) -> f64 {
-        ((self.affordable_files() as f64 + 0.5) / self.blob_files() as f64).min(1.0)
-    }
-
-    fn set_cutoff(&mut self, cutoff: f64) -> Result<(), DiskError> {
-        let settings = [
-            ("enable_blob_garbage_collection", if cutoff > 0.0 { "true" } else { "false" }),
-            ("blob_garbage_collection_age_cutoff", &cutoff.to_string()),
-        ];
-        let set =
-            |family| self.engine.db.set_options_cf(self.engine.family(family), &settings).is_ok();
-        // A failure is tried again at the next check.
-        if cutoff != self.cutoff
-            && self.engine.change_options(|| BLOB_FAMILIES.into_iter().all(set))?
-        {
-            self.cutoff = cutoff;
-        }
-        Ok(())
+    fn garbage_percent(&self, family: Family) -> u64 {
+        self.garbage(family) * 100
+            / self.engine.property(family, c"rocksdb.live-blob-file-size").max(1)
     }
 }

@@ -1,6 +1,11 @@
 //! Deleted rows give their space back, though nothing more is written.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeSet,
+    fs,
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
 
 use tallyport_model::{
     GroupId,
@@ -84,4 +89,44 @@ fn a_dropped_replica_frees_its_space() {
     fill(&mut harness, 64 << 10);
     harness.tell(0, DiskOp::Drop);
     await_size(&harness, MIB);
+}
+
+/// Every change of RocksDB's options writes a new file of them.
+fn options_files(dir: &Path) -> BTreeSet<PathBuf> {
+    let paths = fs::read_dir(dir.join("engine")).unwrap().map(|it| it.unwrap().path());
+    paths.filter(|it| it.file_name().unwrap().to_str().unwrap().starts_with("OPTIONS")).collect()
+}
+
+#[test]
+fn overwritten_large_values_give_their_space_back_with_no_change_of_options() {
+    let dir = scratch();
+    let mut harness = Harness::open(dir.path());
+    let options = options_files(dir.path());
+    let (rows, value) = (fill(&mut harness, 64 << 10), vec![8; 64 << 10]);
+    // Each round leaves a few live values in every one of the files that it writes.
+    for round in 1..16 {
+        let names: Vec<_> = (0..rows).filter(|number| number % 32 >= round).map(name).collect();
+        for (index, names) in (100 * round..).zip(names.chunks(16)) {
+            let puts = names.iter().map(|row| Change::Put { row, value: &value });
+            let (bodies, applied) = (vec![body(puts)], applied(index));
+            harness.ask(0, DiskOp::Checkpoint { bodies, applied });
+        }
+        harness.ask(0, DiskOp::Install { applied: applied(100 * round + 99) });
+    }
+    await_size(&harness, 5 * STORED);
+    assert_eq!(options_files(dir.path()), options);
+}
+
+#[test]
+fn tables_are_written_in_the_format_that_earlier_releases_read() {
+    let dir = scratch();
+    fill(&mut Harness::open(dir.path()), 512);
+    let paths = fs::read_dir(dir.path().join("engine")).unwrap().map(|it| it.unwrap().path());
+    let tables = paths.filter(|it| it.extension().is_some_and(|it| it == "sst"));
+    // A table's footer begins with its kind of checksum, and ends with its format and eight bytes of magic.
+    let formats = tables.map(|table| {
+        let footer: [u8; 53] = *fs::read(table).unwrap().last_chunk().unwrap();
+        (footer[0], u32::from_le_bytes(*footer[41..].first_chunk().unwrap()))
+    });
+    assert_eq!(formats.collect::<BTreeSet<_>>(), [(4, 7)].into());
 }
