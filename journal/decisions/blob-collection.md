@@ -18,7 +18,14 @@ The reclaimer called it whenever it turned collection on or off. Each fix had ad
 
 Ordinary compactions used to collect as they went. A manual one must rewrite all of a family's tables to find the values of a few blob files, so it waits until garbage is 40% of the blobs and at least a quarter of the tables' size, and then empties the older half of the files. After a mass deletion, and on a full disk, it goes on as before, to 20% and to 1%. The shares are counted for each family, where they were summed over all.
 
-MEASUREMENTS
+One node with 256 MiB of memory held 25,000 values of 4 KB, which is 95 MiB, and took about 900 MiB of overwrites, most of them to a few keys. The two builds, of the `quick` profile, ran alternately on three cores of a busy machine, and a seventh of the values were checked.
+
+| three runs of each | the engine's mean size, MiB | its largest | compaction's CPU, s | MiB that compaction wrote |
+|---|---|---|---|---|
+| options changed at run time | 216, 202, 213 | 245, 229, 246 | 0.62, 0.68, 0.70 | 170, 192, 169 |
+| manual collection | 162, 158, 165 | 227, 232, 238 | 0.91, 0.95, 1.07 | 348, 379, 402 |
+
+So it keeps a quarter less on disk, and compaction writes twice as much, which is 0.2 bytes more for each byte that clients overwrite. Values under 1 KiB are in no blob file, so trades are not touched.
 
 ## What went with it
 
