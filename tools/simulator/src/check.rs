@@ -7,6 +7,7 @@
 mod commands;
 mod extras;
 mod feed;
+mod keyspace;
 mod pins;
 mod pipeline_order;
 mod replies;
@@ -26,6 +27,7 @@ use tallyport_model::{
 
 pub use self::strict::ClockLeaps;
 use self::{
+    keyspace::{Moment, is_flush},
     sequential::Value,
     strict::{Access, Event},
     timeline::{Timeline, Version},
@@ -146,7 +148,28 @@ impl<'a> Replay<'a> {
             _ => None,
         };
         let mut versions: HashMap<&Blob, Version> = HashMap::default();
+        self.check_commit_sees_whole_expiries(number)?;
         for step in call.steps() {
+            if let Op::Keyspace(_) = step.op {
+                for (&key, timeline) in self.keys.iter().filter(|_| is_flush(step)) {
+                    let value = versions.get(key).map_or(timeline.latest(), |it| &it.value);
+                    if *value != Value::Missing {
+                        let (writes, value) = (vec![Op::Delete { field: None }], Value::Missing);
+                        let sent = call.sent;
+                        versions
+                            .insert(key, Version { at, call: number, sent, known, writes, value });
+                    }
+                }
+                let told = match (receipt, call.answer()) {
+                    (Some(told), _)
+                    | (_, Some(Answer::Final(Outcome::Committed { outputs: told, .. }))) => {
+                        told.get(outputs.len())
+                    }
+                    _ => None,
+                };
+                outputs.extend(step.answered.then(|| told.cloned().unwrap_or(Output::Nil)));
+                continue;
+            }
             if self.history.was_dropped(attempt, &step.key) {
                 coverage::reached("a batch commits without a part that was dropped");
                 let key = &step.key;
@@ -234,7 +257,15 @@ impl<'a> Replay<'a> {
         match (answer, &call.request) {
             _ if is_refused_as_large(call) => Ok(()),
             (Answer::Snapshot { at, outputs }, Request::Read(steps)) => {
-                self.check_snapshot(number, steps, *at, outputs)?;
+                let keys = self.keys_of(call);
+                let verdicts = self.moments(&keys, *at).into_iter().map(|moment| {
+                    self.check_snapshot(number, steps, moment, outputs)?;
+                    self.check_expire_together(number, &keys, moment)
+                });
+                verdicts
+                    .reduce(|first, next| first.or_else(|broken| next.or(Err(broken))))
+                    .expect("there is a moment")?;
+                self.check_keyspace_recency(number, *at)?;
                 self.check_recency(number, steps.iter(), *at)
             }
             (Answer::KeyScan(key_scan), Request::KeyScan(scope)) => {
@@ -272,14 +303,17 @@ impl<'a> Replay<'a> {
         &self,
         number: usize,
         steps: &[Step],
-        at: Timestamp,
+        at: Moment,
         outputs: &[Output],
     ) -> Verdict {
         let (mut values, mut expected) = (HashMap::default(), Vec::new());
         for Step { key, op, answered, .. } in steps {
-            let value = values.entry(key).or_insert_with(|| self.keys[key].value_at(at).clone());
+            let value = values.entry(key).or_insert_with(|| self.seen(key, at).0.clone());
             let output = outputs.get(expected.len()).unwrap_or(&Output::Nil);
-            let right = value.expected(op, output, expected.last().unwrap_or(&Output::Nil));
+            let right = match op {
+                Op::Keyspace(_) => Ok(output.clone()),
+                _ => value.expected(op, output, expected.last().unwrap_or(&Output::Nil)),
+            };
             expected.extend(answered.then_some(right.unwrap_or_else(Output::Failed)));
         }
         ensure!(expected.len() == outputs.len(), WholeReads, "call {number} read {outputs:?}");
@@ -294,7 +328,7 @@ impl<'a> Replay<'a> {
         Ok(())
     }
 
-    /// Every key that existed throughout must be named or counted, and none counted that never did.
+    /// Every key that existed throughout must be named.
     fn check_key_scan(
         &self,
         number: usize,
@@ -302,14 +336,13 @@ impl<'a> Replay<'a> {
         key_scan: &KeyScan,
         heard: Time,
     ) -> Verdict {
-        let (mut always, mut ever) = (Vec::new(), 0);
+        let mut always = Vec::new();
         for (&key, timeline) in self.keys.iter().filter(|(key, _)| !key_scan.names.contains(key)) {
-            let seen = || timeline.seen_between(None, self.calls[number].sent, heard);
-            always.extend(seen().all(|value| *value != Value::Missing).then_some(key));
-            ever += usize::from(seen().any(|value| *value != Value::Missing));
+            let mut seen = timeline.seen_between(None, self.calls[number].sent, heard);
+            always.extend(seen.all(|value| *value != Value::Missing).then_some(key));
         }
         let is_right = match scope {
-            Scope::Count => (always.len()..=ever).contains(&(key_scan.others as usize)),
+            Scope::Count => key_scan.shards.len() == self.history.shards.into(),
             Scope::Names { from, .. } => {
                 let page = from..key_scan.next.unwrap_or(Cursor(Cursor::LIMIT));
                 let is_on_page = |key: &Blob| page.contains(&Cursor::of(Slot::of(key), key));
@@ -431,8 +464,10 @@ impl<'a> Replay<'a> {
         if let Request::Abort { fault: asked, .. } = call.request {
             return fault == asked;
         }
-        let mut blamed =
-            (0..call.steps().len()).filter(|&it| call.steps()[it].position == fault.position);
+        let mut blamed = (0..call.steps().len()).filter(|&it| {
+            call.steps()[it].position == fault.position
+                && !matches!(call.steps()[it].op, Op::Keyspace(_))
+        });
         blamed.any(|place| self.could_step_fail(call, place, fault, heard))
     }
 
@@ -446,11 +481,14 @@ impl<'a> Replay<'a> {
                 && self.may_have_lost_track(&blamed.key, since, heard);
             return fault.reason == Reason::Watch && (changed || unknowable);
         }
-        let earlier = |step: &&Step| step.key == blamed.key;
+        let earlier = |step: &&Step| step.key == blamed.key || is_flush(step);
         timeline.seen_between(blamed.op.field(), call.sent, heard).any(|value| {
             let mut value = value.clone();
             // Any step at fault may be blamed, so an earlier one may have failed too.
-            before.iter().filter(earlier).for_each(|step| drop(value.apply(&step.op)));
+            before.iter().filter(earlier).for_each(|step| match step.op {
+                Op::Keyspace(_) => value = Value::Missing,
+                _ => drop(value.apply(&step.op)),
+            });
             value.apply(&blamed.op) == Err(fault.reason)
         })
     }

@@ -1,8 +1,10 @@
 //! Where a key lives: Redis Cluster's slots, which a [`SlotMap`](crate::SlotMap) divides among the shards.
 
+use std::sync::LazyLock;
+
 use serde::{Deserialize, Serialize};
 
-use crate::GroupId;
+use crate::{Blob, GroupId};
 
 /// One of 16,384 divisions of the key space.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -15,6 +17,18 @@ impl Slot {
     /// The slot of a key, which is that of its `{hash tag}` if it has one.
     pub fn of(key: &[u8]) -> Slot {
         Slot(crc16::State::<crc16::XMODEM>::calculate(hash_tag(key).unwrap_or(key)) % Slot::COUNT)
+    }
+
+    /// A key that lies in this slot, for a step that only needs to reach the slot's shard.
+    pub fn some_key(self) -> Blob {
+        static NUMBERS: LazyLock<Vec<u32>> = LazyLock::new(|| {
+            let mut numbers = vec![0; Slot::COUNT.into()];
+            for number in 0..u32::from(u16::MAX) {
+                numbers[usize::from(Slot::of(&number.to_be_bytes()).0)] = number;
+            }
+            numbers
+        });
+        Blob::new(&NUMBERS[usize::from(self.0 % Slot::COUNT)].to_be_bytes())
     }
 
     /// The shard that a cluster formed with `shards` gives this slot to. It is for tests and tools
@@ -35,6 +49,11 @@ fn hash_tag(key: &[u8]) -> Option<&[u8]> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn every_slot_has_some_key() {
+        assert!((0..Slot::COUNT).map(Slot).all(|slot| Slot::of(&slot.some_key()) == slot));
+    }
 
     #[test]
     fn slots_are_redis_clusters() {

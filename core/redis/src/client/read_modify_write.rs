@@ -85,6 +85,12 @@ impl ReadModifyWrite {
                     false => Ok(Next::AskTime(self)),
                 };
             }
+            (Response::Answer(Answer::Snapshot { outputs, .. }), Some(_))
+                if outputs.contains(&Output::Failed(Reason::Outdated)) =>
+            {
+                coverage::reached("a listing starts again");
+                return Ok(Next::AskTime(self));
+            }
             (response, Some(ending)) => return Ok(Next::Finish(ending, response)),
             (Response::Answer(answer @ (Answer::Snapshot { .. } | Answer::KeyScan(_))), None) => {
                 self.read_phase().tell(answer);

@@ -24,6 +24,9 @@ const PAGE: Threshold = Threshold::new(256, 2);
 /// How often a shard that has expiring keys looks at the wall clock.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
+/// How many batches' rows are told apart. Those of earlier ones count as the oldest of these's.
+const MAX_ADDED: usize = 1024;
+
 /// Stands for the earliest time until the index has been read. No key expires so early.
 const UNREAD: UnixMillis = 0;
 
@@ -33,6 +36,8 @@ pub struct ExpiryIndex {
     earliest: Option<UnixMillis>,
     /// For each batch that the engine may lack, the earliest row that it adds.
     unstored: VecDeque<(BatchId, UnixMillis)>,
+    /// The same for each batch, stored or not, whose earliest row no later batch has matched.
+    added: VecDeque<(BatchId, UnixMillis)>,
     /// Where the pass under way goes on.
     resume: Option<Blob>,
     next_poll: Instant,
@@ -54,6 +59,7 @@ impl ExpiryIndex {
         ExpiryIndex {
             earliest: Some(UNREAD),
             unstored: VecDeque::new(),
+            added: VecDeque::new(),
             resume: None,
             next_poll: Instant(0),
             paused_until: Instant(0),
@@ -78,6 +84,21 @@ impl ExpiryIndex {
             Some((last, earliest)) if *last == batch => *earliest = at.min(*earliest),
             _ => self.unstored.push_back((batch, at)),
         }
+        while self.added.pop_back_if(|(_, earliest)| *earliest >= at).is_some() {}
+        if self.added.back().is_none_or(|(last, _)| *last < batch) {
+            self.added.push_back((batch, at));
+        }
+        if let Some((_, earliest)) = (self.added.len() > MAX_ADDED).then(|| self.added[0]) {
+            self.added.pop_front();
+            self.added[0].1 = earliest;
+        }
+    }
+
+    /// No batch after this one has added a row that is earlier than `time`. It is never
+    /// [`BatchId::NONE`], which also stands for a pass that has missed a key.
+    pub fn last_to_add_before(&self, time: UnixMillis) -> BatchId {
+        let earlier = self.added.partition_point(|(_, earliest)| *earliest < time);
+        earlier.checked_sub(1).map_or(BatchId::NONE.next(), |last| self.added[last].0)
     }
 
     /// The engine has every batch up to this one.

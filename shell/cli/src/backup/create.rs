@@ -32,7 +32,7 @@ use tallyport_model::{
     },
     codec,
     control::{ControlRequest, ControlResponse, Page},
-    history::{Position, Seals},
+    history::{Fingerprints, Position, Seals},
     placement::{Condition, Overview},
     step::UnixMillis,
 };
@@ -46,6 +46,7 @@ use super::{
     },
     format_time,
     jobs::{Semaphore, Stage},
+    legacy,
     patience::{Patience, Stopped, TIMEOUT},
     store::{Outage, Store, Version},
 };
@@ -157,7 +158,15 @@ impl Backup {
                 (0..overview.shards.len()).map(|it| (!down.contains(&it)).then(|| files.clone()));
             let (cluster, changes) = (overview.status.cluster.clone(), Series::default());
             let (shards, seals) = (shards.collect(), vec![Seals::default(); overview.shards.len()]);
-            Manifest { id, cluster, shards, changes, checkpoints: None, seals }
+            Manifest {
+                id,
+                cluster,
+                shards,
+                changes,
+                checkpoints: None,
+                seals,
+                pasts: Fingerprints::default(),
+            }
         });
         let missing = manifest.missing_shards();
         ensure!(
@@ -221,15 +230,21 @@ impl Backup {
         println!("backed up {} to {}", self.describe(), self.store);
         match interval {
             Some(interval) => self.follow(interval),
-            None => {
-                let lease = Lease { backup: self.id, ..Lease::default() };
-                let release = |shard| {
-                    self.cluster.notify(shard, ControlRequest::Lease(lease));
-                    Ok(())
-                };
-                self.for_each_shard(&self.stage(), release).map(drop)
-            }
+            None => self.end_with(|_| Lease {
+                backup: self.id,
+                restorable_to: self.restorable_to(),
+                ..Lease::default()
+            }),
         }
+    }
+
+    /// Tells each shard of the last checkpoint, as far as the shards answer.
+    fn end_with(&self, lease: impl Fn(usize) -> Lease + Sync) -> Result<()> {
+        let tell = |shard| {
+            self.cluster.notify(shard, ControlRequest::Lease(lease(shard)));
+            Ok(())
+        };
+        self.for_each_shard(&self.stage(), tell).map(drop)
     }
 
     /// Makes checkpoints until one has been begun after a signal. It fails if there is no time for that one.
@@ -254,7 +269,7 @@ impl Backup {
         }
         drop(progress);
         println!("stopped, with {}", self.describe());
-        Ok(())
+        self.end_with(|shard| self.lease(shard))
     }
 
     /// A checkpoint covers only the time that clocks were last seen to show. Renewing the leases has
@@ -350,12 +365,17 @@ impl Backup {
         self.for_each_shard(stage, |shard| self.copy_changes(shard, checkpoint, &open, stage))?;
         self.write_segment(&open, 1, checkpoint)?;
         // The nodes may have been put back to older disks between one shard's answer and the next.
-        self.for_each_shard(stage, |shard| self.take_lease(shard))?;
+        let grants = self.for_each_shard(stage, |shard| self.take_lease(shard))?;
+        let pasts = match self.excluded.shards.is_empty() {
+            true => Fingerprints::new(grants.iter().map(|grant| &grant.epochs[..])),
+            false => Fingerprints::default(),
+        };
 
         let changes = open.into_inner().expect("no holder panics").series;
         self.save(|manifest| {
             manifest.checkpoints = Some(checkpoint.extend(manifest.checkpoints, latest_wall));
             manifest.changes = changes.clone();
+            manifest.pasts.extend(&pasts, checkpoint.at);
         })
     }
 
@@ -444,7 +464,7 @@ impl Backup {
 
     /// Takes or renews a lease, and checks that the shard still continues what has been copied.
     fn take_lease(&self, shard: usize) -> Result<LeaseGrant> {
-        let grant = match self.cluster.send(shard, self.lease_request(shard))? {
+        let grant = match self.cluster.send(shard, ControlRequest::Lease(self.lease(shard)))? {
             ControlResponse::Leased(grant) => *grant,
             ControlResponse::Full => bail!("too many backups have begun in the last few minutes"),
             other => return Err(unexpected(shard, other)),
@@ -468,20 +488,22 @@ impl Backup {
         let is_running_after = |pause| ended.recv_timeout(pause) == Err(RecvTimeoutError::Timeout);
         while is_running_after(RENEWAL_INTERVAL) {
             for &shard in self.shards.iter().take_while(|_| is_running_after(Duration::ZERO)) {
-                self.cluster.notify(shard, self.lease_request(shard));
+                self.cluster.notify(shard, ControlRequest::Lease(self.lease(shard)));
             }
         }
     }
 
-    fn lease_request(&self, shard: usize) -> ControlRequest {
+    fn lease(&self, shard: usize) -> Lease {
         let (_, keep_after) = self.progress_of(shard);
-        let epochs_from = self.manifest().0.seals[shard].earliest();
-        ControlRequest::Lease(Lease {
-            backup: self.id,
-            keep_after,
-            epochs_from,
-            seconds: LEASE_SECONDS,
-        })
+        let epochs_from = self.manifest().0.seals[shard].earliest().min(keep_after);
+        let restorable_to = self.restorable_to();
+        Lease { backup: self.id, keep_after, epochs_from, seconds: LEASE_SECONDS, restorable_to }
+    }
+
+    /// What the shards report as the backup's age. A partial backup must not silence an alert.
+    fn restorable_to(&self) -> Option<UnixMillis> {
+        let checkpoints = self.manifest().0.checkpoints;
+        checkpoints.filter(|_| self.excluded.shards.is_empty()).map(|[_, latest]| latest.time)
     }
 
     /// A shard's pages so far, and the timestamp after which the backup lacks its changes.
@@ -566,7 +588,9 @@ fn find_backup_to_resume(store: &Store, follow: bool) -> Result<Option<(Manifest
         ensure!(store.prepare()?, not_empty());
         return Ok(None);
     };
-    let manifest = Manifest::decode(&stored.contents).with_context(not_empty)?;
+    let manifest = legacy::upgrade_manifest(&stored.contents).with_context(not_empty)?;
+    // A backup of format 2 has no seals, so nothing could show that the cluster still continues it.
+    ensure!(manifest.seals.len() == manifest.shards.len(), not_empty());
     ensure!(follow || manifest.checkpoints.is_none(), not_empty());
     Ok(Some((manifest, stored)))
 }

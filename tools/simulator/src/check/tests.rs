@@ -72,6 +72,7 @@ impl Story {
                 receipt_at: None,
                 participants: Vec::new(),
                 above: at,
+                lifetimes: Default::default(),
             };
             self.history.saw_message(&ToShard::Decide(decide.into()));
             self.history.saw_commit(attempt, at, Time(self.now));
