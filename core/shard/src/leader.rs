@@ -32,7 +32,7 @@ use crate::{
         entry_size::EntrySize, full_disk::ReceiptAllowance, large_edits::LargeEdits,
         log_queue::LogQueue, turn_budget::TurnBudget,
     },
-    locks::{LockTable, ShardRank},
+    locks::LockTable,
     mvcc::cache::{self, BlockedRequest, Cache},
     outbox::Outbox,
     row_keys::{self, RecordRow},
@@ -40,7 +40,7 @@ use crate::{
         context::txn_context,
         delegation::{self, DelegatedSums},
         intents::Intents,
-        job::{Job, Prepare, Requester},
+        job::{Job, Prepare, Requester, table::Jobs},
         read::{ReadRequest, Reader},
         receipt_gc::ReceiptGc,
         records::TxnRecords,
@@ -64,7 +64,7 @@ pub struct Leader {
     pub(crate) outbox: Outbox,
     pub(crate) intents: Intents,
     /// Writes that wait for a load or for their keys.
-    pub(crate) jobs: HashMap<Attempt, Job>,
+    pub(crate) jobs: Jobs,
     /// Reads that wait for a load or for news of an intent.
     pub(crate) readers: HashMap<RequestId, Reader>,
     pub(crate) scans: Scans,
@@ -75,13 +75,10 @@ pub struct Leader {
     pub(crate) history: History,
     pub(crate) locks: LockTable,
     pub(crate) reservations: Reservations,
-    pub(crate) rank: ShardRank,
     pub(crate) large_edits: LargeEdits,
     pub(crate) log_queue: LogQueue,
     pub(crate) turn_budget: TurnBudget,
     pub(crate) delegated_sums: DelegatedSums,
-    /// Jobs whose coordinators are to be told then, if they are still waiting for a lock.
-    pub(crate) wait_notices_due: VecDeque<(Instant, Attempt)>,
     /// Readers whose intents are to be looked up then, if they are still waiting.
     pub(crate) lookups_due: VecDeque<(Instant, RequestId)>,
     /// Committed intents whose writes wait for room in a log entry. Each is here at most once.
@@ -135,13 +132,12 @@ impl Leader {
             delegated_sums: DelegatedSums::new(txn_records.marks().highest_commit),
             locks: LockTable::new(&tuning),
             reservations: Reservations::default(),
-            rank: ShardRank::default(),
             tuning,
             cache,
             txn_records,
             outbox: Outbox::after(followed),
             intents: Intents::default(),
-            jobs: HashMap::default(),
+            jobs: Jobs::default(),
             readers: HashMap::default(),
             scans: Scans::default(),
             pins: Pins::default(),
@@ -152,7 +148,6 @@ impl Leader {
             large_edits: LargeEdits::default(),
             log_queue: LogQueue::default(),
             turn_budget: TurnBudget::default(),
-            wait_notices_due: VecDeque::new(),
             lookups_due: VecDeque::new(),
             postponed: VecDeque::new(),
             awaiting_log_room: VecDeque::new(),
@@ -281,9 +276,7 @@ impl Leader {
     pub fn tick(&mut self, clock: &mut Clock) {
         let now = clock.now();
         self.intents.wound_younger_holders(now, txn_context!(self));
-        while let Some((_, attempt)) = self.wait_notices_due.pop_front_if(|(due, _)| *due <= now) {
-            self.send_wait_notice(attempt, now);
-        }
+        self.jobs.send_wait_notices(now, &self.intents, txn_context!(self));
         while let Some((_, request_id)) = self.lookups_due.pop_front_if(|(due, _)| *due <= now) {
             self.look_up_for_reader(request_id, clock);
         }
@@ -341,7 +334,7 @@ impl Leader {
             self.history.deadline(),
             self.batch_due,
             self.locks.next_wound_due(),
-            self.wait_notices_due.front().map(|(due, _)| *due),
+            self.jobs.deadline(),
             self.lookups_due.front().map(|(due, _)| *due),
         ];
         let first = dues.iter().fold(never, |first, due| first.min(due.unwrap_or(never)));
@@ -460,7 +453,7 @@ impl Leader {
         self.locks.verify(held, self.jobs.values().flat_map(Job::queued_requests), now)?;
         delegation::verify_delegations(&self.intents, &self.locks, &self.cache)?;
         self.delegated_sums.verify()?;
-        for (attempt, job) in &self.jobs {
+        for (attempt, job) in self.jobs.iter() {
             verify!(job.will_be_woken(), "nothing will wake the job of {attempt:?}");
             verify!(!self.intents.contains(attempt), "{attempt:?} both waits and holds");
         }

@@ -228,7 +228,7 @@ impl Leader {
                 Question::HasSlept(mark) => clock.may_have_slept(mark),
             };
             let has_ended = match request {
-                BlockedRequest::Job(attempt) => !self.jobs.contains_key(&attempt),
+                BlockedRequest::Job(attempt) => !self.jobs.contains(&attempt),
                 BlockedRequest::Reader(request_id) => !self.readers.contains_key(&request_id),
                 _ => false,
             };

@@ -4,6 +4,8 @@
 //! intent, which keeps the locks. A Decide is the anchor's part and the decision in one log entry, so
 //! unlike a textbook participant the anchor never prepares, and holds no lock afterwards.
 
+mod locking;
+pub mod table;
 mod wound_wait;
 
 use tallyport_model::{
@@ -24,7 +26,7 @@ use crate::{
     history::{Origin, Writes},
     keyspace::expiry::Arrival,
     limits::{entry_size, log_queue::Verdict},
-    locks::{EXPIRY_PRIORITY, Lock, LockRequest, LockWaiter, Mode, Owner},
+    locks::{EXPIRY_PRIORITY, LockRequest, LockWaiter, Owner},
     mvcc::cache::{BlockedRequest, Cache, Stamp},
     txn::{
         context::txn_context,
@@ -33,9 +35,6 @@ use crate::{
         records::{EXPIRY_INCARNATION, OwedReceipt, Record},
     },
 };
-
-/// A coordinator that already anchors on a hot key is reminded of it once in this many requests.
-const HOT_REMINDER: u16 = 8;
 
 /// Who has asked for a job, and when that coordinator stops waiting for it to run.
 #[derive(Clone, Copy)]
@@ -198,7 +197,7 @@ impl Leader {
             return self.outbox.send_after(batch, Effect::Reply { to: requester.from, message });
         }
         // A large Decide is slow, and so is sent again. It must not be planned again.
-        if self.jobs.contains_key(&attempt) {
+        if self.jobs.contains(&attempt) {
             return;
         }
         let steps = std::mem::take(&mut decide.steps);
@@ -274,7 +273,7 @@ impl Leader {
         plan: Plan,
         clock: &mut Clock,
     ) {
-        if self.jobs.contains_key(&attempt) || self.txn_records.record(attempt).is_some() {
+        if self.jobs.contains(&attempt) || self.txn_records.record(attempt).is_some() {
             return plan.finish(&mut self.cache);
         }
         clock.observe(attempt.start_ts);
@@ -308,52 +307,16 @@ impl Leader {
         !self.batch_is_full() && self.postponed.is_empty()
     }
 
-    /// Counts each job once, when it first waits or runs. One that fails on arrival does not count,
-    /// so a key that has sold out cools, and is then refused as a participant, with nothing logged.
-    fn report_hot_keys(&mut self, job: &Job, must_wait: bool) {
-        if job.is_queued || matches!(job.task, Task::FinalizeOutcome(_) | Task::Expire) {
-            return;
-        }
-        for LockRequest { lock, mode, .. } in &job.requests {
-            let key = &mut self.cache[lock.key];
-            let counts = matches!(mode, Mode::Exclusive | Mode::Delegated)
-                || *mode == Mode::Read && key.has_history();
-            // A counter that everybody adds to needs no anchor, but its flood must be told from others.
-            if *mode == Mode::Add
-                && self.counters.prepares.is_multiple_of(u64::from(HOT_REMINDER).pow(2))
-                && self.locks.get(lock).is_some_and(Lock::is_crowded)
-            {
-                let rank = self.rank.update(key.heat.rank(), job.arrived);
-                let message = ToCoordinator::Hot { key: key.name.clone(), heat: 0, rank };
-                self.outbox.send(Effect::Reply { to: job.from, message });
-            }
-            if !counts || Some(lock.key) == job.plan.receipt {
-                continue;
-            }
-            let (number, heat) = key.heat.count(job.arrived);
-            let rank = self.rank.update(key.heat.rank(), job.arrived);
-            // Any other coordinator may be about to hold or wait for locks in the wrong order.
-            let is_known = matches!(job.task, Task::Decide(_)) && !must_wait;
-            // However few want it exclusively, they hold up all the rest if they are not anchored.
-            let is_hot =
-                heat >= self.tuning.hot || self.locks.get(lock).is_some_and(Lock::is_crowded);
-            if is_hot && (!is_known || number.is_multiple_of(HOT_REMINDER)) {
-                let message = ToCoordinator::Hot { key: key.name.clone(), heat, rank };
-                self.outbox.send(Effect::Reply { to: job.from, message });
-            }
-        }
-    }
-
     /// Whether this attempt is waiting here for its keys or for a later turn, and has yet to run.
     pub fn is_loading_for(&self, attempt: Attempt) -> bool {
-        self.jobs.get(&attempt).is_some_and(|job| job.loads > 0)
+        self.jobs.parked.get(&attempt).is_some_and(|job| job.loads > 0)
     }
 
     /// Takes a job as far as it can go: to its end, or back among the parked.
     fn advance(&mut self, mut job: Job, clock: &mut Clock) {
         let _activity = job.enter(&self.cache);
         CpuCost::ShardAttempt.count();
-        self.stop_sleeping(&mut job);
+        job.stop_sleeping(&mut self.locks);
 
         // Refuse what cannot run, before anything is loaded for it.
         if self.is_too_old(&job) {
@@ -372,7 +335,7 @@ impl Leader {
             return self.refuse(job, Refusal::Expired, clock);
         }
         let (edited, is_parked) =
-            (job.plan.bytes_to_edit(&self.cache), |it: &Attempt| self.jobs.contains_key(it));
+            (job.plan.bytes_to_edit(&self.cache), |it: &Attempt| self.jobs.contains(it));
         if edited > self.tuning.large
             && !self.large_edits.admit(job.attempt, edited, is_parked, &self.outbox)
         {
@@ -438,12 +401,12 @@ impl Leader {
             }
         }
         if job.loads > 0 {
-            self.jobs.insert(job.attempt, job);
+            self.jobs.parked.insert(job.attempt, job);
             return;
         }
 
         // Check its locks, unless its ID already has an outcome or the disk has no room for it.
-        self.choose_locks(&mut job, clock.now());
+        job.choose_locks(clock.now(), txn_context!(self));
         if let Some(refusal) =
             self.entry_size().repeat_receipt(&job.plan, &self.cache, &mut self.outbox)
         {
@@ -455,9 +418,15 @@ impl Leader {
         if self.disk_is_full && job.may_add_data() {
             return self.refuse(job, Refusal::DiskFull, clock);
         }
-        match self.check_locks(&job) {
+        let ctx = txn_context!(self);
+        match job.check_locks(ctx) {
             Ok(None) => {}
-            Ok(Some(conflict)) => return self.wait(job, conflict, clock),
+            Ok(Some(conflict)) => {
+                let refused = self.jobs.wait(job, conflict, clock, &self.intents, ctx);
+                return refused
+                    .into_iter()
+                    .for_each(|(job, refusal)| self.refuse(job, refusal, clock));
+            }
             Err(refusal) => return self.refuse(job, refusal, clock),
         }
         if !matches!(job.task, Task::Expire)
@@ -486,7 +455,7 @@ impl Leader {
             Ok(evaluation) if self.must_await_pins(&job, &evaluation, clock.now()) => {
                 coverage::reached("a write that cannot be undone waits for a pin");
                 self.pins.held_back.push(BlockedRequest::Job(job.attempt));
-                self.jobs.insert(job.attempt, Job { loads: 1, ..job });
+                self.jobs.parked.insert(job.attempt, Job { loads: 1, ..job });
             }
             Ok(evaluation)
                 if !self.entry_size().has_room_for(&evaluation, &self.tuning, &self.outbox) =>
@@ -522,8 +491,8 @@ impl Leader {
     }
 
     fn run(&mut self, mut job: Job, mut evaluation: Evaluation, clock: &mut Clock) {
-        self.report_hot_keys(&job, false);
-        self.leave_queues(&mut job);
+        self.jobs.report_hot_keys(&job, false, txn_context!(self));
+        job.leave_queues(&mut self.locks);
         self.reservations.note_passed(&job.plan.steps, job.deadline, clock.now());
         self.large_edits.note_logged(job.attempt, &self.outbox);
         if matches!(job.task, Task::Prepare(_)) {
@@ -679,7 +648,7 @@ impl Leader {
     }
 
     fn refuse(&mut self, mut job: Job, refusal: Refusal, clock: &mut Clock) {
-        self.leave_queues(&mut job);
+        job.leave_queues(&mut self.locks);
         let refusal = if self.is_too_old(&job) { Refusal::TooOld } else { refusal };
         self.counters.count_refusal(&refusal);
         if matches!(refusal, Refusal::Failed(StepError { reason: Reason::Outdated, .. })) {
@@ -785,17 +754,17 @@ impl Leader {
     }
 
     pub(crate) fn refuse_parked_as_busy(&mut self, attempt: Attempt, clock: &mut Clock) {
-        if let Some(job) = self.jobs.remove(&attempt) {
+        if let Some(job) = self.jobs.parked.remove(&attempt) {
             self.refuse(job, Refusal::Busy, clock);
         }
     }
 
     pub(crate) fn job_loaded(&mut self, attempt: Attempt, clock: &mut Clock) {
-        let Some(mut job) = self.jobs.remove(&attempt) else { return };
+        let Some(mut job) = self.jobs.parked.remove(&attempt) else { return };
         job.loads = job.loads.saturating_sub(1);
         if job.loads == 0 {
             return self.advance(job, clock);
         }
-        self.jobs.insert(attempt, job);
+        self.jobs.parked.insert(attempt, job);
     }
 }

@@ -246,7 +246,9 @@ impl Leader {
             return;
         };
         let position = reader.position.expect("a reader that is blocked has a position");
-        let contended = reader.locks.iter().find_map(|id| self.contention(id, clock.now()));
+        let ctx = txn_context!(self);
+        let contention = |id| self.jobs.contention(id, clock.now(), &self.intents, ctx);
+        let contended = reader.locks.iter().find_map(contention);
         let message = ToCoordinator::Waiting { request_id, contended };
         self.outbox.send(Effect::Reply { to: reader.request.from, message });
 

@@ -119,7 +119,7 @@ impl Leader {
             self.finish_commit(attempt, commit, clock);
             self.wake_waiters(clock);
         } else if let Some(anchor) = commit.relay.as_ref().map(|relay| relay.keeper)
-            && !self.jobs.contains_key(&attempt)
+            && !self.jobs.contains(&attempt)
         {
             clock.observe(commit.at);
             self.txn_records.overrule_refusal(attempt);
