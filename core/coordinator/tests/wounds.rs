@@ -53,7 +53,12 @@ fn gives_way_after(hot: &[u16]) -> Option<u64> {
     })?;
 
     let result = Ok(WriteResult { at: attempt.start_ts, outputs: Vec::new() });
-    hear(coordinator, 0, ToCoordinator::Prepared { attempt, result, edited_bytes: 0 }, clock);
+    hear(
+        coordinator,
+        0,
+        ToCoordinator::Prepared { attempt, result, edited_bytes: 0, lifetimes: Default::default() },
+        clock,
+    );
     hear(coordinator, 1, ToCoordinator::LeaderPong, clock);
     let waiting = ToCoordinator::Waiting { request_id: attempt.into(), contended: None };
     hear(coordinator, 1, waiting, clock);

@@ -58,9 +58,13 @@ impl Plan {
             return Err(Error::Deferred);
         }
         let answer = self.run_read_phase(|earlier| {
-            let earlier =
-                earlier.iter().filter(|step| step.op.writes() && keys.contains(&step.key));
-            let replayed = earlier.map(|step| Step { answered: false, ..step.clone() });
+            // A flush deletes keys that no step names.
+            let flush = earlier.iter().rposition(|it| it.op.writes() && is_on_all_keys(it));
+            let delete = |read: &Step| Step { op: Op::Delete { field: None }, ..read.clone() };
+            let flushed = reads.iter().filter(|_| flush.is_some()).map(delete);
+            let earlier = earlier[flush.map_or(0, |last| last + 1)..].iter();
+            let earlier = earlier.filter(|step| step.op.writes() && keys.contains(&step.key));
+            let replayed = flushed.chain(earlier.cloned()).map(|it| Step { answered: false, ..it });
             Request::Read(replayed.chain(reads.iter().cloned()).collect())
         })?;
         let Answer::Snapshot { at, outputs } = answer else { panic!("a read got {answer:?}") };
@@ -95,18 +99,6 @@ impl Plan {
         }
     }
 
-    /// How many of these keys exist before any of the steps so far. Nothing depends on it.
-    pub fn count_stored(&mut self, keys: &[Blob]) -> Result<u64> {
-        let mut asking = Plan::default();
-        keys.iter().try_for_each(|key| asking.ask(key, Op::Exists { field: None }))?;
-        if keys.is_empty() {
-            return Ok(0);
-        }
-        let answer = self.run_read_phase(|_| Request::Read(asking.steps))?;
-        let Answer::Snapshot { outputs, .. } = answer else { panic!("a read got {answer:?}") };
-        Ok(reply::ones(&outputs) as u64)
-    }
-
     pub fn key_scan(&mut self, scope: Scope) -> Result<KeyScan> {
         match self.run_read_phase(|_| Request::KeyScan(scope))? {
             Answer::KeyScan(key_scan) => Ok(key_scan),
@@ -116,7 +108,7 @@ impl Plan {
 
     /// The keys that the steps so far may write, in order.
     pub fn written_keys(&self) -> Vec<Blob> {
-        let writes = self.steps.iter().filter(|step| step.op.writes());
+        let writes = self.steps.iter().filter(|step| step.op.writes() && !is_on_all_keys(step));
         let mut keys: Vec<_> = writes.map(|step| step.key.clone()).collect();
         keys.sort_unstable();
         keys.dedup();
@@ -142,4 +134,8 @@ impl Plan {
     fn run_read_phase(&mut self, question: impl FnOnce(&[Step]) -> Request) -> Result<Answer> {
         self.read_phase.as_mut().ok_or(Error::Deferred)?.ask(|| question(&self.steps))
     }
+}
+
+fn is_on_all_keys(step: &Step) -> bool {
+    matches!(step.op, Op::Keyspace(_))
 }

@@ -100,7 +100,8 @@ impl Leader {
     ) {
         let Export { backup, bookmark, excluded } = export;
         let id = PinId::of_backup(backup);
-        let pin = self.pins.find(id).unwrap_or(Pin { id, at: clock.reading() });
+        let pin =
+            self.pins.find(id).unwrap_or(Pin { id, at: clock.reading(), expired_through: None });
         if self.pins.frozen(pin).is_some() {
             self.pins.renew(id, clock.now());
             let seal = self.history.seal_epoch(clock, &mut self.outbox);
@@ -133,7 +134,7 @@ impl Leader {
         if self.pins.fix(caller, pin, is_included, context!(self)) {
             clock.observe(pin.at);
             self.txn_records.cover(pin.at, &self.tuning, &mut self.outbox);
-            self.sweep_pins(clock.now());
+            self.sweep_pins(clock);
         }
     }
 
@@ -156,8 +157,13 @@ impl Leader {
         }
     }
 
-    pub(super) fn sweep_pins(&mut self, now: Instant) {
-        self.pins.sweep(now, context!(self));
+    pub(super) fn sweep_pins(&mut self, clock: &Clock) {
+        self.pins.sweep(clock.now(), context!(self));
+        for Pin { id, expired_through, .. } in self.pins.drained() {
+            if expired_through.is_none_or(|time| self.sweep_until(time.saturating_add(1), clock)) {
+                self.pins.store(id, &mut self.outbox);
+            }
+        }
     }
 
     /// The answer to an [`Effect::OpenView`](crate::Effect::OpenView).
@@ -165,13 +171,22 @@ impl Leader {
         self.pins.view_opened(view, self.receipt_gc.retention_cutoff(), context!(self));
     }
 
-    /// Lists or counts keys. During a restore there is no answer.
-    pub(super) fn scan(&mut self, caller: Caller, scope: Scope, now: Instant) {
-        if !self.restoration.shuts_shard(now) {
+    /// Lists keys. During a restore there is no answer.
+    pub(super) fn scan(&mut self, caller: Caller, scope: Scope, clock: &Clock) {
+        if let Scope::Names { from, count } = scope
+            && !self.restoration.shuts_shard(clock.now())
+        {
+            let batch = self.txn_records.cover(clock.reading(), &self.tuning, &mut self.outbox);
             let requests = self.intents.values().flat_map(|intent| &intent.requests);
             let locked =
                 Vec::from_iter(requests.filter(|it| it.mode.writes()).map(|it| it.lock.key));
-            self.scans.scan(caller, scope, locked.into_iter(), context!(self));
+            self.scans.scan(
+                caller,
+                (from, count),
+                (clock.reading(), batch),
+                locked.into_iter(),
+                context!(self),
+            );
         }
     }
 

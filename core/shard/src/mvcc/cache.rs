@@ -30,6 +30,7 @@ use crate::{
     ids::{BatchId, CacheLoad, KeyId, LoadFor, LoadId},
     locks::LockId,
     mvcc::{
+        census::{Census, ReadPoint},
         expiry_index::ExpiryIndex,
         fields::LARGE_BYTES,
         header::{self, KeyMeta, Value},
@@ -80,11 +81,12 @@ pub struct Cache {
     loads: Slab<(KeyId, Part)>,
     blocked_requests: HashMap<(KeyId, Part), BlockedRequests>,
     /// Recent commits, oldest first, each with the entries that it added to the undo log and the
-    /// bytes that it wrote.
-    commits: VecDeque<(Instant, KeyId, usize, usize)>,
+    /// bytes that it wrote, and whether it has an entry in the census.
+    commits: VecDeque<(Instant, KeyId, usize, usize, bool)>,
     /// Those bytes together. A key stays in memory for as long as its commit is remembered.
     committed_bytes: usize,
     undo_log: UndoLog,
+    pub census: Census,
     /// No key that is missing from both memory and the engine was deleted later than this.
     pub latest_deletion: Timestamp,
     /// Where the search for something to evict goes on.
@@ -120,6 +122,7 @@ impl Cache {
             commits: VecDeque::new(),
             committed_bytes: 0,
             undo_log: UndoLog::default(),
+            census: Census::after(highest_commit, None),
             latest_deletion: highest_commit,
             clock_hand: 0,
             key_count,
@@ -319,6 +322,8 @@ impl Cache {
     ) {
         self.keep_count(id, &overlay, outbox.open_batch());
         let (key, remembered) = (&mut self.keys[id.0 as usize], self.undo_log.len());
+        let is_counted =
+            key.space == Space::Data && self.census.note_commit(id, key, &overlay.value, stamp.at);
         key.pins += 1;
         key.certain_after = key.certain_after.max(stamp.certain_after);
         self.key_bytes -= key.bytes();
@@ -327,7 +332,13 @@ impl Cache {
         self.key_bytes += key.bytes();
         let written = outbox.size() - logged;
         self.committed_bytes += written;
-        self.commits.push_back((stamp.now, id, self.undo_log.len() - remembered, written));
+        self.commits.push_back((
+            stamp.now,
+            id,
+            self.undo_log.len() - remembered,
+            written,
+            is_counted,
+        ));
     }
 
     /// The key as it was at `at`, unless that is too long ago.
@@ -335,8 +346,14 @@ impl Cache {
         self[id].rewind(at, &self.undo_log, &self.cost)
     }
 
+    /// The key as a request sees it, unless that is too long ago.
+    #[inline]
+    pub fn rewind_to(&self, id: KeyId, point: ReadPoint) -> Option<Overlay> {
+        self.rewind(id, self.census.timestamp_for(id, point))
+    }
+
     pub fn bytes(&self) -> usize {
-        self.key_bytes + self.undo_log.bytes
+        self.key_bytes + self.undo_log.bytes + self.census.bytes()
     }
 
     fn keep_count(&mut self, id: KeyId, overlay: &Overlay, batch: BatchId) {
@@ -408,11 +425,16 @@ impl Cache {
     pub fn forget(&mut self, now: Instant, undo_log: Duration) {
         let held = self.held_since.map(|(since, _)| since);
         let room = (self.budget / 2).max(LEAST_FOR_HISTORY);
-        while let Some((_, id, entries, written)) = self.commits.pop_front_if(|&mut (at, ..)| {
-            (at + undo_log <= now || self.undo_log.bytes + self.committed_bytes > room)
-                && held.is_none_or(|since| at < since)
-        }) {
+        while let Some((_, id, entries, written, is_counted)) =
+            self.commits.pop_front_if(|&mut (at, ..)| {
+                (at + undo_log <= now || self.undo_log.bytes + self.committed_bytes > room)
+                    && held.is_none_or(|since| at < since)
+            })
+        {
             self.committed_bytes -= written;
+            if is_counted {
+                self.census.forget_oldest();
+            }
             self.keys[id.0 as usize].forget(entries, &mut self.undo_log);
             self.unpin(id);
         }

@@ -88,6 +88,15 @@ impl Model {
             ("PEXPIRE", [key, lifetime]) => {
                 Ok(self.expire(key, Some(self.wall + number(lifetime))))
             }
+            ("DBSIZE", []) => Ok(Reply::Integer(self.names().len() as i64)),
+            ("KEYS", [_all]) => Ok(Reply::Array(self.names())),
+            ("SCAN", [_start, _count, _all]) => {
+                Ok(Reply::Array(vec![Reply::Bulk("0".into()), Reply::Array(self.names())]))
+            }
+            ("FLUSHALL", []) => {
+                self.values.values_mut().for_each(|value| *value = Value::Missing);
+                Ok(Reply::ok())
+            }
             ("PERSIST", [key]) => Ok(self.expire(key, None)),
             ("RENAME", _) => self.apply_across_keys(name, arguments).map(|_| Reply::ok()),
             _ => self.apply_across_keys(name, arguments).map(Reply::Integer),
@@ -136,6 +145,11 @@ impl Model {
             }
             _ => panic!("the workload never sends {name} {arguments:?}"),
         })
+    }
+
+    fn names(&self) -> Vec<Reply> {
+        let existing = self.values.iter().filter(|(_, value)| **value != Value::Missing);
+        existing.map(|(key, _)| Reply::Bulk(key.clone())).collect()
     }
 
     fn expire(&mut self, key: &Blob, at: Option<UnixMillis>) -> Reply {

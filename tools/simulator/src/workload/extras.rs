@@ -21,7 +21,7 @@ static NAMESAKES: LazyLock<Vec<Blob>> = LazyLock::new(|| {
 
 impl Workload {
     pub(super) fn extra(&mut self) -> Request {
-        match self.rng.below(17) {
+        match self.rng.below(20) {
             14 => {
                 let (key, length) = (self.owned("banner"), self.rng.pick(&[3, 40]));
                 let steps = vec![self.edit_in_place(&key, length), self.look_inside(&key, length)];
@@ -33,7 +33,7 @@ impl Workload {
                 Request::Read(self.sample_or_slice(&key))
             }
             12 | 13 => self.swap_fields(),
-            0 => Request::KeyScan(Scope::Count),
+            0 | 17.. => self.expire_or_see_twins(),
             1 => self.listing(Cursor(0)),
             2 | 3 => {
                 // A rename begins, perhaps in a block that has already written the key.
@@ -52,6 +52,23 @@ impl Workload {
                 let steps = [(); 3].map(any_step)[..=self.rng.below(3)].to_vec();
                 self.write(steps)
             }
+        }
+    }
+
+    /// Keys that are given one time together, and are then read or used while it passes.
+    fn expire_or_see_twins(&mut self) -> Request {
+        let twins = [0, 1, 2].map(|owner| self.key("twin", owner));
+        let lifetime = match self.features.expiry {
+            true => Lifetime::Until(self.wall + self.rng.pick(&[5, 20, 100, 400])),
+            false => Lifetime::Forever,
+        };
+        let (value, if_exists) = (self.fresh_value(), Some(false));
+        let looks = twins.each_ref().map(|key| answered(key, Op::Exists { field: None })).to_vec();
+        let store = whole(WriteOp::Store { value, if_exists, lifetime });
+        match self.rng.below(3) {
+            0 => Request::Read(looks),
+            1 => self.write(looks),
+            _ => self.write(twins.iter().map(|key| answered(key, store.clone())).collect()),
         }
     }
 
