@@ -11,12 +11,12 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tallyport_model::{
-    Address, Blob, Clock, HashMap, Instant, NodeId, SlotRange, TimeLeft,
+    Address, Blob, Clock, Instant, NodeId, SlotRange, TimeLeft,
     codec::Malformed,
     consistency::Consistency,
     cpu_cost::CpuCost,
     leader_transfer::WarmupKeys,
-    protocol::{Attempt, RequestId, ToCoordinator, ToShard},
+    protocol::{Attempt, ToCoordinator, ToShard},
     rows::{MAX_ENTRY_BYTES, Query, Row},
     verify,
 };
@@ -27,7 +27,7 @@ use crate::{
     context::{Caller, context},
     history::History,
     ids::{BatchId, LoadId, RoundId},
-    keyspace::{expiry, gate::Gate, scan::Scans, sweep::Polled},
+    keyspace::{clocks, expiry::Expirer, gate::Gate, polled::Polled, scan::Scans},
     limits::{
         entry_size::EntrySize, full_disk::ReceiptAllowance, large_edits::LargeEdits,
         log_queue::LogQueue, turn_budget::TurnBudget,
@@ -44,7 +44,7 @@ use crate::{
         delegation::{self, DelegatedSums},
         intents::Intents,
         job::{Job, Prepare, Requester, table::Jobs},
-        read::{ReadRequest, Reader},
+        readers::{ReadRequest, Readers},
         receipt_gc::ReceiptGc,
         records::TxnRecords,
         reservations::Reservations,
@@ -69,7 +69,7 @@ pub struct Leader {
     /// Writes that wait for a load or for their keys.
     pub(crate) jobs: Jobs,
     /// Reads that wait for a load or for news of an intent.
-    pub(crate) readers: HashMap<RequestId, Reader>,
+    pub(crate) readers: Readers,
     pub(crate) scans: Scans,
     pub(crate) gate: Gate,
     pub(crate) polled: Polled,
@@ -84,13 +84,11 @@ pub struct Leader {
     pub(crate) log_queue: LogQueue,
     pub(crate) turn_budget: TurnBudget,
     pub(crate) delegated_sums: DelegatedSums,
-    /// Readers whose intents are to be looked up then, if they are still waiting.
-    pub(crate) lookups_due: VecDeque<(Instant, RequestId)>,
     /// Committed intents whose writes wait for room in a log entry. Each is here at most once.
     pub(crate) postponed: VecDeque<Attempt>,
     /// Requests that have met an overdue key, and wait for room in a log entry to delete it.
     pub(crate) awaiting_log_room: VecDeque<BlockedRequest>,
-    pub(crate) awaiting_clocks: crate::keyspace::expiry::AwaitingClocks,
+    pub(crate) expirer: Expirer,
     pub(crate) serial: u64,
     pub(crate) disk_is_full: bool,
     pub(crate) receipt_allowance: ReceiptAllowance,
@@ -132,7 +130,7 @@ impl Leader {
         txn_records.become_leader();
         clock.observe(txn_records.start());
         let highest_commit = txn_records.marks().highest_commit;
-        cache.census = Census::after(highest_commit, Some(expiry::latest_passed(clock)));
+        cache.census = Census::after(highest_commit, Some(clocks::latest_passed(clock)));
         let mut leader = Leader {
             node: None,
             range: SlotRange::ALL,
@@ -145,7 +143,7 @@ impl Leader {
             outbox: Outbox::after(followed),
             intents: Intents::default(),
             jobs: Jobs::default(),
-            readers: HashMap::default(),
+            readers: Readers::default(),
             scans: Scans::default(),
             gate: Gate::default(),
             polled: Polled::default(),
@@ -157,10 +155,9 @@ impl Leader {
             large_edits: LargeEdits::default(),
             log_queue: LogQueue::default(),
             turn_budget: TurnBudget::default(),
-            lookups_due: VecDeque::new(),
             postponed: VecDeque::new(),
             awaiting_log_room: VecDeque::new(),
-            awaiting_clocks: Default::default(),
+            expirer: Expirer::default(),
             serial: seed >> 1,
             disk_is_full: false,
             receipt_allowance: Default::default(),
@@ -243,8 +240,10 @@ impl Leader {
                 self.txn_records.answer_lookup(lookup, clock, &self.tuning, &mut self.outbox)
             }
             ToShard::Status { attempt, status } => self.apply_status(attempt, status, clock),
+            // During a restore there is no answer.
+            ToShard::KeyScan { .. } if self.restoration.shuts_shard(now) => {}
             ToShard::KeyScan { request_id, scope } => {
-                self.scan(Caller { from, request_id }, scope, clock)
+                self.scans.scan(Caller { from, request_id }, scope, clock, context!(self))
             }
             ToShard::Control { request_id, control } => {
                 self.handle_control(Caller { from, request_id }, *control, clock)
@@ -289,9 +288,7 @@ impl Leader {
         let now = clock.now();
         self.intents.wound_younger_holders(now, txn_context!(self));
         self.jobs.send_wait_notices(now, &self.intents, txn_context!(self));
-        while let Some((_, request_id)) = self.lookups_due.pop_front_if(|(due, _)| *due <= now) {
-            self.look_up_for_reader(request_id, clock);
-        }
+        self.readers.look_up_intents(&self.jobs, &mut self.intents, clock, txn_context!(self));
         self.finish_postponed(clock);
         self.resume_log_queue(clock);
         self.resume_deferred(clock);
@@ -300,14 +297,15 @@ impl Leader {
             self.wake(request, clock);
             self.wake_waiters(clock);
         }
-        self.poll_expiry_index(clock);
+        let (parked_jobs, batch_is_full) = (self.jobs.len(), self.batch_is_full());
+        self.expirer.poll_index(parked_jobs, batch_is_full, &self.pins, clock, context!(self));
         self.receipt_gc.tick(clock, &mut self.outbox);
         self.history.tick(clock, context!(self));
         if self.next_sweep <= now {
             self.next_sweep = now + self.tuning.sweep;
             self.sweep_intents(clock);
             self.sweep_jobs(clock);
-            self.sweep_readers(now);
+            self.readers.sweep(now, txn_context!(self));
             self.answer_open_pins(clock);
             self.sweep_pins(clock);
             for request in std::mem::take(&mut self.pins.held_back) {
@@ -345,14 +343,14 @@ impl Leader {
             self.log_queue.deadline(),
             self.turn_budget.deadline(),
             expiry_index,
-            self.awaiting_clocks.deadline(&self.outbox),
+            self.expirer.clocks.deadline(&self.outbox),
             self.polled.deadline(),
             self.receipt_gc.deadline(),
             self.history.deadline(),
             self.batch_due,
             self.locks.next_wound_due(),
             self.jobs.deadline(),
-            self.lookups_due.front().map(|(due, _)| *due),
+            self.readers.deadline(),
         ];
         let first = dues.iter().fold(never, |first, due| first.min(due.unwrap_or(never)));
         (first != never).then_some(first)
@@ -441,6 +439,11 @@ impl Leader {
     /// would start again. This ends within two seconds in which its log works.
     pub fn is_timing_an_anchor(&self) -> bool {
         self.intents.is_timing_an_anchor()
+    }
+
+    /// Whether this attempt is waiting here for anything but a lock, and has yet to run.
+    pub fn is_loading_for(&self, attempt: Attempt) -> bool {
+        self.jobs.wait_of(attempt).is_some()
     }
 
     /// Describes the leader for metrics. It takes time in proportion to the open intents.

@@ -19,7 +19,7 @@
 //! | `transferee_warm_up` | the target of a leader transfer, which follows the log |
 //! | `loss_scan` | finding the transactions that a loss-of-quorum recovery affects |
 //! | `describe` | a log entry's writes as text, for an operator |
-//! | `context`, `ids` | what the leader lends to its parts, and the numbers that they share |
+//! | `context`, `ids`, `wait` | what the leader lends to its parts, the numbers that they share, and why a request is parked |
 //! | `outbox`, `row_keys` | the open log entry, held messages, and the names of rows |
 
 #![warn(missing_docs)]
@@ -44,6 +44,7 @@ mod row_keys;
 mod stored_rows;
 mod transferee_warm_up;
 mod txn;
+mod wait;
 
 pub use api::{Counters, Effect, Report, Tuning};
 pub use describe::describe;

@@ -29,7 +29,7 @@ use crate::{
     Effect,
     context::{Caller, Context},
     ids::BatchId,
-    keyspace::expiry::{self, Arrival},
+    keyspace::clocks::{self, Arrival},
     mvcc::{
         cache::{BlockedRequest, Cache},
         census::ReadPoint,
@@ -176,7 +176,7 @@ impl Pins {
             if ctx.cache.expiry_index.has_reported_all(held.opened_in, opened_by) {
                 held.opener = None;
                 // A deposed leader's clock may be below its successor's commits.
-                let time = expiry::latest_passed(clock);
+                let time = clocks::latest_passed(clock);
                 let reply = opener.reply(ControlResponse::Clock(clock.reading(), time));
                 ctx.outbox.send_confirmed(BatchId::NONE, reply);
             } else {

@@ -131,8 +131,9 @@ impl PinnedReads {
         let was_admitted = plan.reserved() > 0;
         let mut wanted = Outbox::default();
         let limits = Limits::Read { room: *room };
-        let is_ready =
-            plan.load(BlockedRequest::Reader(caller.request_id), limits, cache, &mut wanted) == 0;
+        let is_ready = plan
+            .load(BlockedRequest::Reader(caller.request_id), limits, cache, &mut wanted)
+            .is_ok();
         if !is_ready
             && !was_admitted
             && !ctx.cache.has_room_to_load(self.reserved(), plan.reserved())

@@ -9,7 +9,7 @@
 
 use slab::Slab;
 use tallyport_model::{
-    Blob, Threshold, Timestamp,
+    Blob, Clock, Threshold, Timestamp,
     codec::Malformed,
     control::{ControlResponse, Pin},
     coverage,
@@ -22,7 +22,7 @@ use crate::{
     Effect,
     backup::pin::Pins,
     context::{Caller, Context},
-    ids::{BatchId, KeyId, LoadFor, LoadId},
+    ids::{BatchId, LoadFor, LoadId},
     mvcc::key::Key,
     outbox::Outbox,
     row_keys::{self, Space},
@@ -60,18 +60,16 @@ impl Scans {
         self.waiting.is_empty()
     }
 
-    /// Lists the shard's keys as they are now. `locked` are the keys that intents will write. Such an
-    /// intent may create or delete its key, and may have been acknowledged already. No other commit
-    /// can come at or below `since`, once its batch has committed.
-    pub fn scan(
-        &mut self,
-        caller: Caller,
-        (from, count): (Cursor, u32),
-        since: (Timestamp, BatchId),
-        locked: impl Iterator<Item = KeyId>,
-        ctx: &mut Context,
-    ) {
-        let cache = &*ctx.cache;
+    /// Lists the shard's keys as they are now. An intent may create or delete a key that it writes, and
+    /// may have been acknowledged already. No other commit can come at or below the clock's reading, once
+    /// the batch that covers that has committed.
+    pub fn scan(&mut self, caller: Caller, scope: Scope, clock: &Clock, ctx: &mut Context) {
+        let Scope::Names { from, count } = scope else { return };
+        let since =
+            (clock.reading(), ctx.txn_records.cover(clock.reading(), ctx.tuning, ctx.outbox));
+        let (cache, requests) =
+            (&*ctx.cache, ctx.intents.values().flat_map(|intent| &intent.requests));
+        let locked = requests.filter(|it| it.mode.writes()).map(|it| it.lock.key);
         let in_doubt = locked.filter(|&id| cache[id].space == Space::Data);
         let unstored = in_doubt.chain(cache.unstored_keys()).map(|id| {
             coverage::reached("a scan meets a key that the engine may lack");

@@ -9,7 +9,7 @@ use tallyport_model::{
 use crate::{
     eval::plan::Plan,
     ids::KeyId,
-    keyspace::expiry,
+    keyspace::clocks,
     mvcc::{
         cache::Cache,
         census::{self, ReadPoint},
@@ -135,6 +135,6 @@ pub fn lifetimes(
         seen.expired = seen.expired.max(census.expired_through(None));
     }
     // Clocks that were fast must not have every later request wait for the time that they showed.
-    seen.expired = seen.expired.map(|time| time.min(expiry::latest_passed(clock)));
+    seen.expired = seen.expired.map(|time| time.min(clocks::latest_passed(clock)));
     seen
 }

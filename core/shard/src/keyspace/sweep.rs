@@ -1,114 +1,74 @@
 //! Waiting for every key whose time has passed to be deleted, as a count of the keys must.
 
-use std::time::Duration;
-
 use tallyport_model::{
-    Clock, Instant, coverage,
+    Clock, coverage,
     step::{KeyspaceOp, UnixMillis},
 };
 
-use crate::{
-    Effect, Leader,
-    eval::plan::Plan,
-    keyspace::{
-        expiry::{Arrival, expiry_times},
-        steps::keyspace_ops,
-    },
-    mvcc::cache::BlockedRequest,
+use super::{
+    clocks::{Arrived, expiry_times},
+    expiry::Expirer,
+    polled::Polled,
+    steps::keyspace_ops,
 };
+use crate::{Effect, context::Context, txn::job::table::Jobs, wait::Wait};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
-
-/// The few requests that wait for a state of the whole shard. No one event ends such a wait, so they
-/// are simply tried again.
-#[derive(Default)]
-pub struct Polled {
-    requests: Vec<BlockedRequest>,
-    due: Instant,
-    /// Until then, some request wants the index of expiry times read without a pause.
-    hurry_until: Instant,
-}
-
-impl Polled {
-    /// The request will be woken once.
-    pub fn add(&mut self, request: BlockedRequest, now: Instant) {
-        if self.requests.is_empty() {
-            self.due = now + POLL_INTERVAL;
-        }
-        self.requests.push(request);
-    }
-
-    pub fn deadline(&self) -> Option<Instant> {
-        (!self.requests.is_empty()).then_some(self.due)
-    }
-
-    pub fn take_due(&mut self, now: Instant) -> Vec<BlockedRequest> {
-        if self.due <= now { std::mem::take(&mut self.requests) } else { Vec::new() }
-    }
-
-    pub fn awaits_expiry(&self, now: Instant) -> bool {
-        now < self.hurry_until
-    }
-}
-
-/// How far expiry has got, for a plan.
-pub enum Sweep {
-    /// The plan is parked, and will be woken once.
-    UnderWay,
-    /// The plan can run. If it counts keys and any may expire, none does before this.
-    Done(Option<UnixMillis>),
-}
-
-impl Leader {
+impl Expirer {
     /// If the plan counts keys, sees that those which were overdue when it came are deleted first.
     /// So are all of its keys whose time is no later than `expired_through`, even if intents hold them.
+    /// If it counts keys and any may expire, none does before the time that is returned.
     #[inline]
-    pub(crate) fn sweep_for(
+    pub fn sweep_for(
         &mut self,
-        plan: &Plan,
-        blocked_request: BlockedRequest,
-        arrival: &mut Arrival,
+        request: &mut Arrived,
         expired_through: Option<UnixMillis>,
+        polled: &mut Polled,
+        jobs: &Jobs,
         clock: &Clock,
-    ) -> Sweep {
-        if !self.cache.expiry_index.may_have_rows() {
-            return Sweep::Done(None);
+        ctx: &mut Context,
+    ) -> Result<Option<UnixMillis>, Wait> {
+        if !ctx.cache.expiry_index.may_have_rows() {
+            return Ok(None);
         }
         if let Some(time) = expired_through
-            && expiry_times(plan, &self.cache).any(|at| at <= time)
+            && expiry_times(request.plan, ctx.cache).any(|at| at <= time)
         {
             coverage::reached("a read waits for a key whose twin has expired");
-            self.polled.add(blocked_request, clock.now());
-            return Sweep::UnderWay;
+            polled.add(request.name, clock.now());
+            return Err(Wait::Expiry);
         }
-        if !keyspace_ops(&plan.steps).any(|op| op == KeyspaceOp::Count) {
-            return Sweep::Done(None);
+        if !keyspace_ops(&request.plan.steps).any(|op| op == KeyspaceOp::Count) {
+            return Ok(None);
         }
-        let Some(came_by) = self.await_arrival(blocked_request, arrival, clock) else {
-            return Sweep::UnderWay;
-        };
+        let came_by = self.clocks.await_arrival(request, clock, ctx.outbox)?;
         let time = expired_through.map_or(came_by, |time| time.saturating_add(1));
-        if self.sweep_until(time, clock) {
-            return Sweep::Done(Some(time));
+        if self.sweep_until(time, jobs, clock, ctx) {
+            return Ok(Some(time));
         }
         coverage::reached("a count waits for overdue keys to be deleted");
-        self.polled.add(blocked_request, clock.now());
-        Sweep::UnderWay
+        polled.add(request.name, clock.now());
+        Err(Wait::Expiry)
     }
 
     /// Whether every key whose time is before this has been deleted. If not, that is hurried.
-    pub(crate) fn sweep_until(&mut self, time: UnixMillis, clock: &Clock) -> bool {
-        let index = &mut self.cache.expiry_index;
+    pub fn sweep_until(
+        &mut self,
+        time: UnixMillis,
+        jobs: &Jobs,
+        clock: &Clock,
+        ctx: &mut Context,
+    ) -> bool {
+        let index = &mut ctx.cache.expiry_index;
         let batch = index.last_to_add_before(time);
         if index.has_reported_all(batch, time) {
-            return !self.jobs.values().any(|job| job.may_expire_before(time, &self.cache));
+            return !jobs.values().any(|job| job.may_expire_before(time, ctx.cache));
         }
-        self.outbox.expedite(batch);
+        ctx.outbox.expedite(batch);
         index.expedite(batch, clock);
         if clock.wall_reached() < time && !clock.is_disputed(time) {
-            self.outbox.send(Effect::ReadClocks);
+            ctx.outbox.send(Effect::ReadClocks);
         }
-        self.polled.hurry_until = clock.now() + 2 * self.tuning.sweep;
+        self.hurry_until = clock.now() + 2 * ctx.tuning.sweep;
         false
     }
 }

@@ -6,7 +6,6 @@ use tallyport_model::{
     codec::Malformed,
     control::{ControlRequest, ControlResponse, Pin, PinId},
     history::{PieceRequest, ShardQuery},
-    key_scan::Scope,
     rows::Row,
 };
 
@@ -147,11 +146,8 @@ impl Leader {
     /// Answers a pinned read that has all its rows, unless it must wait for a later turn.
     pub(super) fn run_pinned_read(&mut self, ready: Option<u32>, now: Instant) {
         if let Some(index) = ready
-            && !self.turn_budget.defer_if_spent(
-                BlockedRequest::PinnedRead(index),
-                &mut self.cache.cost,
-                now,
-            )
+            && let name = BlockedRequest::PinnedRead(index)
+            && self.turn_budget.defer_if_spent(name, &mut self.cache.cost, now).is_ok()
         {
             self.pinned_reads.run(index, context!(self));
         }
@@ -160,7 +156,9 @@ impl Leader {
     pub(super) fn sweep_pins(&mut self, clock: &Clock) {
         self.pins.sweep(clock.now(), context!(self));
         for Pin { id, expired_through, .. } in self.pins.drained() {
-            if expired_through.is_none_or(|time| self.sweep_until(time.saturating_add(1), clock)) {
+            let ctx = context!(self);
+            let end = expired_through.map(|time| time.saturating_add(1));
+            if end.is_none_or(|end| self.expirer.sweep_until(end, &self.jobs, clock, ctx)) {
                 self.pins.store(id, &mut self.outbox);
             }
         }
@@ -169,25 +167,6 @@ impl Leader {
     /// The answer to an [`Effect::OpenView`](crate::Effect::OpenView).
     pub fn view_opened(&mut self, view: u64) {
         self.pins.view_opened(view, self.receipt_gc.retention_cutoff(), context!(self));
-    }
-
-    /// Lists keys. During a restore there is no answer.
-    pub(super) fn scan(&mut self, caller: Caller, scope: Scope, clock: &Clock) {
-        if let Scope::Names { from, count } = scope
-            && !self.restoration.shuts_shard(clock.now())
-        {
-            let batch = self.txn_records.cover(clock.reading(), &self.tuning, &mut self.outbox);
-            let requests = self.intents.values().flat_map(|intent| &intent.requests);
-            let locked =
-                Vec::from_iter(requests.filter(|it| it.mode.writes()).map(|it| it.lock.key));
-            self.scans.scan(
-                caller,
-                (from, count),
-                (clock.reading(), batch),
-                locked.into_iter(),
-                context!(self),
-            );
-        }
     }
 
     /// Gives rows to the part that asked for them.
@@ -215,7 +194,9 @@ impl Leader {
                 self.pinned_reads.export_loaded(index, rows, &mut self.pins, context!(self))
             }
             LoadFor::ExpiryIndex => {
-                self.expiry_index_loaded(&rows, clock)?;
+                for key in self.expirer.index_loaded(&rows, &self.pins, clock, context!(self))? {
+                    self.start_expiry(key, clock);
+                }
                 self.answer_open_pins(clock);
                 Ok(())
             }

@@ -10,8 +10,8 @@ use crate::mvcc::cache::BlockedRequest;
 impl Leader {
     pub(crate) fn wake(&mut self, blocked_request: BlockedRequest, clock: &mut Clock) {
         match blocked_request {
-            BlockedRequest::Job(attempt) => self.job_loaded(attempt, clock),
-            BlockedRequest::Reader(request_id) => self.reader_loaded(request_id, clock),
+            BlockedRequest::Job(attempt) => self.resume_job(attempt, clock),
+            BlockedRequest::Reader(request_id) => self.resume_reader(request_id, clock),
             BlockedRequest::Intent(attempt) => self.intent_loaded(attempt, clock),
             BlockedRequest::PinnedRead(index) => self.run_pinned_read(Some(index), clock.now()),
             BlockedRequest::Nobody => {}
@@ -59,12 +59,29 @@ impl Leader {
         while let Some(attempt) =
             self.log_queue.next_with_room(self.entry_size(), &self.outbox, now)
         {
-            self.job_loaded(attempt, clock);
+            self.resume_job(attempt, clock);
         }
         for attempt in self.log_queue.take_late(now) {
             self.refuse_parked_as_busy(attempt, clock);
         }
         self.wake_waiters(clock);
+    }
+
+    /// Wakes the requests for which the clocks have spoken.
+    pub(super) fn resume_awaiting_clocks(&mut self, clock: &mut Clock) {
+        while let Some(confirmed) = self.expirer.clocks.take_confirmed(&self.outbox) {
+            confirmed.into_iter().for_each(|request| self.wake(request, clock));
+            self.wake_waiters(clock);
+        }
+        let has_ended = |request| match request {
+            BlockedRequest::Job(attempt) => !self.jobs.contains(&attempt),
+            BlockedRequest::Reader(request_id) => !self.readers.contains(&request_id),
+            _ => false,
+        };
+        if let Some(ready) = self.expirer.clocks.take_answered(has_ended, clock, &mut self.outbox) {
+            ready.into_iter().for_each(|request| self.wake(request, clock));
+            self.wake_waiters(clock);
+        }
     }
 
     /// Wakes the requests that earlier turns had no time for.

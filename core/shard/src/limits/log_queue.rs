@@ -9,10 +9,17 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use tallyport_model::{Instant, coverage, protocol::Attempt};
+use tallyport_model::{
+    Instant, coverage,
+    protocol::{Attempt, Refusal},
+};
 
 use super::entry_size::EntrySize;
-use crate::{ids::BatchId, outbox::Outbox};
+use crate::{
+    ids::BatchId,
+    outbox::Outbox,
+    wait::{Halt, Wait},
+};
 
 /// A write is taken while no more than this of sizeable writes is uncommitted, however slow the log is.
 const LEAST_BYTES: u64 = 256 << 10;
@@ -54,13 +61,6 @@ struct Waiting {
     until: Instant,
 }
 
-/// What is to become of a write.
-pub enum Verdict {
-    Run,
-    Wait,
-    Refuse,
-}
-
 impl LogQueue {
     /// The outbox's last batch has been taken, and has this size.
     pub fn note_proposed(&mut self, batch: BatchId, bytes: usize, outbox: &Outbox, now: Instant) {
@@ -95,19 +95,19 @@ impl LogQueue {
         open: EntrySize,
         outbox: &Outbox,
         now: Instant,
-    ) -> Verdict {
+    ) -> Result<(), Halt> {
         let is_next = self.waiting.is_empty() || self.first == Some(attempt);
         if is_next && self.has_room(open, outbox, now) {
-            return Verdict::Run;
+            return Ok(());
         }
         let waiting: usize = self.waiting.iter().map(|it| it.bytes).sum();
         if waiting >= MAX_WAITING_BYTES || deadline <= now + MAX_WAIT {
-            return Verdict::Refuse;
+            return Err(Refusal::Busy.into());
         }
         coverage::reached("a write waits for the log");
         let until = now + (deadline - now - MAX_WAIT).min(MAX_WAIT);
         self.waiting.push_back(Waiting { attempt, bytes, until });
-        Verdict::Wait
+        Err(Wait::Log.into())
     }
 
     /// A sizeable write has just put this much into the open batch.

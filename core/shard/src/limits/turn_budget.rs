@@ -12,7 +12,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use tallyport_model::{Instant, coverage};
 
-use crate::{cost::Cost, mvcc::cache::BlockedRequest};
+use crate::{cost::Cost, mvcc::cache::BlockedRequest, wait::Wait};
 
 /// A turn is known by its instant, since the time does not change during one.
 #[derive(Default)]
@@ -29,23 +29,23 @@ impl TurnBudget {
         (!self.deferred.is_empty()).then(|| self.resumed + Duration::from_nanos(1))
     }
 
-    /// Whether a request must wait for a later turn. If so, it is kept until then.
+    /// Keeps a request for a later turn, if it must wait for one.
     #[inline]
     pub fn defer_if_spent(
         &mut self,
         blocked_request: BlockedRequest,
         cost: &mut Cost,
         now: Instant,
-    ) -> bool {
+    ) -> Result<(), Wait> {
         if self.renewed != now {
             self.renew(cost, now);
         }
-        let is_over_budget = cost.is_over_budget();
-        if is_over_budget {
+        if cost.is_over_budget() {
             coverage::reached("a request is deferred to a later turn");
             self.deferred.push_back(blocked_request);
+            return Err(Wait::Turn);
         }
-        is_over_budget
+        Ok(())
     }
 
     /// Whether it is time to [resume](TurnBudget::next_within) the deferred requests.

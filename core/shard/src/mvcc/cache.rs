@@ -12,7 +12,7 @@ use std::{collections::VecDeque, ops, time::Duration};
 use slab::Slab;
 use smallvec::{SmallVec, smallvec};
 use tallyport_model::{
-    Blob, HashMap, Instant, Timestamp,
+    Blob, Clock, HashMap, Instant, Timestamp,
     codec::{self, Malformed},
     coverage,
     protocol::{Attempt, RequestId},
@@ -72,6 +72,13 @@ pub struct Stamp {
     pub now: Instant,
     /// The batch that makes it certain: none for a Resolve, whose anchor has already logged it.
     pub certain_after: BatchId,
+}
+
+impl Stamp {
+    /// For what this leader decides now, in the open batch.
+    pub fn issue(clock: &mut Clock, outbox: &Outbox) -> Stamp {
+        Stamp { at: clock.issue(), now: clock.now(), certain_after: outbox.open_batch() }
+    }
 }
 
 pub struct Cache {

@@ -31,6 +31,7 @@ use crate::{
     mvcc::{cache::Cache, header::Value, key::Key},
     outbox::Outbox,
     row_keys,
+    wait::Wait,
 };
 
 /// A request for a backup's page does not wait for an intent that has been open for this long. It is
@@ -77,7 +78,7 @@ pub struct Intent {
     lookup: Option<PendingLookup>,
     /// Its outcome, while it waits for its keys to be loaded or for room in the log.
     pub(super) commit: Option<Commit>,
-    pub(super) loads: usize,
+    pub(super) wait: Option<Wait>,
 }
 
 impl Intent {
@@ -359,7 +360,7 @@ impl Intents {
             pushed: None,
             lookup: None,
             commit: None,
-            loads: 0,
+            wait: None,
         };
         self.open.entry(attempt).insert_entry(intent).into_mut()
     }

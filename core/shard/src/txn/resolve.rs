@@ -52,19 +52,22 @@ impl Leader {
             return;
         }
         let _activity = intent.plan.enter(Action::Resolve, attempt, intent.plan.id(&self.cache));
-        intent.loads = intent.plan.load(
-            BlockedRequest::Intent(attempt),
-            Limits::Replay,
-            &mut self.cache,
-            &mut self.outbox,
-        );
-        let postponed = intent.loads == 0 && self.batch_is_full();
+        intent.wait = intent
+            .plan
+            .load(
+                BlockedRequest::Intent(attempt),
+                Limits::Replay,
+                &mut self.cache,
+                &mut self.outbox,
+            )
+            .err();
+        let postponed = intent.wait.is_none() && self.batch_is_full();
         if postponed {
             coverage::reached("a commit waits for room in the log");
             self.postponed.push_back(attempt);
             self.outbox.expedite(self.outbox.open_batch());
         }
-        if intent.loads > 0 || postponed {
+        if intent.wait.is_some() || postponed {
             intent.commit = Some(commit);
             self.intents.open.insert(attempt, intent);
             return;
@@ -129,12 +132,12 @@ impl Leader {
 
     pub(crate) fn intent_loaded(&mut self, attempt: Attempt, clock: &mut Clock) {
         let Some(intent) = self.intents.open.get_mut(&attempt) else { return };
-        intent.loads -= 1;
+        intent.wait = intent.wait.expect("only an intent that loads is woken").after_waking();
         self.resume_commit(attempt, clock);
     }
 
     pub(crate) fn resume_commit(&mut self, attempt: Attempt, clock: &mut Clock) {
-        let intent = self.intents.open.get_mut(&attempt).filter(|intent| intent.loads == 0);
+        let intent = self.intents.open.get_mut(&attempt).filter(|intent| intent.wait.is_none());
         if let Some(commit) = intent.and_then(|intent| intent.commit.take()) {
             self.finish_commit(attempt, commit, clock);
         }

@@ -31,6 +31,7 @@ use crate::{
     },
     outbox::Outbox,
     row_keys::FieldKey,
+    wait::Wait,
 };
 
 /// A load batch ends with this many loads, or when they might return this many bytes.
@@ -104,8 +105,8 @@ impl Demand {
 type LoadBatch = SmallVec<[(KeyId, Part); 4]>;
 
 impl Plan {
-    /// Asks for whatever the steps need that is not in memory. Returns how many times `blocked_request`
-    /// will be woken; none means that the plan can run, or else has an [excess](Plan::excess).
+    /// Asks for whatever the steps need that is not in memory. If `blocked_request` need not wait, the
+    /// plan can run, or else has an [excess](Plan::excess).
     #[inline]
     pub fn load(
         &mut self,
@@ -113,19 +114,19 @@ impl Plan {
         limits: Limits,
         cache: &mut Cache,
         outbox: &mut Outbox,
-    ) -> usize {
+    ) -> Result<(), Wait> {
         if self.progress.is_none() && self.is_small_and_loaded(cache) {
-            return 0;
+            return Ok(());
         }
         let mut progress = self.progress.take().unwrap_or_default();
-        let loads = Loader { plan: self, progress: &mut progress }.load(
+        let loaded = Loader { plan: self, progress: &mut progress }.load(
             blocked_request,
             limits,
             cache,
             outbox,
         );
-        self.progress = (loads > 0 || progress.excess.is_some()).then_some(progress);
-        loads
+        self.progress = (loaded.is_err() || progress.excess.is_some()).then_some(progress);
+        loaded
     }
 
     /// If the last [`Plan::load`] found the plan over its limits, the room that it would need.
@@ -221,23 +222,23 @@ impl Loader<'_> {
         limits: Limits,
         cache: &mut Cache,
         outbox: &mut Outbox,
-    ) -> usize {
+    ) -> Result<(), Wait> {
         self.progress.excess = None;
         let mut wave = self.missing_heads(limits, cache);
         if wave.is_empty() && self.progress.excess.is_none() {
             wave = self.missing_contents(limits, cache);
             if !wave.is_empty() && !self.reserve(blocked_request, limits, cache) {
-                return 1;
+                return Err(Wait::Memory);
             }
         }
         if wave.is_empty() {
             self.stop(cache);
-            return 0;
+            return Ok(());
         }
         self.set_loading(true, cache);
         let asked =
             wave.into_iter().map(|(key, part)| cache.load(key, part, blocked_request, outbox));
-        asked.filter(|&is_missing| is_missing).count()
+        Wait::for_loads(asked.filter(|&is_missing| is_missing).count())
     }
 
     fn stop(&mut self, cache: &mut Cache) {

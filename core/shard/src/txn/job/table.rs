@@ -16,6 +16,7 @@ use crate::{
     locks::{Lock, LockId, LockRequest, LockTable, Mode, ShardRank},
     outbox::Outbox,
     txn::{context::TxnContext, intents::Intents},
+    wait::Wait,
 };
 
 /// With this many requests waiting for a key, coordinators are told which key it is.
@@ -54,6 +55,15 @@ impl Jobs {
 
     pub fn values(&self) -> impl Iterator<Item = &Job> {
         self.parked.values()
+    }
+
+    /// What this attempt's job waits for, if it has one that waits for anything but a lock.
+    pub fn wait_of(&self, attempt: Attempt) -> Option<Wait> {
+        self.parked.get(&attempt)?.wait
+    }
+
+    pub(super) fn park(&mut self, job: Job, wait: Wait) {
+        self.parked.insert(job.attempt, Job { wait: Some(wait), ..job });
     }
 
     /// When [`Jobs::send_wait_notices`] next has anything to do.

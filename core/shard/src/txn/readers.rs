@@ -1,0 +1,285 @@
+//! The [reads](super::read) that are parked, and the intents that each waits for.
+
+use std::collections::VecDeque;
+
+use tallyport_model::{
+    Address, Clock, HashMap, Instant, Timestamp, coverage,
+    protocol::{Confirmation, LeaderAck, ReadPass, Refusal, RequestId, ToCoordinator},
+    step::{Output, UnixMillis},
+};
+
+use super::{context::TxnContext, intents::Intents, job::table::Jobs};
+use crate::{
+    Effect,
+    eval::plan::{Plan, RequestOutputs},
+    ids::RoundId,
+    keyspace::{
+        clocks::Arrival,
+        steps::{self, keyspace_ops},
+    },
+    locks::{LockId, LockTable, Mode},
+    mvcc::{cache::Cache, header::Value},
+    row_keys::Space,
+    wait::Wait,
+};
+
+pub struct ReadRequest {
+    pub from: Address,
+    pub request_id: RequestId,
+    pub at: Timestamp,
+    pub pass: ReadPass,
+    pub large: bool,
+    pub confirmation: Confirmation,
+    pub deadline: Instant,
+}
+
+impl ReadRequest {
+    /// The ack for which the coordinator will wait, in place of a round here.
+    pub(super) fn required_ack(&self) -> Option<LeaderAck> {
+        match self.confirmation {
+            Confirmation::AckRequired(ack) => Some(ack),
+            Confirmation::ReadIndex | Confirmation::FollowerAsked(_) => None,
+        }
+    }
+}
+
+pub struct Reader {
+    pub(super) request: ReadRequest,
+    pub(super) plan: Plan,
+    /// The round that confirms this leader, if one is needed.
+    pub(super) round: RoundId,
+    pub(super) arrival: Arrival,
+    /// See [`ReadPoint::expired_through`].
+    pub(super) expired_through: Option<UnixMillis>,
+    /// What will wake it, besides the locks that it has met.
+    pub(super) wait: Option<Wait>,
+    /// Set once it has met the intents. It waits for those that could commit at or below this. In a
+    /// first pass that is the clock when it met them, which is above all that is known of any.
+    pub(super) position: Option<Timestamp>,
+    /// The locks that it met, and how many of them still hold it up.
+    locks: Vec<LockId>,
+    blocked_by: usize,
+}
+
+impl Reader {
+    pub(super) fn new(
+        request: ReadRequest,
+        plan: Plan,
+        arrival: Arrival,
+        expired_through: Option<UnixMillis>,
+    ) -> Reader {
+        let (round, wait, position, locks) = (RoundId::NONE, None, None, Vec::new());
+        Reader {
+            request,
+            plan,
+            round,
+            arrival,
+            expired_through,
+            wait,
+            position,
+            locks,
+            blocked_by: 0,
+        }
+    }
+
+    /// Whether it waits neither for a lock nor for anything else.
+    pub(super) fn is_ready(&self) -> bool {
+        self.wait.is_none() && self.blocked_by == 0
+    }
+
+    pub(super) fn refuse(self, refusal: Refusal, ctx: &mut TxnContext) {
+        let message =
+            ToCoordinator::Read { request_id: self.request.request_id, result: Err(refusal) };
+        ctx.outbox.send(Effect::Reply { to: self.request.from, message });
+        self.plan.finish(ctx.cache);
+    }
+
+    pub(super) fn ask_for_room(self, bytes: usize, ctx: &mut TxnContext) {
+        coverage::reached("a reply needs room");
+        self.refuse(Refusal::Large { bytes: bytes.try_into().unwrap_or(u32::MAX) }, ctx);
+    }
+
+    fn is_stuck(&self, locks: &LockTable) -> bool {
+        self.blocked_by > 0 && has_stuck_writer(&self.locks, locks)
+    }
+}
+
+#[derive(Default)]
+pub struct Readers {
+    parked: HashMap<RequestId, Reader>,
+    /// Readers whose intents are to be looked up then, if they are still waiting.
+    lookups_due: VecDeque<(Instant, RequestId)>,
+}
+
+impl Readers {
+    pub fn len(&self) -> usize {
+        self.parked.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.parked.is_empty()
+    }
+
+    pub fn contains(&self, request_id: &RequestId) -> bool {
+        self.parked.contains_key(request_id)
+    }
+
+    /// When [`Readers::look_up_intents`] next has anything to do.
+    pub fn deadline(&self) -> Option<Instant> {
+        self.lookups_due.front().map(|(due, _)| *due)
+    }
+
+    pub(super) fn park(&mut self, reader: Reader) {
+        self.parked.insert(reader.request.request_id, reader);
+    }
+
+    /// Begins a pass: raises the clock, and queues behind the intents that could commit below the read.
+    #[inline]
+    pub(super) fn meet_intents(
+        &mut self,
+        reader: &mut Reader,
+        intents: &Intents,
+        clock: &mut Clock,
+        ctx: &mut TxnContext,
+    ) -> Result<(), Refusal> {
+        clock.observe(reader.request.at);
+        if matches!(reader.request.pass, ReadPass::Alone | ReadPass::GuardCheck) {
+            reader.request.at = clock.reading();
+        }
+        let position = match reader.request.pass {
+            ReadPass::Second | ReadPass::Expiring(_) => reader.request.at,
+            ReadPass::GuardCheck => Timestamp(0),
+            ReadPass::Alone | ReadPass::First => clock.issue(),
+        };
+        ctx.outbox.note_read(position);
+        let blocking = locks_blocking(&reader.plan, position, intents, ctx);
+        if has_stuck_writer(&blocking, ctx.locks) {
+            coverage::reached("a read meets a stuck intent");
+            return Err(Refusal::Blocked);
+        }
+        let request_id = reader.request.request_id;
+        for id in &blocking {
+            ctx.locks.get_mut(id).expect("it is held").add_reader(position, request_id);
+        }
+        if !blocking.is_empty() {
+            self.lookups_due.push_back((clock.now() + ctx.tuning.lookup_delay, request_id));
+        }
+        reader.position = Some(position);
+        reader.blocked_by = blocking.len();
+        reader.locks = blocking;
+        Ok(())
+    }
+
+    /// Asks the anchors on behalf of each reader for which no Resolve has come in time.
+    pub fn look_up_intents(
+        &mut self,
+        jobs: &Jobs,
+        intents: &mut Intents,
+        clock: &Clock,
+        ctx: &mut TxnContext,
+    ) {
+        let now = clock.now();
+        while let Some((_, request_id)) = self.lookups_due.pop_front_if(|(due, _)| *due <= now) {
+            let Some(reader) = self.parked.get(&request_id).filter(|it| it.blocked_by > 0) else {
+                continue;
+            };
+            let position = reader.position.expect("a reader that is blocked has a position");
+            let contended =
+                reader.locks.iter().find_map(|id| jobs.contention(id, now, intents, ctx));
+            let message = ToCoordinator::Waiting { request_id, contended };
+            ctx.outbox.send(Effect::Reply { to: reader.request.from, message });
+
+            let mut writers = Vec::new();
+            for id in &reader.locks {
+                let lock = ctx.locks.get_mut(id).filter(|lock| lock.blocks_reader(position));
+                writers
+                    .extend(lock.into_iter().flat_map(|it| it.take_writers_to_look_up(position)));
+            }
+            for attempt in writers {
+                intents.look_up(attempt, clock, ctx);
+            }
+        }
+    }
+
+    /// One of the locks that a reader met is no longer in its way. Returns it if it is ready.
+    pub(super) fn unblock(&mut self, request_id: RequestId, position: Timestamp) -> Option<Reader> {
+        let reader = self.parked.get_mut(&request_id).expect("a reader leaves its locks' queues");
+        assert_eq!(reader.position, Some(position));
+        reader.blocked_by -= 1;
+        reader.is_ready().then(|| self.parked.remove(&request_id))?
+    }
+
+    /// One of the things that a reader [waits](Wait) for is ready. Returns it if it is ready too.
+    pub(super) fn resume(&mut self, request_id: RequestId) -> Option<Reader> {
+        let reader = self.parked.get_mut(&request_id)?;
+        reader.wait = reader.wait.and_then(Wait::after_waking);
+        reader.is_ready().then(|| self.parked.remove(&request_id))?
+    }
+
+    /// Refuses the readers that have run out of time, or that wait for a stuck intent.
+    pub fn sweep(&mut self, now: Instant, ctx: &mut TxnContext) {
+        let is_hopeless =
+            |reader: &Reader| reader.request.deadline <= now || reader.is_stuck(ctx.locks);
+        let hopeless = self.parked.iter().filter(|(_, reader)| is_hopeless(reader));
+        for request_id in hopeless.map(|(request_id, _)| *request_id).collect::<Vec<_>>() {
+            let reader = self.parked.remove(&request_id).expect("it was just found");
+            // A read that came with little time left may run out behind a writer that is healthy.
+            let is_stuck = reader.is_stuck(ctx.locks);
+            let refusal = if is_stuck { Refusal::Blocked } else { Refusal::Busy };
+            for id in &reader.locks {
+                ctx.locks.remove_reader(id, reader.position.unwrap_or_default(), request_id);
+            }
+            reader.refuse(refusal, ctx);
+        }
+    }
+}
+
+/// Hides what a guard check found on the keys that an intent may have changed already.
+pub(super) fn hide_unsettled(plan: &Plan, outputs: &mut RequestOutputs, locks: &LockTable) {
+    for (index, step, key) in plan.answered_steps() {
+        if locks.pending_write(key, step.op.field()).is_some() {
+            outputs[index] = Output::Nil;
+        }
+    }
+}
+
+/// The locks on what the plan reads whose holders could commit at or below `position`. An
+/// intent whose `Prepared` is still in the outbox is not among them, because the outbox will see
+/// to it that the attempt commits after this read.
+fn locks_blocking(
+    plan: &Plan,
+    position: Timestamp,
+    intents: &Intents,
+    ctx: &TxnContext,
+) -> Vec<LockId> {
+    let steps = plan.steps_with_keys();
+    let written = steps.filter_map(|(step, key)| ctx.locks.pending_write(key, step.op.field()));
+    let blocks = |id: &LockId| ctx.locks.get(id).is_some_and(|it| it.blocks_reader(position));
+    let mut blocking: Vec<_> = written.filter(blocks).collect();
+    if keyspace_ops(&plan.steps).next().is_some() {
+        blocking.extend(keys_in_doubt(plan, intents, ctx.cache).filter(blocks));
+    }
+    // A request may name one counter many thousands of times.
+    blocking.sort_unstable();
+    blocking.dedup();
+    blocking
+}
+
+/// The keys that an intent may create or delete, and that the plan counts or lists.
+fn keys_in_doubt(plan: &Plan, intents: &Intents, cache: &Cache) -> impl Iterator<Item = LockId> {
+    let ops: Vec<_> = keyspace_ops(&plan.steps).collect();
+    let requests = intents.values().flat_map(|intent| &intent.requests);
+    let in_doubt = requests.filter(move |request| {
+        let (id, key) = (request.lock.key, &cache[request.lock.key]);
+        let only_adds = matches!(request.mode, Mode::Add | Mode::Delegated);
+        request.lock.field.is_none()
+            && key.space == Space::Data
+            && !(only_adds && key.value != Value::Missing)
+            && ops.iter().any(|&op| steps::covers(op, id, cache))
+    });
+    in_doubt.map(|request| request.lock.clone())
+}
+
+fn has_stuck_writer(ids: &[LockId], locks: &LockTable) -> bool {
+    ids.iter().filter_map(|id| locks.get(id)).any(|it| it.has_stuck_holder(Mode::Read))
+}
