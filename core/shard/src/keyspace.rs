@@ -3,6 +3,7 @@
 pub mod clocks;
 pub mod expiry;
 pub mod gate;
+pub mod lifetimes;
 pub mod polled;
 pub mod scan;
 pub mod steps;

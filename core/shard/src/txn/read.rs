@@ -27,8 +27,8 @@ use crate::{
     eval::plan::{Limits, Plan, RequestOutputs},
     keyspace::{
         clocks::{Arrival, Arrived},
-        expiry,
-        steps::{self, keyspace_ops},
+        expiry, lifetimes,
+        steps::keyspace_ops,
     },
     mvcc::{cache::BlockedRequest, census::ReadPoint},
     wait::Halt,
@@ -155,7 +155,7 @@ impl Leader {
         let required_ack = reader.request.required_ack();
         let Reader { request: ReadRequest { from, request_id, at, .. }, plan, round, .. } = reader;
         let outputs = outputs.map(RequestOutputs::into_reply);
-        let lifetimes = steps::lifetimes(&plan, point, swept, &self.cache, clock);
+        let lifetimes = lifetimes::seen_by(&plan, point, swept, &self.cache, clock);
         let reading = ReadResult { at, newest, outputs, lifetimes, required_ack };
         let max_read_ts = self.txn_records.cover(at, &self.tuning, &mut self.outbox);
         let certain_after = match spans_shard {

@@ -49,7 +49,7 @@ pub struct Reader {
     /// The round that confirms this leader, if one is needed.
     pub(super) round: RoundId,
     pub(super) arrival: Arrival,
-    /// See [`ReadPoint::expired_through`].
+    /// See [`ReadPoint::expired_through`](crate::mvcc::census::ReadPoint::expired_through).
     pub(super) expired_through: Option<UnixMillis>,
     /// What will wake it, besides the locks that it has met.
     pub(super) wait: Option<Wait>,

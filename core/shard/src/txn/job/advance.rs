@@ -12,7 +12,7 @@ use crate::{
     Leader,
     context::context,
     eval::plan::{Limits, Plan},
-    keyspace::{clocks::Arrived, expiry, gate::Passage, steps},
+    keyspace::{clocks::Arrived, expiry, gate::Passage, lifetimes, steps},
     mvcc::{cache::BlockedRequest, census::ReadPoint},
     txn::context::txn_context,
     wait::{Halt, Wait},
@@ -190,7 +190,7 @@ impl Leader {
             return self.refuse(job, Refusal::Busy, clock);
         }
         let mut lifetimes =
-            steps::lifetimes(&job.plan, ReadPoint::NEWEST, swept, &self.cache, clock);
+            lifetimes::seen_by(&job.plan, ReadPoint::NEWEST, swept, &self.cache, clock);
         if let Task::Decide(decide) = &job.task {
             lifetimes.merge(decide.lifetimes);
             if lifetimes.is_torn() {
