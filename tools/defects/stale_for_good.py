@@ -1,8 +1,7 @@
 """A client streams small writes down one connection as fast as its node takes them, as a bulk load does. The node
 is paused for three seconds, and is then healthy. The writes that waited may be refused, but within ten seconds
 new ones must be taken again: pausing a node "may cost time" (README.md).
-Input is stale until its backlog is known to have ended (shell/server/src/clients/backlog.rs), and nothing tells
-such a stream from the backlog of late_huge_backlog.py. It held at dffd4bf. The control leaves out the pause."""
+Nothing but time tells such a stream from the backlog of late_huge_backlog.py. The control leaves out the pause."""
 
 import signal
 import socket

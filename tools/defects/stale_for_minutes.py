@@ -1,8 +1,7 @@
 """A shared connection carries two writes of 20 KB a second, on a link of 1 Mbit/s that it fills to a third. Its
 node is paused for three seconds, and is then healthy. The writes that waited may be refused, but within ten
 seconds new ones must be taken again, as in stale_for_good.py.
-The node cannot tell this input from the backlog of late_behind_proxy.py, and must not hang up on it, so it refuses
-its writes until it is quiet (shell/server/src/clients/backlog.rs). The control leaves out the pause."""
+Nothing but time tells this input from the backlog of late_behind_proxy.py. The control leaves out the pause."""
 
 import signal
 import socket

@@ -44,10 +44,10 @@
 | [resent-pipeline](resent-pipeline.md) | Once batches were kept within a shard, a long pipeline of plain writes outlasted its client's timeout, so with no fault go-redis made each write up to four times. |
 | [resent-whole-lines](resent-whole-lines.md) | A client that wrote its pipeline fifty commands at a time passed for a shared connection, was hung up on, and repeated its writes. |
 | [stale-after-handshake](stale-after-handshake.md) | A healthy node refused the first writes of a client that had taken two seconds over its TLS handshake, and said that it had stood still. |
-| [stale-among-many](stale-among-many.md) | The memory for withholding replies was shared among all of a node's connections, so among many idle ones a shared connection's callers never fell quiet, and were refused for good. |
+| [stale-among-many](stale-among-many.md) | After a pause, callers with more replies than the node could withhold had their writes refused without end. |
 | [stale-for-callers](stale-for-callers.md) | After a node had stood still, a connection that was shared by a few callers with long pipelines had every write refused for as long as it was busy. |
-| [stale-for-good](stale-for-good.md) | This bug is open: after a node has stood still, a connection that streams writes without IDs, and never waits, has them refused until it is idle for a moment or connects again. |
-| [stale-for-minutes](stale-for-minutes.md) | This bug is open: after a node has stood still, a connection that had much waiting and is never quiet for a second has its writes without IDs refused until it is quiet or connects again. |
+| [stale-for-good](stale-for-good.md) | After a pause, a connection that streamed writes without IDs had them refused without end. |
+| [stale-for-minutes](stale-for-minutes.md) | After a pause, a busy connection that was never quiet had its writes without IDs refused without end. |
 | [stream-after-pause](stream-after-pause.md) | After a standstill a session ran further commands while it was streaming a long line of history, which ended the node, and a stream now always holds them back. |
 | [stuck-on-cut-off-node](stuck-on-cut-off-node.md) | A stock cluster client that read and traded was never redirected, so it stayed with a node that was cut off. |
 | [write-after-moved](write-after-moved.md) | A connection that had been answered `MOVED` had its next write refused with `OVERLOADED`, although nothing was wrong with the cluster. |

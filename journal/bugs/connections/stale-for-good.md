@@ -1,6 +1,6 @@
 # A pause makes a node refuse a stream of writes until it stops
 
-This bug is open: after a node has stood still, a connection that streams writes without IDs, and never waits, has them refused until it is idle for a moment or connects again.
+After a pause, a connection that streamed writes without IDs had them refused without end. A backlog now expires after nine seconds, since a write without an ID that arrives late is within the fault model. The rest of this entry is from before that.
 
 **How it shows.** In `tools/defects/stale_for_good.py`, a client streams writes as fast as its node takes them. Ten seconds after a pause of three, the healthy node still refuses every one. The script is expected to fail.
 The same goes for [any other connection that is never quiet](stale-for-minutes.md).

@@ -252,9 +252,11 @@ impl Connection {
     fn review_backlog(&mut self, unit: usize, spare: usize) -> usize {
         let Connection { wire, session, backlog, .. } = self;
         backlog.take_if(|backlog| {
-            !wire.socket.is_readable()
-                && !wire.has_spooled_input()
-                && backlog.has_ended(wire.socket.received(), session, || wire.socket.inflow())
+            let received = wire.socket.received();
+            !wire.has_spooled_input()
+                && (backlog.has_expired(received, || wire.socket.has_input())
+                    || !wire.socket.is_readable()
+                        && backlog.has_ended(received, session, || wire.socket.inflow()))
         });
         let backlog = backlog.as_ref().filter(|_| !self.ended && !self.is_backed_up);
         let limit = backlog.map_or(unit, |it| it.output_limit(session, spare));

@@ -1,7 +1,7 @@
 //! Whether a connection's input may still be what its client sent while the node stood still.
 //!
 //! A socket holds one window. Any amount more may have waited behind that, in the client's kernel, and
-//! may take any time to arrive. So no count of bytes or of seconds ends a backlog. It ends only on
+//! may take any time to arrive. So a backlog ends early only on
 //! evidence that the client's kernel has had nothing left to send, of which there are two kinds.
 //!
 //! - All that had gathered in the socket was far less than its window, so nothing was held back.
@@ -10,12 +10,14 @@
 //!
 //! How the input is cut up is no evidence, since a proxy may hand on a backlog one command at a time.
 //! Nor is a connection that gives none ever closed, since its client might then repeat its writes.
+//! Its backlog [expires](Backlog::has_expired) instead. What comes later still is like any write that the
+//! network has delayed.
 
 use std::time::Duration;
 
 use tallyport_redis::{
     Session,
-    limits::{BUFFER_BYTES, MAX_IN_FLIGHT_BYTES},
+    limits::{BUFFER_BYTES, MAX_IN_FLIGHT_BYTES, MAX_REQUEST_BYTES},
 };
 
 use crate::net::socket::Inflow;
@@ -26,6 +28,8 @@ pub(super) const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 pub(super) const QUIET_LOOKS: u8 = 5;
 /// All replies may be withheld for so many looks after a standstill, which leaves them in time.
 const WITHHOLDING_LOOKS: u8 = 8;
+/// A backlog expires after so many, which is nine seconds. A megabyte takes eight on a link of 1 Mbit/s.
+const EXPIRY_LOOKS: u8 = 36;
 
 /// An *arrival* is what is read between two moments at which the socket is empty.
 #[derive(Default)]
@@ -36,6 +40,8 @@ pub(super) struct Backlog {
     is_first: bool,
     looks: u8,
     quiet_looks: u8,
+    /// How many bytes the socket had received when its time ran out.
+    received_by_expiry: Option<u64>,
 }
 
 impl Backlog {
@@ -47,6 +53,9 @@ impl Backlog {
     /// Takes a look at the socket, which has received so many bytes in all.
     pub fn note_look(&mut self, received: u64, has_input: bool) {
         self.looks = self.looks.saturating_add(1);
+        if self.looks == EXPIRY_LOOKS {
+            self.received_by_expiry = Some(received);
+        }
         let is_quiet = received == self.received && !has_input;
         self.quiet_looks = if is_quiet { self.quiet_looks.saturating_add(1) } else { 0 };
     }
@@ -69,6 +78,12 @@ impl Backlog {
         } else {
             usize::from(session.is_between_commands() && !session.is_waiting())
         }
+    }
+
+    /// Whether its time has run out, and all that the socket held by then has been read.
+    pub fn has_expired(&self, received: u64, has_input: impl FnOnce() -> bool) -> bool {
+        self.received_by_expiry
+            .is_some_and(|then| received - then > MAX_REQUEST_BYTES as u64 || !has_input())
     }
 
     /// Says whether the backlog has ended. The socket is empty, and has received so many bytes in all.

@@ -481,14 +481,13 @@ fn a_block_that_outgrows_the_clients_memory_is_refused_and_its_connection_goes_o
 
 #[test]
 fn a_block_that_outgrows_the_clients_memory_after_exec_is_refused_too() {
-    use tallyport_model::{Timestamp, step::Output};
+    use tallyport_model::{Blob, key_scan::KeyScan};
     use tallyport_redis::Moment;
 
     let mut node = Node::new(1 << 20);
-    let pairs: String = (0..1000).map(|number| format!(" k{number} v")).collect();
-    let counts = "DBSIZE\r\n".repeat(100);
-    let client =
-        converse(node.connect(), format!("MULTI\r\nMSET{pairs}\r\n{counts}EXEC\r\nPING\r\n"));
+    let names = Vec::from_iter((0..1000_i64).map(Blob::from));
+    let flushes = "FLUSHALL\r\n".repeat(100);
+    let client = converse(node.connect(), format!("MULTI\r\n{flushes}EXEC\r\nPING\r\n"));
     while !node.clients.connections.is_empty() {
         for (ticket, call) in node.calls_of_turn(Instant(0)) {
             let mut request = match call {
@@ -504,7 +503,9 @@ fn a_block_that_outgrows_the_clients_memory_after_exec_is_refused_too() {
                 request = *inner;
             }
             let answer = match request {
-                Request::KeyScan(_) => Answer::KeyScan(Default::default()),
+                Request::KeyScan(_) => {
+                    Answer::KeyScan(KeyScan { names: names.clone(), ..Default::default() })
+                }
                 Request::Read(steps) => {
                     Answer::Snapshot { at: Timestamp(1), outputs: vec![Output::Nil; steps.len()] }
                 }
@@ -609,16 +610,19 @@ fn writes_that_a_closed_window_held_back_during_a_standstill_are_refused() {
 
 #[test]
 fn so_are_those_whose_connection_waits_long_for_its_turn() {
-    let mut resumed = Resumed::with_backlog();
-    resumed.client.write_all(b"SET owner ann\r\n").unwrap();
-    while !resumed.node.clients.connections[0].wire.socket.has_input() {
-        std::thread::yield_now();
+    for (steps, has_expired) in [(80, false), (200, true)] {
+        let mut resumed = Resumed::with_backlog();
+        resumed.client.write_all(b"SET owner ann\r\n").unwrap();
+        while !resumed.node.clients.connections[0].wire.socket.has_input() {
+            std::thread::yield_now();
+        }
+        // Not even its event is collected.
+        resumed.wait(steps, 100);
+        resumed.sent += 15;
+        assert!(!resumed.runs(""));
+        resumed.wait(1, 1);
+        assert_eq!(resumed.runs("SET owner ann\r\n"), has_expired);
     }
-    // Not even its event is collected.
-    resumed.wait(100, 100);
-    resumed.sent += 15;
-    assert!(!resumed.runs(""));
-    assert!(!resumed.runs("SET owner ann\r\n"));
 }
 
 #[test]
@@ -682,16 +686,15 @@ fn a_connection_is_not_closed_for_what_is_withheld_from_it() {
     assert_eq!(resumed.node.clients.evicted, 0);
 }
 
-/// An expected failure: journal/bugs/connections/stale-among-many.md says why these callers never fall quiet.
 #[test]
-#[should_panic(expected = "some were let go")]
-fn replies_are_withheld_however_many_they_are_and_however_late_their_commands_come() {
-    let (mut many, mut late) = (Resumed::with_backlog(), Resumed::with_backlog());
-    for _ in 0..3 {
-        late.wait(9, 100);
-        assert!(!late.runs("SET owner ann\r\n"));
+fn callers_that_never_fall_quiet_are_refused_only_until_the_backlog_expires() {
+    let mut resumed = Resumed::with_backlog();
+    for _ in 0..17 {
+        resumed.wait(2, 250);
+        assert!(!resumed.runs(&"SET owner ann\r\n".repeat(100)));
     }
-    assert!(many.withholds(40) || late.withholds(4), "some were let go");
+    resumed.wait(2, 250);
+    assert!(resumed.runs("SET owner bob\r\n"));
 }
 
 #[test]
@@ -711,15 +714,16 @@ fn nothing_is_withheld_from_a_client_that_has_quit() {
 }
 
 #[test]
-fn a_backlog_that_arrives_in_whole_commands_is_neither_run_nor_hung_up_on() {
+fn a_backlog_that_arrives_in_whole_commands_is_refused_for_nine_seconds_and_never_hung_up_on() {
     for bytes in [3, 800, 2000] {
         let mut resumed = Resumed::with_backlog();
-        for _ in 0..100 {
-            resumed.wait(5, 100);
-            assert!(!resumed.runs(&format!("SET owner {}\r\n", "a".repeat(bytes))), "{bytes}");
+        let write = format!("SET owner {}\r\n", "a".repeat(bytes));
+        for _ in 0..17 {
+            resumed.wait(2, 250);
+            assert!(!resumed.runs(&write), "{bytes}");
         }
-        assert_eq!(resumed.node.clients.connection_count(), 1);
-        assert!(resumed.runs("TXN id SET owner bob\r\n"));
+        resumed.wait(2, 250);
+        assert!(resumed.runs(&write), "{bytes}");
     }
 }
 
