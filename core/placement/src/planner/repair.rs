@@ -8,7 +8,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use tallyport_model::{
-    GroupId, HashMap, NodeId, ReplicaId, coverage,
+    GroupId, HashMap, HashSet, NodeId, ReplicaId, coverage,
     disk::Membership,
     placement::{Assignment, Role},
 };
@@ -39,8 +39,17 @@ pub(super) fn repair(
     map_store: &mut MapStore,
     tuning: &Tuning,
 ) -> BTreeSet<NodeId> {
-    let active =
-        cluster_load.node_loads.iter().filter(|node_load| node_load.role == Role::Active).count();
+    let active = cluster_load.node_loads.iter().filter(|node_load| node_load.role == Role::Active);
+    // A node that has just lost its disk is a member twice over, at one address.
+    let heard_within = |limit| {
+        let heard = active.clone().filter(|it| it.silence < limit);
+        let addresses = heard.filter_map(|it| Some(&map_store.draft().profile(it.node)?.peer));
+        addresses.collect::<HashSet<_>>().len()
+    };
+    // The map's group takes more than three voters only from nodes that are up, since a fourth makes it
+    // weaker until it has a fifth. It gives up a dead one for which there is no other node.
+    let nodes = heard_within(tuning.down_timeout).max(active.clone().count().min(layout::REPLICAS));
+    let living = heard_within(tuning.dead_timeout);
     let mut needs = Vec::new();
     for (&group, assignment) in &map_store.draft().groups {
         let Some(state) = cluster_load.state(group) else { continue };
@@ -58,7 +67,7 @@ pub(super) fn repair(
                 .filter(must_be_replaced)
                 .map(|it| (group, state.leader, Some(it))),
         );
-        if assignment.target.len() < layout::replicas_wanted(group, active) {
+        if assignment.target.len() < layout::replicas_wanted(group, nodes) {
             needs.push((group, state.leader, None));
         }
     }
@@ -86,7 +95,7 @@ pub(super) fn repair(
                 let to = node_load.node;
                 start_move(cluster_load, map_store, group, leader, replaced, to);
             }
-            (None, Some(replaced)) if assignment.target.len() > layout::REPLICAS.max(active) => {
+            (None, Some(replaced)) if assignment.target.len() > layout::REPLICAS.max(living) => {
                 coverage::reached("placement: the map's group shrinks");
                 withdraw(cluster_load, map_store, group, replaced, None);
             }

@@ -20,7 +20,7 @@ use crate::{
 /// The recovering replica's side.
 impl Group {
     pub(super) fn begin_recovery(&mut self, has_evidence: bool, is_trusted: bool) {
-        let is_in_doubt = self.doubt().is_some();
+        let is_in_doubt = self.doubt().is_some() || self.ctx.tuning.is_run_unrecorded;
         let mut recovery = Recovery::new(&mut self.ctx, has_evidence, is_trusted, is_in_doubt);
         if self.is_rolled_back
             && self.incarnations.known(self.ctx.replica) > self.incarnations.own()
@@ -46,16 +46,49 @@ impl Group {
 
     /// Whether this replica takes part in its group, and if not, why.
     pub fn participation(&self) -> Participation {
-        self.disk_status.participation(&self.ctx)
+        match self.disk_status.participation(&self.ctx) {
+            // It is the map's group that an operator must see to, and not this one.
+            Participation::Waiting if self.doubt() == Some(DiskDoubt::Unrecorded) => {
+                Participation::Verifying
+            }
+            participation => participation,
+        }
     }
 
     /// What speaks against this replica's disk, beyond a lack of evidence.
     pub fn doubt(&self) -> Option<DiskDoubt> {
         let sites = self.ctx.tuning.site.zip(self.site);
         let has_moved = sites.is_some_and(|(present, former)| present.is_move_from(former));
+        let is_unrecorded =
+            self.ctx.tuning.is_run_unrecorded && self.disk_status.recovery().is_some();
         self.is_rolled_back
             .then_some(DiskDoubt::RolledBack)
             .or(has_moved.then_some(DiskDoubt::Moved))
+            .or(is_unrecorded.then_some(DiskDoubt::Unrecorded))
+    }
+
+    /// The shard map has recorded this run of the node, so no later one began from a copy of the disk.
+    pub fn note_run_recorded(&mut self) {
+        let was_only_doubt = self.doubt() == Some(DiskDoubt::Unrecorded);
+        self.ctx.tuning.is_run_unrecorded = false;
+        if let Some(recovery) = self.disk_status.recovery_mut() {
+            if was_only_doubt {
+                recovery.end_doubt();
+            }
+            self.wants_turn = true;
+            self.ask_witnesses();
+        }
+    }
+
+    /// The node's last run, which had this evidence, stopped cleanly and left the disk as it is now. No
+    /// other copy of the disk will be told so, and none has that evidence and will be let use it.
+    pub fn honour_seal(&mut self, evidence: u64) {
+        if self.former_evidence == Some(evidence)
+            && !self.is_rolled_back
+            && let Some(recovery) = self.disk_status.recovery_mut()
+        {
+            recovery.note_sealed();
+        }
     }
 
     /// Records that the replica's move is over, if it has moved.
@@ -159,6 +192,14 @@ impl Group {
                 self.end_silence(self.incarnations.own());
                 self.disk_status = DiskStatus::Verified;
             }
+            NextStep::FinishOnSeal => {
+                coverage::reached("replication: took part on the seal of a clean stop");
+                self.end_silence(self.incarnations.own());
+                self.disk_status = DiskStatus::Verified;
+                self.writer.mark_record_stale();
+            }
+            // The map has refused this disk, or will. If it took part, the right one could not be put back.
+            NextStep::Claim if self.is_rolled_back && self.ctx.tuning.is_run_unrecorded => {}
             NextStep::Claim => self.claim_incarnation(false),
             NextStep::ClaimAgain => self.claim_incarnation(true),
             NextStep::ResumeAs(incarnation) => self.end_silence(incarnation),
@@ -181,6 +222,7 @@ impl Group {
         let Some(recovery) = self.disk_status.recovery_mut() else { return };
         let incarnation = self.incarnations.next(self.ctx.replica);
         recovery.claim(&mut self.ctx, incarnation, is_fenced);
+        self.former_evidence = None;
         self.raise_incarnation(self.ctx.replica, incarnation);
         self.ask_witnesses();
     }
@@ -270,7 +312,7 @@ impl Group {
         let membership = knows_voters.then(|| Box::new(self.ctx.membership.clone()));
         // What this replica has yet to apply may be its own promotion.
         let electable = self.is_electable() || !knows_voters;
-        let credibility = match self.disk_status.credibility() {
+        let credibility = match self.disk_status.credibility(&self.ctx) {
             Credibility::Unverified if self.doubt().is_some() => Credibility::InDoubt,
             credibility => credibility,
         };
