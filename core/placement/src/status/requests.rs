@@ -7,7 +7,7 @@ use std::{cell::LazyCell, collections::BTreeMap, mem, sync::Arc, time::Duration}
 
 use bytes::Bytes;
 use tallyport_model::{
-    Instant, NodeId,
+    HashSet, Instant, NodeId,
     placement::{AdminAnswer, AdminRequest, Message, NodeReport, ShardMap},
     request::Ticket,
 };
@@ -23,6 +23,8 @@ const MAX_WAITING: usize = 1024;
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 /// How often a silent node is asked, in case a message was lost.
 const MAX_SENDS: u32 = 3;
+/// How long a leader transfer is given to end, before a round that may have met one is repeated.
+const REPEAT_DELAY: Duration = Duration::from_millis(20);
 /// A cluster of this size or more gets twice the time, since connections have to be opened.
 const LARGE_CLUSTER: u32 = 1000;
 
@@ -50,9 +52,28 @@ struct Round {
     silent: usize,
     sends: u32,
     send_at: Instant,
+    is_repeat: bool,
 }
 
 impl Round {
+    /// Starts again, once, if every node has answered but some group has no leader. That leader may have
+    /// answered just after it handed over, and its successor just before.
+    fn repeat_if_leaderless(&mut self, now: Instant) -> bool {
+        let replicas = self.reports.values().flatten().flat_map(|(report, _)| &report.replicas);
+        let led: HashSet<_> =
+            replicas.filter(|it| it.leading.is_some()).map(|it| it.group).collect();
+        let repeats = self.asks_all
+            && self.silent == 0
+            && !self.is_repeat
+            && led.len() < self.map.groups.len();
+        if repeats {
+            self.reports.values_mut().for_each(|report| *report = None);
+            (self.silent, self.sends, self.send_at) = (self.reports.len(), 0, now + REPEAT_DELAY);
+            self.is_repeat = true;
+        }
+        repeats
+    }
+
     fn answer(&self, readiness: &mut ReadinessCheck, now: Instant, out: &mut Outbox) {
         let Round { map, reports, .. } = self;
         let overview = LazyCell::new(|| status::overview(map, reports));
@@ -149,11 +170,12 @@ impl StatusRequests {
                 silent,
                 sends: 0,
                 send_at: now,
+                is_repeat: false,
             };
             self.rounds.insert(self.last_round, call);
         }
         self.rounds.retain(|&number, call| {
-            if now < call.send_at {
+            if now < call.send_at || call.repeat_if_leaderless(now) {
                 return true;
             }
             if call.sends == MAX_SENDS {
