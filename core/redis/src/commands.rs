@@ -11,6 +11,7 @@ mod hashes;
 pub mod history;
 mod introspection;
 mod keys;
+mod random_key;
 pub mod scans;
 pub mod server;
 mod sets;

@@ -108,6 +108,11 @@ pub enum ReplyFormat {
     /// The sum of this many integers.
     Sum(usize),
     Listing(Box<Listing>),
+    /// One of the keys, or nil.
+    OneOf {
+        listing: Box<Listing>,
+        seed: u64,
+    },
 }
 
 #[cfg(test)]
@@ -146,7 +151,9 @@ impl ReplyFormat {
             | ReplyFormat::Shared { sets: count, .. }
             | ReplyFormat::Population { read: count, .. } => *count,
             ReplyFormat::Keys { names, .. } => names.len(),
-            ReplyFormat::Listing(listing) => listing.names.len().saturating_add(listing.shards),
+            ReplyFormat::Listing(listing) | ReplyFormat::OneOf { listing, .. } => {
+                listing.names.len().saturating_add(listing.shards)
+            }
             ReplyFormat::Lcs(_) | ReplyFormat::Slice { .. } | ReplyFormat::Page { .. } => 2,
             _ => 1,
         }
@@ -235,6 +242,7 @@ impl ReplyFormat {
                 );
             }
             ReplyFormat::Listing(listing) => listing.reply(outputs, replies),
+            ReplyFormat::OneOf { listing, seed } => listing.reply_with_one(*seed, outputs, replies),
             ReplyFormat::Sum(_) => {
                 replies.integer(outputs.iter().map(integer).fold(0, i64::saturating_add));
             }

@@ -7,12 +7,15 @@
 use tallyport_model::{
     Blob, Slot, collections,
     key_scan::{CROWDED_COUNT, Cursor, KeyScan, Scope},
-    step::{KeyspaceOp, Kind, Op, Output, ReadOp},
+    step::{KeyspaceOp, Kind, Op, ReadOp},
 };
 
-use super::command::{
-    Command, Keys,
-    Run::{Read, Write},
+use super::{
+    command::{
+        Command, Keys,
+        Run::{Read, Write},
+    },
+    random_key,
 };
 use crate::{
     error::{Limit, Result, SYNTAX},
@@ -32,7 +35,8 @@ pub const COMMANDS: &[Command] = &[
     ),
     Command::new("keys", 2, Keys::None, Read(keys))
         .doc("pattern", "Returns the keys that fit a pattern, in a small database."),
-    Command::new("randomkey", 1, Keys::None, Read(randomkey)).doc("", "Returns a random key."),
+    Command::new("randomkey", 1, Keys::None, Read(random_key::compile))
+        .doc("", "Returns a random key."),
     Command::new("dbsize", 1, Keys::None, Read(dbsize)).doc("", "Counts the keys."),
     Command::new("flushall", -1, Keys::None, Write(flushall))
         .doc("[ASYNC | SYNC]", "Deletes every key of a small database, in one transaction."),
@@ -54,9 +58,6 @@ pub fn reply_without_keys(name: &str, arguments: Arguments) -> Option<ReplyForma
         _ => None,
     }
 }
-
-/// How many keys `RANDOMKEY` chooses among.
-const RANDOM_CHOICE: u32 = 16;
 
 struct Options<'a> {
     /// Missing if it is past any that was ever given out.
@@ -98,7 +99,7 @@ pub fn slice(kind: Kind, arguments: Arguments, plan: &mut Plan) -> Result<ReplyF
 }
 
 /// The keys that may exist from `from` on, after the steps so far, and where to go on.
-fn candidates(from: Cursor, count: u32, plan: &mut Plan) -> Result<KeyScan> {
+pub(super) fn candidates(from: Cursor, count: u32, plan: &mut Plan) -> Result<KeyScan> {
     let mut key_scan = plan.key_scan(Scope::Names { from, count })?;
     // A scan for many keys has room for more at one cursor, and takes its turn among the large reads.
     if key_scan.next == Some(from) && count < CROWDED_COUNT {
@@ -128,7 +129,12 @@ fn afford(key_scan: &KeyScan, plan: &mut Plan) -> Result {
 }
 
 /// Asks what each of the keys that fit the pattern holds, and which others the scan has missed.
-fn list(from: Cursor, mut key_scan: KeyScan, pattern: &[u8], plan: &mut Plan) -> Result<Listing> {
+pub(super) fn list(
+    from: Cursor,
+    mut key_scan: KeyScan,
+    pattern: &[u8],
+    plan: &mut Plan,
+) -> Result<Listing> {
     let compiled = Pattern::new(pattern)?;
     key_scan.names.retain(|name| compiled.matches(name));
     afford(&key_scan, plan)?;
@@ -155,32 +161,6 @@ fn keys(arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let pattern = &arguments[0];
     Pattern::new(pattern)?;
     Ok(ReplyFormat::Listing(Box::new(list(Cursor(0), everything(plan)?, pattern, plan)?)))
-}
-
-/// One of the first few keys after a random place, or failing that after the start.
-fn randomkey(_: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
-    let seed = plan.seed()?;
-    for start in [seed as u32 % Cursor::LIMIT, 0] {
-        let (mut next, mut count) = (Some(Cursor(start)), RANDOM_CHOICE);
-        while let Some(from) = next {
-            let mut names;
-            KeyScan { names, next, .. } = candidates(from, count, plan)?;
-            if !names.is_empty() {
-                plan.afford(names.len(), names.iter().map(|name| name.len()).sum())?;
-                let reads = names.iter().map(|name| (&**name, Op::Exists { field: None }));
-                let mut found = plan.consult(reads.collect())?.into_iter();
-                names.retain(|_| found.next() == Some(Output::Integer(1)));
-            }
-            if !names.is_empty() {
-                return Ok(ReplyFormat::Echo(
-                    names.swap_remove((seed >> 32) as usize % names.len()),
-                ));
-            }
-            // These were all deleted a moment ago, and many more may have been.
-            count = MAX_SCAN_COUNT.min(count * 8);
-        }
-    }
-    Ok(ReplyFormat::Nil)
 }
 
 fn dbsize(_: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {

@@ -1,4 +1,4 @@
-//! The reply to `KEYS` or `SCAN`.
+//! The reply to `KEYS`, `SCAN` or `RANDOMKEY`.
 
 use std::collections::BTreeMap;
 
@@ -26,17 +26,36 @@ pub struct Listing {
 
 impl Listing {
     pub fn reply(&self, outputs: &[Output], replies: &mut Replies) {
-        let pattern = match Pattern::new(&self.pattern) {
-            Ok(pattern) => pattern,
-            Err(error) => return replies.error(error),
-        };
+        match Pattern::new(&self.pattern) {
+            Ok(pattern) => {
+                let keys = self.kinds(outputs, |name| pattern.matches(name));
+                reply(keys.into_iter(), self.kind, self.next, replies);
+            }
+            Err(error) => replies.error(error),
+        }
+    }
+
+    pub fn reply_with_one(&self, seed: u64, outputs: &[Output], replies: &mut Replies) {
+        let mut keys = self.kinds(outputs, |_| true);
+        keys.retain(|_, kind| *kind != Kind::Missing as i64);
+        match keys.keys().nth((seed % keys.len().max(1) as u64) as usize) {
+            Some(name) => replies.bulk(name),
+            None => replies.nil(),
+        }
+    }
+
+    /// The kind of each proposed key, and of each other one that fits.
+    fn kinds<'a>(
+        &'a self,
+        outputs: &'a [Output],
+        fits: impl Fn(&[u8]) -> bool,
+    ) -> BTreeMap<&'a [u8], i64> {
         let (kinds, created) = outputs.split_at(self.names.len());
-        let created = created.iter().flat_map(pairs).filter(|(name, _)| pattern.matches(name));
+        let created = created.iter().flat_map(pairs).filter(|(name, _)| fits(name));
         let created =
             created.filter_map(|(name, kind)| Some((name, tallyport_model::integer(kind)?)));
         let proposed = self.names.iter().map(|name| &**name).zip(kinds.iter().map(integer));
-        let keys: BTreeMap<_, _> = proposed.chain(created).collect();
-        reply(keys.into_iter(), self.kind, self.next, replies);
+        proposed.chain(created).collect()
     }
 }
 

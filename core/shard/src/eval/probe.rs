@@ -21,11 +21,13 @@ use crate::{
     row_keys::FieldKey,
 };
 
-/// A window holds so many rows on average. One in a million holds more than there are ranks.
-const WINDOW_ROWS: u64 = 4;
-const RANKS: u64 = 16;
+/// A window holds so many rows on average. One in 100,000 holds more than there are ranks.
+const WINDOW_ROWS: u64 = 2;
+const RANKS: u64 = 10;
+/// A probe loads at most so many rows at a time, or one if values are long.
+const PAGE_ROWS: u64 = 4;
 /// About how many rows are loaded for each hit.
-const ROWS_PER_HIT: u64 = RANKS / WINDOW_ROWS * RANKS / 2;
+const ROWS_PER_HIT: u64 = RANKS / WINDOW_ROWS * PAGE_ROWS;
 /// So many rows are measured to learn how densely they lie, unless their values are longer than this.
 const MEASURED_ROWS: usize = 32;
 const MAX_MEASURED_BYTES: usize = 4 << 10;
@@ -42,9 +44,15 @@ pub fn rows_loaded(count: u64, value: &Value) -> u64 {
         many if many > MAX_HITS.get() && value.fields() > MAX_LISTED.get() => {
             count.saturating_mul(2)
         }
-        _ if has_long_values(value) => count.saturating_mul(ROWS_PER_HIT / 2),
-        _ => count.saturating_add(1).saturating_mul(ROWS_PER_HIT),
+        _ if has_long_values(value) => count.saturating_mul(ROWS_PER_HIT),
+        _ => count.saturating_mul(ROWS_PER_HIT).saturating_add(MEASURED_ROWS as u64),
     }
+}
+
+/// Whether it is cheaper to load a collection whole than to load the probes for so many fields.
+pub fn loads_whole(count: u64, value: &Value) -> bool {
+    value.fields() <= MAX_LISTED.get()
+        && value.fields() as u64 <= count.saturating_mul(ROWS_PER_HIT)
 }
 
 fn has_long_values(value: &Value) -> bool {
@@ -112,7 +120,10 @@ impl<'a> Prober<'a> {
             let (from, until) = (end.saturating_sub(width), end.min(FieldKey::END));
             let (skipped, limit, page) = match takes_runs {
                 true => (0, usize::MAX, 2 * rows as usize + 2),
-                false => (rank as usize, rank as usize + 1, rank as usize + 1),
+                false if has_long_values(&self.overlay.value) => {
+                    (rank as usize, rank as usize + 1, 1)
+                }
+                false => (rank as usize, rank as usize + 1, PAGE_ROWS as usize),
             };
             let found = self.rows(from, until, limit, page)?.unwrap_or_default();
             let hits = found.into_iter().skip(skipped).filter(|(_, name)| seen.insert(*name));
@@ -124,7 +135,9 @@ impl<'a> Prober<'a> {
     /// The usual distance between rows, unless some are missing. It is less than the collection's size
     /// suggests if a scan has been removing members, since that empties the places in order.
     fn gap(&mut self, size: u64) -> Result<Option<u64>, Reason> {
-        let average = FieldKey::END / size;
+        // The size is rounded, so that a step's windows stay put while the steps before it are loading.
+        let unit = (size.next_power_of_two() / 16).max(1);
+        let average = FieldKey::END / size.next_multiple_of(unit);
         let start = self.random.u64(..FieldKey::END);
         for from in [start, 0].into_iter().filter(|_| !has_long_values(&self.overlay.value)) {
             let Some(rows) = self.rows(from, FieldKey::END, MEASURED_ROWS, MEASURED_ROWS)? else {
@@ -161,7 +174,7 @@ impl<'a> Prober<'a> {
             found.extend(value.map(|_| (place, name)));
         }
         if found.len() < limit && known.place < until {
-            self.missing.push(Part::page(known, page.saturating_sub(found.len())));
+            self.missing.push(Part::page(known, page.min(limit - found.len())));
             return Ok(None);
         }
         Ok(Some(found))

@@ -99,16 +99,19 @@ fn a_draw_or_a_slice_of_a_large_set_loads_a_few_members() {
     );
     assert_eq!(names(&run(&mut harness, [("d", sample)])[0]).len(), 5);
     assert_eq!(names(&run(&mut harness, slice(Kind::Set, 1 << 31, 10))[1]).len(), 10);
-    assert_eq!((harness.shard('d').loaded_bytes, harness.report('d').cached_bytes), (0, 0));
+    assert!(harness.shard('d').loaded_bytes < 5000 && harness.report('d').cached_bytes < 40_000);
 }
 
 #[test]
-fn a_block_of_a_thousand_pops_loads_about_a_thousand_members() {
-    let mut harness = with_set(Harness::new());
-    let pops =
-        run(&mut harness, (0..1000).map(|seed| ("d", edit(WriteOp::Draw { count: 1, seed }))));
-    assert_eq!(pops.iter().flat_map(names).collect::<BTreeSet<_>>().len(), 1000);
-    assert_eq!(harness.shard('d').loaded_bytes, 0);
+fn a_block_of_pops_loads_a_few_dozen_members_for_each_or_else_the_set_once() {
+    for (count, most) in [(100, 150_000), (1000, 420_000)] {
+        let mut harness = with_set(Harness::new());
+        let pops =
+            run(&mut harness, (0..count).map(|seed| ("d", edit(WriteOp::Draw { count: 1, seed }))));
+        assert_eq!(pops.iter().flat_map(names).collect::<BTreeSet<_>>().len() as u64, count);
+        let loaded = harness.shard('d').loaded_bytes;
+        assert!(loaded < most, "{count} pops loaded {loaded} bytes");
+    }
 }
 
 #[test]
@@ -247,9 +250,10 @@ fn a_successor_pops_the_members_that_the_intent_returned() {
 fn a_hash_of_a_few_long_values_is_scanned_and_drawn_from_a_few_at_a_time() {
     let mut harness = Harness::new();
     set_long(&mut harness, "d.", 60);
-    assert_eq!(harness.run("DRAW d 1"), "1-fields");
     assert_eq!(names(&run(&mut harness, slice(Kind::Hash, 0, 10))[1]).len(), 3);
-    assert_eq!(harness.shard('d').loaded_bytes, LONG);
+    assert!(harness.shard('d').loaded_bytes < 6 * LONG);
+    assert_eq!(harness.run("DRAW d 1"), "1-fields");
+    assert!(harness.shard('d').loaded_bytes < 30 * LONG);
 }
 
 #[test]

@@ -476,7 +476,7 @@ pub fn is_deleted_whole(id: KeyId, in_bulk: bool, cache: &Cache) -> bool {
 
 /// Whether the steps that draw from the key find out for themselves which rows they need.
 fn is_probed(id: KeyId, draws: &Draws, cache: &Cache) -> bool {
-    cache.is_huge(id) && !draws.is_stretch
+    cache.is_huge(id) && !draws.is_stretch && !probe::loads_whole(draws.count, &cache[id].value)
 }
 
 /// How many fields the key's stretch has, if it has one.
