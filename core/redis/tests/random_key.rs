@@ -55,8 +55,9 @@ fn draw(names: impl Iterator<Item = String>, times: u64) -> BTreeMap<Vec<u8>, f6
 #[test]
 fn every_key_is_as_likely_as_any_other() {
     for (keys, is_tagged) in [(100, false), (300, true), (1200, false)] {
-        let name = |it| if is_tagged { format!("{{{}}}{it}", it.min(5)) } else { format!("k{it}") };
-        let counts = draw((0..keys).map(|it: u64| name(it)), 15 * keys);
+        let name =
+            |it: u64| if is_tagged { format!("{{{}}}{it}", it.min(5)) } else { format!("k{it}") };
+        let counts = draw((0..keys).map(name), 15 * keys);
         let chi_square: f64 = counts.values().map(|count| (count - 15.0).powi(2) / 15.0).sum();
         assert_eq!(counts.len() as u64, keys);
         assert!(

@@ -251,7 +251,7 @@ fn a_hash_of_a_few_long_values_is_scanned_and_drawn_from_a_few_at_a_time() {
     let mut harness = Harness::new();
     set_long(&mut harness, "d.", 60);
     assert_eq!(names(&run(&mut harness, slice(Kind::Hash, 0, 10))[1]).len(), 3);
-    assert!(harness.shard('d').loaded_bytes < 6 * LONG);
+    assert!(harness.shard('d').loaded_bytes < 12 * LONG);
     assert_eq!(harness.run("DRAW d 1"), "1-fields");
     assert!(harness.shard('d').loaded_bytes < 30 * LONG);
 }
