@@ -84,6 +84,9 @@ pub fn choose(
     }
 }
 
+/// A row's place and name.
+type Row<'a> = (u64, &'a [u8]);
+
 struct Prober<'a> {
     overlay: &'a Overlay,
     key: &'a Key,
@@ -151,7 +154,7 @@ impl<'a> Prober<'a> {
         Ok(Some(average))
     }
 
-    /// The places and names of the first `limit` rows between two places, unless some are not in
+    /// The first `limit` rows between two places, unless some are not in
     /// memory. It then asks for a page of so many.
     fn rows(
         &mut self,
@@ -159,7 +162,7 @@ impl<'a> Prober<'a> {
         until: u64,
         limit: usize,
         page: usize,
-    ) -> Result<Option<Vec<(u64, &'a [u8])>>, Reason> {
+    ) -> Result<Option<Vec<Row<'a>>>, Reason> {
         let start = FieldKey::at(from);
         let known = self.overlay.known_until(self.key, &start);
         let is_known = |place, name: &[u8]| (place, name) < (known.place, &*known.name);
