@@ -31,6 +31,8 @@ A kind for tests could have been a Cargo feature, but the whole workspace would 
 That took some care. The cache counts the size of an undo entry, so four more bytes for the place would have changed when keys are evicted. The growth of a field is packed into one integer to make room.
 The ladder, a kind that only tests have, goes through cold loads, intents, pins, history, backup and restore, and is compared with a model through evictions, elections and transfers.
 
+A simulated `peak` takes [about 0.5% more instructions](leader-parts.md).
+
 **What went wrong.** The first trial run was charged to the turn's budget, and a request was deferred if the budget was spent *after* it had loaded. So a request whose trial alone spent the budget was deferred for ever, and its client got `OVERLOADED`.
 The comparison with the model found that in its fourth seed, which had a small budget. Such a request asks for its turn before it loads. Not charging the trial would have let any number of them into one turn.
 

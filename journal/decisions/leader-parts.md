@@ -29,5 +29,16 @@ A wait for a lock is not in the enum, since the lock table has it, and a reader 
 
 **How it was checked.** After each step, 128 replays of the simulator printed the same bytes as before it. Eight of them lose a majority. Four overload seeds, which crowd the queues of hot keys, gave the same figures before and after the last step.
 
+**What it cost.** The machine was too busy to time real nodes, so Cachegrind counted the instructions of `simulate messages --nodes 3 --workers 2 --rate 5000 --players 20000 --length 600`, which runs `peak` on the core. The counts include the simulator, and leave out sockets and disks.
+
+| step | millions of instructions before | after | change |
+|---|--:|--:|--:|
+| [kinds of collection](collection-kinds.md), and the first step here, with LTO | 4,292 | 4,321 | +0.7% |
+| the same, once a plan's overlays were not moved after they were fitted to their keys | 4,292 | 4,314 | +0.5% |
+| the second step here, in the `simulation` profile | 5,436 | 5,438 | +0.03% |
+
+Most of what is left belongs to the kinds: making overlays in a function of their own, looking for ordered steps while loading, and finding a field by its place. I had expected the contexts to show, since each is built on the stack for a call. They hardly do.
+Without LTO, changes in inlining moved single functions by more than the whole difference.
+
 **What went wrong.** 56 planted bugs had to follow their code into another file, and a script moved each to whichever file then had its text. Four landed on another place with the same text, where they would have proved the wrong thing, and one no longer compiled.
 `scripts/mutants --check` only looks for the text, so it passed. Reading the list of moves found the first kind. Compiling the crate with nearly all of its planted bugs at once found the second, in a few seconds.

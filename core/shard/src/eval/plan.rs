@@ -308,7 +308,9 @@ impl Plan {
         mut spent: Spent,
         chosen: impl Fn(&Step, KeyId) -> bool,
     ) -> Result<(Evaluation, Vec<Output>), StepError> {
-        let (mut overlays, mut outputs, mut size) = (self.overlays(cache), Vec::new(), 0);
+        let mut overlays = self.overlays(cache);
+        self.fit_to_keys(&mut overlays, cache);
+        let (mut outputs, mut size) = (Vec::new(), 0);
         let steps = self.steps.iter().zip(&self.places);
         for (step, &place) in steps.filter(|&(step, &it)| chosen(step, self.keys[it as usize])) {
             let fault = |reason| StepError { reason, position: step.position };
@@ -337,12 +339,10 @@ impl Plan {
         Ok((evaluation, outputs))
     }
 
-    /// The newest value of each key, ready for the steps.
+    /// The newest value of each key. The caller fits them to their keys in place, as they are large to move.
     #[inline]
     fn overlays(&self, cache: &Cache) -> Overlays {
-        let mut overlays = self.keys.iter().map(|&key| Overlay::of(&cache[key])).collect();
-        self.fit_to_keys(&mut overlays, cache);
-        overlays
+        self.keys.iter().map(|&key| Overlay::of(&cache[key])).collect()
     }
 
     /// Tells each overlay what was not loaded of its key.

@@ -350,6 +350,7 @@ impl Loader<'_> {
         }
         let is_replay = matches!(limits, Limits::Replay);
         let (mut overlays, mut spent) = (self.plan.overlays(cache), Spent::new(is_replay));
+        self.plan.fit_to_keys(&mut overlays, cache);
         let (mut asked, mut bytes) = (HashSet::default(), 0);
         for (step, place, _) in self.needs_from(0) {
             let id = self.plan.keys[place];
