@@ -3,6 +3,7 @@ for masters. redis-py takes one among three nodes and two among six. The same mu
 that asks every leader, and after the node that answers for all keys has died and come back."""
 
 import redis
+
 from rig import Cluster, eventually, judge, require
 
 WALLETS = 500
