@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Blob, ClusterId, GroupId, NodeId, ReplicaId,
-    replication::{KnownIncarnations, TERMS_PER_GENERATION},
+    replication::KnownIncarnations,
     rows::{Query, Row},
 };
 
@@ -116,8 +116,8 @@ pub struct DiskVerification {
     pub is_diverged: bool,
     /// The disk is known to have lost synced writes, and the replica has yet to make up for them.
     pub is_rolled_back: bool,
-    /// The latest forks in the group's history that the log itself may no longer show.
-    pub forks: Vec<Fork>,
+    /// Nothing reads this, and it is written empty. It keeps its place in the stored record.
+    pub unused: Vec<Cut>,
     /// Where the replica last took part, or was made.
     pub site: Option<Site>,
     /// An operator has salvaged the log since the replica last ran, and so knows what it has lost.
@@ -156,64 +156,29 @@ impl Site {
     pub fn is_move_from(self, former: Site) -> bool {
         self.cluster == former.cluster && self != former
     }
-
-    /// Whether the files are a copy of those that ran at `former`, and so may be of any age.
-    pub fn is_copy_from(self, former: Site) -> bool {
-        self.cluster == former.cluster && self.files != former.files
-    }
 }
 
-/// A place where a group's log went on from a disk that an operator had trusted. If that disk was
-/// old, a replica that was away holds another history from here on.
-///
-/// Forks are ordered by term, since a later one may go on from an earlier place, on an older copy.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Fork {
-    /// The term of the first entry after the fork, which is above every term of the other history.
+/// The place in its source's log from which a rebuilt group went on. A replica that took no part in the
+/// rebuild may hold entries beyond it, and those may have been acknowledged.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    /// The term in which the group was rebuilt, which is above every earlier term.
     pub term: u64,
-    /// The last entry before it.
+    /// The last entry that the group kept.
     pub last: Position,
 }
 
-impl Fork {
-    /// A trusted disk leaps to the first half of a block of this many terms, or to the second half if
-    /// it is known to be old or a copy. So the log itself tells every replica which it was.
-    pub const TERMS_PER_BLOCK: u64 = 1 << 11;
-
-    /// A trusted disk skips at least this many terms, which is more than it can have forgotten. It is
-    /// far less than the leap of a recovery's term.
-    pub const SKIPPED_TERMS: u64 = 1 << 16;
-
-    /// The fork, if there is one, between an entry of this term and the entry that comes next.
-    pub fn between(term: u64, next: Position) -> Option<Fork> {
-        let is_fork = next.term.saturating_sub(term) >= Self::SKIPPED_TERMS
-            && next.term / TERMS_PER_GENERATION == term / TERMS_PER_GENERATION;
-        let last = Position { term, index: next.index.saturating_sub(1) };
-        is_fork.then_some(Fork { last, term: next.term })
-    }
-
-    /// Whether a disk has been trusted between these terms. It leapt from the last term that it remembered,
-    /// which may be some way before `earlier`, and no run of elections comes near half a leap.
-    pub fn is_within(earlier: u64, later: u64) -> bool {
-        later.saturating_sub(earlier) >= Self::SKIPPED_TERMS / 2
-            && later / TERMS_PER_GENERATION == earlier / TERMS_PER_GENERATION
-    }
-
-    /// Whether a disk that was known to be old or a copy leapt to this term, or to one just before.
-    pub fn is_old_disks_term(term: u64) -> bool {
-        term % Self::TERMS_PER_BLOCK >= Self::TERMS_PER_BLOCK / 2
-    }
-
-    /// Whether a replica holds commits that were lost here. It may not have heard that its `last`
-    /// entry committed, so that counts too if the trusted disk was known to be old or a copy.
-    pub fn loses_commits_of(&self, committed: Position, last: Position) -> bool {
-        self.leaves_out(committed)
-            || Self::is_old_disks_term(self.term) && last > self.last && last.term < self.term
-    }
-
-    /// Whether an entry belongs to the other history.
+impl Cut {
+    /// Whether the group has gone on without this entry.
     pub fn leaves_out(&self, entry: Position) -> bool {
         entry.term < self.term && (entry.term > self.last.term || entry.index > self.last.index)
+    }
+
+    /// Whether a log that ends at `last` may hold commits that the group has lost. A replica does not
+    /// hear at once that an entry has committed, so any log counts that is more up to date than the source's.
+    /// A replica whose own `term` is the rebuild's or later has been checked before.
+    pub fn is_passed_by(&self, term: u64, last: Position) -> bool {
+        last > self.last && term < self.term
     }
 }
 
@@ -254,10 +219,6 @@ pub enum DiskRequest {
 pub enum DiskOp {
     /// Log. Answered by [`DiskCompletion::Appended`].
     Append(Append),
-    /// Log, in order with its writes: copies each durable entry, committed or not, that one of these forks
-    /// [leaves out](Fork::leaves_out), to where only an operator deletes it. Not
-    /// answered. The copy is durable before any later write is, and a node that stops finishes it first.
-    SetAside(Vec<Fork>),
     /// Reads entries `first..=last`, all of which were reported as appended. It may stop once it
     /// has `max_bytes` of bodies. Answered by [`DiskCompletion::Fetched`].
     Fetch {
@@ -350,16 +311,8 @@ pub enum DiskOp {
     Drop,
 }
 
-impl DiskOp {
-    /// What must precede the loss of any of a replica's entries, if its group has these forks. The shard
-    /// map needs nothing, since a node's own copy of a lost map is merged into the cluster's.
-    pub fn set_aside(group: GroupId, forks: &[Fork]) -> Option<DiskOp> {
-        (group != GroupId::MAP && !forks.is_empty()).then(|| DiskOp::SetAside(forks.to_vec()))
-    }
-}
-
-/// The forks of every shard that has any.
-pub type ShardForks = BTreeMap<GroupId, Vec<Fork>>;
+/// The cuts of every shard that has any.
+pub type ShardCuts = BTreeMap<GroupId, Vec<Cut>>;
 
 /// One atomic, synced write to a replica's log. Its parts apply in the order of the fields.
 #[derive(Debug, Clone)]
@@ -528,8 +481,8 @@ pub struct DiskUsage {
     pub shortfall: u64,
     /// The bytes that each shard's rows take.
     pub sizes: BTreeMap<GroupId, u64>,
-    /// How many files of writes that were [set aside](DiskOp::SetAside) wait for an operator. A whole
-    /// directory that is kept for its writes counts as one.
+    /// How many earlier data directories, or listings of writes, are set aside for an operator, since they
+    /// may hold acknowledged writes that a shard has lost.
     pub set_aside_files: usize,
 }
 
@@ -605,6 +558,12 @@ pub enum Stop {
     Removed,
     /// `tallyport recover` has declared this node lost: exit with an error, and erase nothing.
     DeclaredLost,
+    /// `tallyport trust-disk` has fenced this node off from this cluster: put the files in quarantine,
+    /// and start as a new node.
+    Fenced(ClusterId),
+    /// Most nodes of the shard map's group have gone on in another history: exit with an error, and
+    /// erase nothing.
+    OtherHistory,
     /// The disk is old, as this replica or else the cluster has found: discard the evidence for it,
     /// and start again in a [`worse`](DiskCondition::worse) condition, as a disk that is known to be
     /// [rolled back](Evidence::is_rolled_back).
@@ -688,19 +647,12 @@ pub struct RecoveredReplica {
 }
 
 impl RecoveredReplica {
-    /// The latest fork that the replica has committed, unless it knows that it has left its group.
-    pub fn last_fork(&self) -> Option<Fork> {
-        let ReplicaRecord { replica, commit, terms, verification, .. } = &self.record;
-        let committed = terms.windows(2).filter(|pair| pair[1].index <= *commit);
-        let logged = committed.filter_map(|pair| Fork::between(pair[0].term, pair[1]));
-        let is_member = self.applied.as_ref().is_none_or(|it| it.membership.contains(*replica));
-        logged.chain(verification.forks.iter().copied()).max().filter(|_| is_member)
-    }
-
-    /// Whether the replica holds commits that its group lost at one of these forks.
-    pub fn has_diverged_at(&self, forks: &[Fork]) -> bool {
+    /// Whether the replica may hold commits that its group lost at one of these cuts. One without rows
+    /// was being sent a snapshot, so its log is of no use.
+    pub fn has_diverged_at(&self, cuts: &[Cut]) -> bool {
         let end = self.record.terms.last().copied().unwrap_or_default();
         let last = Position { index: self.last_index.unwrap_or(end.index), ..end };
-        forks.iter().any(|fork| fork.loses_commits_of(self.record.committed(), last))
+        let has_rows = self.applied.as_ref().is_none_or(|rows| rows.position.index > 0);
+        has_rows && cuts.iter().any(|cut| cut.is_passed_by(self.record.term, last))
     }
 }

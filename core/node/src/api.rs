@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tallyport_coordinator as coordinator;
 use tallyport_model::{
     Blob, ClusterId, Envelope, GroupId, NodeId, ReplicaId, Timestamp,
-    disk::{DiskEvent, DiskRequest, DiskUsage, ShardForks, Stop},
+    disk::{DiskEvent, DiskRequest, DiskUsage, ShardCuts, Stop},
     event::Event,
     placement::{AdminAnswer, AdminRequest, LeaderStatus, Participation, ShardMap},
     request::{Answer, Request, Ticket},
@@ -155,10 +155,10 @@ pub enum Effect {
     /// For the log and the console. Each worker limits the rate of its events.
     Event(Event),
     /// From worker 0: this cluster no longer needs the files that are in quarantine,
-    /// unless they may hold writes that one of these forks left out.
-    DeleteQuarantined(ClusterId, ShardForks),
+    /// unless they may hold writes that one of these cuts left out.
+    DeleteQuarantined(ClusterId, ShardCuts),
     /// From worker 0: those files must stay for now, but any that may hold such writes are to be reported.
-    CompareQuarantined(ClusterId, ShardForks),
+    CompareQuarantined(ClusterId, ShardCuts),
     /// A copy of an envelope that never left this worker, for an observer.
     Delivered(Envelope),
     /// Drop this, on another thread if there is one: freeing a whole cache takes a long time.

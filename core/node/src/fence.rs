@@ -1,30 +1,36 @@
-//! Fences the nodes that `tallyport recover` has declared lost.
+//! Fences the nodes that a recovery has declared lost, and those that are in another history.
 //!
 //! Their replicas may be a majority of a group that has since been rebuilt without them, so nothing
 //! that they send may reach a replica, a coordinator or the planner.
 
+use std::{sync::Arc, time::Duration};
+
 use tallyport_model::{
-    Address, ClusterId, Endpoint, Message, NodeId, coverage,
+    Address, Endpoint, Envelope, Instant, Message, NodeId, coverage,
     placement::{self, Role, ShardMap},
     protocol::{Confirmation, ToShard},
 };
 
-use crate::router::Router;
+use crate::{router::Router, worker_message::WorkerReport};
+
+/// A whole map is large, so a worker has one shown to another history no more often than this.
+const SHOW_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(crate) struct Fence {
     /// Sorted, and in most clusters empty.
     lost: Vec<NodeId>,
-    cluster: Option<ClusterId>,
+    map: Option<Arc<ShardMap>>,
+    next_show: Instant,
     /// Whether a recovery has rebuilt a group that has yet to settle its intents.
     is_rebuilding: bool,
 }
 
 impl Fence {
-    pub fn adopt(&mut self, map: &ShardMap) {
-        let lost = map.members.iter().filter(|(_, member)| member.role == Role::Lost);
+    pub fn adopt(&mut self, map: &Arc<ShardMap>, router: &mut Router) {
+        let lost = map.members.iter().filter(|(_, member)| member.role.is_lost());
         self.lost = lost.map(|(&node, _)| node).collect();
-        self.cluster = Some(map.cluster);
+        (self.map, router.history) = (Some(map.clone()), map.lineage.current());
         self.is_rebuilding = map.groups.values().any(|group| group.rebuild.is_some());
     }
 
@@ -49,20 +55,33 @@ impl Fence {
         }
     }
 
-    /// Whether the message must be dropped. If so, its sender is told why, which stops that node.
+    /// Whether the envelope must be dropped. If so, its sender is told why.
     #[inline]
-    pub fn rejects(&self, node: NodeId, message: &Message, router: &mut Router) -> bool {
-        let Some(cluster) = self.cluster.filter(|_| self.lost.binary_search(&node).is_ok()) else {
-            return false;
-        };
-        coverage::reached("a lost node is turned away");
-        // Two halves of a cluster that have declared each other lost must not answer for ever.
-        let is_notice = matches!(message, Message::Placement(message)
-            if matches!(**message, placement::Message::DeclaredLost { .. }));
-        if !is_notice {
-            let notice = Box::new(placement::Message::DeclaredLost { cluster, node });
+    pub fn rejects(&mut self, envelope: &Envelope, router: &mut Router) -> bool {
+        let is_lost = self.lost.binary_search(&envelope.from.node).is_ok();
+        (is_lost || router.history.is_apart_from(envelope.history))
+            && self.turn_away(envelope, is_lost, router)
+    }
+
+    #[cold]
+    fn turn_away(&mut self, envelope: &Envelope, is_lost: bool, router: &mut Router) -> bool {
+        let (node, Some(map)) = (envelope.from.node, &self.map) else { return false };
+        // These are themselves what a fence sends, and two fences must not answer each other for ever.
+        let is_notice = matches!(&envelope.message, Message::Placement(message)
+            if matches!(**message, placement::Message::DeclaredLost { .. } | placement::Message::Map(_)));
+        if is_notice {
+            return is_lost;
+        }
+        if is_lost {
+            coverage::reached("a lost node is turned away");
+            let fenced_in = (map.members[&node].role == Role::Fenced).then(|| map.lineage.clone());
+            let notice = placement::Message::DeclaredLost { cluster: map.cluster, node, fenced_in };
             let to = Address { node, endpoint: Endpoint::Agent };
-            router.send(Endpoint::Agent, to, Message::Placement(notice));
+            router.send(Endpoint::Agent, to, Message::Placement(Box::new(notice)));
+        } else if node != router.node && router.now() >= self.next_show {
+            coverage::reached("a node in another history is turned away");
+            self.next_show = router.now() + SHOW_INTERVAL;
+            router.tell_supervisor(WorkerReport::OtherHistory(node));
         }
         true
     }

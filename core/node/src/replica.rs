@@ -164,7 +164,10 @@ impl Replica {
 
     pub fn receive_raft_message(&mut self, from: NodeId, message: replication::Message) {
         let _activity = self.enter();
-        self.raft.receive(from, message);
+        // A rebuilt group must overwrite nothing here before the log has been compared with its cut.
+        if self.assignment.knows_term(message.term) {
+            self.raft.receive(from, message);
+        }
     }
 
     /// Gives a completion to the part that asked for it: an inspection, the leader, or else Raft.
@@ -201,6 +204,9 @@ impl Replica {
         {
             let warning = Message::Coordinator(ToCoordinator::DiskFull);
             ctx.router.send(Endpoint::Group(self.group), from, warning);
+        }
+        if self.awaits_survivors() {
+            return redirect(self.group, None, from, message, &mut ctx.router);
         }
         self.note_caller(from);
         let can_date_commits = self.can_date_commits(ctx);
@@ -436,7 +442,6 @@ impl Replica {
             let stall = self.stall;
             let mut leading =
                 LeaderStatus { term, membership, caught_up, stall, ..LeaderStatus::default() };
-            leading.forks = self.raft.forks();
             if let Some(shard) = &shard {
                 let shard::Counters { prepares, commits, reads, .. } = shard.counters;
                 leading.requests = prepares + commits + reads;

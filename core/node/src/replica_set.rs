@@ -18,8 +18,8 @@ use tallyport_model::{
     consistency::Consistency,
     coverage,
     disk::{
-        DiskCondition, DiskOp, DiskRequest, DiskUsage, Evidence, Fingerprint, Fork, Position,
-        Recovered, RecoveredReplica, Site, Stop,
+        DiskCondition, DiskOp, DiskRequest, DiskUsage, Evidence, Fingerprint, Position, Recovered,
+        RecoveredReplica, Site, Stop,
     },
     replication, verify,
 };
@@ -62,7 +62,6 @@ pub(crate) struct ReplicaSet {
 struct DamagedReplica {
     id: ReplicaId,
     committed: Position,
-    last_fork: Option<Fork>,
 }
 
 /// A running replica, with the scheduler's state for it.
@@ -190,7 +189,7 @@ impl ReplicaSet {
             .iter()
             .filter(|wanted| ctx.router.owns(Endpoint::Group(wanted.group)));
         // Work out which replicas are wanted.
-        self.check_forks(view);
+        self.check_cuts(view);
         let mut diverged = self.diverged();
         // The map holds no client's data, and a recovery cannot finish without founding it anew.
         let is_new_map_replica = |wanted: &&ReplicaAssignment| {
@@ -208,18 +207,14 @@ impl ReplicaSet {
             if assignments.get(&group).is_none_or(|wanted| wanted.replica != replica) {
                 self.stop(group, ctx);
                 self.recovered.remove(&group);
-                let ask = |work| Effect::Disk(DiskRequest::Replica { group, replica, work });
-                let forks = view.map.groups.get(&group).map_or(&[][..], |it| &it.forks);
-                if let Some(work) = DiskOp::set_aside(group, forks) {
-                    ctx.router.emit(ask(work));
-                }
                 if self.is_damaged_with_lost_commits(group, view) {
                     // Its rows may be their only copy. The next start finds it diverged, and keeps it.
                     let reason = format!("a damaged replica holds commits that {group:?} has lost");
                     ctx.router.emit(Effect::Stop(Stop::Damaged(reason)));
                 } else {
                     self.damaged.remove(&group);
-                    ctx.router.emit(ask(DiskOp::Drop));
+                    let work = DiskOp::Drop;
+                    ctx.router.emit(Effect::Disk(DiskRequest::Replica { group, replica, work }));
                 }
             }
         }
@@ -244,26 +239,19 @@ impl ReplicaSet {
         }
     }
 
-    /// A replica that has been replaced, or is only listed by a merge, hears from no leader. So only
-    /// the map can tell it that it has diverged.
-    fn check_forks(&mut self, view: &PlacementView) {
+    /// A replica that took no part in a rebuild may never see the entries that contradict its own, so the
+    /// map must tell it that it has diverged.
+    fn check_cuts(&mut self, view: &PlacementView) {
         for (group, replica) in self.on_disk() {
-            let Some(assignment) = view.map.groups.get(&group) else { continue };
-            if assignment.target.contains(&replica) {
-                continue;
-            }
-            let last_fork = match self.get(group) {
-                Some(running) => running.raft.last_fork(),
-                None => self.recovered.get(&group).and_then(RecoveredReplica::last_fork),
-            };
-            let forks = assignment.forks_for(replica, last_fork);
-            if forks.is_empty() {
+            let assignment = view.map.groups.get(&group).filter(|_| group != GroupId::MAP);
+            let Some(assignment) = assignment.filter(|it| !it.cuts.is_empty()) else { continue };
+            if assignment.pending_rebuild(self.evidence.id).is_some_and(|it| it.source == replica) {
                 continue;
             }
             if let Some(running) = self.touch(group) {
-                running.raft.check_forks(forks);
+                running.raft.check_cuts(&assignment.cuts);
             } else if let Some(found) = self.recovered.get_mut(&group) {
-                found.record.verification.is_diverged |= found.has_diverged_at(forks);
+                found.record.verification.is_diverged |= found.has_diverged_at(&assignment.cuts);
             }
         }
     }
@@ -271,8 +259,12 @@ impl ReplicaSet {
     fn is_damaged_with_lost_commits(&self, group: GroupId, view: &PlacementView) -> bool {
         let assignment = view.map.groups.get(&group).filter(|_| group != GroupId::MAP);
         self.damaged.get(&group).zip(assignment).is_some_and(|(damaged, assignment)| {
-            let forks = assignment.forks_for(damaged.id, damaged.last_fork);
-            forks.iter().any(|fork| fork.leaves_out(damaged.committed))
+            // The listing of `tallyport recover` has told the operator that this replica will be deleted.
+            let listed = assignment.rebuild.as_ref().filter(|it| !it.is_vouched_for());
+            let mut cuts = assignment.cuts.iter();
+            cuts.any(|cut| {
+                cut.leaves_out(damaged.committed) && listed.is_none_or(|it| it.term != cut.term)
+            })
         })
     }
 
@@ -312,7 +304,6 @@ impl ReplicaSet {
             }
             None => Group::found(identity, &wanted.initial_voters, tuning, now),
         };
-        raft.set_start_time(ctx.router.clock.wall());
         raft.set_disk_full(self.disk_full);
         raft.set_spare_reserve(self.has_spare_reserve);
         raft.set_stored_bytes(self.disk_usage.size_of(wanted.group));
@@ -341,10 +332,10 @@ impl ReplicaSet {
     /// has stopped already, and must not be replaced.
     pub fn stop_damaged(&mut self, group: GroupId, ctx: &mut WorkerContext) {
         let Some(running) = self.get(group).filter(|it| !it.is_diverged()) else { return };
-        let (committed, last_fork) = (running.raft.last_committed(), running.raft.last_fork());
+        let committed = running.raft.last_committed();
         if let Some(replica) = self.stop(group, ctx) {
             coverage::reached("a damaged replica was stopped");
-            self.damaged.insert(group, DamagedReplica { id: replica, committed, last_fork });
+            self.damaged.insert(group, DamagedReplica { id: replica, committed });
             ctx.router.tell_supervisor(WorkerReport::Lost(group, replica));
         }
     }

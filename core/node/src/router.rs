@@ -7,7 +7,7 @@ use std::{collections::VecDeque, vec::Drain};
 
 use tallyport_model::{
     Address, Clock, Endpoint, Envelope, Instant, Message, NodeId, Pressure, event::Event,
-    link::RelayPath, wall_time::Witnesses,
+    link::RelayPath, placement::HistoryId, wall_time::Witnesses,
 };
 
 use crate::{
@@ -26,6 +26,8 @@ pub(crate) struct Router {
     pub pressure: Pressure,
     /// The edition of the users to which this worker's clients are held.
     pub users_edition: u64,
+    /// The history of the map that this worker goes by.
+    pub history: HistoryId,
     index: u16,
     workers: u16,
     echo_local: bool,
@@ -47,6 +49,7 @@ impl Router {
             relay_table: RelayTable::new(config.tuning.links.silence_timeout),
             pressure: Pressure(0),
             users_edition: 0,
+            history: HistoryId::NONE,
             index: config.index,
             workers: config.workers,
             echo_local: config.echo_local,
@@ -69,7 +72,7 @@ impl Router {
         let from = Address { node: self.node, endpoint: from };
         let envelope = Envelope::new(from, to, self.clock.reading(), message);
         let wall = self.clock.own_wall().0 / 1_000_000;
-        Envelope { wall, users_edition: self.users_edition, ..envelope }
+        Envelope { wall, users_edition: self.users_edition, history: self.history, ..envelope }
     }
 
     pub fn send(&mut self, from: Endpoint, to: Address, message: Message) {

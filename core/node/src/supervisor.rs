@@ -102,6 +102,7 @@ impl Supervisor {
                 self.wall_clocks.ask_again(router);
             }
             WorkerReport::OldUsers(peer) => self.agent().update_users_of(peer, router.now()),
+            WorkerReport::OtherHistory(peer) => self.agent().show_history_to(peer, router.now()),
             WorkerReport::Lost(group, replica) => {
                 router.tell_workers(SupervisorCommand::Stopped(group));
                 self.agent().lose(group, replica)
@@ -250,14 +251,12 @@ impl Supervisor {
                     }
                     router.emit(Effect::Admin(ticket, answer));
                 }
-                placement::Effect::SetAside(request) => router.emit(Effect::Disk(request)),
-                placement::Effect::CompareQuarantined(cluster, forks) => {
-                    router.emit(Effect::CompareQuarantined(cluster, forks));
+                placement::Effect::CompareQuarantined(cluster, cuts) => {
+                    router.emit(Effect::CompareQuarantined(cluster, cuts));
                 }
-                placement::Effect::DeleteQuarantined(cluster, forks) => {
-                    router.emit(Effect::DeleteQuarantined(cluster, forks));
+                placement::Effect::DeleteQuarantined(cluster, cuts) => {
+                    router.emit(Effect::DeleteQuarantined(cluster, cuts));
                 }
-                placement::Effect::TrustDisk => router.tell_workers(SupervisorCommand::TrustDisk),
                 placement::Effect::Stop(why) => router.emit(Effect::Stop(why)),
             }
         }

@@ -70,9 +70,11 @@ impl WallClocks {
 
     pub fn set_view(&mut self, view: &PlacementView, router: &mut Router) {
         self.map = Some(view.map.clone());
-        let members = view.map.members.iter().filter(|(node, member)| {
-            **node != router.node && !matches!(member.role, Role::Left | Role::Lost)
-        });
+        let members = view
+            .map
+            .members
+            .iter()
+            .filter(|(node, member)| **node != router.node && !member.role.is_gone());
         let groups = view.replica_assignments.iter().map(|it| it.group);
         let sharers: BTreeSet<_> = groups.flat_map(|group| view.map.nodes_of(group)).collect();
         let (neighbours, strangers): (Vec<_>, _) =

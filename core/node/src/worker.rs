@@ -440,8 +440,8 @@ impl Worker {
     /// combinations of sender, receiver and protocol that are named here get through.
     fn deliver(&mut self, envelope: Envelope) {
         let ctx = &mut self.ctx;
-        // Drop what a lost node sends, and forward what is only passing through.
-        if self.fence.rejects(envelope.from.node, &envelope.message, &mut ctx.router) {
+        // Drop what a lost node or another history sends, and forward what is only passing through.
+        if self.fence.rejects(&envelope, &mut ctx.router) {
             return;
         }
         if !ctx.router.clock.accepts(envelope.latest_timestamp()) {
@@ -631,7 +631,7 @@ impl Worker {
     fn handle_command(&mut self, command: SupervisorCommand) {
         match command {
             SupervisorCommand::Adopt(view) => {
-                self.fence.adopt(&view.map);
+                self.fence.adopt(&view.map, &mut self.ctx.router);
                 self.client_routes.set_map(&view.map, self.ctx.router.now());
                 self.ctx.coordinator_host.set_map(&view.map);
                 self.scale_admission(&view.map);
@@ -647,9 +647,6 @@ impl Worker {
             }
             SupervisorCommand::Reroute(peer, relays) => {
                 self.ctx.router.relay_table.set_relays(peer, relays)
-            }
-            SupervisorCommand::TrustDisk => {
-                self.replica_set.touch_all().for_each(|replica| replica.raft.trust_disk())
             }
             SupervisorCommand::SlowNodes(nodes) => {
                 self.replica_set.set_slow_nodes(nodes);

@@ -26,8 +26,6 @@ pub(crate) enum SupervisorCommand {
     Adopt(Arc<PlacementView>),
     /// Transfer every leadership, since the node is about to exit.
     Drain,
-    /// An operator says that the disk is current.
-    TrustDisk,
     /// Reach this peer through these relays, or directly if there are none.
     Reroute(NodeId, Vec<NodeId>),
     /// These nodes, perhaps this one among them, should not lead.
@@ -55,6 +53,8 @@ pub(crate) enum WorkerReport {
     NodeMetrics(NodeMetrics),
     /// This peer goes by an older edition of the users.
     OldUsers(NodeId),
+    /// This peer is in another history of the cluster.
+    OtherHistory(NodeId),
     /// A connection to this peer has stopped carrying what is written to it.
     Stalled(NodeId),
     /// A key waits for other nodes' clocks to show that its time has come. The question must carry this

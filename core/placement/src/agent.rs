@@ -1,11 +1,12 @@
 //! One node's part in placement.
 //!
-//! The agent adopts a shard map only if it is sound, newer than its own and from its own cluster.
+//! The agent adopts a shard map only if it is sound, newer than its own, and from its own history of
+//! its own cluster or one that descends from that.
 //! It routes every other input to one of its parts.
 
 mod forming;
 
-use std::{sync::Arc, time::Duration, vec::Drain};
+use std::{collections::BTreeSet, sync::Arc, time::Duration, vec::Drain};
 
 use bytes::Bytes;
 use fastrand::Rng;
@@ -14,9 +15,12 @@ use tallyport_model::{
     codec::Malformed,
     consistency::Consistency,
     coverage,
-    disk::{DiskCondition, DiskOp, DiskRequest, DiskUsage, Recovered, RecoveredReplica},
+    disk::{DiskCondition, DiskUsage, Recovered, RecoveredReplica},
+    event::Event,
     health::Slowness,
-    placement::{AdminAnswer, AdminRequest, Delta, Message, Profile, ReplicaReport, ShardMap},
+    placement::{
+        AdminAnswer, AdminRequest, Delta, Lineage, Message, Profile, ReplicaReport, Role, ShardMap,
+    },
     quorum_recovery::RecoveryPlan,
     request::Ticket,
     rows::Row,
@@ -30,7 +34,7 @@ use crate::{
     local_map_store::{self, LocalMapStore, Record},
     outbox::Outbox,
     planner::Planner,
-    quorum_recovery::{self, Recoveries},
+    quorum_recovery::{self, Recoveries, Trust},
     startup::{
         bootstrap::{self, Bootstrap, Outcome},
         discovery::Discovery,
@@ -78,6 +82,8 @@ pub struct Agent {
     planner: Option<Planner>,
     /// The replicas that were on the disk when the node started.
     replicas_at_start: Vec<RecoveredReplica>,
+    /// The members that have shown a map from a history that this node's can never join.
+    rivals: BTreeSet<NodeId>,
     exit_at: Option<Instant>,
     stopped: bool,
 }
@@ -117,7 +123,7 @@ impl Agent {
             discovery: Discovery::new(join, tuning.discovery_interval, now),
             heartbeater,
             status_requests: StatusRequests::new(tuning.status_timeout, rng.u64(..), now),
-            recoveries: Recoveries::default(),
+            recoveries: Recoveries::new(Trust::new(disk, &tuning, rng.fork(), now)),
             decommissions: Decommissions::new(tuning.report_interval * 2),
             user_confirmations: UserConfirmations::default(),
             users_checks: UsersChecks::default(),
@@ -126,6 +132,7 @@ impl Agent {
             init_ticket: None,
             planner: None,
             replicas_at_start: disk.replicas.clone(),
+            rivals: BTreeSet::new(),
             exit_at: None,
             stopped: false,
             tuning,
@@ -150,18 +157,28 @@ impl Agent {
         }
     }
 
-    fn accept_declared_lost(&mut self, now: Instant) {
-        if !self.local_map_store.record().declared_lost {
-            coverage::reached("placement: a node learns that it was declared lost");
-            self.local_map_store.declare_lost(now, &mut self.out);
-            self.exit_at = Some(now + DECLARED_LOST_TIMEOUT);
+    fn accept_declared_lost(&mut self, fenced_in: Option<&Lineage>, now: Instant) {
+        match self.local_map_store.record() {
+            Record { declared_lost: true, .. } => {}
+            Record { map: Some(map), .. }
+                if fenced_in.is_some_and(|it| it.includes(map.lineage.current())) =>
+            {
+                coverage::reached("placement: a node learns that it was fenced");
+                self.stop(Stop::Fenced(map.cluster));
+            }
+            _ => {
+                coverage::reached("placement: a node learns that it was declared lost");
+                self.local_map_store.declare_lost(now, &mut self.out);
+                self.exit_at = Some(now + DECLARED_LOST_TIMEOUT);
+            }
         }
     }
 
     fn apply_recovery_plan(&mut self, plan: Arc<RecoveryPlan>, now: Instant) {
         let held = self.local_map_store.record().map.as_ref();
+        let (me, random) = (self.out.me.id, self.rng.u64(..));
         if let Some(map) =
-            held.and_then(|map| quorum_recovery::recovered_map(map, &plan, self.out.me.id))
+            held.and_then(|map| quorum_recovery::recovered_map(map, &plan, me, random))
         {
             coverage::reached("placement: a recovery founds a new group for the map");
             self.consider_map(Arc::new(map), now);
@@ -222,9 +239,8 @@ impl Agent {
                 self.out.answer(ticket, answer);
             }
             AdminRequest::TrustDisk => {
-                let replicas = self.heartbeater.waiting_replicas();
-                self.out.effects.push(Effect::TrustDisk);
-                self.out.answer(ticket, AdminAnswer::DiskTrusted { replicas });
+                let answer = self.recoveries.trust.serve(&self.heartbeater, now);
+                self.out.answer(ticket, answer);
             }
             AdminRequest::UnderUsers(edition, request) => match self.local_map_store.record().map {
                 Some(_) => self.users_checks.hold(ticket, *request, edition, now),
@@ -251,6 +267,14 @@ impl Agent {
     pub fn update_users_of(&mut self, node: NodeId, now: Instant) {
         let map = self.local_map_store.published();
         if let Some(map) = map.filter(|map| map.members.contains_key(&node)) {
+            self.out.offer_map(node, map, now);
+        }
+    }
+
+    /// This node has been heard from another history. It is sent the map, member or not, since this
+    /// history may descend from its own.
+    pub fn show_history_to(&mut self, node: NodeId, now: Instant) {
+        if let Some(map) = self.local_map_store.published() {
             self.out.offer_map(node, map, now);
         }
     }
@@ -301,11 +325,6 @@ impl Agent {
 
     /// These are all the replicas that `worker` runs.
     pub fn observe(&mut self, worker: u16, replicas: Vec<ReplicaReport>, now: Instant) {
-        let led =
-            replicas.iter().find(|it| it.group == GroupId::MAP).and_then(|it| it.leading.as_ref());
-        if let Some((planner, led)) = self.planner.as_mut().zip(led) {
-            planner.note_forks(&led.forks);
-        }
         self.heartbeater.observe(worker, replicas, now);
         self.tick(now);
     }
@@ -377,6 +396,7 @@ impl Agent {
             self.status_requests.deadline(),
             self.user_confirmations.deadline(),
             self.users_checks.deadline(),
+            self.local_map_store.published().and(self.recoveries.trust.deadline()),
             self.redundancy.deadline(self.local_map_store.published().map(Arc::as_ref)),
             self.bootstrap.as_ref().map(Bootstrap::deadline),
             self.planner.as_ref().map(Planner::deadline),
@@ -431,6 +451,7 @@ impl Agent {
         }
         if let Some(map) = self.local_map_store.published() {
             self.status_requests.tick(map, now, &mut self.out);
+            self.recoveries.trust.tick(map, &mut self.heartbeater, now, &mut self.out);
             if local_map_store::has_left(map, self.out.me.id) {
                 self.exit_at.get_or_insert(now + EXIT_DELAY);
             }
@@ -458,7 +479,6 @@ impl Agent {
         }
         match message {
             // Damaged or old files. A node whose files are unusable ignores everything else.
-            Message::RedundancyResponse { .. } if self.holds_unknown_fork() => {}
             Message::RedundancyResponse { cluster, redundancy }
                 if from == self.out.me.id || self.redundancy.is_unusable() =>
             {
@@ -467,9 +487,6 @@ impl Agent {
                 let stop =
                     self.redundancy.answered(cluster, redundancy, is_full, map, &mut self.out);
                 if let Some(why) = stop {
-                    if let Some(map) = self.local_map_store.published().cloned() {
-                        self.set_aside(&map);
-                    }
                     self.stop(why);
                 }
             }
@@ -486,7 +503,8 @@ impl Agent {
                     map.zip(node).filter(|(map, it)| quorum_recovery::is_lost(map, *it))
                 {
                     // Its files may hold commits that the recovery lost, so they are the operator's.
-                    self.out.send(from, Message::DeclaredLost { cluster: map.cluster, node });
+                    let (cluster, fenced_in) = (map.cluster, None);
+                    self.out.send(from, Message::DeclaredLost { cluster, node, fenced_in });
                 } else if let Some(map) = map
                     && redundancy::concerns(map, &address, node, cluster)
                     && !redundancy::is_decommissioned(map, node.unwrap_or(from))
@@ -534,17 +552,10 @@ impl Agent {
             }
 
             // New maps, and the planner's answers to reports.
-            Message::Map(map) if self.must_await_merge(&map, now) => self.ask_for_merge(&map),
-            Message::Founded(map) | Message::Map(map) | Message::ImposedMap(map) => {
-                self.consider_map(map, now)
-            }
+            Message::Map(map) if self.is_rival(&map) => self.note_rival(from),
+            Message::Founded(map) | Message::Map(map) => self.consider_map(map, now),
             Message::Changes { cluster, deltas, quiet_period } => {
                 self.apply_deltas(from, cluster, &deltas, quiet_period, now)
-            }
-            Message::MapQuery => {
-                if let Some(map) = &self.local_map_store.record().map {
-                    self.out.send(from, Message::MapResponse(map.clone()));
-                }
             }
             Message::OldDisk { incarnation } if incarnation == self.heartbeater.incarnation => {
                 coverage::reached("placement: the planner knows that this disk is old");
@@ -593,10 +604,19 @@ impl Agent {
             Message::GivenUp { run, attempts } => self.recoveries.given_up(run, &attempts),
             Message::KnownCommits { run, intents } => self.recoveries.known_commits(run, intents),
             Message::Recover(plan) => self.apply_recovery_plan(plan, now),
-            Message::DeclaredLost { cluster, node } => {
+            Message::Fence { run, ref nodes } => {
+                if self.local_map_store.fence(nodes, now, &mut self.out) {
+                    self.out.send(from, Message::Fenced { run, nodes: nodes.clone() });
+                }
+                if let Some(planner) = &mut self.planner {
+                    planner.receive(message, now, &mut self.out);
+                }
+            }
+            Message::Fenced { run, nodes } => self.recoveries.trust.note_fenced(run, from, &nodes),
+            Message::DeclaredLost { cluster, node, fenced_in } => {
                 let held = self.local_map_store.record().map.as_ref();
                 if node == self.out.me.id && held.is_some_and(|map| map.cluster == cluster) {
-                    self.accept_declared_lost(now);
+                    self.accept_declared_lost(fenced_in.as_ref(), now);
                 }
             }
             Message::Started
@@ -606,7 +626,6 @@ impl Agent {
 
             // Requests for the planner, which are dropped unless it runs here.
             Message::NodeReport(_)
-            | Message::MapResponse(_)
             | Message::ForwardJoin { .. }
             | Message::Decommission { .. }
             | Message::ProposeUsers { .. } => {
@@ -633,31 +652,27 @@ impl Agent {
         }
     }
 
-    /// Whether the offered map's group has lost the one that this node holds, and has yet to merge it.
-    /// A recovery cannot wait for that, and no planner asks a node that is gone.
-    fn must_await_merge(&self, offered: &ShardMap, now: Instant) -> bool {
-        let is_lost = |held: &Arc<ShardMap>| {
+    /// Whether this map of the cluster and the one that this node holds have each been through a recovery
+    /// that the other has not.
+    fn is_rival(&self, offered: &ShardMap) -> bool {
+        self.local_map_store.record().map.as_ref().is_some_and(|held| {
             held.cluster == offered.cluster
-                && (offered.awaits_merge_of(held.version, held.stamp)
-                    || offered.awaits_merge_of_rival(held))
-        };
-        self.local_map_store.record().map.as_ref().is_some_and(is_lost)
-            && !offered.members.get(&self.out.me.id).is_some_and(|me| me.role.is_gone())
-            && !self.recoveries.is_running(now)
+                && !held.lineage.includes(offered.lineage.current())
+                && !offered.lineage.includes(held.lineage.current())
+        })
     }
 
-    /// The planner asks for a lost map when it gets a report, but it may be on a node that the map lacks.
-    /// Nor can it always tell a rival from a report.
-    fn ask_for_merge(&mut self, offered: &ShardMap) {
-        let held = self.local_map_store.record().map.as_ref();
-        let is_unasked = |held: &&Arc<ShardMap>| {
-            self.heartbeater.has_lost_planner() || offered.awaits_merge_of_rival(held)
-        };
-        let Some(held) = held.filter(is_unasked) else { return };
-        let holders =
-            offered.nodes_of(GroupId::MAP).into_iter().filter_map(|it| offered.profile(it));
-        for holder in holders.filter(|it| !it.peer.is_empty()) {
-            self.out.send_to_address(&holder.peer, Message::MapResponse(held.clone()));
+    /// A node stops once most of its map's group are rivals, since its own history cannot then go on.
+    fn note_rival(&mut self, node: NodeId) {
+        let held = self.local_map_store.published();
+        let Some(held) = held.filter(|map| map.members.contains_key(&node)) else { return };
+        if self.rivals.insert(node) {
+            coverage::reached("placement: two histories meet");
+            self.out.effects.push(Effect::Event(Event::OtherHistory { node }));
+        }
+        let holders = held.nodes_of(GroupId::MAP);
+        if 2 * holders.iter().filter(|it| self.rivals.contains(it)).count() > holders.len() {
+            self.stop(Stop::OtherHistory);
         }
     }
 
@@ -667,6 +682,7 @@ impl Agent {
         match &record.map {
             Some(held) if held.cluster != map.cluster || held.version >= map.version => {}
             Some(held) if held.shards != map.shards => {}
+            Some(held) if !map.lineage.includes(held.lineage.current()) => {}
             _ if !map.is_sound() => {}
             Some(_) => self.adopt(map, now),
             None if !map.members.contains_key(&me) => {}
@@ -704,51 +720,25 @@ impl Agent {
 
     fn adopt(&mut self, map: Arc<ShardMap>, now: Instant) {
         self.conclude_init(Some(Outcome::Refused(bootstrap::ALREADY_FORMED.into())), now);
-        if quorum_recovery::is_lost(&map, self.out.me.id)
-            || self.local_map_store.record().declared_lost
-        {
-            self.accept_declared_lost(now);
-        } else if map.members.contains_key(&self.out.me.id) {
+        let role = map.members.get(&self.out.me.id).map(|me| me.role);
+        if role == Some(Role::Lost) || self.local_map_store.record().declared_lost {
+            self.accept_declared_lost(None, now);
+        } else if role == Some(Role::Fenced) {
+            self.stop(Stop::Fenced(map.cluster));
+        } else if role.is_some() {
             self.local_map_store.adopt(map, now, &mut self.out);
         } else {
             coverage::reached("placement: a forgotten node returns");
-            self.set_aside(&map);
             self.stop(self.diverged_group(&map).map_or(Stop::OldDisk(None), Stop::Diverged));
         }
     }
 
-    /// Keeps whatever the groups have left out at their forks, out of files that will be deleted.
-    fn set_aside(&mut self, map: &ShardMap) {
-        for found in &self.replicas_at_start {
-            let (group, replica) = (found.group, found.record.replica);
-            if let Some(work) =
-                map.groups.get(&group).and_then(|it| DiskOp::set_aside(group, &it.forks))
-            {
-                let request = DiskRequest::Replica { group, replica, work };
-                self.out.effects.push(Effect::SetAside(request));
-            }
-        }
-    }
-
-    /// A group that has gone on without something that this node's replica had committed.
+    /// A group that has gone on without something that this node's replica may have committed.
     fn diverged_group(&self, map: &ShardMap) -> Option<GroupId> {
         let is_left_out = |found: &&RecoveredReplica| {
-            let assignment = map.groups.get(&found.group);
-            let forks = assignment.map(|it| it.forks_for(found.record.replica, found.last_fork()));
-            forks.is_some_and(|forks| found.has_diverged_at(forks))
+            let assignment = map.groups.get(&found.group).filter(|_| found.group != GroupId::MAP);
+            assignment.is_some_and(|it| found.has_diverged_at(&it.cuts))
         };
         self.replicas_at_start.iter().find(is_left_out).map(|found| found.group)
-    }
-
-    /// Whether a replica went on from a trusted disk, and its group is not known to have done so too.
-    /// A majority without these files may then be a majority without the writes that are in them.
-    fn holds_unknown_fork(&self) -> bool {
-        let Some(map) = self.local_map_store.published() else { return false };
-        self.replicas_at_start.iter().any(|found| {
-            map.groups
-                .get(&found.group)
-                .zip(found.last_fork())
-                .is_some_and(|(it, fork)| it.lacks(fork))
-        })
     }
 }

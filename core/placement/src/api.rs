@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use tallyport_model::{
     Address, ClusterId, GroupId, NodeId, ReplicaId,
-    disk::{DiskRequest, ShardForks, Stop},
+    disk::{ShardCuts, Stop},
     event::Event,
     placement::{AdminAnswer, Message, Profile, ShardMap},
     request::Ticket,
@@ -89,15 +89,11 @@ pub enum Effect {
     },
     /// Records an event in the node's log.
     Event(Event),
-    /// Has the disk set aside some of a replica's entries, since the node is about to give up its files.
-    SetAside(DiskRequest),
     /// The files from this cluster that are in quarantine are no longer needed,
-    /// unless they may hold writes that one of these forks left out.
-    DeleteQuarantined(ClusterId, ShardForks),
+    /// unless they may hold writes that one of these cuts left out.
+    DeleteQuarantined(ClusterId, ShardCuts),
     /// Those files must stay for now, but any that may hold such writes are to be reported at once.
-    CompareQuarantined(ClusterId, ShardForks),
-    /// An operator says that the disk is current, so its replicas need wait no longer.
-    TrustDisk,
+    CompareQuarantined(ClusterId, ShardCuts),
     /// Stops the node, for this reason.
     Stop(Stop),
     /// Enforce these users from now on. This comes before they are saved, since a disk may stall.
@@ -172,6 +168,10 @@ pub struct Tuning {
     pub shards_per_worker: usize,
     /// The fewest shards that `init` makes by default.
     pub min_shards: usize,
+    /// Trust the disk at every start, as `trust-disk` does, unless it is known to be old.
+    pub prefer_availability: bool,
+    /// A separate cluster begins with this disk, so it is trusted however old it is.
+    pub is_separating: bool,
 }
 
 impl Default for Tuning {
@@ -196,6 +196,8 @@ impl Default for Tuning {
             bandwidth_test_bytes: 512 << 10,
             shards_per_worker: 2,
             min_shards: 12,
+            prefer_availability: false,
+            is_separating: false,
         }
     }
 }

@@ -53,10 +53,10 @@ impl Decommissions {
         }
         match member.role {
             // A map that is out of date may lack the present occupant.
-            Role::Left | Role::Lost if !heartbeater.is_map_current() => {
+            Role::Left | Role::Lost | Role::Fenced if !heartbeater.is_map_current() => {
                 AdminAnswer::Waiting(AWAITING_PLANNER.into())
             }
-            Role::Left | Role::Lost => self.await_vacancy(&member.profile, now, out),
+            Role::Left | Role::Lost | Role::Fenced => self.await_vacancy(&member.profile, now, out),
             Role::Leaving | Role::Replaced => AdminAnswer::Waiting(format!(
                 "{} replicas left to move",
                 map.replicas_on(node).count()

@@ -37,6 +37,7 @@ pub(crate) struct Heartbeater {
     pub slow_nodes: Vec<(NodeId, Slowness)>,
     /// Names the evidence under which the node runs.
     pub evidence: u64,
+    pub is_trusted: bool,
     boot_sync_seq: u64,
     sequence: u64,
     /// Each worker's replicas.
@@ -72,6 +73,7 @@ impl Heartbeater {
             lost: Vec::new(),
             slow_nodes: Vec::new(),
             evidence: 0,
+            is_trusted: false,
             boot_sync_seq: sync_seq,
             sequence: 0,
             replicas: vec![Vec::new(); usize::from(workers)],
@@ -124,9 +126,9 @@ impl Heartbeater {
         replicas.find(|it| it.participation == Participation::Diverged).map(|it| it.group)
     }
 
-    pub fn waiting_replicas(&self) -> usize {
-        let replicas = self.replicas.iter().flatten();
-        replicas.filter(|replica| replica.participation == Participation::Waiting).count()
+    /// The replicas that the workers have last said they run.
+    pub fn replicas(&self) -> impl Iterator<Item = &ReplicaReport> + Clone {
+        self.replicas.iter().flatten()
     }
 
     /// Brings the next report forward, since something has changed that the planner acts on.
@@ -159,6 +161,7 @@ impl Heartbeater {
             lost: self.lost.clone(),
             slow_nodes: self.slow_nodes.clone(),
             evidence: self.evidence,
+            is_trusted: self.is_trusted,
         })
     }
 

@@ -46,7 +46,7 @@ pub(crate) fn first_map(
             rebuild: None,
             replicas_before_loss: 0,
             defers_promotion: false,
-            forks: Vec::new(),
+            cuts: Vec::new(),
         })
     };
 
@@ -66,7 +66,7 @@ pub(crate) fn first_map(
 
     let member = |profile: Profile| (profile.id, Arc::new(Member { profile, role: Role::Active }));
     let members = nodes.into_iter().map(member).collect();
-    let (users, lost) = Default::default();
+    let (users, lineage) = Default::default();
     ShardMap {
         cluster,
         version: ShardMap::FIRST_VERSION,
@@ -75,7 +75,7 @@ pub(crate) fn first_map(
         members,
         groups,
         users,
-        lost,
+        lineage,
     }
 }
 

@@ -1,11 +1,12 @@
 //! The node's durable record: its claim, its copy of the map, and where it last ran.
 //!
-//! Three kinds of change to the map are published only once they are durable:
+//! Four kinds of change to the map are published only once they are durable:
 //!
 //! - This node's replica assignments. After a crash the record must never ask for a replica that
 //!   was dropped, which would vote with no memory, nor omit one that has run.
 //! - The users, so that no restart brings back one who was revoked. They are enforced at once.
 //! - The loss or departure of a node, so that no restart trusts it or waits for it again.
+//! - A new history, so that no restart takes part in the old one.
 //!
 //! Other changes are published at once, and saved within `save_delay`. They are saved at once if
 //! they change which nodes share this node's groups, since after a restart it could not reach a
@@ -18,6 +19,7 @@ use tallyport_model::{
     ClusterId, Instant, NodeId,
     codec::{self, Malformed},
     consistency::Consistency,
+    event::Event,
     placement::{Claim, Role, ShardMap},
     verify,
 };
@@ -131,12 +133,28 @@ impl LocalMapStore {
         self.changed(now, out);
     }
 
-    pub fn adopt(&mut self, map: Arc<ShardMap>, now: Instant, out: &mut Outbox) {
+    /// The map's group may not have heard of the nodes that this one has fenced, so they stay fenced.
+    pub fn adopt(&mut self, mut map: Arc<ShardMap>, now: Instant, out: &mut Outbox) {
+        for node in self.record.map.iter().flat_map(|held| held.with_role(Role::Fenced)) {
+            fence(&mut map, node);
+        }
         if self.record.map.as_ref().is_none_or(|old| old.users != map.users) {
             out.effects.push(Effect::Enforce(map.users.clone()));
         }
         self.record.map = Some(map);
         self.changed(now, out);
+    }
+
+    /// Fences these members in this node's own copy of the map, which needs no majority of the map's group.
+    /// Returns whether all of that is durable and published.
+    pub fn fence(&mut self, nodes: &[NodeId], now: Instant, out: &mut Outbox) -> bool {
+        let Some(map) = &mut self.record.map else { return false };
+        let fenced: Vec<_> = nodes.iter().filter(|&&node| fence(map, node)).collect();
+        out.effects.extend(fenced.iter().map(|&&node| Effect::Event(Event::NodeFenced { node })));
+        if !fenced.is_empty() {
+            self.changed(now, out);
+        }
+        self.published().is_some_and(|map| nodes.iter().all(|&node| !is_heeded(map, node)))
     }
 
     /// Publishes nothing more, so the replicas are left on the disk as they are.
@@ -159,8 +177,8 @@ impl LocalMapStore {
         self.tick(now, out);
     }
 
-    /// Publishes the newest map, unless it changes this node's part, the users or the nodes that
-    /// are gone.
+    /// Publishes the newest map, unless it changes this node's part, the users, the history or the
+    /// nodes that are gone.
     fn publish_if_harmless(&mut self, out: &mut Outbox) -> bool {
         let (Some(old), Some(new)) = (&self.published, self.record.view(self.node, self.evidence))
         else {
@@ -168,7 +186,8 @@ impl LocalMapStore {
         };
         let harmless = old.replica_assignments == new.replica_assignments
             && old.map.users.edition == new.map.users.edition
-            && count_gone(&old.map) == count_gone(&new.map)
+            && gone(&old.map).eq(gone(&new.map))
+            && old.map.lineage == new.map.lineage
             && !has_left(&new.map, self.node);
         if harmless && new.map.version > old.map.version {
             self.publish(new, out);
@@ -185,8 +204,9 @@ impl LocalMapStore {
         let Some(saved) = self.saving.take_if(|_| save == self.saves) else { return };
         self.durable_claim = saved.claimed_by();
         if let Some(new) = saved.view(self.node, self.evidence) {
-            let is_news =
-                self.published.as_ref().is_none_or(|old| new.map.version > old.map.version);
+            // A fence changes no version.
+            let standing = |map: &ShardMap| (map.version, gone(map).count());
+            let is_news = self.published().is_none_or(|old| standing(&new.map) > standing(old));
             if is_news {
                 self.publish(new, out);
             }
@@ -228,8 +248,21 @@ fn peers(view: &PlacementView) -> BTreeSet<NodeId> {
     replicas.map(|replica| replica.node()).collect()
 }
 
-fn count_gone(map: &ShardMap) -> usize {
-    map.members.values().filter(|member| member.role.is_gone()).count()
+fn gone(map: &ShardMap) -> impl Iterator<Item = &NodeId> {
+    map.members.iter().filter(|(_, member)| member.role.is_gone()).map(|(node, _)| node)
+}
+
+fn is_heeded(map: &ShardMap, node: NodeId) -> bool {
+    map.members.get(&node).is_some_and(|member| !member.role.is_gone())
+}
+
+/// Returns whether that is a change.
+fn fence(map: &mut Arc<ShardMap>, node: NodeId) -> bool {
+    let is_change = is_heeded(map, node);
+    if is_change && let Some(member) = Arc::make_mut(map).members.get_mut(&node) {
+        Arc::make_mut(member).role = Role::Fenced;
+    }
+    is_change
 }
 
 pub(crate) fn has_left(map: &ShardMap, node: NodeId) -> bool {

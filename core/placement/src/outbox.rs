@@ -49,18 +49,14 @@ impl Outbox {
         self.effects.push(Effect::SendToReplica { node, group, message });
     }
 
+    /// Sends a whole map, unless too many have just been sent.
     pub fn offer_map(&mut self, to: NodeId, map: &Arc<ShardMap>, now: Instant) {
-        self.send_map(to, Message::Map(map.clone()), now);
-    }
-
-    /// Sends a message with a whole map in it, unless too many have just been sent.
-    pub fn send_map(&mut self, to: NodeId, message: Message, now: Instant) {
         if now >= self.window_ends {
             (self.window_ends, self.maps_sent) = (now + MAP_WINDOW, 0);
         }
         if self.maps_sent < MAPS_PER_WINDOW {
             self.maps_sent += 1;
-            self.send(to, message);
+            self.send(to, Message::Map(map.clone()));
         }
     }
 

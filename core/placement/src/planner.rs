@@ -11,10 +11,8 @@
 //! | `repair`, `rebalance`, `moves` | which replicas move, and where to |
 //! | `leader_balance` | which replica of each group should lead |
 //! | `map_store` | the map as replicated rows |
-//! | `foreign_maps` | the maps that the group has lost, because an old disk was trusted |
 
 mod cluster_load;
-mod foreign_maps;
 mod leader_balance;
 mod liveness;
 mod map_store;
@@ -63,10 +61,6 @@ pub(crate) struct Planner {
     save_sync_seqs_at: Instant,
     /// The group at which the next round of rebalancing begins.
     cursor: GroupId,
-    /// The stamps of the foreign maps that have been merged, and the version that includes each.
-    merged: HashMap<u64, u64>,
-    /// Whether the forks of the map's own group are known. Nothing is proposed until they are.
-    knows_forks: bool,
 }
 
 impl Planner {
@@ -94,8 +88,6 @@ impl Planner {
             invite_at: now,
             save_sync_seqs_at: now,
             cursor: GroupId(0),
-            merged: HashMap::default(),
-            knows_forks: false,
             tuning,
         })
     }
@@ -123,15 +115,22 @@ impl Planner {
                 self.plan_soon(now);
             }
             Message::ProposeUsers { cluster, users }
-                if cluster == map.cluster
-                    && users.edition == map.users.edition + 1
-                    && self.knows_forks =>
+                if cluster == map.cluster && users.edition == map.users.edition + 1 =>
             {
                 self.map_store.set_users(users);
             }
             Message::Recover(plan) => self.recover(&plan, now),
-            Message::MapResponse(theirs) => self.merge(&theirs, now),
+            Message::Fence { nodes, .. } => self.fence(&nodes, now),
             _ => {}
+        }
+    }
+
+    fn fence(&mut self, nodes: &[NodeId], now: Instant) {
+        for &node in nodes {
+            if self.map_store.draft().members.get(&node).is_some_and(|it| !it.role.is_gone()) {
+                self.map_store.set_role(node, Role::Fenced);
+                self.plan_soon(now);
+            }
         }
     }
 
@@ -172,13 +171,7 @@ impl Planner {
     /// Takes a node's report, and answers with the changes to the map that the node lacks.
     fn record_report(&mut self, report: NodeReport, now: Instant, out: &mut Outbox) {
         let node = report.profile.id;
-        let member = self.map_store.draft().members.get(&node);
-        let is_gone = member.is_some_and(|member| member.role.is_gone());
-        if !is_gone && self.must_merge(report.version, report.stamp) {
-            return out.send(node, Message::MapQuery);
-        }
-        let awaited = self.merged.get(&report.stamp).copied().unwrap_or(report.version);
-        if awaited > self.map_store.committed_map().version {
+        if report.version > self.map_store.committed_map().version {
             return coverage::reached("placement: a planner has been superseded");
         }
         let quiet_period = match self.liveness.record_report(&report, now) {
@@ -216,7 +209,7 @@ impl Planner {
                 quiet_period
             }
         };
-        // No delta applies to a map from another history, so its holder is sent the whole map.
+        // A map to which no delta applies is replaced whole.
         let follows = self.map_store.follows_from(report.version, report.stamp);
         self.send_map_changes(
             node,
@@ -240,23 +233,14 @@ impl Planner {
         for replica in &report.replicas {
             let (group, Some(leading)) = (replica.group, &replica.leading) else { continue };
             let Some(assignment) = self.map_store.draft().groups.get(&group) else { continue };
-            // A merge must know that the group has gone on from these replicas, and not from others.
-            let has_forked = leading.forks.last() > assignment.forks.last();
             let mut leaving = assignment.leaving.clone();
             leaving.retain(|&old| !assignment.is_released(old, &leading.membership));
             if leaving != assignment.leaving {
                 if assignment.is_met_by(&leading.membership) {
                     out.effects.push(Effect::Event(Event::ReplicaMoveEnded { group }));
                 }
-                self.map_store.edit_group(group, |assignment| {
-                    assignment.leaving = leaving;
-                    if has_forked {
-                        assignment.forks.clone_from(&leading.forks);
-                    }
-                });
+                self.map_store.edit_group(group, |assignment| assignment.leaving = leaving);
                 self.plan_soon(now);
-            } else if has_forked && !assignment.is_behind(&leading.membership) {
-                self.map_store.edit_group(group, |it| it.forks.clone_from(&leading.forks));
             }
         }
     }
@@ -278,9 +262,8 @@ impl Planner {
         out.send(node, Message::Changes { cluster: map.cluster, deltas, quiet_period });
     }
 
-    /// A version that came between a fork and its leap would be one that a lost map has too.
     pub fn take_batch(&mut self) -> Option<Bytes> {
-        self.knows_forks.then(|| self.map_store.take_batch())?
+        self.map_store.take_batch()
     }
 
     /// Tells the nodes that a change concerns. The others hear of it when they next report.
@@ -417,7 +400,7 @@ impl Planner {
             let Some(&occupant) = occupants.get(member.profile.peer.as_str()) else { continue };
             let is_replaced = self.liveness.has_missed_a_report(node, now)
                 && self.liveness.has_heard_of(occupant, node);
-            if !matches!(member.role, Role::Replaced | Role::Lost) && is_replaced {
+            if member.role != Role::Replaced && !member.role.is_lost() && is_replaced {
                 coverage::reached("placement: a new disk takes over an address");
                 changes.push((node, Role::Replaced));
             } else if member.role == Role::Replaced && occupant == node {
@@ -453,15 +436,20 @@ impl Planner {
         leaving.into_iter().for_each(|node| self.map_store.set_role(node, Role::Left));
     }
 
-    /// A node that lost its disk may have only itself in `--join`, so it has to be found.
+    /// A node that lost its disk, or was fenced, may have only itself in `--join`, so it has to be found.
     fn invite_silent_members(&self, now: Instant, out: &mut Outbox) {
-        for (&node, member) in &self.map_store.draft().members {
-            let is_missed = matches!(member.role, Role::Active | Role::Leaving);
-            if is_missed
-                && !member.profile.peer.is_empty()
-                && self.liveness.has_missed_a_report(node, now)
-            {
-                out.send_to_address(&member.profile.peer, Message::Invite);
+        let members = &self.map_store.draft().members;
+        let is_vacant =
+            |peer| members.values().all(|it| it.role.is_lost() || it.profile.peer != peer);
+        for (&node, member) in members {
+            let peer = member.profile.peer.as_str();
+            let is_missed = match member.role {
+                Role::Active | Role::Leaving => self.liveness.has_missed_a_report(node, now),
+                Role::Fenced => is_vacant(peer),
+                Role::Replaced | Role::Left | Role::Lost => false,
+            };
+            if is_missed && !peer.is_empty() {
+                out.send_to_address(peer, Message::Invite);
             }
         }
     }

@@ -11,12 +11,16 @@
 //!    have given them up. The coordinators of a survivor's other intents are asked for their commits.
 //! 4. Report. Without `--accept-data-loss` the run ends here.
 //! 5. **Apply** the plan, and wait until every node has it and every rebuilt group has a leader.
+//!
+//! [`trust`] runs the same steps for `tallyport trust-disk`, but fences the absent members before the
+//! second, and has no need of the third and fourth.
 
 mod plan;
 mod poll;
 mod report;
 #[cfg(test)]
 mod tests;
+mod trust;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -25,17 +29,23 @@ use std::{
 };
 
 use tallyport_model::{
-    Address, GroupId, Instant, NodeId, ReplicaId,
+    Address, GroupId, Instant, NodeId,
     placement::{AdminAnswer, Message, NodeReport, RecoverRequest, Role, ShardMap},
     protocol::{Attempt, Commit},
     quorum_recovery::{
         Audit, AuditRequest, Doubt, Inspection, InspectionResult, Rebuild, RecoveryPlan,
-        RecoveryReport, RevivedIntent, Survivor,
+        RecoveryReport, RevivedIntent,
     },
 };
 
-pub(crate) use self::plan::{amend, recovered_map};
-use self::poll::Poll;
+use self::{
+    plan::Survivors,
+    poll::{GroupState, Poll},
+};
+pub(crate) use self::{
+    plan::{amend, recovered_map},
+    trust::Trust,
+};
 use crate::{Effect, outbox::Outbox};
 
 /// The oldest run is dropped to make room for another.
@@ -54,12 +64,14 @@ const CONCURRENT_AUDITS: usize = 16;
 const APPLY_ROUNDS: u32 = 150;
 /// A source that was rebuilt before it rebooted leads again within this many rounds of its start.
 const ELECTION_ROUNDS: u32 = 15;
+/// The other survivors vote again within this many rounds, unless they need a snapshot.
+const CATCH_UP_ROUNDS: u32 = 25;
 const CHANGED: &str = "the cluster changed while the recovery was being planned; run it again";
 
-#[derive(Default)]
 pub(crate) struct Recoveries {
     /// The newest last.
     runs: Vec<Run>,
+    pub trust: Trust,
 }
 
 struct Run {
@@ -67,7 +79,7 @@ struct Run {
     round: u32,
     next_round: Instant,
     poll: Poll,
-    survivors: BTreeMap<(GroupId, ReplicaId), Survivor>,
+    survivors: Survivors,
     audits: BTreeMap<GroupId, Audit>,
     /// The attempts in doubt that their coordinators will never make take effect.
     given_up: BTreeSet<Attempt>,
@@ -98,6 +110,10 @@ enum Phase {
 }
 
 impl Recoveries {
+    pub fn new(trust: Trust) -> Recoveries {
+        Recoveries { runs: Vec::new(), trust }
+    }
+
     /// Takes the request's run one round on, if one is due, and says where it stands.
     pub fn serve(
         &mut self,
@@ -122,11 +138,6 @@ impl Recoveries {
             AdminAnswer::RecoveryReport(_) if request.accept_data_loss => waiting("to begin"),
             answer => answer.clone(),
         }
-    }
-
-    /// Whether an operator is running a recovery through this node.
-    pub fn is_running(&self, now: Instant) -> bool {
-        self.runs.iter().any(|run| now < run.next_round + ROUND_INTERVAL * RESEND_ROUNDS)
     }
 
     /// Takes a node's answer to a status request, if a run made that call.
@@ -181,7 +192,7 @@ impl Recoveries {
     }
 
     fn run(&mut self, id: u64) -> Option<&mut Run> {
-        self.runs.iter_mut().find(|run| run.id == id)
+        self.runs.iter_mut().chain(self.trust.run_mut()).find(|run| run.id == id)
     }
 }
 
@@ -216,7 +227,7 @@ impl Run {
             Err(answer) => return answer,
         };
         match &self.phase {
-            Phase::Summarizing => self.summarize(lost, map, out),
+            Phase::Summarizing => self.plan(lost, map, out),
             Phase::Auditing(_, audit) => self.audit(audit.clone(), map, out),
             Phase::Planned(plan, _) if request.accept_data_loss => self.accept(plan.clone(), map),
             Phase::Planned(_, report) => AdminAnswer::RecoveryReport(report.clone()),
@@ -230,10 +241,15 @@ impl Run {
         }
     }
 
-    fn summarize(&mut self, lost: Vec<NodeId>, map: &ShardMap, out: &mut Outbox) -> AdminAnswer {
+    /// Returns every group, once the survivors of those without a leader have all been read.
+    fn summarize(
+        &mut self,
+        map: &ShardMap,
+        out: &mut Outbox,
+    ) -> Result<BTreeMap<GroupId, GroupState>, AdminAnswer> {
         let groups = self.poll.groups(map);
         if groups[&GroupId::MAP].leader.is_none() && self.poll.newest_version() > map.version {
-            return waiting("for the newest copy of the shard map");
+            return Err(waiting("for the newest copy of the shard map"));
         }
         let mut awaited = Vec::new();
         for (&group, state) in groups.iter().filter(|(_, state)| state.leader.is_none()) {
@@ -245,10 +261,17 @@ impl Run {
             self.inspect(group, replica.node(), Inspection::Summarize, out);
         }
         if !awaited.is_empty() {
-            return waiting(&format!("for {} surviving replicas to be read", awaited.len()));
+            return Err(waiting(&format!("for {} surviving replicas to be read", awaited.len())));
         }
+        Ok(groups)
+    }
 
-        let plan = plan::choose(map, lost, &groups, &self.survivors, &self.poll);
+    fn plan(&mut self, lost: Vec<NodeId>, map: &ShardMap, out: &mut Outbox) -> AdminAnswer {
+        let groups = match self.summarize(map, out) {
+            Ok(groups) => groups,
+            Err(answer) => return answer,
+        };
+        let plan = plan::choose(map, lost, &groups, &self.survivors, &self.poll, false, self.id);
         let rebuilt = plan::rebuilds(&plan).filter(|(group, _)| *group != GroupId::MAP);
         let rebuilt: Vec<_> = rebuilt.collect();
         if !rebuilt.is_empty() && self.round < FIRST_AUDIT_ROUND {
@@ -386,12 +409,19 @@ impl Run {
         let unfinished = map.groups.iter().filter_map(|(&group, assignment)| {
             let term = groups[&group].leader.map(|(_, term)| term);
             let rebuild = assignment.rebuild.as_ref().filter(|it| term < Some(it.term))?;
-            Some(assignment.target == [rebuild.source] && !self.can_obey(group, rebuild))
+            Some(assignment.target.contains(&rebuild.source) && !self.can_obey(group, rebuild))
         });
         let has_lost_source = unfinished.clone().any(|has_lost_source| has_lost_source);
         let patience = if has_lost_source { ELECTION_ROUNDS } else { APPLY_ROUNDS };
         let is_stuck = self.round > since_round + patience;
+        let is_catching_up = map
+            .groups
+            .iter()
+            .any(|(group, assignment)| assignment.awaits_survivors(&groups[group].voters));
         match unfinished.count() {
+            0 if is_catching_up && self.round <= since_round + CATCH_UP_ROUNDS => {
+                waiting("for the other survivors to catch up")
+            }
             0 => AdminAnswer::Recovered,
             count if is_stuck => AdminAnswer::Refused(format!(
                 "the recovery has begun, but {count} rebuilt groups have no leader, as when a \

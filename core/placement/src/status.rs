@@ -51,12 +51,12 @@ pub(crate) fn redundancy(map: &ShardMap, responses: &Responses, status: &Status)
     let summary = StatusSummary::take(responses.values().flatten().map(|(report, _)| report));
     // No files may go while some hold writes that their group has lost.
     let has_diverged = status.nodes.iter().any(|node| node.diverged_replicas > 0);
-    // Files are judged by the map's forks, so the map must first have all that the leaders know.
-    let lacks_fork = map.groups.range(..GroupId::MAP).any(|(&group, assignment)| {
-        summary.leader(group).is_some_and(|(_, led)| led.forks.last() > assignment.forks.last())
+    // Files are judged by the map's cuts, so the map must first have every rebuild that a leader has.
+    let lacks_cut = map.groups.iter().any(|(&group, assignment)| {
+        summary.leader(group).is_some_and(|(_, led)| !assignment.knows_term(led.term))
     });
     if has_diverged
-        || lacks_fork
+        || lacks_cut
         || !map.groups.keys().all(|&group| summary.has_sound_majority(group))
     {
         Redundancy::Minority
@@ -86,7 +86,8 @@ fn slow_nodes(responses: &Responses) -> HashMap<NodeId, Slowness> {
 pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
     let summary = StatusSummary::take(responses.values().flatten().map(|(report, _)| report));
     let cluster = Some(format!("{:016x}", map.cluster.0));
-    let mut status = Status { cluster, tolerates: usize::MAX, ..Status::default() };
+    let history = Some(map.lineage.current().to_string());
+    let mut status = Status { cluster, history, tolerates: usize::MAX, ..Status::default() };
 
     // The nodes, in order of address.
     let slow = slow_nodes(responses);
@@ -235,7 +236,7 @@ fn note_disks(map: &ShardMap, responses: &Responses, status: &mut Status) {
             0 => String::new(),
             count => format!(", as do replicas on {count} other nodes"),
         };
-        let members = status.nodes.iter().filter(|node| node.role != Role::Lost);
+        let members = status.nodes.iter().filter(|node| !node.role.is_lost());
         // A shard's only voter waits for nobody, and its learners wait with it.
         let replicas = reports.iter().flat_map(|report| &report.replicas);
         let mut held = replicas.filter(|it| it.participation == Participation::Waiting);

@@ -107,8 +107,10 @@ pub struct LogState {
     pub presumed_committed: u64,
     /// Whether the replica has usable rows, which it lacks until a snapshot is complete.
     pub has_rows: bool,
-    /// Whether the replica has a log, and may vote in an election.
-    pub can_vote: bool,
+    /// The end of the worst log for which the replica may vote, if it has a log and may vote at all.
+    pub votes_from: Option<Position>,
+    /// Whether its membership is at most one change behind its log.
+    pub knows_voters: bool,
 }
 
 /// Timers and limits. Durations are measured in whole ticks, except `confirm_timeout`.
@@ -164,12 +166,8 @@ pub struct Tuning {
     /// A catch-up that makes no progress for this long gives up its snapshot and its hold on the log.
     pub catch_up_timeout: Duration,
 
-    /// How long a replica whose disk is trusted waits for one that does not answer.
+    /// How long a replica that has evidence for its disk waits for one that does not answer.
     pub restart_timeout: Duration,
-    /// Trust the disk at every start, unless it is known to be old. An old one can then lose commits.
-    pub prefer_availability: bool,
-    /// A separate cluster begins with this disk, however old it is and whoever is missing.
-    pub is_separating: bool,
     /// Where the node runs now.
     pub site: Option<Site>,
 }
@@ -200,8 +198,6 @@ impl Default for Tuning {
             warm_up: Duration::from_secs(4),
             catch_up_timeout: Duration::from_secs(10),
             restart_timeout: Duration::from_millis(500),
-            prefer_availability: false,
-            is_separating: false,
             site: None,
         }
     }

@@ -19,16 +19,17 @@
 //! The same holds for a replica that has moved or been copied. What it records would not reach the
 //! files that it left behind, so the originals of two that moved together would accept each other.
 //!
-//! The passing of time is not evidence, unless an operator has said to trust the disk.
+//! The passing of time is not evidence. If a witness is gone for good, only a
+//! [rebuild](crate::Group::force_sole_voter) ends the wait.
 
 use std::collections::BTreeMap;
 
 use tallyport_model::{
     Instant, ReplicaId,
-    disk::{Fork, Membership, Position},
+    disk::{Membership, Position},
     event::Event,
     placement::Participation,
-    replication::{Body, Credibility, Health, RecoveryState, TERMS_PER_GENERATION},
+    replication::{Body, Credibility, Health, RecoveryState},
 };
 
 use crate::{context::Context, incarnation::Incarnations, quorum};
@@ -37,16 +38,6 @@ use crate::{context::Context, incarnation::Incarnations, quorum};
 const MAX_WITNESSES: usize = 64;
 /// A replica says that it waits once it has done so for this many times `restart_timeout`.
 const REPORT_WAIT_AFTER: u32 = 3;
-/// A trusted disk skips to a term that grows with wall time, by this many a millisecond. Until the year
-/// 2109 that stays in the lower half of the terms between two recoveries.
-///
-/// A leap from the term of a recent one lands ahead of the clock, and outranks any trust of an older copy
-/// until the clock has caught up. At this rate, that takes two to four seconds.
-const TERMS_PER_MILLISECOND: u64 = 32;
-/// The random part of that term, which is worth about a quarter of a second.
-const TERM_JITTER: u64 = 1 << 13;
-/// How many elections may fail after the leap before its term no longer tells whether the disk was old.
-const ELECTIONS_AFTER_LEAP: u64 = 128;
 
 /// What is known of this replica's disk.
 pub(crate) enum DiskStatus {
@@ -64,8 +55,6 @@ pub(crate) struct Recovery {
     began: Instant,
     /// The disk is known to be current, so the answers only decide who campaigns first.
     has_evidence: bool,
-    /// Whether to go on without a replica that does not answer, on an operator's word.
-    is_trusted: bool,
     /// The least that a witness must know of its own disk, for its answer to count.
     required: Credibility,
     /// Another copy of this disk has taken part since, or a past that this one has lost.
@@ -91,7 +80,6 @@ struct Response {
     leads: bool,
     credibility: Credibility,
     membership: Option<Box<Membership>>,
-    heard_at: Instant,
 }
 
 /// What a silent replica should do next, given the responses so far.
@@ -106,8 +94,6 @@ pub(crate) enum NextStep {
     ClaimAgain,
     /// Enough witnesses have granted this incarnation, and the one before it.
     ResumeAs(u64),
-    /// Too few witnesses respond, but an operator has said to trust the disk.
-    ResumeOnTrust,
 }
 
 impl DiskStatus {
@@ -145,7 +131,7 @@ impl DiskStatus {
     /// What we tell those who ask, unless the disk has moved or is known to have been rolled back.
     pub fn credibility(&self) -> Credibility {
         match self {
-            DiskStatus::Recovering(recovery) if recovery.is_vouched_for() => Credibility::Current,
+            DiskStatus::Recovering(recovery) if recovery.has_evidence => Credibility::Current,
             DiskStatus::Verified => Credibility::Current,
             _ => Credibility::Unverified,
         }
@@ -153,8 +139,13 @@ impl DiskStatus {
 
     /// Whether we may help to elect a log that ends at `last`, our own included.
     pub fn may_support(&self, ctx: &Context, last: Position) -> bool {
+        self.votes_from(ctx).is_some_and(|least| last >= least)
+    }
+
+    /// The end of the worst log that we may help to elect, if there is any.
+    pub fn votes_from(&self, ctx: &Context) -> Option<Position> {
         let best_witnessed = self.recovery().and_then(|recovery| recovery.best_witnessed(ctx));
-        !self.is_silent() && !ctx.is_blank() && last >= best_witnessed.unwrap_or_default()
+        (!self.is_silent() && !ctx.is_blank()).then(|| best_witnessed.unwrap_or_default())
     }
 
     pub fn participation(&self, ctx: &Context) -> Participation {
@@ -164,8 +155,7 @@ impl DiskStatus {
         match self {
             DiskStatus::Diverged => Participation::Diverged,
             DiskStatus::Recovering(recovery)
-                if !recovery.is_trusted
-                    && !ctx.is_blank()
+                if !ctx.is_blank()
                     && !self.may_support(ctx, ctx.last())
                     && !hears_a_leader
                     && ctx.age - recovery.began
@@ -180,17 +170,11 @@ impl DiskStatus {
 }
 
 impl Recovery {
-    pub fn new(
-        ctx: &mut Context,
-        has_evidence: bool,
-        is_trusted: bool,
-        is_in_doubt: bool,
-    ) -> Recovery {
+    pub fn new(ctx: &mut Context, has_evidence: bool, is_in_doubt: bool) -> Recovery {
         Recovery {
             nonce: ctx.rng.u64(..),
             began: ctx.age,
             has_evidence,
-            is_trusted,
             required: if is_in_doubt { Credibility::Current } else { Credibility::Unverified },
             is_superseded: false,
             claim: None,
@@ -201,14 +185,8 @@ impl Recovery {
         }
     }
 
-    pub fn trust(&mut self) {
-        self.is_trusted = true;
-    }
-
-    /// From now on only witnesses that are known to be current count. Whatever an operator has said
-    /// did not speak for an old disk, unless it was to make a new cluster of the files as they are.
-    pub fn doubt(&mut self, ctx: &Context) {
-        self.is_trusted &= ctx.tuning.is_separating;
+    /// From now on only witnesses that are known to be current count.
+    pub fn doubt(&mut self) {
         self.required = Credibility::Current;
     }
 
@@ -219,12 +197,6 @@ impl Recovery {
     /// Whether nothing has yet spoken for the disk.
     pub fn is_unverified(&self) -> bool {
         self.silent && !self.has_evidence
-    }
-
-    /// Witnesses alone are not enough until the replica has caught up with them, since it may have
-    /// forgotten entries that only they hold.
-    fn is_vouched_for(&self) -> bool {
-        self.has_evidence || self.is_trusted && !self.silent
     }
 
     /// Logs that the replica waits for witnesses, unless that has been logged already.
@@ -274,7 +246,6 @@ impl Recovery {
     /// Keeps a response that was [expected](Self::expects), and returns the voters that it names.
     pub fn record_response(
         &mut self,
-        ctx: &Context,
         witness: ReplicaId,
         term: u64,
         health: Health,
@@ -298,7 +269,6 @@ impl Recovery {
             leads: accepted.is_some(),
             credibility,
             membership,
-            heard_at: ctx.age,
         });
         voters
     }
@@ -328,57 +298,9 @@ impl Recovery {
                 Some(claim) if self.is_fenced => NextStep::ResumeAs(claim),
                 Some(_) => NextStep::ClaimAgain,
             }
-        } else if self.is_trusted && has_timed_out && self.may_be_needed(ctx) {
-            NextStep::ResumeOnTrust
         } else {
             NextStep::Wait
         }
-    }
-
-    /// Going on by trust deposes the leader. A blank replica has reason to do that only if it is a voter
-    /// whose log has been lost. A new one is merely waiting for its leader to add it.
-    fn may_be_needed(&self, ctx: &Context) -> bool {
-        let memberships = self.responses().flat_map(|witness| &witness.membership);
-        !ctx.is_blank() || memberships.flat_map(|it| quorum::voters(it)).any(|id| id == ctx.replica)
-    }
-
-    /// A replica that is missing may know of later terms than we do. If we used one of them again,
-    /// two different entries would have one position, and its log could undo what we commit now.
-    /// The distance is random, so that two disks that are trusted apart do not meet either.
-    ///
-    /// If one old copy is trusted twice, only wall time can tell which was later. The later should
-    /// have the higher term, so that it prevails. A wrong clock loses only that preference.
-    pub fn skip_forgotten_terms(&self, ctx: &mut Context, wall_at_start: u64, is_old: bool) {
-        let highest = self.highest_term(ctx);
-        let wall = wall_at_start + ctx.age.0 / 1_000_000;
-        let by_time = highest - highest % TERMS_PER_GENERATION
-            + wall.saturating_mul(TERMS_PER_MILLISECOND).min(TERMS_PER_GENERATION / 2)
-            + ctx.rng.u64(..TERM_JITTER);
-        let term = by_time.max(highest + ctx.rng.u64(Fork::SKIPPED_TERMS..2 * Fork::SKIPPED_TERMS));
-
-        // This leap may hide that of an old disk, which has yet to show in any log.
-        let logged = self.responses().map(|it| it.last.term).fold(ctx.last().term, u64::max);
-        let follows_old_disk = highest.saturating_sub(logged) >= Fork::SKIPPED_TERMS
-            && Fork::is_old_disks_term(highest);
-        let half = Fork::TERMS_PER_BLOCK / 2;
-        let start = if is_old || follows_old_disk { half } else { 0 };
-        let offset = start + ctx.rng.u64(..half - ELECTIONS_AFTER_LEAP);
-        ctx.become_follower(term.next_multiple_of(Fork::TERMS_PER_BLOCK) + offset);
-    }
-
-    /// Whether a leader and its majority have yet to reach the term of a fork that we had committed
-    /// before we asked. In one history, some of that majority would have helped to commit it.
-    pub fn is_left_behind_at(&self, fork: Fork) -> bool {
-        let is_before =
-            |it: &Response| it.term < fork.term && it.credibility == Credibility::Current;
-        let has_majority = |leader: &Response| {
-            let follows = |id| {
-                let response = self.witnesses.get(&id).and_then(Option::as_ref);
-                response.is_some_and(|it| is_before(it) && it.term == leader.term)
-            };
-            leader.membership.as_ref().is_some_and(|led| quorum::is_quorum(led, follows))
-        };
-        self.silent && self.responses().any(|it| it.leads && has_majority(it))
     }
 
     /// Whether a witness is fit to lead, and has a log that is as good as ours.
@@ -420,12 +342,9 @@ impl Recovery {
                 !ours.contains(&theirs.voters)
                     && (theirs.outgoing.is_empty() || !ours.contains(&theirs.outgoing))
             };
-            !self.is_trusted && response.membership.as_deref().is_some_and(is_apart)
+            response.membership.as_deref().is_some_and(is_apart)
         };
-        let counts = |response: &&Response| {
-            let is_reachable = ctx.age - response.heard_at <= ctx.tuning.restart_timeout;
-            response.electable && (is_reachable || !self.is_trusted) || has_moved_on(response)
-        };
+        let counts = |response: &&Response| response.electable || has_moved_on(response);
         self.responses().filter(counts).map(|response| response.last).max()
     }
 

@@ -17,7 +17,7 @@ use raft::{Progress, StateRole};
 use tallyport_model::{
     Instant, ReplicaId,
     consistency::Consistency,
-    disk::{DiskCompletion, Evidence, Fork, Site},
+    disk::{DiskCompletion, Evidence, Site},
     replication::{Body, Health, Message},
     verify,
 };
@@ -74,12 +74,8 @@ pub struct Group {
     is_rolled_back: bool,
     /// Where this replica last took part, or was made.
     site: Option<Site>,
-    /// In milliseconds. It only orders the terms of disks that are trusted.
-    wall_at_start: u64,
     incarnations: Incarnations,
     commit_source: CommitSource,
-    /// The forks that the log may no longer show.
-    earlier_forks: Vec<Fork>,
 
     memory_limit: MemoryLimit,
     disk_space: DiskSpace,

@@ -10,7 +10,7 @@
 //! that its disk has been superseded or rolled back, and is treated as old. Whoever asks it to be a
 //! witness tells it the number.
 //!
-//! A trusted disk takes its number without them. So a replica that starts, or meets a new number in
+//! The source of a rebuild takes its number without them. So a replica that starts, or meets a new number in
 //! use, announces the numbers to each other member until that one has recorded them.
 //!
 //! A member that joins later learns the numbers with its snapshot, and with each change of

@@ -14,7 +14,7 @@ use tallyport_model::{
     verify,
 };
 
-use crate::{context::Context, divergence, log};
+use crate::{context::Context, log};
 
 /// Messages that may wait for the disk. Beyond this new ones are lost, as a network might lose them.
 const MAX_HELD: usize = 256;
@@ -93,7 +93,7 @@ impl LogWriter {
     }
 
     /// Makes sure of a write if the commit index has risen since the last. A replica that is killed
-    /// must still know what was committed, or it could not notice [`divergence`].
+    /// must still know what was committed, or it could not notice [divergence](crate::divergence).
     pub fn save_commit(&mut self, ctx: &Context) {
         self.is_record_stale |= ctx.committed() > self.commit;
     }
@@ -144,10 +144,6 @@ impl LogWriter {
             mem::take(&mut self.is_record_stale) || is_new_ballot || discard != Discard::Nothing;
         if entries.is_empty() && !needs_record {
             return 0;
-        }
-
-        if let Some(first) = entries.first() {
-            divergence::set_aside_from(ctx, first.position.index);
         }
 
         // Move the new entries from raft-rs's unstable buffer into the log's tail.

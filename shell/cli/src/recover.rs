@@ -27,8 +27,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The client addresses of all the nodes that are gone for good
-    #[arg(long, required = true, value_name = "NODE_ADDR,...", value_delimiter = ',')]
+    /// The client addresses of all the nodes that are gone for good, if there are any
+    #[arg(long, num_args = 0..=1, value_name = "NODE_ADDR,...", value_delimiter = ',')]
     #[arg(value_parser = address)]
     lost: Vec<String>,
     /// Rebuild the shards that are listed, and never let the lost nodes back. This cannot be undone

@@ -103,6 +103,7 @@ fn state(node: &NodeStatus) -> &'static str {
         Role::Replaced => "replaced",
         Role::Left => "left",
         Role::Lost => "lost",
+        Role::Fenced => "fenced",
         _ if node.slow => "SLOW",
         _ if !node.up => "DOWN",
         _ if node.disk_damaged || node.damaged_replicas > 0 => "DAMAGED",

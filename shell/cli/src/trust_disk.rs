@@ -1,11 +1,15 @@
-//! `tallyport trust-disk`: ends a node's wait for evidence that its disk is current.
+//! `tallyport trust-disk`: ends a node's wait for evidence that its disk is current, and fences the
+//! nodes that are absent.
 
-use anyhow::{Result, bail};
+use std::thread::sleep;
+
+use anyhow::Result;
 use tallyport_model::placement::AdminAnswer;
 
 use crate::{
-    admin::{Admin, reason_to_wait},
+    admin::{Admin, POLL_INTERVAL, reason_to_wait},
     options::Host,
+    progress::Progress,
 };
 
 #[derive(clap::Args)]
@@ -15,17 +19,35 @@ pub struct Args {
 }
 
 pub fn run(Args { host }: Args) -> Result<()> {
-    let node = &host.host;
-    match Admin::without_retries(host.client()?).trust_disk()? {
-        AdminAnswer::DiskTrusted { replicas: 0 } => println!("no replica on {node} was waiting"),
-        AdminAnswer::DiskTrusted { replicas } => {
-            println!("{replicas} replicas on {node} now take part, with the disk as it is");
-            println!("if it was moved or copied, erase the other copies: none may ever run again");
-            println!(
-                "if it is an older copy, missing nodes that return may overrule what it acknowledges"
-            );
+    let (node, mut admin) = (&host.host, Admin::with_retries(host.client()?));
+    let mut progress = Progress::new();
+    let (replicas, fenced, awaits) = loop {
+        match admin.trust_disk()? {
+            AdminAnswer::DiskTrusted { replicas, fenced, awaits } => {
+                break (replicas, fenced, awaits);
+            }
+            other => progress.show(reason_to_wait(other)?),
         }
-        other => bail!(reason_to_wait(other)?),
+        sleep(POLL_INTERVAL);
+    };
+    if replicas == 0 {
+        println!("no replica on {node} was waiting");
+        return Ok(());
     }
+    match awaits {
+        Some(what) => println!(
+            "the disk of {node} is trusted until its process ends, but its replicas STILL WAIT: {what}"
+        ),
+        None => println!("{replicas} replicas on {node} now take part, with the disk as it is"),
+    }
+    if !fenced.is_empty() {
+        println!(
+            "fenced {}: a fenced node that returns joins as a new one, and keeps its files if they \
+             hold writes that the cluster lacks",
+            fenced.join(", ")
+        );
+    }
+    println!("if the disk was moved or copied, erase the other copies: none may ever run again");
+    println!("if it is an older copy, check your users, since one that was deleted may be back");
     Ok(())
 }

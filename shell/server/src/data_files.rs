@@ -15,7 +15,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use tallyport_model::{
     ClusterId,
-    disk::{DiskCondition, DiskEvent, Recovered, ShardForks, Stop},
+    disk::{DiskCondition, DiskEvent, Recovered, ShardCuts, Stop},
 };
 use tallyport_storage::{self as storage, Disk, OpenError, quarantine};
 
@@ -31,7 +31,7 @@ const SALVAGE_MEMORY: usize = 64 << 20;
 const HOLDS_LOST_WRITES: &str = "holds writes that were SET ASIDE, and may have been acknowledged; \
     see \"Set aside\" in the runbook";
 const IS_UNCLEARED: &str = "holds earlier files that their cluster has not cleared, and that may have \
-    writes which a trusted disk lacked; see \"Set aside\" in the runbook";
+    writes which a rebuilt shard lacks; see \"Set aside\" in the runbook";
 const KNOWN_TO_BE_OLD: &str = "the cluster has seen a later state of this disk, or replaced it";
 
 /// What this process has found out about the data directory, across restarts of the node.
@@ -138,6 +138,18 @@ impl DataFiles {
                  is untouched; to use this machine again, start it on an empty directory; to read \
                  that data, start it at another peer address with --new-cluster"
             ),
+            Stop::OtherHistory => bail!(
+                "most of this node's cluster has gone on in ANOTHER HISTORY, so it cannot rejoin; \
+                 its data in {dir} is untouched, and may hold acknowledged writes that the cluster \
+                 lacks; see \"Two histories\" in the runbook"
+            ),
+            Stop::Fenced(cluster) => {
+                tracing::warn!(
+                    "this node was FENCED, since it was absent when a disk was trusted. Its files \
+                     are kept until they have been compared with what the shards went on from"
+                );
+                self.set_aside(cluster)?;
+            }
             Stop::Diverged(group) => bail!(
                 "DIVERGED: this node has been replaced, but {dir} holds acknowledged writes that \
                  {group:?} has lost; it is untouched; see \"Diverged\" in the runbook"
@@ -225,27 +237,16 @@ fn reason_to_keep(dir: &Path) -> Result<Option<String>> {
     Ok(uncleared.map(|(_, set)| format!("{} {IS_UNCLEARED}", set.display())))
 }
 
-/// Turns a stop that leads to the loss of the files into a failure, if the writes that were to be set aside
-/// from them could not be. The workers must have ended.
-pub fn confirm(stop: Stop, disk: &Disk) -> Stop {
-    match stop {
-        Stop::OldDisk(_) | Stop::Replaceable(_) | Stop::Removed => {
-            disk.finish_setting_aside().map_or_else(Stop::Failed, |()| stop)
-        }
-        _ => stop,
-    }
-}
-
 /// Rebuilds the damaged log of a node that is not running, from all that can still be read.
 pub fn salvage(dir: &Path) -> Result<storage::Salvaged> {
     Ok(storage::salvage(&storage::Config::new(dir, SALVAGE_MEMORY, 1))?)
 }
 
 /// Deletes on a thread of its own, since that may take long. What is left is tried at the next start.
-pub fn delete_quarantined(dir: &Path, cluster: ClusterId, forks: ShardForks) {
+pub fn delete_quarantined(dir: &Path, cluster: ClusterId, cuts: ShardCuts) {
     let mut config = storage::Config::new(dir, SALVAGE_MEMORY, 1);
     config.describe = tallyport_node::describe_entry;
-    let delete = move || match quarantine::delete(&config, cluster, &forks) {
+    let delete = move || match quarantine::delete(&config, cluster, &cuts) {
         Ok(sets) => sets.iter().for_each(|set| {
             tracing::info!("deleted {}, which the cluster no longer needs", set.display());
         }),
@@ -255,12 +256,12 @@ pub fn delete_quarantined(dir: &Path, cluster: ClusterId, forks: ShardForks) {
 }
 
 /// Compares on a thread of its own too. If that fails, it is done again before anything is deleted.
-pub fn compare_quarantined(dir: &Path, cluster: ClusterId, forks: ShardForks) {
+pub fn compare_quarantined(dir: &Path, cluster: ClusterId, cuts: ShardCuts) {
     let mut config = storage::Config::new(dir, SALVAGE_MEMORY, 1);
     config.describe = tallyport_node::describe_entry;
     let compare = move || {
-        if let Err(error) = quarantine::compare(&config, cluster, &forks) {
-            tracing::warn!("cannot compare the files in quarantine with the forks: {error}");
+        if let Err(error) = quarantine::compare(&config, cluster, &cuts) {
+            tracing::warn!("cannot compare the files in quarantine with the cuts: {error}");
         }
     };
     _ = std::thread::Builder::new().name("quarantine".into()).spawn(compare);
@@ -305,50 +306,6 @@ mod tests {
     }
 
     #[test]
-    fn files_are_not_given_up_if_their_last_writes_could_not_be_set_aside() {
-        for has_room in [true, false] {
-            let dir = std::env::temp_dir().join(format!("tallyport-copy-{}", std::process::id()));
-            _ = fs::remove_dir_all(&dir);
-            let (sender, events) = std::sync::mpsc::channel();
-            let deliver = move |_, batch: Vec<DiskEvent>| {
-                batch.into_iter().for_each(|it| _ = sender.send(it))
-            };
-            let config = storage::Config::new(&dir, SALVAGE_MEMORY, 1);
-            let (disk, _) = Disk::open(&config, deliver).unwrap();
-            let (group, replica) = (GroupId(0), ReplicaId::new(NodeId(7), 1));
-            let (vote, terms, initial_voters, verification) = Default::default();
-            let record = ReplicaRecord {
-                replica,
-                term: 1,
-                vote,
-                commit: 0,
-                terms,
-                initial_voters,
-                verification,
-            };
-            let position = Position { term: 1, index: 1 };
-            let entries = vec![Entry { position, kind: EntryKind::Rows, body: "lost".into() }];
-            let append =
-                Append { write: 1, discard: Discard::Nothing, record: Some(record), entries };
-            disk.submit([DiskRequest::Replica { group, replica, work: DiskOp::Append(append) }]);
-            while !matches!(events.recv().unwrap(), DiskEvent::Replica { .. }) {}
-
-            if !has_room {
-                std::os::unix::fs::symlink("/dev/full", dir.join("set-aside.draft")).unwrap();
-            }
-            let work = DiskOp::SetAside(vec![Fork { term: 1 << 20, last: Position::default() }]);
-            disk.submit([DiskRequest::Replica { group, replica, work }]);
-            for stop in [Stop::OldDisk(None), Stop::Replaceable(ClusterId(7)), Stop::Removed] {
-                let confirmed = confirm(stop.clone(), &disk);
-                assert_eq!(confirmed == stop, has_room, "{confirmed:?}");
-                assert_eq!(storage::set_aside::list(&dir).unwrap().len(), usize::from(has_room));
-            }
-            drop(disk);
-            _ = fs::remove_dir_all(dir);
-        }
-    }
-
-    #[test]
     fn a_decommissioned_directory_is_needed_while_it_has_files_in_quarantine() {
         let dir = std::env::temp_dir().join(format!("tallyport-left-{}", std::process::id()));
         _ = fs::remove_dir_all(&dir);
@@ -359,7 +316,7 @@ mod tests {
             Some(format!("{} {IS_UNCLEARED}", set.display()))
         );
         let config = storage::Config::new(&dir, SALVAGE_MEMORY, 1);
-        quarantine::delete(&config, ClusterId(7), &ShardForks::new()).unwrap();
+        quarantine::delete(&config, ClusterId(7), &ShardCuts::new()).unwrap();
         assert_eq!(reason_to_keep(&dir).unwrap(), None);
         _ = fs::remove_dir_all(dir);
     }

@@ -180,7 +180,6 @@ pub fn run_once(
         acceptor.forget_workers();
         files.note_cluster(shared.address_book.cluster());
     })
-    .map(|stop| stop.map(|stop| data_files::confirm(stop, &shared.disk)))
 }
 
 /// Runs the acceptor and the periodic work of the main thread until the node must stop.
@@ -200,7 +199,9 @@ fn supervise(shared: &Arc<Shared>, acceptor: &mut Acceptor) -> Option<Stop> {
             Some(Notice::Stop(stop @ (Stop::Drained | Stop::Removed))) => break stop,
             Some(Notice::Stop(stop)) => {
                 let recorded = match stop {
-                    Stop::OldDisk(_) | Stop::Replaceable(_) => shared.disk.discard_evidence(),
+                    Stop::OldDisk(_) | Stop::Replaceable(_) | Stop::Fenced(_) => {
+                        shared.disk.discard_evidence()
+                    }
                     _ => Ok(()),
                 };
                 if let Err(error) = recorded {
@@ -210,11 +211,11 @@ fn supervise(shared: &Arc<Shared>, acceptor: &mut Acceptor) -> Option<Stop> {
                 let is_fatal = matches!(stop, Stop::Failed(_) | Stop::Foreign(_));
                 return if draining && !is_fatal { None } else { Some(stop) };
             }
-            Some(Notice::CompareQuarantined(cluster, forks)) => {
-                data_files::compare_quarantined(&shared.config.dir, cluster, forks);
+            Some(Notice::CompareQuarantined(cluster, cuts)) => {
+                data_files::compare_quarantined(&shared.config.dir, cluster, cuts);
             }
-            Some(Notice::DeleteQuarantined(cluster, forks)) => {
-                data_files::delete_quarantined(&shared.config.dir, cluster, forks);
+            Some(Notice::DeleteQuarantined(cluster, cuts)) => {
+                data_files::delete_quarantined(&shared.config.dir, cluster, cuts);
             }
             Some(Notice::Event(event)) => shared.events.record(event),
             Some(Notice::Terminate | Notice::ClientsClosed) => {}
@@ -297,8 +298,8 @@ fn worker_config(shared: &Shared, index: u16, memory: usize, is_separating: bool
     tuning.coordinator.max_edited_bytes = Shares::of(config.memory).largest_edits();
     fit_requests(&mut tuning, config.memory, config.threads);
     tuning.placement.dead_timeout = config.dead_after;
-    tuning.replication.prefer_availability = config.prefer_availability;
-    tuning.replication.is_separating = is_separating;
+    tuning.placement.prefer_availability = config.prefer_availability;
+    tuning.placement.is_separating = is_separating;
     node::Config {
         node: shared.address_book.node,
         identity: Identity {

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use tallyport_model::{
     ClusterId, Envelope, NodeId,
-    disk::ShardForks,
+    disk::ShardCuts,
     event::Event,
     request::{Answer, Request, Ticket},
 };
@@ -69,10 +69,10 @@ pub enum Notice {
     /// SIGINT: stop now.
     Interrupt,
     /// This cluster no longer needs the files that are in quarantine,
-    /// unless they may hold writes that one of these forks left out.
-    DeleteQuarantined(ClusterId, ShardForks),
+    /// unless they may hold writes that one of these cuts left out.
+    DeleteQuarantined(ClusterId, ShardCuts),
     /// Those files must stay for now, but any that may hold such writes are to be reported.
-    CompareQuarantined(ClusterId, ShardForks),
+    CompareQuarantined(ClusterId, ShardCuts),
     /// The core says that the node must stop, and why.
     Stop(Stop),
     /// A worker has closed all of its connections after [`Mail::CloseClients`].

@@ -273,10 +273,6 @@ impl Disk {
         use engine::Job;
         let job = match work {
             DiskOp::Append(append) => return writes.push(log::Job::Append(requester, append)),
-            DiskOp::SetAside(forks) => {
-                self.shared.owed_copies.fetch_add(1, Relaxed);
-                return writes.push(log::Job::SetAside(requester.group, forks));
-            }
             DiskOp::Load { load, query } if history_reader::serves(&query) => {
                 return self.history_reads.push((requester, reader::Job::Load { load, query }));
             }
@@ -341,20 +337,6 @@ impl Disk {
     /// Makes the machine forget this disk, which is old, or will not be used again.
     pub fn discard_evidence(&self) -> std::io::Result<()> {
         self.shared.evidence.as_ref().map_or(Ok(()), EvidenceFile::remove)
-    }
-
-    /// Waits until all that was to be [set aside](DiskOp::SetAside) has been, or says why it cannot be.
-    /// It is for a disk that is about to close, since no write waits for room afterwards.
-    pub fn finish_setting_aside(&self) -> Result<(), String> {
-        self.shared.space.stop_waiting();
-        loop {
-            let health = self.shared.notifier.check();
-            if self.shared.owed_copies.load(Relaxed) == 0 {
-                return Ok(());
-            }
-            health.map_err(|error| error.to_string())?;
-            thread::sleep(Duration::from_millis(10));
-        }
     }
 
     /// Measures the disk for placement. The log's budget counts as used, since it soon will be.

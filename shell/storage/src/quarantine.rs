@@ -3,7 +3,7 @@
 //! Each set is a whole data directory under `quarantine/`, named for the cluster that it belonged
 //! to. Only that cluster can say that it is no longer needed. A set in which a replica had diverged is
 //! never deleted, because it may hold the only copy of acknowledged writes. Nor is one that may
-//! hold writes which a shard left out when it went on from a trusted disk: that is [set aside](crate::set_aside).
+//! hold writes which a shard left out when it was rebuilt: that is [set aside](crate::set_aside).
 
 use std::{
     fs,
@@ -14,7 +14,7 @@ use std::{
 
 use tallyport_model::{
     ClusterId, GroupId,
-    disk::{RecoveredReplica, ShardForks},
+    disk::{Entry, EntryKind, RecoveredReplica, ShardCuts},
 };
 
 use crate::{
@@ -34,7 +34,6 @@ const QUARANTINE: &str = "quarantine";
 /// The extension of a set whose files are still being moved in.
 const MOVING: &str = "moving";
 const DIVERGED: &str = "DIVERGED";
-const FORKED: &str = "FORKED";
 const LOST_WRITES: &str = "lost-writes.txt";
 /// Ends the name of a set that is being deleted, whose remains would otherwise be kept as unreadable.
 const CLEARED: &str = "-cleared";
@@ -46,13 +45,6 @@ static REVIEW: Mutex<()> = Mutex::new(());
 /// it matters only when the log can no longer be read.
 pub(crate) fn mark_diverged(dir: &Path) -> io::Result<()> {
     fs_util::write_durably(&dir.join(DIVERGED), &[])?;
-    sync_directory(dir)
-}
-
-/// Marks the node's files as ones in which a shard has gone on from a trusted disk. The cluster may
-/// never have heard of that, and the log that shows it may become unreadable.
-pub(crate) fn mark_forked(dir: &Path) -> io::Result<()> {
-    fs_util::write_durably(&dir.join(FORKED), &[])?;
     sync_directory(dir)
 }
 
@@ -69,7 +61,7 @@ pub fn set_aside(dir: &Path, cluster: ClusterId) -> Result<PathBuf, OpenError> {
 
 pub(crate) fn finish_moves(dir: &Path) -> io::Result<()> {
     for set in fs_util::list(&dir.join(QUARANTINE), |name| name.ends_with(MOVING))? {
-        for name in CONTENTS.into_iter().chain([DIVERGED, FORKED]) {
+        for name in CONTENTS.into_iter().chain([DIVERGED]) {
             if_found(fs::rename(dir.join(name), set.join(name)))?;
         }
         sync_directory(&set)?;
@@ -99,20 +91,15 @@ fn has_diverged(set: &Path) -> bool {
     fs::exists(set.join(DIVERGED)).unwrap_or(true)
 }
 
-fn is_any_fork_known(set: &Path, forks: &ShardForks) -> bool {
-    !forks.is_empty() || fs::exists(set.join(FORKED)).unwrap_or(true)
-}
-
-/// Sets aside at once those sets of `cluster` that [`delete`] would keep because of a fork, and
+/// Sets aside at once those sets of `cluster` that [`delete`] would keep because of a cut, and
 /// leaves the others where they are.
-pub fn compare(config: &Config, cluster: ClusterId, forks: &ShardForks) -> io::Result<()> {
+pub fn compare(config: &Config, cluster: ClusterId, cuts: &ShardCuts) -> io::Result<()> {
     let _only_one = REVIEW.lock();
     for (owner, set) in list(&config.dir)? {
         let is_cleared = set.as_os_str().as_encoded_bytes().ends_with(CLEARED.as_bytes());
-        if owner == cluster && !is_cleared && !has_diverged(&set) && is_any_fork_known(&set, forks)
-        {
+        if owner == cluster && !is_cleared && !has_diverged(&set) && !cuts.is_empty() {
             let files = Config { dir: set.clone(), ..config.clone() };
-            if may_hold_lost_writes(&files, forks).unwrap_or(true) {
+            if may_hold_lost_writes(&files, cuts).unwrap_or(true) {
                 set_aside::keep_directory(&config.dir, &set)?;
             }
         }
@@ -122,7 +109,7 @@ pub fn compare(config: &Config, cluster: ClusterId, forks: &ShardForks) -> io::R
 
 /// Deletes the sets that belonged to `cluster`, and returns where they were. One that may hold writes
 /// which its shards have lost is set aside for an operator instead.
-pub fn delete(config: &Config, cluster: ClusterId, forks: &ShardForks) -> io::Result<Vec<PathBuf>> {
+pub fn delete(config: &Config, cluster: ClusterId, cuts: &ShardCuts) -> io::Result<Vec<PathBuf>> {
     let _only_one = REVIEW.lock();
     let mut deleted = Vec::new();
     for (owner, set) in list(&config.dir)? {
@@ -132,7 +119,7 @@ pub fn delete(config: &Config, cluster: ClusterId, forks: &ShardForks) -> io::Re
         let mut cleared = set.clone().into_os_string();
         if !cleared.as_encoded_bytes().ends_with(CLEARED.as_bytes()) {
             let files = Config { dir: set.clone(), ..config.clone() };
-            if may_hold_lost_writes(&files, forks).unwrap_or(is_any_fork_known(&set, forks)) {
+            if may_hold_lost_writes(&files, cuts).unwrap_or(!cuts.is_empty()) {
                 set_aside::keep_directory(&config.dir, &set)?;
                 continue;
             }
@@ -148,54 +135,53 @@ pub fn delete(config: &Config, cluster: ClusterId, forks: &ShardForks) -> io::Re
     Ok(deleted)
 }
 
-/// Compares a set with the forks, or fails if its log cannot be shown to be whole. Such a log has the
+/// Compares a set with the cuts, or fails if its log cannot be shown to be whole. Such a log has the
 /// position of everything that the engine applied, so the engine need not open.
-fn may_hold_lost_writes(config: &Config, forks: &ShardForks) -> Result<bool, OpenError> {
+fn may_hold_lost_writes(config: &Config, cuts: &ShardCuts) -> Result<bool, OpenError> {
     let directory = Directory::open(&config.dir)?;
     let notifier = Arc::new(Notifier::new(config, Box::new(|_, _| {})));
     let space = Arc::new(Space::new(config, notifier.clone()));
     let files = log::Files::new(config, space.clone(), notifier, Access::ReadOnly);
     let (log, writer, _) = log::recover(config, &directory, files)?;
     // Nothing else can read this log if the engine does not open. The files are kept if this fails.
-    let has_writes = write_out(config, &log, forks)?;
+    let has_writes = write_out(config, &log, cuts)?;
     let engine = Engine::open(config, &directory, space, Access::ReadOnly);
     let mut stored = match engine.and_then(|engine| Ok(engine.flushed()?)) {
         Ok(stored) => stored,
         // Without its watermark, a log that has lost its end looks whole.
-        Err(_) if directory.sync_seq() == 0 && is_any_fork_known(&config.dir, forks) => {
+        Err(_) if directory.sync_seq() == 0 && !cuts.is_empty() => {
             return Ok(true);
         }
         Err(_) => Default::default(),
     };
     // The log may be older than the engine.
     for (group, applied) in &stored {
-        if forks.get(group).into_iter().flatten().any(|fork| fork.leaves_out(applied.position)) {
+        if cuts.get(group).into_iter().flatten().any(|cut| cut.leaves_out(applied.position)) {
             return Ok(true);
         }
     }
     for (&group, header) in writer.headers().range(..GroupId::MAP) {
-        let forks = forks.get(&group).map_or(&[][..], Vec::as_slice);
+        let cuts = cuts.get(&group).map_or(&[][..], Vec::as_slice);
         let last_index = header.entries.as_ref().map(|entries| *entries.end());
         let (record, applied) = (header.record.clone(), stored.remove(&group));
         let found = RecoveredReplica { group, record, last_index, applied };
-        // The replica may itself have gone on from a trusted disk, and its group not.
-        let is_unknown = |fork| !forks.contains(&fork);
-        if found.has_diverged_at(forks) || found.last_fork().is_some_and(is_unknown) {
+        if found.has_diverged_at(cuts) {
             return Ok(true);
         }
     }
     Ok(has_writes)
 }
 
-/// Writes the entries that the forks leave out as text, in the set, and returns whether they hold any writes.
-fn write_out(config: &Config, log: &log::Log, forks: &ShardForks) -> Result<bool, OpenError> {
+/// Writes the entries that the cuts leave out as text, in the set, and returns whether they hold any writes.
+fn write_out(config: &Config, log: &log::Log, cuts: &ShardCuts) -> Result<bool, OpenError> {
     let mut file = None;
-    for (&group, forks) in forks {
+    for (&group, cuts) in cuts {
         for index in log.indexes_after(group, 0) {
             let entry = log.fetch(group, index..=index, 0)?.pop();
-            let Some(entry) = entry.filter(|it| set_aside::is_left_out(it, forks)) else {
-                continue;
+            let is_left_out = |it: &Entry| {
+                it.kind == EntryKind::Rows && cuts.iter().any(|cut| cut.leaves_out(it.position))
             };
+            let Some(entry) = entry.filter(is_left_out) else { continue };
             let mut text = String::new();
             (config.describe)(&entry.body, &mut |line| text += &format!("{line}\n"));
             if !text.is_empty() {
@@ -221,7 +207,7 @@ mod tests {
         let diverged = set_aside(dir.path(), cluster).unwrap();
         let ordinary = set_aside(dir.path(), cluster).unwrap();
         let config = Config::new(dir.path(), 64 << 20, 1);
-        assert_eq!(delete(&config, cluster, &ShardForks::new()).unwrap(), [ordinary]);
+        assert_eq!(delete(&config, cluster, &ShardCuts::new()).unwrap(), [ordinary]);
         assert!(diverged.exists());
         assert_eq!(set_aside::list(dir.path()).unwrap(), [diverged]);
     }

@@ -30,7 +30,7 @@ pub enum Event {
         /// The Raft term of the leadership.
         term: u64,
     },
-    /// `tallyport recover` has made this node's replica, whose log ended at `last_index`, the only
+    /// `tallyport recover` or `trust-disk` has made this node's replica, whose log ended at `last_index`, the only
     /// voter of its group.
     Rebuilt {
         /// The shard, or the shard map's group.
@@ -59,6 +59,17 @@ pub enum Event {
         group: GroupId,
         /// The last index that this replica knows to be committed.
         committed: u64,
+    },
+
+    /// This node has fenced `node` off, since it was absent when a disk was trusted.
+    NodeFenced {
+        /// The absent member.
+        node: NodeId,
+    },
+    /// `node` has been through a recovery that this node's history lacks, and the reverse.
+    OtherHistory {
+        /// The node whose messages are ignored.
+        node: NodeId,
     },
 
     /// The planner wants another node to lead the group.
@@ -228,7 +239,10 @@ impl Event {
             Event::ReplicaMoveBegan { .. } | Event::ReplicaMoveEnded { .. } => Kind::Move,
             Event::SheddingBegan { .. } | Event::SheddingEnded { .. } => Kind::Shedding,
             Event::HotKey { .. } => Kind::HotKey,
-            Event::ReplicaWaiting { .. } | Event::ReplicaDiverged { .. } => Kind::OldDisk,
+            Event::ReplicaWaiting { .. }
+            | Event::ReplicaDiverged { .. }
+            | Event::NodeFenced { .. }
+            | Event::OtherHistory { .. } => Kind::OldDisk,
             Event::LinkBroken { .. } | Event::LinkMended { .. } => Kind::Link,
             Event::NodeSuspected { .. } | Event::NodeSlow { .. } | Event::NodeRecovered { .. } => {
                 Kind::SlowNode
@@ -244,6 +258,8 @@ impl Event {
             Event::Rebuilt { .. }
                 | Event::ReplicaWaiting { .. }
                 | Event::ReplicaDiverged { .. }
+                | Event::NodeFenced { .. }
+                | Event::OtherHistory { .. }
                 | Event::SheddingBegan { .. }
                 | Event::LinkBroken { .. }
                 | Event::NodeSlow { .. }
@@ -278,6 +294,16 @@ impl Event {
                 let (group, reason) = (group_name(*group), reason.describe());
                 format!("transferring the leadership of {group} to {}: {reason}", name(*to))
             }
+            Event::NodeFenced { node } => format!(
+                "{} is FENCED, since it was absent when a disk was trusted; if it returns, it \
+                 rejoins as a new node",
+                name(*node)
+            ),
+            Event::OtherHistory { node } => format!(
+                "{} is in ANOTHER HISTORY of this cluster, and is ignored; see \"Two histories\" \
+                 in the runbook",
+                name(*node)
+            ),
             Event::PreferredLeaderChanged { group, from, to, reason } => {
                 let (group, reason) = (group_name(*group), reason.describe());
                 format!("{} should lead {group} instead of {}: {reason}", name(*to), name(*from))

@@ -59,13 +59,16 @@ pub struct Envelope {
     pub relay: Option<Box<RelayPath>>,
     /// The edition of the users that the sending worker enforces.
     pub users_edition: u64,
+    /// The history that the sending worker is in.
+    pub history: placement::HistoryId,
 }
 
 impl Envelope {
     /// An envelope that takes the direct link.
     pub fn new(from: Address, to: Address, clock: Timestamp, message: Message) -> Envelope {
         let (wall, pressure, users_edition) = (0, Pressure(0), 0);
-        Envelope { from, to, clock, wall, pressure, message, relay: None, users_edition }
+        let history = placement::HistoryId::NONE;
+        Envelope { from, to, clock, wall, pressure, message, relay: None, users_edition, history }
     }
 
     /// The node that the envelope must be carried to next: a relay, or its receiver.

@@ -2,6 +2,7 @@
 //! and what operators may ask of a node.
 
 mod admin;
+mod history;
 mod map;
 mod topology;
 
@@ -12,13 +13,14 @@ pub use admin::{
     RecoverRequest, ShardDetail, ShardStatus, StalledShard, Status,
 };
 use bytes::Bytes;
-pub use map::{Assignment, Delta, LostVersions, Member, Profile, Role, ShardMap};
+pub use history::{HistoryId, Lineage};
+pub use map::{Assignment, Delta, Member, Profile, Role, ShardMap};
 use serde::{Deserialize, Serialize};
 pub use topology::{Redirect, Topology};
 
 use crate::{
     ClusterId, GroupId, NodeId, ReplicaId,
-    disk::{DiskUsage, Fork, Membership},
+    disk::{DiskUsage, Membership},
     health::Slowness,
     protocol::{Attempt, Commit},
     quorum_recovery::{Doubt, Inspection, InspectionResult, RecoveryPlan, RevivedIntent},
@@ -209,6 +211,9 @@ pub enum Message {
         cluster: ClusterId,
         /// The node that must stop.
         node: NodeId,
+        /// The sender's lineage, if the node was only [fenced](Role::Fenced). It may rejoin if its own
+        /// history is among these, since the map can then tell whether its files hold anything that is lost.
+        fenced_in: Option<Lineage>,
     },
     /// From the planner: a group is short of a replica, no node has room for it, and this node would
     /// be given it if it had.
@@ -254,12 +259,20 @@ pub enum Message {
         /// The intents whose attempts have ended, each with its commit if the coordinator knows of one.
         intents: Vec<(GroupId, Attempt, Option<Commit>)>,
     },
-    /// From the planner, to a node whose map the planner's group has never committed.
-    MapQuery,
-    /// The answer to a `MapQuery`.
-    MapResponse(Arc<ShardMap>),
-    /// A recovery's map, which takes the place even of a lost one that has yet to be merged.
-    ImposedMap(Arc<ShardMap>),
+    /// From `trust-disk`, to every member that answers: never heed these nodes again.
+    Fence {
+        /// The run of the recovery.
+        run: u64,
+        /// The members that are absent.
+        nodes: Vec<NodeId>,
+    },
+    /// The answer to a [`Message::Fence`], once that is durable and in force.
+    Fenced {
+        /// The run of the recovery.
+        run: u64,
+        /// Copied from the request.
+        nodes: Vec<NodeId>,
+    },
 }
 
 /// How well the worst-off group is held by running nodes whose disks are sound.
@@ -344,6 +357,8 @@ pub struct NodeReport {
     pub slow_nodes: Vec<(NodeId, Slowness)>,
     /// Names the [evidence](crate::disk::Evidence) under which the node runs.
     pub evidence: u64,
+    /// An operator has given their word that the disk is current, and replicas still wait.
+    pub is_trusted: bool,
 }
 
 /// One running replica.
@@ -401,8 +416,6 @@ pub struct LeaderStatus {
     pub oldest_intent: Duration,
     /// Set while the group is asked to commit and does not.
     pub stall: Option<StallCause>,
-    /// The latest forks in the group's history.
-    pub forks: Vec<Fork>,
 }
 
 /// The likeliest reason why a group that has a leader commits nothing.

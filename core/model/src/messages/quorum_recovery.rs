@@ -17,6 +17,7 @@ use crate::{
     Address, ClusterId, GroupId, NodeId, ReplicaId, Slot, Timestamp,
     disk::{Membership, Position},
     protocol::{Attempt, Commit},
+    replication::TERMS_PER_GENERATION,
 };
 
 /// A question for one replica, whether or not it leads. Answering changes nothing.
@@ -46,8 +47,11 @@ pub struct Survivor {
     pub last: Position,
     /// The group's membership, as far as this replica knows.
     pub membership: Membership,
-    /// False for a new replica without a log, and for one that doubts its own disk.
-    pub can_vote: bool,
+    /// It has applied all that it knows to be committed, so that membership is at most one change behind.
+    pub knows_voters: bool,
+    /// It votes only for a log that ends here or later. This is missing for a new replica without a log,
+    /// and for one that doubts its own disk.
+    pub votes_from: Option<Position>,
     /// Missing if the replica has no usable rows. For the shard map's group it is empty.
     pub transactions: Option<TxnSummary>,
 }
@@ -211,9 +215,14 @@ pub struct GroupPlan {
     pub rebuild: Option<Rebuild>,
     /// The source has diverged, so its node keeps it whether or not the map lists it.
     pub is_source_diverged: bool,
+    /// Where the source's log ends.
+    pub last: Position,
+    /// The other survivors that are to vote again, once they have caught up with the source.
+    pub kept: Vec<ReplicaId>,
 }
 
-/// The instruction, in the shard map, that makes one replica the only voter of its group.
+/// The instruction, in the shard map, that makes one replica the only voter of its group. That one then
+/// adds the rest of the group's target, as any leader would.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rebuild {
     /// A survivor, or a new and empty replica.
@@ -226,6 +235,27 @@ pub struct Rebuild {
     /// The [evidence](crate::disk::Evidence) under which the source's node ran when it was chosen. Under
     /// any other it does not obey, since it may have obeyed already and been put back to an older disk.
     pub evidence: u64,
+}
+
+impl Rebuild {
+    /// A term for a rebuild in this generation. Part of it is random, so that two rebuilds from copies of
+    /// one disk never give different entries the same position. It is odd if the rebuild [is vouched
+    /// for](Rebuild::is_vouched_for).
+    pub fn term(generation: u16, random: u64, is_vouched_for: bool) -> u64 {
+        let offset = random % (TERMS_PER_GENERATION / 4) * 2 + u64::from(is_vouched_for);
+        u64::from(generation) * TERMS_PER_GENERATION + offset
+    }
+
+    /// Whether a majority of the group survives on disks that are current, by evidence or by an
+    /// operator's word, so that no commit is lost.
+    pub fn is_vouched_for(&self) -> bool {
+        self.term % 2 == 1
+    }
+
+    /// Whether this replica is older than the rebuild.
+    pub fn is_survived_by(&self, replica: ReplicaId) -> bool {
+        u64::from(replica.generation()) < self.term / TERMS_PER_GENERATION
+    }
 }
 
 /// What a recovery would do, for the operator. Nodes are named by their client addresses.

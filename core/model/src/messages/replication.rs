@@ -6,12 +6,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Blob, ReplicaId,
-    disk::{Applied, Entry, Fork, Membership, Position},
+    disk::{Applied, Entry, Membership, Position},
     rows::Row,
 };
 
-/// A rebuilt group's term is its generation times this. Generations only rise, and no group uses this
-/// many terms, so the term is above all earlier ones even if no survivor knows them.
+/// A rebuilt group's term is at least its generation times this. Generations only rise, and no group uses
+/// half as many terms, so the term is above all earlier ones even if no survivor knows them.
 pub const TERMS_PER_GENERATION: u64 = 1 << 48;
 
 /// A message from one replica of a group to another.
@@ -140,8 +140,6 @@ pub enum Body {
         /// The snapshot's size, given only while the group commits without the receiver. A full
         /// disk takes a snapshot that is smaller than the rows that it would replace.
         bytes: Option<u64>,
-        /// The forks behind the snapshot, which its rows do not show.
-        forks: Box<[Fork]>,
     },
     /// The snapshot on offer is older than the log that the sender has committed, through `commit`.
     SnapshotOutdated {

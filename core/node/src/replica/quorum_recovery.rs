@@ -12,7 +12,9 @@ use tallyport_model::{
     codec::Malformed,
     disk::{DiskCompletion, DiskOp, DiskRequest, Entry, EntryKind, Position},
     placement,
-    quorum_recovery::{Audit, AuditRequest, Inspection, InspectionResult, Survivor, TxnSummary},
+    quorum_recovery::{
+        Audit, AuditRequest, Inspection, InspectionResult, Rebuild, Survivor, TxnSummary,
+    },
 };
 use tallyport_replication::LogState;
 use tallyport_shard::{Barrier, Leader, LogScan};
@@ -69,12 +71,23 @@ impl Replica {
         }
     }
 
+    /// Whether a rebuild that is to lose nothing has yet to get its second voter. What this replica
+    /// acknowledged meanwhile would be on one disk.
+    #[inline]
+    pub(super) fn awaits_survivors(&self) -> bool {
+        self.assignment.rebuild.as_ref().is_some_and(Rebuild::is_vouched_for)
+            && self.has_won()
+            && self.assignment.awaits_survivors(&self.raft.report().membership.voters)
+    }
+
     /// Tells a rebuilt shard's leader of the commits that the recovery found, before it can ask
     /// their anchors and be told that they have forgotten. A repeated outcome has no effect.
     pub(super) fn replay_recovered_commits(&mut self, ctx: &mut WorkerContext) {
         let Some(rebuild) = &self.assignment.rebuild else { return };
         let Some(leader) = self.leader_state.leader_mut() else { return };
-        leader.note_rebuilt(rebuild.term, &ctx.router.clock);
+        if !rebuild.is_vouched_for() {
+            leader.note_rebuilt(rebuild.term, &ctx.router.clock);
+        }
         for (attempt, commit) in rebuild.commits.iter().cloned() {
             leader.replay_commit(attempt, commit, &mut ctx.router.clock);
         }
@@ -245,8 +258,8 @@ impl Replica {
 
     fn survivor(&self, log: LogState, transactions: Option<TxnSummary>) -> Survivor {
         let membership = self.raft.report().membership;
-        let LogState { last, can_vote, .. } = log;
-        Survivor { replica: self.id(), last, membership, can_vote, transactions }
+        let LogState { last, votes_from, knows_voters, .. } = log;
+        Survivor { replica: self.id(), last, membership, knows_voters, votes_from, transactions }
     }
 
     fn answer(&self, asker: NodeId, run: u64, result: InspectionResult, ctx: &mut WorkerContext) {

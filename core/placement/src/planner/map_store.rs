@@ -16,7 +16,7 @@ use tallyport_model::{
     Blob, ClusterId, GroupId, NodeId,
     codec::{self, Malformed},
     consistency::Consistency,
-    placement::{Assignment, Delta, LostVersions, Member, Role, ShardMap},
+    placement::{Assignment, Delta, Member, Role, ShardMap},
     rows::{Change, Changes, Query, Row},
     users::Users,
     verify,
@@ -41,7 +41,8 @@ enum Name {
     /// By version, modulo [`KEPT_DELTAS`].
     Delta(u64),
     Users,
-    Lost,
+    /// Stored groups may have this row, which nothing reads.
+    Unused,
 }
 
 pub(super) struct MapStore {
@@ -57,13 +58,11 @@ pub(super) struct MapStore {
     committed: Arc<ShardMap>,
     /// Each applies to the result of the one before, and the last gives the committed map.
     history: VecDeque<Arc<Delta>>,
-    /// The next delta's version must be above this one, which is from another history.
-    version_to_pass: u64,
 }
 
 impl MapStore {
     /// `cached` is this node's copy. If there are no rows then no planner has ever committed, so
-    /// it is the founding map.
+    /// it is the founding map. The cluster and the lineage are the copy's, since a group has only one.
     pub fn load(
         rows: Vec<Row>,
         cached: &ShardMap,
@@ -76,7 +75,6 @@ impl MapStore {
             map.members.clear();
             map.groups.clear();
             map.users = Arc::default();
-            map.lost.clear();
         }
         let (mut sync_seqs, mut history) = (Vec::new(), Vec::<Arc<Delta>>::new());
         for Row { name, value } in rows {
@@ -93,14 +91,14 @@ impl MapStore {
                 },
                 Name::Delta(_) => history.push(codec::decode(&value)?),
                 Name::Users => map.users = codec::decode(&value)?,
-                Name::Lost => map.lost = codec::decode(&value)?,
+                Name::Unused => {}
             }
         }
         if !map.is_sound() {
             return Err(Malformed::new("the replicated shard map is incomplete"));
         }
         history.sort_by_key(|delta| delta.version);
-        // After a leap in versions, the rows are not overwritten in order.
+        // A stored group's versions may have gaps, after which the rows were not overwritten in order.
         let gap = history.windows(2).rposition(|pair| pair[1].base != pair[0].stamp());
         history.drain(..gap.map_or(0, |before| before + 1));
         if let Some(last) = history.last() {
@@ -115,7 +113,6 @@ impl MapStore {
             proposed: VecDeque::new(),
             batches: 0,
             history: history.into(),
-            version_to_pass: 0,
         };
         Ok((map_store, sync_seqs))
     }
@@ -146,22 +143,6 @@ impl MapStore {
             && (stamp == self.committed.stamp || self.history.iter().any(|it| it.base == stamp))
     }
 
-    /// Whether a map is known not to be one that this planner has committed, proposed or inherited.
-    pub fn is_foreign(&self, version: u64, stamp: u64) -> bool {
-        if self.draft.lost.iter().any(|lost| lost.versions.contains(&version)) {
-            return self.draft.awaits_merge_of(version, stamp);
-        }
-        let is_recent = (self.first_kept()..=self.committed.version).contains(&version);
-        self.committed.is_of_same_group(version)
-            && (version > self.draft.version || is_recent && !self.follows_from(version, stamp))
-    }
-
-    /// Makes the next delta one whose version is above `version`, and returns its version.
-    pub fn pass_version(&mut self, version: u64) -> u64 {
-        self.version_to_pass = self.version_to_pass.max(version).max(self.draft.version);
-        self.version_to_pass + 1
-    }
-
     pub fn set_member(&mut self, member: Member) {
         let (node, member) = (member.profile.id, Arc::new(member));
         self.draft.members.insert(node, member.clone());
@@ -189,18 +170,13 @@ impl MapStore {
         self.edits.users = Some(users);
     }
 
-    pub fn edit_lost(&mut self, edit: impl FnOnce(&mut Vec<LostVersions>)) {
-        edit(&mut self.draft.lost);
-        self.edits.lost = Some(self.draft.lost.clone());
-    }
-
     /// Sync sequence numbers are no part of the map, so they make no new version.
     pub fn save_sync_seqs(&mut self, sync_seqs: impl Iterator<Item = (NodeId, SyncSeq)>) {
         self.sync_seqs.extend(sync_seqs);
     }
 
     pub fn take_batch(&mut self) -> Option<Bytes> {
-        let edited = self.blank || self.edits != Delta::default() || self.version_to_pass > 0;
+        let edited = self.blank || self.edits != Delta::default();
         if !edited && self.sync_seqs.is_empty() {
             return None;
         }
@@ -220,7 +196,7 @@ impl MapStore {
             put(&mut changes, Name::SyncSeq(node), &(self.draft.cluster, sync_seq));
         }
         if edited {
-            let version = self.draft.version.max(mem::take(&mut self.version_to_pass)) + 1;
+            let version = self.draft.version + 1;
             let delta = Delta { version, base: self.draft.stamp, ..mem::take(&mut self.edits) };
             (self.draft.version, self.draft.stamp) = (version, delta.stamp());
             put_delta(&mut changes, &delta);
@@ -232,10 +208,7 @@ impl MapStore {
     /// Checks that the history, the committed map, the proposals and the draft follow one another.
     pub fn verify(&self) -> Consistency {
         let proposed = || self.proposed.iter().map(|(_, delta)| delta);
-        // Only a fork or a merge leaps, and each of those writes the lost versions.
-        let follows = |version: u64, next: &Arc<Delta>| {
-            next.version == version + 1 || next.version > version && next.lost.is_some()
-        };
+        let follows = |version: u64, next: &Arc<Delta>| next.version > version;
         let deltas = self.history.iter().chain(proposed());
         let is_in_order = deltas.is_sorted_by(|earlier, later| follows(earlier.version, later))
             && proposed().next().is_none_or(|first| follows(self.committed.version, first))
@@ -280,9 +253,6 @@ fn put_delta(changes: &mut Changes, delta: &Delta) {
     }
     if let Some(users) = &delta.users {
         put(changes, Name::Users, users);
-    }
-    if let Some(lost) = &delta.lost {
-        put(changes, Name::Lost, lost);
     }
     put(changes, Name::Delta(delta.version % KEPT_DELTAS), delta);
 }

@@ -8,10 +8,10 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use tallyport_model::{
     GroupId, NodeId, ReplicaId,
-    placement::{Assignment, Delta, Member, Role, ShardMap},
+    disk::{Cut, Position},
+    placement::{Assignment, Delta, DiskDoubt, Member, Role, ShardMap},
     protocol::{Attempt, Commit},
     quorum_recovery::{GroupPlan, Rebuild, RecoveryPlan, Survivor},
-    replication::TERMS_PER_GENERATION,
 };
 
 use super::poll::{GroupState, Poll, is_quorum};
@@ -20,22 +20,46 @@ use crate::layout::REPLICAS;
 /// A lost planner may have given out generations that no survivor heard of, so this many are skipped.
 const GENERATION_MARGIN: u16 = 16;
 
+/// A group remembers this many cuts. The oldest stands for any earlier ones too, so files that have
+/// missed them all are kept, though they may hold nothing that was lost.
+const MAX_CUTS: usize = 32;
+
+pub(super) type Survivors = BTreeMap<(GroupId, ReplicaId), Survivor>;
+
+fn survivors_of(survivors: &Survivors, group: GroupId) -> Vec<&Survivor> {
+    let all = (group, ReplicaId(0))..=(group, ReplicaId(u64::MAX));
+    survivors.range(all).map(|(_, survivor)| survivor).collect()
+}
+
+/// The groups that would have no majority even if every disk that an operator has trusted is current.
+pub(super) fn short_of_trusted_disks(
+    map: &ShardMap,
+    groups: &BTreeMap<GroupId, GroupState>,
+    survivors: &Survivors,
+    poll: &Poll,
+) -> Vec<GroupId> {
+    let is_short = |&group: &GroupId| {
+        let (assignment, survivors) = (&map.groups[&group], survivors_of(survivors, group));
+        has_lost_majority(assignment, &groups[&group], &survivors, poll)
+            && !has_trusted_majority(assignment, &groups[&group], &survivors, poll)
+    };
+    map.groups.keys().copied().filter(is_short).collect()
+}
+
+/// Plans to rebuild every group that cannot elect a leader. With `takes_trust`, a rebuild counts as losing
+/// nothing unless it leans on a disk that is known to be old. `random` is fresh for each plan.
 pub(super) fn choose(
     map: &ShardMap,
     lost: Vec<NodeId>,
     groups: &BTreeMap<GroupId, GroupState>,
-    survivors: &BTreeMap<(GroupId, ReplicaId), Survivor>,
+    survivors: &Survivors,
     poll: &Poll,
+    takes_trust: bool,
+    random: u64,
 ) -> RecoveryPlan {
-    let survivors_of = |group| -> Vec<&Survivor> {
-        let all = (group, ReplicaId(0))..=(group, ReplicaId(u64::MAX));
-        survivors.range(all).map(|(_, survivor)| survivor).collect()
-    };
+    let survivors_of = |group| survivors_of(survivors, group);
     let has_lost_majority = |group: GroupId| {
-        let survivors = survivors_of(group);
-        groups[&group].leader.is_none()
-            && !can_elect(&survivors)
-            && !is_being_rebuilt(&map.groups[&group], &survivors, poll)
+        has_lost_majority(&map.groups[&group], &groups[&group], &survivors_of(group), poll)
     };
     // The choice depends only on who is alive, so that rival runs choose the same founder for the map.
     let mut initial_voters = poll.live_nodes();
@@ -56,9 +80,11 @@ pub(super) fn choose(
             // Every node's copy of the map is as good as the rows of the map's group.
             let survivor = most_up_to_date(&survivors).filter(|_| group != GroupId::MAP);
             let source = survivor.unwrap_or(ReplicaId::new(founder, generation));
+            let is_vouched_for =
+                takes_trust && !survivors.iter().any(|it| is_trusted_though_old(it, poll));
             Rebuild {
                 source,
-                term: u64::from(generation) * TERMS_PER_GENERATION,
+                term: Rebuild::term(generation, random, is_vouched_for),
                 // An earlier recovery's source may never have applied these.
                 commits: assignment.rebuild.iter().flat_map(|it| it.commits.clone()).collect(),
                 evidence: poll.evidence(source.node()).expect("a source is on a node that answers"),
@@ -67,25 +93,89 @@ pub(super) fn choose(
         if rebuild.is_some() || refounds_map {
             let generations = (assignment.generation, generation);
             let diverged = &groups[&group].diverged;
-            let is_source_diverged =
-                rebuild.as_ref().is_some_and(|it| diverged.contains(&it.source));
-            planned.insert(group, GroupPlan { generations, rebuild, is_source_diverged });
+            let source = rebuild.as_ref().map(|it| it.source);
+            let is_source_diverged = source.is_some_and(|it| diverged.contains(&it));
+            let source = survivors.iter().find(|it| Some(it.replica) == source);
+            let last = source.map_or(Position::default(), |it| it.last);
+            let is_sound = |it: &&&Survivor| {
+                let node = it.replica.node();
+                source.is_some_and(|source| source.replica != it.replica)
+                    && it.transactions.is_some()
+                    && !diverged.contains(&it.replica)
+                    && map.members[&node].role == Role::Active
+                    && poll.report(node).is_some_and(|report| !report.disk_damaged)
+            };
+            let mut kept: Vec<_> = survivors.iter().filter(is_sound).map(|it| it.replica).collect();
+            kept.sort_by_key(|replica| !assignment.target.contains(replica));
+            kept.truncate(REPLICAS - 1);
+            planned
+                .insert(group, GroupPlan { generations, rebuild, is_source_diverged, last, kept });
         }
     }
     RecoveryPlan { cluster: map.cluster, version: map.version, lost, groups: planned }
 }
 
-/// Whether any of a group's survivors could win an ordinary election.
-fn can_elect(survivors: &[&Survivor]) -> bool {
-    let mut candidates = survivors.iter().filter(|it| it.can_vote && it.transactions.is_some());
-    candidates.any(|candidate| {
-        let supporters = survivors.iter().filter(|it| it.can_vote && it.last <= candidate.last);
-        let supporters: Vec<_> = supporters.map(|it| it.replica).collect();
-        let membership = &candidate.membership;
-        let is_voter = membership.voters.contains(&candidate.replica)
-            || membership.outgoing.contains(&candidate.replica);
-        is_voter && is_quorum(membership, &supporters)
-    })
+fn has_lost_majority(
+    assignment: &Assignment,
+    state: &GroupState,
+    survivors: &[&Survivor],
+    poll: &Poll,
+) -> bool {
+    state.leader.is_none()
+        && !survivors.iter().any(|it| can_be_elected(it, survivors, |voter| voter.votes_from))
+        && !is_being_rebuilt(assignment, survivors, poll)
+}
+
+/// Whether a survivor could be elected if the trusted disks voted. If those are current it has every
+/// commit, and so has any log that is more up to date.
+fn has_trusted_majority(
+    assignment: &Assignment,
+    state: &GroupState,
+    survivors: &[&Survivor],
+    poll: &Poll,
+) -> bool {
+    let votes_from = |voter: &Survivor| {
+        let is_trusted = poll.report(voter.replica.node()).is_some_and(|it| it.is_trusted)
+            && !state.diverged.contains(&voter.replica);
+        is_trusted.then(Position::default).or(voter.votes_from)
+    };
+    // The source of an earlier rebuild has changed the voters by itself, and the others may not know.
+    let knows_rebuild = |candidate: &Survivor| {
+        assignment.rebuild.as_ref().is_none_or(|earlier| {
+            candidate.last.term >= earlier.term
+                || survivors
+                    .iter()
+                    .any(|it| it.replica == earlier.source && it.last <= candidate.last)
+        })
+    };
+    let mut candidates = survivors.iter().filter(|it| it.knows_voters && knows_rebuild(it));
+    candidates.any(|candidate| can_be_elected(candidate, survivors, votes_from))
+}
+
+fn is_trusted_though_old(survivor: &Survivor, poll: &Poll) -> bool {
+    let report = poll.report(survivor.replica.node()).filter(|it| it.is_trusted);
+    let mut replicas = report.iter().flat_map(|report| &report.replicas);
+    replicas.any(|it| it.doubt == Some(DiskDoubt::RolledBack))
+}
+
+/// Whether the candidate would win an election, in which each survivor votes for a log that is as good as
+/// its own and as the one that `votes_from` gives.
+fn can_be_elected(
+    candidate: &Survivor,
+    survivors: &[&Survivor],
+    votes_from: impl Fn(&Survivor) -> Option<Position>,
+) -> bool {
+    let supports =
+        |it: &Survivor| votes_from(it).is_some_and(|least| least.max(it.last) <= candidate.last);
+    let supporters: Vec<_> =
+        survivors.iter().filter(|it| supports(it)).map(|it| it.replica).collect();
+    let membership = &candidate.membership;
+    let is_voter = membership.voters.contains(&candidate.replica)
+        || membership.outgoing.contains(&candidate.replica);
+    is_voter
+        && supports(candidate)
+        && candidate.transactions.is_some()
+        && is_quorum(membership, &supporters)
 }
 
 /// Whether an earlier recovery has chosen a source that is about to lead.
@@ -100,7 +190,7 @@ fn is_being_rebuilt(assignment: &Assignment, survivors: &[&Survivor], poll: &Pol
 /// Logs compare as in an election: by last term, and then by length. A learner's is as good as any.
 fn most_up_to_date(survivors: &[&Survivor]) -> Option<ReplicaId> {
     let usable = survivors.iter().filter(|survivor| survivor.transactions.is_some());
-    usable.max_by_key(|survivor| (survivor.last, survivor.can_vote)).map(|best| best.replica)
+    usable.max_by_key(|it| (it.last, it.votes_from.is_some())).map(|best| best.replica)
 }
 
 /// Gives each rebuilt shard the commits that have been found for it. They stand even if a later audit
@@ -142,9 +232,9 @@ pub(crate) fn amend(map: &ShardMap, plan: &RecoveryPlan) -> Option<Delta> {
         let lost = Member { profile: member.profile.clone(), role: Role::Lost };
         delta.members.insert(member.profile.id, Some(Arc::new(lost)));
     }
-    for (&group, GroupPlan { generations: (before, after), rebuild, is_source_diverged }) in
-        &plan.groups
-    {
+    for (&group, planned) in &plan.groups {
+        let GroupPlan { generations: (before, after), rebuild, is_source_diverged, last, kept } =
+            planned;
         let old = map.groups.get(&group).filter(|old| old.generation == *before)?;
         let mut new = Assignment { generation: *after, ..Assignment::clone(old) };
         if let Some(rebuild @ Rebuild { source, .. }) = rebuild {
@@ -154,14 +244,21 @@ pub(crate) fn amend(map: &ShardMap, plan: &RecoveryPlan) -> Option<Delta> {
             if !(is_listed || needs_no_listing && map.members.contains_key(&source.node())) {
                 return None;
             }
-            // The other survivors keep their data until the source leads.
+            // The survivors that are not to vote again keep their data until the source leads.
             let survives = |it: &ReplicaId| {
                 let is_displaced = *is_source_diverged && it.node() == source.node();
-                it != source && !is_displaced && !plan.lost.contains(&it.node())
+                let is_lost =
+                    plan.lost.contains(&it.node()) || map.members[&it.node()].role.is_lost();
+                it != source && !is_new && !is_displaced && !is_lost
             };
-            new.leaving = old.replicas().filter(|it| !is_new && survives(it)).collect();
+            let (kept, leaving): (Vec<_>, _) =
+                old.replicas().filter(survives).partition(|it| kept.contains(it));
+            (new.target, new.leaving) = ([vec![*source], kept].concat(), leaving);
             new.replicas_before_loss = old.replicas_needed().min(REPLICAS) as u8;
-            (new.target, new.defers_promotion) = (vec![*source], false);
+            new.defers_promotion = false;
+            if group != GroupId::MAP {
+                add_cut(&mut new.cuts, Cut { term: rebuild.term, last: *last });
+            }
             new.initial_voters = if is_new { vec![*source] } else { Vec::new() };
             new.rebuild = Some(rebuild.clone());
         }
@@ -170,14 +267,33 @@ pub(crate) fn amend(map: &ShardMap, plan: &RecoveryPlan) -> Option<Delta> {
     Some(delta)
 }
 
-/// The first map of a new group for the map, if `plan` asks `node` to found one from `map`.
-pub(crate) fn recovered_map(map: &ShardMap, plan: &RecoveryPlan, node: NodeId) -> Option<ShardMap> {
+fn add_cut(cuts: &mut Vec<Cut>, cut: Cut) {
+    cuts.push(cut);
+    if cuts.len() > MAX_CUTS {
+        let earliest = cuts.remove(0);
+        cuts[0].last = cuts[0].last.min(earliest.last);
+    }
+}
+
+/// The first map of a new group for the map, if `plan` asks `node` to found one from `map`. It begins a
+/// history, whose name is made from `random`.
+pub(crate) fn recovered_map(
+    map: &ShardMap,
+    plan: &RecoveryPlan,
+    node: NodeId,
+    random: u64,
+) -> Option<ShardMap> {
     if map_founder(plan) != Some(node) || plan.version != map.version {
         return None;
     }
+    let (version, mut lineage) = (map.version_after_recovery(), map.lineage.clone());
+    lineage.begin(version, random);
     let mut recovered = map.clone();
-    recovered.apply(&Delta { version: map.version + 1, base: map.stamp, ..amend(map, plan)? });
-    recovered.version = map.version_after_recovery();
-    recovered.lost.clear();
+    recovered.apply(&Delta {
+        version,
+        base: map.stamp,
+        lineage: Some(lineage),
+        ..amend(map, plan)?
+    });
     Some(recovered)
 }

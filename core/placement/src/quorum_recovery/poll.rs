@@ -11,7 +11,7 @@ use tallyport_model::{
     placement::{AdminAnswer, Message, NodeReport, Participation, Role, ShardMap},
 };
 
-use super::waiting;
+use super::{CHANGED, waiting};
 use crate::outbox::Outbox;
 
 /// A node counts as silent once it has ignored this many rounds, which takes two seconds or more.
@@ -29,6 +29,12 @@ struct Polled {
     report: Option<NodeReport>,
 }
 
+impl Polled {
+    fn is_silent(&self) -> bool {
+        self.unanswered > SILENT_ROUNDS
+    }
+}
+
 /// A group, as the nodes that answer describe it.
 #[derive(Default)]
 pub(super) struct GroupState {
@@ -40,6 +46,8 @@ pub(super) struct GroupState {
     pub diverged: Vec<ReplicaId>,
     /// A leader whose majority takes part, and its term.
     pub leader: Option<(ReplicaId, u64)>,
+    /// That leader's voters.
+    pub voters: Vec<ReplicaId>,
     /// The highest generation that any leader counts among the members.
     pub generation: u16,
 }
@@ -58,8 +66,7 @@ impl Poll {
                 let holds = Some((map.cluster, map.version));
                 out.send(node, Message::Hello { profile: out.me.clone(), holds });
             } else if version < map.version {
-                // Its map may be a lost one, with no planner to merge it until the recovery is over.
-                out.send_map(node, Message::ImposedMap(map.clone()), now);
+                out.offer_map(node, map, now);
             }
         }
     }
@@ -98,8 +105,7 @@ impl Poll {
             return Err(AdminAnswer::Refused(refusal));
         }
 
-        let is_silent = |polled: &Polled| polled.unanswered > SILENT_ROUNDS;
-        let unnamed = self.nodes.iter().filter(|(id, it)| is_silent(it) && !lost.contains(id));
+        let unnamed = self.nodes.iter().filter(|(id, it)| it.is_silent() && !lost.contains(id));
         let unnamed: Vec<_> = unnamed.map(|(id, _)| &*map.members[id].profile.client).collect();
         if !unnamed.is_empty() {
             return Err(AdminAnswer::Refused(format!(
@@ -107,12 +113,37 @@ impl Poll {
                 unnamed.join(",")
             )));
         }
-        if self.nodes.values().any(|polled| polled.report.is_none() && !is_silent(polled)) {
-            return Err(waiting("to see which nodes answer"));
-        }
+        self.await_answers()?;
         lost.sort();
         lost.dedup();
         Ok(lost)
+    }
+
+    /// The members that have never answered, once all the others have.
+    pub fn absent_nodes(&self) -> Result<Vec<NodeId>, AdminAnswer> {
+        self.await_answers()?;
+        let silent = self.nodes.iter().filter(|(_, polled)| polled.is_silent());
+        if silent.clone().any(|(_, polled)| polled.has_answered) {
+            return Err(AdminAnswer::Refused(CHANGED.into()));
+        }
+        Ok(silent.map(|(&node, _)| node).collect())
+    }
+
+    fn await_answers(&self) -> Result<(), AdminAnswer> {
+        match self.nodes.values().any(|polled| polled.report.is_none() && !polled.is_silent()) {
+            true => Err(waiting("to see which nodes answer")),
+            false => Ok(()),
+        }
+    }
+
+    /// What a node that answers has last said.
+    pub fn report(&self, node: NodeId) -> Option<&NodeReport> {
+        self.nodes.get(&node)?.report.as_ref()
+    }
+
+    pub fn is_any_replica_waiting(&self) -> bool {
+        let mut replicas = self.reports().flat_map(|report| &report.replicas);
+        replicas.any(|it| it.participation == Participation::Waiting)
     }
 
     pub fn has_answered(&self, node: NodeId) -> bool {
@@ -135,7 +166,7 @@ impl Poll {
 
     /// Names the evidence under which a node runs, if it answers.
     pub fn evidence(&self, node: NodeId) -> Option<u64> {
-        Some(self.nodes.get(&node)?.report.as_ref()?.evidence)
+        Some(self.report(node)?.evidence)
     }
 
     pub fn oldest_version(&self) -> u64 {
@@ -180,6 +211,7 @@ impl Poll {
                 is_quorum(&leading.membership, running.entry(replica.group).or_default());
             if has_majority && state.leader.is_none_or(|(_, term)| term < leading.term) {
                 state.leader = Some((replica.replica, leading.term));
+                state.voters.clone_from(&leading.membership.voters);
             }
         }
         groups

@@ -5,14 +5,14 @@
 //! aside, and the node rejoins as a new one. They are deleted once every group has all its replicas
 //! again, because making those copies reads, and so checks, what the others hold. If the rest of
 //! the copies cannot be made for want of the room that they take, a live majority has to be enough.
-//! Neither shows that the others hold what a trusted disk lacked, so the disk is also given the forks.
+//! Neither shows that the others hold what a rebuild left out, so the disk is also given the cuts.
 //! It compares the files with them as soon as there is a majority, so that an alarm waits for no repair.
 
 use std::time::Duration;
 
 use tallyport_model::{
     ClusterId, GroupId, Instant, NodeId,
-    disk::{DiskCondition, Recovered, ShardForks},
+    disk::{DiskCondition, Recovered, ShardCuts},
     placement::{Message, Redundancy, Role, ShardMap},
 };
 
@@ -21,8 +21,8 @@ use crate::{Effect, Stop, outbox::Outbox};
 pub(crate) struct RedundancyCheck {
     condition: DiskCondition,
     quarantined: Vec<ClusterId>,
-    /// The forks with which the files in quarantine were last compared.
-    compared_with: Option<ShardForks>,
+    /// The cuts with which the files in quarantine were last compared.
+    compared_with: Option<ShardCuts>,
     join: Vec<String>,
     /// A member that came looking for whoever had this address before.
     inviter: Option<NodeId>,
@@ -111,14 +111,14 @@ impl RedundancyCheck {
             && self.quarantined.contains(&cluster)
             && let Some(map) = map
         {
-            let shards = map.groups.range(..GroupId::MAP).filter(|(_, it)| !it.forks.is_empty());
-            let forks: ShardForks = shards.map(|(&group, it)| (group, it.forks.clone())).collect();
+            let shards = map.groups.range(..GroupId::MAP).filter(|(_, it)| !it.cuts.is_empty());
+            let cuts: ShardCuts = shards.map(|(&group, it)| (group, it.cuts.clone())).collect();
             if redundancy >= enough {
                 self.quarantined.retain(|&other| other != cluster);
-                out.effects.push(Effect::DeleteQuarantined(cluster, forks));
-            } else if self.compared_with.as_ref() != Some(&forks) {
-                self.compared_with = Some(forks.clone());
-                out.effects.push(Effect::CompareQuarantined(cluster, forks));
+                out.effects.push(Effect::DeleteQuarantined(cluster, cuts));
+            } else if self.compared_with.as_ref() != Some(&cuts) {
+                self.compared_with = Some(cuts.clone());
+                out.effects.push(Effect::CompareQuarantined(cluster, cuts));
             }
         }
         (redundancy >= Redundancy::Majority && self.condition != DiskCondition::Sound)

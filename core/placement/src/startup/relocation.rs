@@ -185,8 +185,9 @@ impl Relocation {
     fn is_newer(&self, map: &ShardMap) -> bool {
         (map.cluster, map.shards) == (self.map.cluster, self.map.shards)
             && map.version > self.map.version
+            && map.lineage.includes(self.map.lineage.current())
             && map.is_sound()
-            && map.members.get(&self.node).is_some_and(|it| it.role != Role::Lost)
+            && map.members.get(&self.node).is_some_and(|it| !it.role.is_lost())
     }
 
     fn decide(&mut self, now: Instant, out: &Outbox) {

@@ -1,7 +1,7 @@
-//! Forced reconfiguration, for a group whose majority is gone for good.
+//! Forced reconfiguration, for a group whose majority is gone for good, or cannot vouch for its disks.
 //!
-//! This is outside Raft and can lose committed entries, so only an operator's `tallyport recover`
-//! causes it. As in etcd's `--force-new-cluster`, one replica appends a change that makes it the
+//! This is outside Raft and can lose committed entries, so only `tallyport recover` and `trust-disk`
+//! cause it. As in etcd's `--force-new-cluster`, one replica appends a change that makes it the
 //! only voter, and declares its log committed up to there. Unlike etcd, it keeps the entries that
 //! it did not know to be committed, since a client may have been told that they were.
 
@@ -35,7 +35,8 @@ impl Group {
             committed,
             presumed_committed: committed.max(written.saturating_sub(in_flight)),
             has_rows: self.applier.has_rows(),
-            can_vote: !self.disk_status.is_silent() && !self.ctx.is_blank(),
+            votes_from: self.disk_status.votes_from(&self.ctx),
+            knows_voters: self.knows_voters(),
         })
     }
 

@@ -55,7 +55,7 @@ impl Group {
             known: self.incarnations.highest().clone(),
             is_diverged: matches!(self.disk_status, DiskStatus::Diverged),
             is_rolled_back: self.is_rolled_back,
-            forks: self.earlier_forks.clone(),
+            unused: Vec::new(),
             site: self.site,
             is_salvaged: false,
         };
@@ -183,7 +183,6 @@ impl Group {
         let through = unneeded.min(self.applier.flushed()).min(applied.index);
         if through > self.ctx.log().start().index {
             coverage::reached("replication: log trimmed");
-            self.earlier_forks = self.forks();
             self.ctx.raft.mut_store().discard_through(through);
             self.write(Discard::Through(through));
         }

@@ -123,8 +123,8 @@ impl Group {
             Body::ReadIndexResponse { round } => self.on_read_index_response(from, term, round),
 
             // Snapshots.
-            Body::SnapshotOffer { applied, log_start, bytes, forks } => {
-                self.on_snapshot_offer(from, term, *applied, log_start, bytes, &forks)
+            Body::SnapshotOffer { applied, log_start, bytes } => {
+                self.on_snapshot_offer(from, term, *applied, log_start, bytes)
             }
             Body::SnapshotOutdated { commit } => self.on_snapshot_outdated(from, commit),
             Body::SnapshotFetch { index, after } => self.on_snapshot_fetch(from, index, after),

@@ -4,7 +4,7 @@ use std::mem;
 
 use tallyport_model::{
     Blob, ReplicaId, coverage,
-    disk::{Applied, Discard, DiskOp, Fork, Position},
+    disk::{Applied, Discard, DiskOp, Position},
     replication::{Body, Health},
     rows::Row,
 };
@@ -12,7 +12,6 @@ use tallyport_model::{
 use super::Group;
 use crate::{
     apply::Applier,
-    divergence,
     leader::{Leadership, peer::Peer},
     log::{Log, ORIGIN},
     wire::start_raft,
@@ -81,8 +80,7 @@ impl Group {
     fn offer_snapshot(&mut self, follower: ReplicaId) {
         if let Some(leadership) = &self.leadership
             && let Some(peer) = leadership.peer(follower)
-            && let Some(offer) =
-                peer.snapshot.offer(&self.ctx, self.can_leave_behind(follower), self.forks())
+            && let Some(offer) = peer.snapshot.offer(&self.ctx, self.can_leave_behind(follower))
         {
             self.send(follower, offer);
         }
@@ -131,7 +129,6 @@ impl Group {
         applied: Applied,
         log_start: Position,
         bytes: Option<u64>,
-        forks: &[Fork],
     ) {
         // Prefer the log. An empty append draws the acceptance that tells the leader so.
         let frees_space = self.disk_space.would_gain_from(bytes);
@@ -166,16 +163,8 @@ impl Group {
         }
 
         coverage::reached("replication: snapshot begun");
-        if !forks.is_empty() {
-            self.earlier_forks =
-                divergence::forks(&self.ctx, self.earlier_forks.iter().chain(forks));
-            self.writer.mark_record_stale();
-        }
-        // Once the rows are installed even a restart discards the log, so none is fetched before this is durable.
-        // Nor may their membership outlast a crash that loses the incarnation numbers which came with it.
-        if self.ctx.last_index() > self.committed() && divergence::set_aside(&mut self.ctx, forks)
-            || !self.writer.are_numbers_durable()
-        {
+        // The rows' membership must not outlast a crash that loses the incarnation numbers which came with it.
+        if !self.writer.are_numbers_durable() {
             self.write(Discard::Nothing);
             self.writer.hold_messages();
         }

@@ -62,7 +62,7 @@ impl Group {
 
     fn unverified(mut self) -> Group {
         self.is_rolled_back = self.evidence.is_rolled_back;
-        self.begin_recovery(false, self.ctx.tuning.prefer_availability && !self.is_rolled_back);
+        self.begin_recovery(false);
         self.write(Discard::Everything);
         self
     }
@@ -75,7 +75,7 @@ impl Group {
         tuning: Tuning,
         now: Instant,
     ) -> Group {
-        let DiskVerification { evidence: verified_under, is_diverged, is_salvaged, .. } =
+        let DiskVerification { evidence: verified_under, is_diverged, .. } =
             found.record.verification;
         let (mut group, is_log_replaced) = Group::open(found, evidence, seed, tuning, now);
         if is_diverged {
@@ -98,11 +98,7 @@ impl Group {
             if has_evidence {
                 group.settle_here();
             }
-            // The flag was given before anyone knew of a rollback, and so does not speak for one.
-            let Tuning { prefer_availability, is_separating, .. } = group.ctx.tuning;
-            let is_trusted =
-                prefer_availability && (!group.is_rolled_back || is_salvaged) || is_separating;
-            group.begin_recovery(has_evidence, is_trusted);
+            group.begin_recovery(has_evidence);
         }
         if is_log_replaced {
             tallyport_model::coverage::reached("replication: crashed while replacing its log");
@@ -202,13 +198,11 @@ impl Group {
             evidence,
             is_rolled_back: record.verification.is_rolled_back,
             site: record.verification.site,
-            wall_at_start: 0,
             incarnations: Incarnations::new(
                 record.verification.incarnation,
                 record.verification.known,
             ),
             commit_source: Default::default(),
-            earlier_forks: record.verification.forks,
             memory_limit: Default::default(),
             disk_space: Default::default(),
             slow_nodes: Default::default(),

@@ -3,11 +3,10 @@
 
 use tallyport_model::{
     ReplicaId, coverage,
-    disk::{Discard, Fork, Position},
+    disk::{Cut, Discard, Position},
     event::Event,
     placement::{DiskDoubt, Participation},
     replication::{Body, Credibility, Health, Message, RecoveryState},
-    step::UnixMillis,
 };
 
 use super::Group;
@@ -19,9 +18,9 @@ use crate::{
 
 /// The recovering replica's side.
 impl Group {
-    pub(super) fn begin_recovery(&mut self, has_evidence: bool, is_trusted: bool) {
+    pub(super) fn begin_recovery(&mut self, has_evidence: bool) {
         let is_in_doubt = self.doubt().is_some();
-        let mut recovery = Recovery::new(&mut self.ctx, has_evidence, is_trusted, is_in_doubt);
+        let mut recovery = Recovery::new(&mut self.ctx, has_evidence, is_in_doubt);
         if self.is_rolled_back
             && self.incarnations.known(self.ctx.replica) > self.incarnations.own()
         {
@@ -29,19 +28,6 @@ impl Group {
         }
         self.disk_status = DiskStatus::Recovering(recovery);
         self.ask_witnesses();
-    }
-
-    /// Tells the wall time at which this replica started.
-    pub fn set_start_time(&mut self, wall: UnixMillis) {
-        self.wall_at_start = wall.try_into().unwrap_or(0);
-    }
-
-    /// An operator's word that the disk is current: stop waiting for replicas that do not answer.
-    /// If the disk is old after all, the group may lose commits.
-    pub fn trust_disk(&mut self) {
-        if let Some(recovery) = self.disk_status.recovery_mut() {
-            recovery.trust();
-        }
     }
 
     /// Whether this replica takes part in its group, and if not, why.
@@ -142,11 +128,7 @@ impl Group {
             return self.claim_incarnation(false);
         }
 
-        let voters = recovery.record_response(&self.ctx, witness, term, health, state);
-        let forks = divergence::forks(&self.ctx, &self.earlier_forks);
-        if forks.last().is_some_and(|&fork| recovery.is_left_behind_at(fork)) {
-            return self.diverge();
-        }
+        let voters = recovery.record_response(witness, term, health, state);
         voters.into_iter().for_each(|voter| self.note_witness(voter));
         self.advance_recovery();
     }
@@ -162,18 +144,6 @@ impl Group {
             NextStep::Claim => self.claim_incarnation(false),
             NextStep::ClaimAgain => self.claim_incarnation(true),
             NextStep::ResumeAs(incarnation) => self.end_silence(incarnation),
-            NextStep::ResumeOnTrust => {
-                coverage::reached("replication: took part on an operator's word");
-                let sites = self.ctx.tuning.site.zip(self.site);
-                let is_copy = sites.is_some_and(|(present, former)| present.is_copy_from(former));
-                let is_old = self.is_rolled_back || is_copy;
-                recovery.skip_forgotten_terms(&mut self.ctx, self.wall_at_start, is_old);
-                self.observe_raft();
-                self.end_silence(self.incarnations.next(self.ctx.replica));
-                // Like a claim, this number is recorded before anyone hears of it.
-                self.write(Discard::Nothing);
-                self.writer.hold_messages();
-            }
         }
     }
 
@@ -221,24 +191,19 @@ impl Group {
         self.write(Discard::Nothing);
     }
 
-    /// The latest places where the group went on from a disk that an operator had trusted.
-    pub fn forks(&self) -> Vec<Fork> {
-        divergence::forks(&self.ctx, &self.earlier_forks)
-    }
-
-    /// The latest of those, unless this replica knows that it has left its group.
-    pub fn last_fork(&self) -> Option<Fork> {
-        self.forks().pop().filter(|_| self.ctx.membership.contains(self.ctx.replica))
-    }
-
     /// The position of the last entry that this replica knows to be committed.
     pub fn last_committed(&self) -> Position {
         self.ctx.position(self.committed())
     }
 
-    /// Stops as diverged, if at one of these forks the group left out an entry that we have committed.
-    pub fn check_forks(&mut self, forks: &[Fork]) {
-        if !self.disk_status.is_stopped() && divergence::is_left_out(&self.ctx, forks) {
+    /// Stops as diverged, if the group may have left out a commit of ours at one of these cuts.
+    pub fn check_cuts(&mut self, cuts: &[Cut]) {
+        let (term, last) = (self.ctx.raft.term, self.ctx.last());
+        let is_left_out = cuts.iter().any(|cut| cut.is_passed_by(term, last));
+        if is_left_out
+            && self.applier.has_rows()
+            && !matches!(self.disk_status, DiskStatus::Diverged)
+        {
             self.diverge();
         }
     }
@@ -285,7 +250,7 @@ impl Group {
 
     /// Whether our membership is at most one change behind our log. That is enough: whatever was
     /// committed under the next one was also accepted by a majority of the voters in ours.
-    fn knows_voters(&self) -> bool {
+    pub(super) fn knows_voters(&self) -> bool {
         let is_applied = |applied: Position| applied.index >= self.committed();
         self.leadership.is_some() || self.applier.applied().is_none_or(is_applied)
     }
@@ -374,18 +339,17 @@ impl Group {
         let Some(recovery) = self.disk_status.recovery_mut() else { return };
         recovery.note_superseded();
         if is_news {
-            recovery.doubt(&self.ctx);
+            recovery.doubt();
         }
     }
 
-    /// Another process has claimed this replica's name, so whatever evidence we had is void. So is
-    /// any word that an operator gave for the disk before that was known.
+    /// Another process has claimed this replica's name, so whatever evidence we had is void.
     fn recover_again(&mut self) {
         if !self.disk_status.recovery().is_some_and(Recovery::is_unverified) {
             coverage::reached("replication: superseded by a later incarnation");
             self.step_down();
             self.writer.mark_record_stale();
-            self.begin_recovery(false, false);
+            self.begin_recovery(false);
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use tallyport_model::{
     Blob,
-    disk::{Applied, DiskOp, Fork},
+    disk::{Applied, DiskOp},
     replication::Body,
     rows::Row,
 };
@@ -61,13 +61,12 @@ impl SnapshotSender {
     }
 
     /// The offer, once the view is open. Stating its size lets a full follower give up its rows.
-    pub fn offer(&self, ctx: &Context, states_size: bool, forks: Vec<Fork>) -> Option<Body> {
+    pub fn offer(&self, ctx: &Context, states_size: bool) -> Option<Body> {
         let view = self.view.as_ref()?;
         Some(Body::SnapshotOffer {
             applied: Box::new(view.applied.clone()?),
             log_start: ctx.log().start(),
             bytes: states_size.then_some(view.bytes),
-            forks: forks.into(),
         })
     }
 

@@ -463,11 +463,11 @@ impl Dispatcher {
             Effect::Users(users) => self.node.authenticator.update(&users),
             Effect::Dispose(garbage) => self.node.disposer.dispose(garbage),
             Effect::Event(event) => self.node.acceptor.send(Notice::Event(event)),
-            Effect::CompareQuarantined(id, forks) => {
-                self.node.acceptor.send(Notice::CompareQuarantined(id, forks))
+            Effect::CompareQuarantined(id, cuts) => {
+                self.node.acceptor.send(Notice::CompareQuarantined(id, cuts))
             }
-            Effect::DeleteQuarantined(id, forks) => {
-                self.node.acceptor.send(Notice::DeleteQuarantined(id, forks))
+            Effect::DeleteQuarantined(id, cuts) => {
+                self.node.acceptor.send(Notice::DeleteQuarantined(id, cuts))
             }
             Effect::Delivered(_) => unreachable!("no echo was asked for"),
             Effect::Stop(stop) => self.node.acceptor.send(Notice::Stop(stop)),

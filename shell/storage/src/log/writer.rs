@@ -13,13 +13,13 @@ use crossbeam_channel::Sender;
 use raft_engine::{Command, LogBatch};
 use tallyport_model::{
     GroupId, HashMap, codec,
-    disk::{Append, Discard, DiskCompletion, DiskEvent, Fork, ReplicaRecord},
+    disk::{Append, Discard, DiskCompletion, DiskEvent, ReplicaRecord},
 };
 
 use super::{Header, Log, NODE, RECORD, SPARE_RECORD, Stored, Trailer, digest};
 use crate::{
     Requester, Shared, error::DiskError, fresh_marker, maintenance::MaintenanceTask,
-    notifier::Notifier, quarantine, queue::Queue, send, set_aside,
+    notifier::Notifier, quarantine, queue::Queue, send,
 };
 
 /// A write takes no more turns once it is this fraction of the log's budget, and the rest wait for
@@ -37,7 +37,6 @@ const TRIM_PERIODS_KEPT: usize = 4;
 pub(crate) enum Job {
     Append(Requester, Append),
     SaveNode { save: u64, record: Bytes },
-    SetAside(GroupId, Vec<Fork>),
     Drop(GroupId),
 }
 
@@ -55,19 +54,10 @@ pub(crate) struct Writer {
     period_ends: VecDeque<Vec<(Requester, u64)>>,
     /// A replica has diverged, and the directory may not yet say so.
     must_mark_diverged: bool,
-    /// Whether a shard's record has shown a fork, and whether the directory says so.
-    has_forked: bool,
-    is_marked_forked: bool,
     /// The node's record, without which nothing could be salvaged. So a spare copy goes into the
     /// write after the one that saves it, and into each trim period.
     node: Option<Bytes>,
     is_spare_due: bool,
-}
-
-/// Whether this is the record of a shard that has gone on from a trusted disk, or is about to.
-fn shows_fork(group: GroupId, record: &ReplicaRecord) -> bool {
-    let mut logged = record.terms.windows(2).filter_map(|it| Fork::between(it[0].term, it[1]));
-    group != GroupId::MAP && (logged.next().is_some() || !record.verification.forks.is_empty())
 }
 
 impl Writer {
@@ -83,8 +73,6 @@ impl Writer {
             written_this_period: 0,
             period_ends: VecDeque::new(),
             must_mark_diverged: false,
-            has_forked: false,
-            is_marked_forked: false,
             node: None,
             is_spare_due: false,
         }
@@ -108,7 +96,6 @@ impl Writer {
             self.batch.add_command(group.0.into(), Command::Compact { index: through + 1 });
         }
         self.must_mark_diverged |= header.record.verification.is_diverged;
-        self.has_forked |= shows_fork(group, &header.record);
         self.headers.insert(group, header);
     }
 
@@ -175,20 +162,13 @@ impl Writer {
         let divisor = if self.was_last_write_slow { SLOW_WRITE_DIVISOR } else { WRITE_DIVISOR };
         for turn in std::iter::once(first).chain(std::iter::from_fn(|| more.try_pop())) {
             for job in turn {
-                // What is staged has yet to change the log, and has been acknowledged to nobody.
-                if let Job::SetAside(group, forks) = &job {
-                    if let Some(header) = self.headers.get(group) {
-                        set_aside::copy(shared, *group, header.record.committed(), forks)?;
-                    }
-                    shared.owed_copies.fetch_sub(1, Relaxed);
-                }
                 events.extend(self.stage(job)?);
             }
             if self.batch.approximate_size() as u64 >= self.budget / divisor {
                 break;
             }
         }
-        // Copies alone change nothing, and a numbered write that has no job would make the log look damaged.
+        // A numbered write that has no job would make the log look damaged.
         if self.batch.is_empty() {
             self.trailer.sync_seq -= 1;
             return Ok(());
@@ -196,9 +176,6 @@ impl Writer {
         if self.must_mark_diverged {
             // If this fails, the next write tries again.
             self.must_mark_diverged = quarantine::mark_diverged(&shared.config.dir).is_err();
-        }
-        if self.has_forked && !self.is_marked_forked {
-            self.is_marked_forked = quarantine::mark_forked(&shared.config.dir).is_ok();
         }
         let began = Instant::now();
         self.commit(&shared.log, &shared.notifier)?;
@@ -230,7 +207,6 @@ impl Writer {
                 self.keep_spare(Some(record));
                 Some(DiskEvent::NodeSaved { save, sync_seq })
             }
-            Job::SetAside(..) => None,
             Job::Drop(group) => {
                 self.batch.add_command(group.0.into(), Command::Clean);
                 self.account(group.0.into(), None);
@@ -251,7 +227,6 @@ impl Writer {
                 header.trimmed = 0;
             }
             self.must_mark_diverged |= record.verification.is_diverged;
-            self.has_forked |= shows_fork(group, &record);
             header.record = record;
         }
         match append.discard {

@@ -31,7 +31,8 @@ pub enum AdminRequest {
     ProposeUsers(Arc<Users>),
     /// Takes a recovery one step on. It must be asked again until the answer is not to wait.
     Recover(RecoverRequest),
-    /// Lets the replicas of the node that is asked take part without evidence that its disk is current.
+    /// Vouches for the disk of the node that is asked, which then ends its replicas' wait by a recovery.
+    /// It must be asked again until the answer is not to wait.
     TrustDisk,
     /// Waits, for so long at most, until the users that this node knows hold throughout the cluster.
     ConfirmUsers(Duration),
@@ -70,10 +71,14 @@ pub enum AdminAnswer {
     RecoveryReport(Box<RecoveryReport>),
     /// Every node has the recovered map, and every rebuilt group has a leader.
     Recovered,
-    /// So many replicas were waiting, and now take part.
+    /// The node has the operator's word for its disk, or has no need of it.
     DiskTrusted {
-        /// How many replicas were waiting.
+        /// How many of its replicas were waiting.
         replicas: usize,
+        /// The client addresses of the absent nodes that have been fenced.
+        fenced: Vec<String>,
+        /// What else must happen before the wait can end, if it has not.
+        awaits: Option<String>,
     },
     /// No shard will serve a node that goes by older users.
     UsersConfirmed,
@@ -120,6 +125,8 @@ pub struct Status {
     pub nodes_needed: usize,
     /// `None` before `init`.
     pub cluster: Option<String>,
+    /// The [name](super::HistoryId) of the history that the node which was asked is in.
+    pub history: Option<String>,
     /// The members, whether or not they answered.
     pub nodes: Vec<NodeStatus>,
     /// The state of the shards, in total.

@@ -1,12 +1,13 @@
 //! The shard map: which nodes there are, and which replicas each should hold.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
+use super::Lineage;
 use crate::{
     ClusterId, GroupId, NodeId, ReplicaId, Slot, SlotMap, codec,
-    disk::{Fork, Membership, Position},
+    disk::{Cut, Membership},
     quorum_recovery::Rebuild,
     replication::TERMS_PER_GENERATION,
     users::Users,
@@ -60,12 +61,20 @@ pub enum Role {
     /// Declared lost by `tallyport recover`. It is remembered for ever, and nothing that it says is
     /// heeded, since its replicas may belong to groups that have been rebuilt without them.
     Lost,
+    /// Absent when `tallyport trust-disk` ended a wait. It is turned away like a lost node, but its
+    /// machine may then rejoin as a new one. A node that has saved this role for another never unlearns it.
+    Fenced,
 }
 
 impl Role {
     /// Whether the node is remembered only so that it can be turned away.
     pub fn is_gone(self) -> bool {
-        matches!(self, Role::Left | Role::Lost)
+        self == Role::Left || self.is_lost()
+    }
+
+    /// Whether nothing that the node says is heeded.
+    pub fn is_lost(self) -> bool {
+        matches!(self, Role::Lost | Role::Fenced)
     }
 }
 
@@ -88,9 +97,9 @@ pub struct Assignment {
     pub replicas_before_loss: u8,
     /// The target's new replica is to stay a learner for now, even once it has caught up.
     pub defers_promotion: bool,
-    /// The forks in the group's history, as its leaders have reported them. A replica that was replaced
-    /// while it was away learns from these whether it holds commits that the group has lost.
-    pub forks: Vec<Fork>,
+    /// Where the group was rebuilt, the latest last. Files that took no part are compared with these
+    /// before they are overwritten or deleted.
+    pub cuts: Vec<Cut>,
 }
 
 impl Assignment {
@@ -110,35 +119,33 @@ impl Assignment {
         self.replicas().filter(|replica| replica.node() == node).min()
     }
 
-    /// The forks by which a replica outside the target must judge whether it has diverged. One that was
-    /// added by a map that is lost has never been let go, so all that it holds is missing from this history.
-    /// Nor was one let go as it is now, if its `last_fork` is unknown, since a release records the forks.
-    pub fn forks_for(&self, replica: ReplicaId, last_fork: Option<Fork>) -> &[Fork] {
-        const BEFORE_EVERY_ENTRY: Fork =
-            Fork { term: u64::MAX, last: Position { term: 0, index: 0 } };
-        let is_unknown = self.replicas().all(|it| it != replica)
-            && (replica.generation() >= self.generation
-                || last_fork.is_some_and(|fork| self.lacks(fork)));
-        if is_unknown { &[BEFORE_EVERY_ENTRY] } else { &self.forks }
-    }
-
-    /// Whether the group's leaders have yet to report this fork, or have gone on without it.
-    pub fn lacks(&self, fork: Fork) -> bool {
-        let first = Position { term: fork.term, index: fork.last.index + 1 };
-        Some(&fork) > self.forks.last() || self.forks.iter().any(|later| later.leaves_out(first))
-    }
-
     /// The recovery's instruction, if a source that runs under this `evidence` may still have to carry
-    /// it out. A target grows only once the source has led, but any copy of the map may be from before
+    /// it out. The instruction is withdrawn once the source has led, but any copy of the map may be from before
     /// that. So only the evidence can show that the source has not obeyed and forgotten it.
     pub fn pending_rebuild(&self, evidence: u64) -> Option<&Rebuild> {
-        self.rebuild.as_ref().filter(|it| self.target == [it.source] && it.evidence == evidence)
+        self.rebuild
+            .as_ref()
+            .filter(|it| self.target.contains(&it.source) && it.evidence == evidence)
     }
 
     /// Whether the replica is to start the group from nothing, if its node has no record of it.
     pub fn is_founded_by(&self, replica: ReplicaId, evidence: u64) -> bool {
         self.initial_voters.contains(&replica)
             && (self.rebuild.is_none() || self.pending_rebuild(evidence).is_some())
+    }
+
+    /// Whether a rebuild's source is still the only one of the `voters`, though other survivors are to
+    /// join it.
+    pub fn awaits_survivors(&self, voters: &[ReplicaId]) -> bool {
+        self.rebuild.as_ref().is_some_and(|rebuild| {
+            let is_kept = |&it: &ReplicaId| it != rebuild.source && rebuild.is_survived_by(it);
+            voters == [rebuild.source] && self.target.iter().any(is_kept)
+        })
+    }
+
+    /// Whether the rebuild that this term follows, if there is one, was made before this was written.
+    pub fn knows_term(&self, term: u64) -> bool {
+        term / TERMS_PER_GENERATION <= self.generation.into()
     }
 
     /// Whether the group has moved on since this was written, so that a leader must not act on it.
@@ -170,10 +177,10 @@ pub struct ShardMap {
     /// The cluster that the map describes.
     pub cluster: ClusterId,
     /// [`ShardMap::FIRST_VERSION`], and one more with each [`Delta`]. It leaps when a recovery
-    /// founds a new group for the map, and past a map from another history.
+    /// founds a new group for the map.
     pub version: u64,
-    /// The [stamp](Delta::stamp) of the last delta, or zero if there has been none. After an old disk
-    /// has been trusted, two maps may have one version, but they never have one stamp.
+    /// The [stamp](Delta::stamp) of the last delta, or zero if there has been none. A delta applies only
+    /// to the map that has its base for a stamp.
     pub stamp: u64,
     /// How many shards there are, which is fixed at `init`.
     pub shards: u16,
@@ -183,22 +190,8 @@ pub struct ShardMap {
     pub groups: BTreeMap<GroupId, Arc<Assignment>>,
     /// Who may log in.
     pub users: Arc<Users>,
-    /// One for each of the latest forks of the map's own group, the last one last.
-    pub lost: Vec<LostVersions>,
-}
-
-/// The versions that the map skipped when its group went on from a disk that an operator had trusted.
-/// Any map that has one of them is from the history that was lost.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LostVersions {
-    /// The versions.
-    pub versions: Range<u64>,
-    /// The stamps of such maps that have been merged.
-    pub merged: Vec<u64>,
-    /// The edition that the users have, until a client changes them.
-    pub edition: u64,
-    /// The edition that those same users had in the lost history.
-    pub lost_edition: u64,
+    /// The history that the map belongs to, and those before it. Only a new group for the map changes this.
+    pub lineage: Lineage,
 }
 
 /// What turns the map before `version` into the map at `version`.
@@ -214,8 +207,8 @@ pub struct Delta {
     pub groups: BTreeMap<GroupId, Arc<Assignment>>,
     /// The new table of users, if it changes.
     pub users: Option<Arc<Users>>,
-    /// The new list of lost versions, if it changes.
-    pub lost: Option<Vec<LostVersions>>,
+    /// The new lineage, if this is a recovery's edit and begins a history.
+    pub lineage: Option<Lineage>,
 }
 
 impl Delta {
@@ -233,42 +226,13 @@ impl ShardMap {
 
     /// The version that `init` writes. Every later one was committed by the map's own group.
     pub const FIRST_VERSION: u64 = 1;
-    /// No group for the map commits this many versions, and a fork's leap stays within them.
+    /// No group for the map commits this many versions.
     const VERSIONS_PER_GROUP: u64 = TERMS_PER_GENERATION;
 
     /// The version with which a new group for the map begins. It is above any that the old group
     /// can reach, so every node prefers the recovered map.
     pub fn version_after_recovery(&self) -> u64 {
         self.version.next_multiple_of(Self::VERSIONS_PER_GROUP) + Self::FIRST_VERSION
-    }
-
-    /// The version with which the map goes on after its group has forked at `term`. It is above any that
-    /// the lost history is likely to have reached, even by such a leap, since those terms grow with time.
-    /// The least leap is less than that of the terms, so that forks have their versions in the same order.
-    pub fn version_after_fork(&self, term: u64) -> u64 {
-        let first = self.version - self.version % Self::VERSIONS_PER_GROUP;
-        (first + term % TERMS_PER_GENERATION).max(self.version + Fork::SKIPPED_TERMS / 2)
-    }
-
-    /// Whether the map with this version and stamp was lost at a fork, and has yet to be merged into this.
-    pub fn awaits_merge_of(&self, version: u64, stamp: u64) -> bool {
-        self.lost.iter().any(|it| it.versions.contains(&version) && !it.merged.contains(&stamp))
-    }
-
-    /// Whether `other` leapt at a fork that this map never saw, and has yet to be merged into it. Two
-    /// histories leap to much the same version if one takes its term from the other.
-    pub fn awaits_merge_of_rival(&self, other: &ShardMap) -> bool {
-        let Some(leap) = other.lost.last() else { return false };
-        let is_known =
-            |it: &LostVersions| it.versions == leap.versions || it.merged.contains(&other.stamp);
-        self.is_of_same_group(other.version)
-            && self.lost.first().is_some_and(|first| first.versions.start <= other.version)
-            && !self.lost.iter().any(is_known)
-    }
-
-    /// Whether no recovery has founded a new group for the map between this version and that one.
-    pub fn is_of_same_group(&self, version: u64) -> bool {
-        self.version / Self::VERSIONS_PER_GROUP == version / Self::VERSIONS_PER_GROUP
     }
 
     /// Whether `init` or a recovery wrote this version, before the map's group had any rows.
@@ -279,6 +243,11 @@ impl ShardMap {
     /// A member's addresses, if the node is one.
     pub fn profile(&self, node: NodeId) -> Option<&Profile> {
         self.members.get(&node).map(|member| &member.profile)
+    }
+
+    /// The members that have this role.
+    pub fn with_role(&self, role: Role) -> impl Iterator<Item = NodeId> + '_ {
+        self.members.iter().filter(move |(_, it)| it.role == role).map(|(&node, _)| node)
     }
 
     /// The address of a node's cluster-mode port, unless it has none or has given that address up.
@@ -331,8 +300,8 @@ impl ShardMap {
         if let Some(users) = &delta.users {
             self.users = users.clone();
         }
-        if let Some(lost) = &delta.lost {
-            self.lost.clone_from(lost);
+        if let Some(lineage) = &delta.lineage {
+            self.lineage.clone_from(lineage);
         }
     }
 }

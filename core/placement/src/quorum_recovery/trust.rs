@@ -1,0 +1,259 @@
+//! Ending a wait on an operator's word that this node's disk is current.
+//!
+//! The word stands until no replica here waits any more. Meanwhile the node tries a recovery again and
+//! again, which goes ahead only if the trusted disks, and those that have evidence, are a majority of every
+//! group. Unless one of them is old, that loses nothing, whatever the absent members hold.
+//!
+//! An absent member may only be cut off, and could make a majority with any one survivor. So every survivor
+//! first fences it, durably, and only then are the logs read from which the plan is made.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use fastrand::Rng;
+use tallyport_model::{
+    GroupId, Instant, NodeId, coverage,
+    disk::Recovered,
+    placement::{AdminAnswer, DiskDoubt, Message, Participation, ReplicaReport, Role, ShardMap},
+};
+
+use super::{Phase, ROUND_INTERVAL, Run, plan, waiting};
+use crate::{Tuning, heartbeater::Heartbeater, outbox::Outbox};
+
+/// The pause after an attempt that has not ended the wait.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A replica that is going to wait has said so this long after its node started.
+const STARTUP_DELAY: Duration = Duration::from_secs(2);
+/// A command that has not asked again for this long has been interrupted.
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(crate) struct Trust {
+    word: Option<Word>,
+    attempt: Option<Attempt>,
+    next_attempt: Instant,
+    command: Option<Command>,
+    started: Instant,
+    rng: Rng,
+}
+
+/// An operator's word for the disk, which is void once more than this speaks against it.
+#[derive(Clone, Copy)]
+struct Word {
+    despite: Option<DiskDoubt>,
+}
+
+struct Attempt {
+    run: Run,
+    /// Missing until it is known that the wait can be ended.
+    fencing: Option<Fencing>,
+}
+
+struct Fencing {
+    nodes: Vec<NodeId>,
+    /// The survivors that have yet to confirm it.
+    awaited: BTreeSet<NodeId>,
+}
+
+/// A `tallyport trust-disk` that is waiting for its answer.
+struct Command {
+    replicas: usize,
+    fenced: Vec<String>,
+    asked_at: Instant,
+    /// Once an attempt has ended, what the wait still needs, if anything.
+    outcome: Option<Option<String>>,
+}
+
+impl Trust {
+    pub fn new(disk: &Recovered, tuning: &Tuning, rng: Rng, now: Instant) -> Trust {
+        // A flag was given before anyone knew of a rollback, but whoever salvages a log is told its loss.
+        let is_salvaged = disk.replicas.iter().any(|it| it.record.verification.is_salvaged);
+        let covers_old = tuning.is_separating || is_salvaged;
+        let despite = Some(if covers_old { DiskDoubt::RolledBack } else { DiskDoubt::Moved });
+        let word = (tuning.prefer_availability || tuning.is_separating).then_some(Word { despite });
+        Trust { word, attempt: None, next_attempt: now, command: None, started: now, rng }
+    }
+
+    /// Takes an operator's word, if any replica waits for it, and says how far that has come.
+    pub fn serve(&mut self, node: &Heartbeater, now: Instant) -> AdminAnswer {
+        self.command.take_if(|it| now - it.asked_at > COMMAND_TIMEOUT);
+        if let Some(Command { replicas, fenced, outcome: Some(awaits), .. }) =
+            self.command.take_if(|it| it.outcome.is_some())
+        {
+            return AdminAnswer::DiskTrusted { replicas, fenced, awaits };
+        }
+        let replicas = count(node, Participation::Waiting);
+        if let Some(command) = &mut self.command {
+            command.asked_at = now;
+        } else if replicas > 0 {
+            self.word = Some(Word { despite: doubt(node) });
+            self.command =
+                Some(Command { replicas, fenced: Vec::new(), asked_at: now, outcome: None });
+            // One that began without this word might report that it is missing.
+            self.attempt.take_if(|it| it.fencing.is_none());
+            self.next_attempt = now;
+        } else if now - self.started >= STARTUP_DELAY {
+            return AdminAnswer::DiskTrusted { replicas, fenced: Vec::new(), awaits: None };
+        }
+        self.attempt.as_ref().map_or(waiting("to begin"), |it| it.run.answer.clone())
+    }
+
+    /// Whether serving the command now would take an operator's word.
+    pub fn would_take_word(&self, node: &Heartbeater) -> bool {
+        count(node, Participation::Waiting) > 0
+    }
+
+    pub fn tick(
+        &mut self,
+        map: &Arc<ShardMap>,
+        node: &mut Heartbeater,
+        now: Instant,
+        out: &mut Outbox,
+    ) {
+        if self.word.is_some() {
+            let has_settled = || {
+                let normal =
+                    count(node, Participation::Normal) + count(node, Participation::Diverged);
+                normal == node.replicas().count()
+                    && normal + node.lost.len() >= map.replicas_on(out.me.id).count()
+            };
+            self.word.take_if(|word| doubt(node) > word.despite || has_settled());
+        }
+        node.is_trusted = self.word.is_some();
+
+        if self.attempt.is_none() && now >= self.next_attempt {
+            self.next_attempt = now + ROUND_INTERVAL;
+            if node.is_trusted && count(node, Participation::Waiting) > 0 {
+                let run = Run::new(self.rng.u64(..), now);
+                self.attempt = Some(Attempt { run, fencing: None });
+            } else if let Some(command) = &mut self.command {
+                command.outcome.get_or_insert(None);
+            }
+        }
+        let Some(attempt) = self.attempt.as_mut().filter(|it| now >= it.run.next_round) else {
+            return;
+        };
+        (attempt.run.round, attempt.run.next_round) = (attempt.run.round + 1, now + ROUND_INTERVAL);
+        let step = attempt.advance(map, now, out);
+        if let Some((command, fencing)) = self.command.as_mut().zip(attempt.fencing.as_ref()) {
+            let fenced = fencing.nodes.iter().filter_map(|&node| map.profile(node));
+            command.fenced = fenced.map(|profile| profile.client.clone()).collect();
+        }
+        let outcome = match step {
+            Ok(Some(awaits)) => Some(Some(awaits)),
+            Ok(None) | Err(AdminAnswer::Recovered) => Some(None),
+            // The cluster has changed under it, so the next attempt will do.
+            Err(AdminAnswer::Refused(_)) => None,
+            Err(progress) => return attempt.run.answer = progress,
+        };
+        (self.attempt, self.next_attempt) = (None, now + RETRY_DELAY);
+        if let Some(command) = &mut self.command {
+            command.outcome = outcome.or(command.outcome.take());
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        let is_awaited = self.command.as_ref().is_some_and(|it| it.outcome.is_none());
+        let next_attempt = (self.word.is_some() || is_awaited).then_some(self.next_attempt);
+        self.attempt.as_ref().map(|it| it.run.next_round).or(next_attempt)
+    }
+
+    /// Takes a survivor's confirmation that it has fenced these nodes.
+    pub fn note_fenced(&mut self, run: u64, survivor: NodeId, nodes: &[NodeId]) {
+        let attempt = self.attempt.as_mut().filter(|it| it.run.id == run);
+        let Some(Attempt { run, fencing: Some(fencing) }) = attempt else { return };
+        if fencing.nodes == nodes && fencing.awaited.remove(&survivor) && fencing.awaited.is_empty()
+        {
+            // The absent members may have been heeded until now.
+            run.poll.restart();
+            run.survivors.clear();
+            run.inspected.clear();
+            run.id = self.rng.u64(..);
+        }
+    }
+
+    pub(super) fn run_mut(&mut self) -> Option<&mut Run> {
+        self.attempt.as_mut().map(|attempt| &mut attempt.run)
+    }
+}
+
+impl Attempt {
+    /// Takes the run one round on. If it finds nothing that it can do, it says what the wait needs, if
+    /// anything. Otherwise the error is where the run stands.
+    fn advance(
+        &mut self,
+        map: &Arc<ShardMap>,
+        now: Instant,
+        out: &mut Outbox,
+    ) -> Result<Option<String>, AdminAnswer> {
+        let run = &mut self.run;
+        run.poll.ask(run.id, map, now, out);
+        let absent = run.poll.absent_nodes()?;
+        if let Some(Fencing { nodes, awaited }) = &self.fencing {
+            for &survivor in awaited {
+                out.send(survivor, Message::Fence { run: run.id, nodes: nodes.clone() });
+            }
+            if awaited.iter().any(|&survivor| run.poll.report(survivor).is_none())
+                || absent.iter().any(|node| !nodes.contains(node))
+            {
+                return Err(AdminAnswer::Refused(super::CHANGED.into()));
+            }
+            if !awaited.is_empty() {
+                return Err(waiting("for the absent nodes to be fenced"));
+            }
+        }
+        match &run.phase {
+            Phase::Applying { plan, since_round } => {
+                return Err(run.apply(plan.clone(), *since_round, map, out));
+            }
+            Phase::Spreading { version, since_round } => {
+                return Err(run.await_result(*version, *since_round, map));
+            }
+            _ if !run.poll.is_any_replica_waiting() => return Ok(None),
+            _ => {}
+        }
+
+        let groups = run.summarize(map, out)?;
+        let short = plan::short_of_trusted_disks(map, &groups, &run.survivors, &run.poll);
+        if !short.is_empty() {
+            return Ok(Some(what_is_missing(&short, map, run)));
+        }
+        if self.fencing.is_none() {
+            coverage::reached("placement: trusted disks are a majority of every group");
+            // An interrupted attempt may have left some survivors without a fence that this node has.
+            let is_unreplaced = |node: &NodeId| map.replicas_on(*node).next().is_some();
+            let nodes = absent.into_iter().chain(map.with_role(Role::Fenced).filter(is_unreplaced));
+            let awaited = run.poll.live_nodes().into_iter().collect();
+            self.fencing = Some(Fencing { nodes: nodes.collect(), awaited });
+            return Err(waiting("for the absent nodes to be fenced"));
+        }
+        let plan = plan::choose(map, Vec::new(), &groups, &run.survivors, &run.poll, true, run.id);
+        Err(run.accept(Arc::new(plan), map))
+    }
+}
+
+fn what_is_missing(short: &[GroupId], map: &ShardMap, run: &Run) -> String {
+    let holders: BTreeSet<_> = short.iter().flat_map(|&group| map.nodes_of(group)).collect();
+    let untrusted = holders.iter().filter_map(|&node| run.poll.report(node)).filter(|report| {
+        let is_waiting = |it: &ReplicaReport| it.participation == Participation::Waiting;
+        !report.is_trusted && report.replicas.iter().any(is_waiting)
+    });
+    let untrusted: Vec<_> = untrusted.map(|report| report.profile.client.as_str()).collect();
+    let remedy = match untrusted[..] {
+        [] => {
+            "start the nodes that are down or, if they are gone for good, see `tallyport recover`"
+                .into()
+        }
+        _ => format!("if the disks of {} are current too, trust those", untrusted.join(", ")),
+    };
+    format!(
+        "{} groups have no majority on disks that are trusted or verified; {remedy}",
+        short.len()
+    )
+}
+
+fn count(node: &Heartbeater, participation: Participation) -> usize {
+    node.replicas().filter(|replica| replica.participation == participation).count()
+}
+
+fn doubt(node: &Heartbeater) -> Option<DiskDoubt> {
+    node.replicas().filter_map(|replica| replica.doubt).max()
+}
