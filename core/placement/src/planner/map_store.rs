@@ -45,6 +45,9 @@ enum Name {
     Unused,
 }
 
+#[cfg(test)]
+tallyport_golden::stored_types!(Name, SyncSeq, Delta);
+
 pub(super) struct MapStore {
     draft: ShardMap,
     /// Edits not yet proposed.
