@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tallyport_model::{
     Address, Endpoint, Instant, Message, NodeId, Timestamp,
-    placement::{Role, ShardMap},
+    placement::ShardMap,
     transport::TokenBucket,
     wall_time::{self, MAX_ROUND_TRIP, Reading, Witnesses},
 };

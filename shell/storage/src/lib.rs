@@ -52,7 +52,6 @@ use std::{
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
     thread::{self, JoinHandle},
-    time::Duration,
 };
 
 use crossbeam_channel::{Sender, unbounded};
@@ -134,8 +133,6 @@ struct Shared {
     untaken_history: history_reader::Untaken,
     /// How many files of entries were set aside, when the maintenance thread last looked.
     set_aside_files: AtomicUsize,
-    /// How many requests to set entries aside have yet to be carried out.
-    owed_copies: AtomicUsize,
     /// An error says why there is none.
     evidence: std::io::Result<EvidenceFile>,
     /// This field is last, so that the lock is held until all else is closed.

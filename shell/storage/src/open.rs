@@ -86,7 +86,6 @@ pub(crate) fn recover(
         Shared {
             untaken_history: Default::default(),
             set_aside_files: set_aside::list(&config.dir)?.len().into(),
-            owed_copies: 0.into(),
             config: config.clone(),
             log,
             engine,

@@ -693,9 +693,9 @@ impl Cluster {
                 self.events.push((self.now, index, event));
             }
             Effect::Dispose(_) | Effect::Slow(..) | Effect::Users(_) => {}
-            Effect::CompareQuarantined(..) => {}
-            Effect::DeleteQuarantined(cluster, _) => {
-                machine.disk.contents.quarantined.retain(|&other| other != cluster);
+            Effect::CompareQuarantined(_, cuts) => machine.disk.contents.compare_quarantined(&cuts),
+            Effect::DeleteQuarantined(cluster, cuts) => {
+                machine.disk.contents.delete_quarantined(cluster, &cuts);
             }
             Effect::Stop(stop) => return self.stop(index, stop),
         }
@@ -712,12 +712,9 @@ impl Cluster {
         let gives_up = matches!(stop, Stop::OldDisk(_) | Stop::Damaged(_) | Stop::Replaceable(_));
         ensure!(!gives_up || is_spoiled, Durable, "m{index}, with a good disk: {stop:?}");
         // No fault makes bytes that are intact and senseless, or moves a whole cluster.
-        let is_impossible = matches!(stop, Stop::Foreign(_) | Stop::Separated | Stop::Diverged(_))
+        let is_impossible = matches!(stop, Stop::Foreign(_) | Stop::Separated | Stop::Diverged(_) | Stop::OtherHistory)
             || matches!(stop, Stop::Relocated | Stop::Duplicate) && !is_spoiled;
         ensure!(!is_impossible, Recovers, "m{index} exits: {stop:?}");
-        if matches!(stop, Stop::OldDisk(_) | Stop::Replaceable(_)) {
-            machine.disk.finish_setting_aside();
-        }
         self.crash(index);
         let machine = &mut self.machines[index];
         match stop {
@@ -727,11 +724,10 @@ impl Cluster {
             }
             Stop::Damaged(_) => (machine.condition, machine.is_proved_old) = (worse, false),
             // Nothing is ever taken out of quarantine here, so a node that goes too soon loses data.
-            Stop::Replaceable(cluster) => {
-                let kept = machine.disk.contents.outlasting_quarantine();
+            Stop::Replaceable(cluster) | Stop::Fenced(cluster) => {
+                let kept = machine.disk.contents.quarantine(cluster);
                 self.erase(index);
                 self.machines[index].disk.contents = kept;
-                self.machines[index].disk.contents.quarantined.push(cluster);
             }
             _ => {}
         }
@@ -742,8 +738,15 @@ impl Cluster {
     fn compare_map(&mut self, index: usize, map: Arc<ShardMap>) -> Verdict {
         say!(self, "m{index} has map {}", map.version);
         if let Some(newest) = &self.map {
-            let agrees =
-                map.cluster == newest.cluster && (map.version != newest.version || map == *newest);
+            // A node fences others in its own copy, under the version that it has.
+            let is_fenced = |node| [&map, newest].iter().any(|it| it.with_role(Role::Fenced).any(|other| other == node));
+            let unfenced = |map: &ShardMap| {
+                let mut map = map.clone();
+                map.members.retain(|&node, _| !is_fenced(node));
+                map
+            };
+            let agrees = map.cluster == newest.cluster
+                && (map.version != newest.version || map == *newest || unfenced(&map) == unfenced(newest));
             ensure!(agrees, Recovers, "there are two maps: {map:?} and {newest:?}");
         }
         if self.map.as_ref().is_none_or(|newest| newest.version < map.version) {

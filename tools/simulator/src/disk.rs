@@ -10,7 +10,7 @@ use std::{
 
 use tallyport_model::{
     ClusterId, GroupId, NodeId, ReplicaId,
-    disk::{
+    disk::{Entry, Position, ShardCuts, 
         DiskCompletion, DiskEvent, DiskOp, DiskRequest, Evidence, LastSyncSeq, Recovered,
         RecoveredReplica,
     },
@@ -70,6 +70,9 @@ pub struct Contents {
     pub unreadable: bool,
     /// The clusters from which files have been set aside.
     pub quarantined: Vec<ClusterId>,
+    /// The logs in the quarantine.
+    earlier_logs: Vec<Log>,
+    set_aside: BTreeMap<(GroupId, Position), bytes::Bytes>,
 }
 
 impl Contents {
@@ -92,17 +95,36 @@ impl Contents {
         self.log.replicas.get(&group).is_some_and(|it| it.record.verification.is_diverged)
     }
 
-    /// The files that stay in the directory when the others move to the quarantine.
-    pub fn outlasting_quarantine(&self) -> Contents {
-        let log = Log { set_aside: self.log.set_aside.clone(), ..Log::default() };
-        Contents { log, ..Contents::default() }
+    /// What the directory holds once these files have moved to the quarantine.
+    pub fn quarantine(&self, cluster: ClusterId) -> Contents {
+        let mut earlier_logs = self.earlier_logs.clone();
+        earlier_logs.push(self.log.clone());
+        let set_aside = self.set_aside.clone();
+        Contents { quarantined: vec![cluster], earlier_logs, set_aside, ..Contents::default() }
+    }
+
+    /// Sets aside the entries in the quarantine that these cuts leave out.
+    pub fn compare_quarantined(&mut self, cuts: &ShardCuts) {
+        for (group, log) in self.earlier_logs.iter().flat_map(|log| &log.replicas) {
+            for Entry { position, body, .. } in &log.entries {
+                if cuts.get(group).into_iter().flatten().any(|cut| cut.leaves_out(*position)) {
+                    self.set_aside.insert((*group, *position), body.clone());
+                }
+            }
+        }
+    }
+
+    pub fn delete_quarantined(&mut self, cluster: ClusterId, cuts: &ShardCuts) {
+        self.compare_quarantined(cuts);
+        self.quarantined.retain(|&other| other != cluster);
+        self.earlier_logs.clear();
     }
 
     /// The writes that have been set aside, as an operator reads them.
     #[cfg(test)]
     pub fn set_aside(&self) -> Vec<String> {
         let mut lines = Vec::new();
-        for body in self.log.set_aside.values() {
+        for body in self.set_aside.values() {
             tallyport_node::describe_entry(body, &mut |line| lines.push(line.to_string()));
         }
         lines
@@ -180,7 +202,7 @@ impl Disk {
             return self.queue_for_log(request, now);
         };
         match work {
-            DiskOp::Append(_) | DiskOp::SetAside(_) => {
+            DiskOp::Append(_) => {
                 self.queue_for_log(DiskRequest::Replica { group, replica, work }, now)
             }
             DiskOp::Fetch { .. }
@@ -304,18 +326,6 @@ impl Disk {
         events
     }
 
-    /// Finishes the log's work as far as the last entries that are to be set aside, as a node that stops does.
-    pub fn finish_setting_aside(&mut self) {
-        let sets_aside = |(_, it): &(Time, DiskRequest)| {
-            matches!(it, DiskRequest::Replica { work: DiskOp::SetAside(_), .. })
-        };
-        while self.log_queue.iter().any(sets_aside)
-            && let Some((_, request)) = self.log_queue.pop_front()
-        {
-            self.write_log(request);
-        }
-    }
-
     /// Keeps some prefix of the unreported log writes and of each group's unflushed ones.
     pub fn crash(&mut self) {
         let some = self.rng.below(self.log_queue.len() + 1);
@@ -381,10 +391,6 @@ impl Disk {
                 let done = DiskCompletion::Appended { write: append.write, sync_seq };
                 log.append(group, append);
                 Some(DiskEvent::Replica { group, replica, done })
-            }
-            DiskRequest::Replica { group, work: DiskOp::SetAside(forks), .. } => {
-                log.set_aside(group, &forks);
-                None
             }
             DiskRequest::Replica { group, .. } => {
                 log.replicas.remove(&group);

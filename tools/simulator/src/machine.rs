@@ -80,7 +80,7 @@ impl Process {
     /// Whether its map has no other member, whose clock it could read.
     pub fn is_alone(&self) -> bool {
         let members = self.map.iter().flat_map(|map| map.members.values());
-        members.filter(|it| !matches!(it.role, Role::Left | Role::Lost)).count() == 1
+        members.filter(|it| !it.role.is_gone()).count() == 1
     }
 
     /// Makes its wall clock miss a sleep, to the nearest second.

@@ -68,7 +68,7 @@ impl Setup {
         self.features = features;
         self.tuning.starts_at_own_wall = self.skew >= seconds(2);
         // That is safe for as long as no disk is old.
-        self.tuning.replication.prefer_availability = !features.copies && rng.chance(0.2);
+        self.tuning.placement.prefer_availability = !features.copies && rng.chance(0.2);
         if !features.faults {
             // An anchor that forgets attempts while their requests still live must answer `UNKNOWN`.
             self.tuning.shard.gc_delay = Tuning::default().shard.gc_delay;

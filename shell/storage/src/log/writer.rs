@@ -4,7 +4,6 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
 };
 
@@ -13,7 +12,7 @@ use crossbeam_channel::Sender;
 use raft_engine::{Command, LogBatch};
 use tallyport_model::{
     GroupId, HashMap, codec,
-    disk::{Append, Discard, DiskCompletion, DiskEvent, ReplicaRecord},
+    disk::{Append, Discard, DiskCompletion, DiskEvent},
 };
 
 use super::{Header, Log, NODE, RECORD, SPARE_RECORD, Stored, Trailer, digest};

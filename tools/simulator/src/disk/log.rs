@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use tallyport_model::{
     GroupId,
-    disk::{Append, Discard, Entry, Fork, Position, ReplicaRecord},
+    disk::{Append, Discard, Entry, ReplicaRecord},
 };
 
 #[derive(Clone)]
@@ -25,20 +25,9 @@ pub struct Log {
     pub replicas: BTreeMap<GroupId, ReplicaLog>,
     pub node: Option<Bytes>,
     pub sync_seq: u64,
-    pub set_aside: BTreeMap<(GroupId, Position), Bytes>,
 }
 
 impl Log {
-    pub fn set_aside(&mut self, group: GroupId, forks: &[Fork]) {
-        let Some(log) = self.replicas.get(&group) else { return };
-        for Entry { position, body, .. } in &log.entries {
-            if position.index > log.record.commit && forks.iter().any(|it| it.leaves_out(*position))
-            {
-                self.set_aside.insert((group, *position), body.clone());
-            }
-        }
-    }
-
     pub fn append(&mut self, group: GroupId, append: Append) {
         let Append { discard, record, entries, .. } = append;
         assert!(record.is_some() || discard == Discard::Nothing, "a discard came with no record");
@@ -46,15 +35,6 @@ impl Log {
             record: record.clone().expect("a replica's first write has a record"),
             entries: VecDeque::new(),
         });
-        // Whoever leads after a trusted disk's leap may lack entries that were committed before it.
-        let set_aside = &self.set_aside;
-        let (term, commit) = (record.as_ref().unwrap_or(&log.record).term, log.record.commit);
-        let check_loss = |lost: Position| {
-            let is_at_risk = group != GroupId::MAP && lost.index > commit;
-            let is_beyond_fork = Fork::between(lost.term, Position { term, ..lost }).is_some();
-            let is_kept = set_aside.contains_key(&(group, lost));
-            assert!(is_kept || !(is_at_risk && is_beyond_fork), "{lost:?} was not set aside");
-        };
         match discard {
             Discard::Nothing => {}
             Discard::Through(index) => log.entries.retain(|entry| entry.position.index > index),
@@ -65,9 +45,7 @@ impl Log {
         }
         for entry in entries {
             let index = entry.position.index;
-            while let Some(lost) = log.entries.pop_back_if(|it| it.position.index >= index) {
-                check_loss(lost.position);
-            }
+            while log.entries.pop_back_if(|it| it.position.index >= index).is_some() {}
             assert!(log.last_index().is_none_or(|last| last + 1 == index), "a gap before {index}");
             log.entries.push_back(entry);
         }

@@ -11,11 +11,14 @@ use tallyport_node::ReplicaState;
 
 use crate::{
     fault_kinds::{Duplicate, Fault, Repair},
-    promise::{Verdict, Violation},
+    promise::{Promise, Verdict, Violation},
     rng::{millis, seconds},
     run::{Action, Run},
     trace::say,
 };
+
+/// Far longer than `trust-disk` takes.
+const MAX_POLLS: usize = 600;
 
 impl Run {
     pub fn copy_disk(&mut self, index: usize) {
@@ -190,12 +193,21 @@ impl Run {
         say!(self.cluster, "== m{machine}'s disk will be trusted while m{away} is away");
         self.cut(seconds(6), |from, to| (from == away) != (to == away));
         self.pass(seconds(4))?;
-        if let Some(AdminAnswer::DiskTrusted { replicas: 1.. }) =
-            self.ask(machine, AdminRequest::TrustDisk)?
-        {
+        if self.trust_disk(machine)? {
             tallyport_model::coverage::reached("an operator trusts a disk that has moved");
         }
         self.pass(seconds(2))
+    }
+
+    /// Runs `tallyport trust-disk`, and returns whether any replica was waiting for it.
+    pub fn trust_disk(&mut self, machine: usize) -> Result<bool, Violation> {
+        for _ in 0..MAX_POLLS {
+            match self.ask(machine, AdminRequest::TrustDisk)? {
+                Some(AdminAnswer::Waiting(_)) => self.pass(millis(100))?,
+                answer => return Ok(matches!(answer, Some(AdminAnswer::DiskTrusted { replicas: 1.., .. }))),
+            }
+        }
+        Err(Promise::Recovers.broken(format!("trust-disk on m{machine} does not end")))
     }
 
     fn any_other_than(&mut self, excluded: &[usize]) -> usize {
@@ -231,11 +243,11 @@ impl Run {
             .into_iter()
             .any(|machine| is_candidate(self, machine) && self.waits_in_vain(machine, false));
         for machine in self.cluster.running() {
-            if is_candidate(self, machine) && self.waits_in_vain(machine, is_crossed) {
-                let answer = self.ask(machine, AdminRequest::TrustDisk)?;
-                if let Some(AdminAnswer::DiskTrusted { replicas: 1.. }) = answer {
-                    tallyport_model::coverage::reached("an operator trusts a disk");
-                }
+            if is_candidate(self, machine)
+                && self.waits_in_vain(machine, is_crossed)
+                && self.trust_disk(machine)?
+            {
+                tallyport_model::coverage::reached("an operator trusts a disk");
             }
         }
         Ok(())

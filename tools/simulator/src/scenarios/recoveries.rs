@@ -228,7 +228,7 @@ fn a_recovery_that_is_run_again_waits_for_a_rebooted_source_that_was_already_reb
     let mut run = cluster_with(3, |setup| {
         let shard = &mut setup.tuning.shard;
         (shard.max_read_ts_lead, shard.max_succession_wait) = (seconds(2), seconds(2));
-        setup.tuning.replication.prefer_availability = true;
+        setup.tuning.placement.prefer_availability = true;
     });
     let keys: Vec<_> = (0..SHARDS).map(|shard| run.unused_key(GroupId(shard))).collect();
     run.retry_until_final(write(&keys)).unwrap();
