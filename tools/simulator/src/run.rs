@@ -612,7 +612,7 @@ impl Run {
                     self.inject(fault, victim);
                 }
             }
-            Notice::Exited(machine, Stop::Duplicate | Stop::Replaceable(_)) => {
+            Notice::Exited(machine, Stop::Duplicate | Stop::Replaceable(_) | Stop::Fenced(_)) => {
                 self.has_lost_disk = true;
                 self.wipe_given_up_disk(machine);
             }
