@@ -19,7 +19,8 @@ use tallyport_model::{
     event::Event,
     health::Slowness,
     placement::{
-        AdminAnswer, AdminRequest, Delta, Lineage, Message, Profile, ReplicaReport, Role, ShardMap,
+        AdminAnswer, AdminRequest, Delta, Lineage, Message, Participation, Profile, ReplicaReport,
+        Role, ShardMap,
     },
     quorum_recovery::RecoveryPlan,
     request::Ticket,
@@ -247,10 +248,15 @@ impl Agent {
                 let answer = self.recoveries.trust.serve(&self.heartbeater, now);
                 self.out.answer(ticket, answer);
             }
-            AdminRequest::UnderUsers(edition, request) => match self.local_map_store.record().map {
-                Some(_) => self.users_checks.hold(ticket, *request, edition, now),
-                None => self.admin(ticket, *request, now),
-            },
+            AdminRequest::UnderUsers { request, .. }
+                if self.local_map_store.record().map.is_none()
+                    || self.recoveries.has_begun(&request, now) =>
+            {
+                self.admin(ticket, *request, now);
+            }
+            AdminRequest::UnderUsers { edition, needs_majority, request } => {
+                self.users_checks.hold(ticket, *request, edition, needs_majority, now);
+            }
             AdminRequest::ConfirmUsers(limit) => match &self.local_map_store.record().map {
                 Some(map) => {
                     self.user_confirmations.request(ticket, map.users.edition, now + limit, now)
@@ -450,7 +456,10 @@ impl Agent {
         }
         if let Some(map) = &self.local_map_store.record().map {
             self.user_confirmations.tick(map, now, &mut self.out);
-            for (ticket, request) in self.users_checks.tick(map, now, &mut self.out) {
+            // A disk is trusted only while replicas wait, and otherwise the request has no effect.
+            let is_waiting = self.heartbeater.count(Participation::Waiting) > 0;
+            let is_harmless = |request: &_| *request == AdminRequest::TrustDisk && !is_waiting;
+            for (ticket, request) in self.users_checks.tick(map, is_harmless, now, &mut self.out) {
                 self.admin(ticket, request, now);
             }
         }
@@ -577,15 +586,16 @@ impl Agent {
                         enforced: newest.users.edition,
                         saved: saved.users.edition,
                         leads: self.heartbeater.led_groups(),
+                        is_in_doubt: self.heartbeater.doubt().is_some(),
                     };
                     self.out.send(from, response);
                 }
             }
-            Message::UsersResponse { cluster, enforced, saved, leads } => {
+            Message::UsersResponse { cluster, enforced, saved, leads, is_in_doubt } => {
                 if self.local_map_store.published().is_some_and(|map| map.cluster == cluster) {
                     self.user_confirmations.note_saved(from, saved, now);
                     self.user_confirmations.note_enforced(enforced, &leads);
-                    self.users_checks.note_enforced(from, enforced);
+                    self.users_checks.note_enforced(from, enforced, is_in_doubt);
                 }
             }
 

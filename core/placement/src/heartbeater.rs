@@ -11,8 +11,8 @@ use tallyport_model::{
     disk::DiskUsage,
     health::Slowness,
     placement::{
-        LeaderStatus, Message, NodeReport, Participation, Profile, ReplicaReport, ShardMap,
-        StallCause,
+        DiskDoubt, LeaderStatus, Message, NodeReport, Participation, Profile, ReplicaReport,
+        ShardMap, StallCause,
     },
 };
 
@@ -129,6 +129,15 @@ impl Heartbeater {
     /// The replicas that the workers have last said they run.
     pub fn replicas(&self) -> impl Iterator<Item = &ReplicaReport> + Clone {
         self.replicas.iter().flatten()
+    }
+
+    pub fn count(&self, participation: Participation) -> usize {
+        self.replicas().filter(|replica| replica.participation == participation).count()
+    }
+
+    /// The worst that speaks against the disk.
+    pub fn doubt(&self) -> Option<DiskDoubt> {
+        self.replicas().filter_map(|replica| replica.doubt).max()
     }
 
     /// Brings the next report forward, since something has changed that the planner acts on.

@@ -30,7 +30,7 @@ use std::{
 
 use tallyport_model::{
     Address, GroupId, Instant, NodeId,
-    placement::{AdminAnswer, Message, NodeReport, RecoverRequest, Role, ShardMap},
+    placement::{AdminAnswer, AdminRequest, Message, NodeReport, RecoverRequest, Role, ShardMap},
     protocol::{Attempt, Commit},
     quorum_recovery::{
         Audit, AuditRequest, Doubt, Inspection, InspectionResult, Rebuild, RecoveryPlan,
@@ -137,6 +137,14 @@ impl Recoveries {
         match &run.answer {
             AdminAnswer::RecoveryReport(_) if request.accept_data_loss => waiting("to begin"),
             answer => answer.clone(),
+        }
+    }
+
+    /// Whether the request goes on with a command that has been let in.
+    pub fn has_begun(&self, request: &AdminRequest, now: Instant) -> bool {
+        match request {
+            AdminRequest::Recover(request) => self.runs.iter().any(|run| run.id == request.run),
+            _ => self.trust.has_command(now),
         }
     }
 

@@ -3,11 +3,14 @@
 //! A node that was paused or down may still let in an admin who has been deleted. The shards refuse
 //! that node's requests, but one that acts on the node itself meets no shard. Nor can it wait for the
 //! map's group, which may have no majority until it has been carried out.
+//!
+//! A change to the users is acknowledged once a majority of the map's group has saved it. So if fewer
+//! answer, nobody can say whether the sender is still an admin, and they must show the node's recovery key.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use tallyport_model::{
-    Instant, NodeId,
+    GroupId, Instant, NodeId,
     placement::{AdminAnswer, AdminRequest, Message, ShardMap},
     request::Ticket,
 };
@@ -19,6 +22,8 @@ use crate::outbox::Outbox;
 const QUESTIONS: u32 = 5;
 const INTERVAL: Duration = Duration::from_millis(200);
 const OUTDATED: &str = "the users have changed since this node let the request in; run it again";
+const UNCONFIRMED: &str = "too few nodes answer from sound disks to confirm that you are still an \
+    admin; give --key-file the file RECOVERY_KEY from this node's --dir";
 
 #[derive(Default)]
 pub(crate) struct UsersChecks {
@@ -31,31 +36,59 @@ struct Held {
     request: AdminRequest,
     /// Of the users under which the request was let in.
     edition: u64,
+    needs_majority: bool,
     is_outdated: bool,
     answered: BTreeSet<NodeId>,
+    /// Those of them that would remember a later edition.
+    witnesses: BTreeSet<NodeId>,
     questions: u32,
     next_question: Instant,
 }
 
+impl Held {
+    /// Whether every majority of the map's group includes a witness. A group that is moving has more
+    /// nodes than voters, and any two of them may be a majority.
+    fn is_confirmed(&self, map: &ShardMap) -> bool {
+        let assignment = &map.groups[&GroupId::MAP];
+        let voters = if assignment.leaving.is_empty() {
+            assignment.target.len()
+        } else {
+            assignment.target.len().min(3)
+        };
+        let holders = map.nodes_of(GroupId::MAP);
+        holders.iter().filter(|node| !self.witnesses.contains(node)).count() <= voters / 2
+    }
+}
+
 impl UsersChecks {
-    pub fn hold(&mut self, ticket: Ticket, request: AdminRequest, edition: u64, now: Instant) {
-        let (is_outdated, answered, questions) = Default::default();
+    pub fn hold(
+        &mut self,
+        ticket: Ticket,
+        request: AdminRequest,
+        edition: u64,
+        needs_majority: bool,
+        now: Instant,
+    ) {
+        let (is_outdated, answered, witnesses, questions) = Default::default();
         let next_question = now;
         self.held.push(Held {
             ticket,
             request,
             edition,
+            needs_majority,
             is_outdated,
             answered,
+            witnesses,
             questions,
             next_question,
         });
     }
 
-    pub fn note_enforced(&mut self, node: NodeId, edition: u64) {
+    pub fn note_enforced(&mut self, node: NodeId, edition: u64, is_in_doubt: bool) {
         for held in &mut self.held {
             held.is_outdated |= edition > held.edition;
             held.answered.insert(node);
+            held.witnesses.extend((!is_in_doubt).then_some(node));
         }
     }
 
@@ -63,6 +96,7 @@ impl UsersChecks {
     pub fn tick(
         &mut self,
         map: &ShardMap,
+        is_harmless: impl Fn(&AdminRequest) -> bool,
         now: Instant,
         out: &mut Outbox,
     ) -> Vec<(Ticket, AdminRequest)> {
@@ -76,7 +110,11 @@ impl UsersChecks {
                 return false;
             }
             if silent.clone().next().is_none() || is_due && held.questions == QUESTIONS {
-                passed.push((held.ticket, held.request.clone()));
+                if held.needs_majority && !held.is_confirmed(map) && !is_harmless(&held.request) {
+                    out.answer(held.ticket, AdminAnswer::Refused(UNCONFIRMED.into()));
+                } else {
+                    passed.push((held.ticket, held.request.clone()));
+                }
                 return false;
             }
             if is_due {

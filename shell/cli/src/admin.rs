@@ -60,16 +60,21 @@ impl Admin {
         self.ask(&["DECOMMISSION", node])
     }
 
-    pub fn trust_disk(&mut self) -> Result<AdminAnswer> {
-        self.ask(&["TRUST-DISK"])
+    pub fn trust_disk(&mut self, key: Option<&str>) -> Result<AdminAnswer> {
+        self.ask_with_key(key, &["TRUST-DISK"])
     }
 
-    pub fn recover(&mut self, request: &RecoverRequest) -> Result<AdminAnswer> {
+    pub fn recover(&mut self, request: &RecoverRequest, key: Option<&str>) -> Result<AdminAnswer> {
         let run = request.run.to_string();
         let mode = if request.accept_data_loss { "accept-data-loss" } else { "report" };
         let mut words = vec!["RECOVER", &run, mode];
         words.extend(request.lost.iter().map(String::as_str));
-        self.ask(&words)
+        self.ask_with_key(key, &words)
+    }
+
+    fn ask_with_key(&mut self, key: Option<&str>, words: &[&str]) -> Result<AdminAnswer> {
+        let prefix = key.into_iter().flat_map(|key| ["WITH-KEY", key]);
+        self.ask(&prefix.chain(words.iter().copied()).collect::<Vec<_>>())
     }
 
     fn ask<T: DeserializeOwned>(&mut self, words: &[&str]) -> Result<T> {
@@ -78,6 +83,7 @@ impl Admin {
                 error if error.is_lockout() => {
                     anyhow!(error).context("give an admin's --user, and its password by --password-file")
                 }
+                Error::Refused(line) if line.contains("recovery key") => anyhow!("{line}"),
                 Error::Refused(line) if line.contains("TLS") => anyhow!("{line}; give --tls-ca"),
                 Error::Refused(line) => anyhow!("{line}; is --host a Tallyport node?"),
                 error => anyhow!("{error}; give --host the client address of a running node, and --tls-ca if it is secure"),

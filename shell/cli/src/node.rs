@@ -89,8 +89,8 @@ pub struct Args {
     /// Has no effect, and is kept so that command lines which give `never` still work
     #[arg(long, hide = true, value_name = "WHEN", value_parser = only_never)]
     parallel_commits: Option<()>,
-    /// After a reboot or a move, do not wait for a missing replica to confirm that this disk is
-    /// current. If it was restored or copied, acknowledged writes can be lost
+    /// After a reboot or a move, run `tallyport trust-disk` on this node if it has to wait, which
+    /// fences the absent nodes. If the disk was restored or copied, acknowledged writes can be lost
     #[arg(long, alias = "never-grown")]
     prefer_availability: bool,
     /// If only some of a cluster's nodes were moved or copied to new addresses, make them a cluster

@@ -1,6 +1,8 @@
 //! The options that several commands have.
 
-use anyhow::Result;
+use std::{fs, path::PathBuf};
+
+use anyhow::{Context, Result};
 use clap::value_parser;
 use tallyport_client::{Client, CredentialOptions};
 use tallyport_model::Slot;
@@ -18,6 +20,23 @@ pub struct Host {
 impl Host {
     pub fn client(&self) -> Result<Client> {
         Ok(Client::new([&self.host]).with_credentials(self.credentials.load()?))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct RecoveryKey {
+    /// The file RECOVERY_KEY from the directory of the node at --host, which asks for it if too few
+    /// nodes answer to confirm that you are still an admin
+    #[arg(long, value_name = "FILE", help_heading = "Security")]
+    key_file: Option<PathBuf>,
+}
+
+impl RecoveryKey {
+    pub fn load(&self) -> Result<Option<String>> {
+        let Some(path) = &self.key_file else { return Ok(None) };
+        let text = fs::read_to_string(path)
+            .with_context(|| format!("cannot read --key-file {}", path.display()))?;
+        Ok(Some(text.trim_start_matches('\u{feff}').trim().to_owned()))
     }
 }
 

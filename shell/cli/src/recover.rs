@@ -17,7 +17,7 @@ use tallyport_model::{
 
 use crate::{
     admin::{Admin, POLL_INTERVAL, reason_to_wait},
-    options::{Host, address},
+    options::{Host, RecoveryKey, address},
     progress::Progress,
     shards,
 };
@@ -29,7 +29,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct Args {
     /// The client addresses of all the nodes that are gone for good, if there are any
     #[arg(long, num_args = 0..=1, value_name = "NODE_ADDR,...", value_delimiter = ',')]
-    #[arg(value_parser = address)]
+    #[arg(value_parser = |text: &str| if text.is_empty() { Ok(String::new()) } else { address(text) })]
     lost: Vec<String>,
     /// Rebuild the shards that are listed, and never let the lost nodes back. This cannot be undone
     #[arg(long)]
@@ -39,13 +39,19 @@ pub struct Args {
     json: bool,
     #[command(flatten)]
     host: Host,
+    #[command(flatten)]
+    key: RecoveryKey,
 }
 
-pub fn run(Args { lost, accept_data_loss, json, host }: Args) -> Result<()> {
+pub fn run(Args { lost, accept_data_loss, json, host, key }: Args) -> Result<()> {
+    let key = key.load()?;
+    let lost: Vec<_> = lost.into_iter().filter(|it| !it.is_empty()).collect();
     let mut admin = Admin::with_retries(host.client()?);
     let mut request =
         RecoverRequest { run: RandomState::new().hash_one(&lost), lost, accept_data_loss: false };
-    let AdminAnswer::RecoveryReport(report) = await_answer(&mut admin, &request, json)? else {
+    let AdminAnswer::RecoveryReport(report) =
+        await_answer(&mut admin, &request, key.as_deref(), json)?
+    else {
         bail!("the node gave no listing; use the release that it runs");
     };
     ensure_unreachable(&report.lost, &admin.status()?.cluster, &host)?;
@@ -61,7 +67,7 @@ pub fn run(Args { lost, accept_data_loss, json, host }: Args) -> Result<()> {
     let has_work = report.rebuilds_map || !report.shards.is_empty();
     if accept_data_loss {
         request.accept_data_loss = true;
-        await_answer(&mut admin, &request, json)?;
+        await_answer(&mut admin, &request, key.as_deref(), json)?;
     }
     let conclusion = match (has_work, accept_data_loss) {
         (false, _) => {
@@ -84,10 +90,15 @@ pub fn run(Args { lost, accept_data_loss, json, host }: Args) -> Result<()> {
     Ok(())
 }
 
-fn await_answer(admin: &mut Admin, request: &RecoverRequest, quiet: bool) -> Result<AdminAnswer> {
+fn await_answer(
+    admin: &mut Admin,
+    request: &RecoverRequest,
+    key: Option<&str>,
+    quiet: bool,
+) -> Result<AdminAnswer> {
     let mut progress = Progress::new();
     loop {
-        match admin.recover(request)? {
+        match admin.recover(request, key)? {
             answer @ (AdminAnswer::RecoveryReport(_) | AdminAnswer::Recovered) => {
                 return Ok(answer);
             }

@@ -8,7 +8,7 @@ use tallyport_model::placement::AdminAnswer;
 
 use crate::{
     admin::{Admin, POLL_INTERVAL, reason_to_wait},
-    options::Host,
+    options::{Host, RecoveryKey},
     progress::Progress,
 };
 
@@ -16,13 +16,16 @@ use crate::{
 pub struct Args {
     #[command(flatten)]
     host: Host,
+    #[command(flatten)]
+    key: RecoveryKey,
 }
 
-pub fn run(Args { host }: Args) -> Result<()> {
+pub fn run(Args { host, key }: Args) -> Result<()> {
+    let key = key.load()?;
     let (node, mut admin) = (&host.host, Admin::with_retries(host.client()?));
     let mut progress = Progress::new();
     let (replicas, fenced, awaits) = loop {
-        match admin.trust_disk()? {
+        match admin.trust_disk(key.as_deref())? {
             AdminAnswer::DiskTrusted { replicas, fenced, awaits } => {
                 break (replicas, fenced, awaits);
             }

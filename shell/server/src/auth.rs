@@ -7,6 +7,7 @@
 mod edit;
 mod passwords;
 mod policy;
+mod recovery_key;
 
 use std::{
     io,
@@ -23,6 +24,7 @@ use edit::OVERLOADED;
 pub use passwords::{Argon, new_password};
 use passwords::{Lookup, PasswordCache};
 use policy::PolicyStore;
+pub use recovery_key::RecoveryKey;
 use tallyport_model::{
     HashMap,
     placement::{AdminAnswer, AdminRequest},

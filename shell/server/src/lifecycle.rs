@@ -19,7 +19,7 @@ use tallyport_placement::Identity;
 
 use crate::{
     acceptor::{Acceptor, tls_handshaker},
-    auth::Authenticator,
+    auth::{Authenticator, RecoveryKey},
     clients::{ClientLoad, console_requests::ConsoleRequests},
     config::Config,
     data_files::{self, DataFiles},
@@ -82,6 +82,7 @@ pub fn run_once(
         acceptor: acceptor.mailbox(),
         tls_handshaker: tls_handshaker.mailbox(),
         authenticator: Arc::new(Authenticator::start(config, mailboxes.clone())?),
+        recovery_key: RecoveryKey::create(&config.dir),
         activity: Arc::new(WorkerActivity::new(config.threads)),
         disposer: Disposer::start()?,
         console_requests: ConsoleRequests::default(),

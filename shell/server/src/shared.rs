@@ -13,7 +13,7 @@ use tallyport_node::Input;
 use tallyport_storage::Disk;
 
 use crate::{
-    auth::Authenticator,
+    auth::{Authenticator, RecoveryKey},
     clients::{ClientLoad, console_requests::ConsoleRequests},
     config::Config,
     mail::{Mail, Notice, PendingClient},
@@ -40,6 +40,7 @@ pub struct Shared {
     pub acceptor: Arc<Mailbox<Notice>>,
     pub tls_handshaker: Arc<Mailbox<Option<PendingClient>>>,
     pub authenticator: Arc<Authenticator>,
+    pub recovery_key: RecoveryKey,
     pub activity: Arc<WorkerActivity>,
     pub disposer: Disposer,
     pub console_requests: ConsoleRequests,

@@ -6,6 +6,7 @@
 //! WITNESS                   how far the log and the engine have synced: see `watermarks.rs`
 //! UNUSED                    present until the first write: see `fresh_marker.rs`
 //! DIVERGED                  present once a replica holds writes that its group has lost
+//! RECOVERY_KEY              a secret that the server writes at each start, for `tallyport recover`
 //! quarantine/               earlier nodes' files: see `quarantine.rs`
 //! set-aside/                files with writes that a shard has lost: see `set_aside.rs`
 //! LOCK  BALLAST  log/  engine/

@@ -712,8 +712,10 @@ impl Cluster {
         let gives_up = matches!(stop, Stop::OldDisk(_) | Stop::Damaged(_) | Stop::Replaceable(_));
         ensure!(!gives_up || is_spoiled, Durable, "m{index}, with a good disk: {stop:?}");
         // No fault makes bytes that are intact and senseless, or moves a whole cluster.
-        let is_impossible = matches!(stop, Stop::Foreign(_) | Stop::Separated | Stop::Diverged(_) | Stop::OtherHistory)
-            || matches!(stop, Stop::Relocated | Stop::Duplicate) && !is_spoiled;
+        let is_impossible = matches!(
+            stop,
+            Stop::Foreign(_) | Stop::Separated | Stop::Diverged(_) | Stop::OtherHistory
+        ) || matches!(stop, Stop::Relocated | Stop::Duplicate) && !is_spoiled;
         ensure!(!is_impossible, Recovers, "m{index} exits: {stop:?}");
         self.crash(index);
         let machine = &mut self.machines[index];
@@ -739,14 +741,20 @@ impl Cluster {
         say!(self, "m{index} has map {}", map.version);
         if let Some(newest) = &self.map {
             // A node fences others in its own copy, under the version that it has.
-            let is_fenced = |node| [&map, newest].iter().any(|it| it.with_role(Role::Fenced).any(|other| other == node));
+            let is_fenced = |node| {
+                [&map, newest]
+                    .iter()
+                    .any(|it| it.with_role(Role::Fenced).any(|other| other == node))
+            };
             let unfenced = |map: &ShardMap| {
                 let mut map = map.clone();
                 map.members.retain(|&node, _| !is_fenced(node));
                 map
             };
             let agrees = map.cluster == newest.cluster
-                && (map.version != newest.version || map == *newest || unfenced(&map) == unfenced(newest));
+                && (map.version != newest.version
+                    || map == *newest
+                    || unfenced(&map) == unfenced(newest));
             ensure!(agrees, Recovers, "there are two maps: {map:?} and {newest:?}");
         }
         if self.map.as_ref().is_none_or(|newest| newest.version < map.version) {

@@ -10,9 +10,9 @@ use std::{
 
 use tallyport_model::{
     ClusterId, GroupId, NodeId, ReplicaId,
-    disk::{Entry, Position, ShardCuts, 
-        DiskCompletion, DiskEvent, DiskOp, DiskRequest, Evidence, LastSyncSeq, Recovered,
-        RecoveredReplica,
+    disk::{
+        DiskCompletion, DiskEvent, DiskOp, DiskRequest, Entry, Evidence, LastSyncSeq, Position,
+        Recovered, RecoveredReplica, ShardCuts,
     },
     rows::{Query, Row},
 };

@@ -12,7 +12,7 @@ use tallyport_model::{
     coverage,
     cpu_cost::CpuCost,
     disk::{DiskCondition, DiskEvent, Recovered},
-    placement::{Role, ShardMap},
+    placement::ShardMap,
 };
 use tallyport_node::{Effect, Input, IntakeBudget, Worker};
 

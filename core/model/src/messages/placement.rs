@@ -230,6 +230,8 @@ pub enum Message {
         saved: u64,
         /// The groups that it leads.
         leads: Vec<GroupId>,
+        /// Its disk is known to be old, or is a copy, so it may once have saved a later edition.
+        is_in_doubt: bool,
     },
     /// From a recovery to a coordinator: give these attempts up, unless they may yet take effect.
     GiveUp {

@@ -74,17 +74,19 @@ impl Trust {
 
     /// Takes an operator's word, if any replica waits for it, and says how far that has come.
     pub fn serve(&mut self, node: &Heartbeater, now: Instant) -> AdminAnswer {
-        self.command.take_if(|it| now - it.asked_at > COMMAND_TIMEOUT);
+        if !self.has_command(now) {
+            self.command = None;
+        }
         if let Some(Command { replicas, fenced, outcome: Some(awaits), .. }) =
             self.command.take_if(|it| it.outcome.is_some())
         {
             return AdminAnswer::DiskTrusted { replicas, fenced, awaits };
         }
-        let replicas = count(node, Participation::Waiting);
+        let replicas = node.count(Participation::Waiting);
         if let Some(command) = &mut self.command {
             command.asked_at = now;
         } else if replicas > 0 {
-            self.word = Some(Word { despite: doubt(node) });
+            self.word = Some(Word { despite: node.doubt() });
             self.command =
                 Some(Command { replicas, fenced: Vec::new(), asked_at: now, outcome: None });
             // One that began without this word might report that it is missing.
@@ -96,9 +98,9 @@ impl Trust {
         self.attempt.as_ref().map_or(waiting("to begin"), |it| it.run.answer.clone())
     }
 
-    /// Whether serving the command now would take an operator's word.
-    pub fn would_take_word(&self, node: &Heartbeater) -> bool {
-        count(node, Participation::Waiting) > 0
+    /// Whether a command has been let in, so that asking again only shows its progress.
+    pub fn has_command(&self, now: Instant) -> bool {
+        self.command.as_ref().is_some_and(|it| now - it.asked_at <= COMMAND_TIMEOUT)
     }
 
     pub fn tick(
@@ -111,17 +113,17 @@ impl Trust {
         if self.word.is_some() {
             let has_settled = || {
                 let normal =
-                    count(node, Participation::Normal) + count(node, Participation::Diverged);
+                    node.count(Participation::Normal) + node.count(Participation::Diverged);
                 normal == node.replicas().count()
                     && normal + node.lost.len() >= map.replicas_on(out.me.id).count()
             };
-            self.word.take_if(|word| doubt(node) > word.despite || has_settled());
+            self.word.take_if(|word| node.doubt() > word.despite || has_settled());
         }
         node.is_trusted = self.word.is_some();
 
         if self.attempt.is_none() && now >= self.next_attempt {
             self.next_attempt = now + ROUND_INTERVAL;
-            if node.is_trusted && count(node, Participation::Waiting) > 0 {
+            if node.is_trusted && node.count(Participation::Waiting) > 0 {
                 let run = Run::new(self.rng.u64(..), now);
                 self.attempt = Some(Attempt { run, fencing: None });
             } else if let Some(command) = &mut self.command {
@@ -248,12 +250,4 @@ fn what_is_missing(short: &[GroupId], map: &ShardMap, run: &Run) -> String {
         "{} groups have no majority on disks that are trusted or verified; {remedy}",
         short.len()
     )
-}
-
-fn count(node: &Heartbeater, participation: Participation) -> usize {
-    node.replicas().filter(|replica| replica.participation == participation).count()
-}
-
-fn doubt(node: &Heartbeater) -> Option<DiskDoubt> {
-    node.replicas().filter_map(|replica| replica.doubt).max()
 }

@@ -72,6 +72,8 @@ impl Group {
         self.ctx.raft.raft_log.append(&[entry]);
         self.ctx.raft.raft_log.commit_to(index);
         self.write(Discard::Nothing);
+        // Like a claim, the new incarnation is recorded before anyone hears of it.
+        self.writer.hold_messages();
         self.election_timer.campaign_soon();
         self.wants_turn = true;
     }

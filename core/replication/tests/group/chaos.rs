@@ -4,7 +4,7 @@
 use tallyport_model::{
     disk::{Applied, Entry, EntryKind, Membership, Position},
     placement::Participation,
-    replication::{Body, Credibility, Health, Message, RecoveryState},
+    replication::{Body, Credibility, Health, Message, RecoveryState, TERMS_PER_GENERATION},
 };
 
 use crate::harness::{Harness, NODES, replica};
@@ -63,7 +63,8 @@ fn trust_if_sole_voter(harness: &mut Harness, node: usize) {
     let Membership { voters, outgoing, .. } = harness.report(node).membership;
     let is_waiting = harness.group(node).participation() == Participation::Waiting;
     if is_waiting && voters == [replica(node)] && outgoing.is_empty() {
-        harness.group(node).trust_disk();
+        let term = (harness.report(node).term + 1).next_multiple_of(TERMS_PER_GENERATION);
+        harness.group(node).force_sole_voter(term);
     }
 }
 
@@ -158,12 +159,7 @@ fn nonsense(rng: &mut fastrand::Rng, term: u64, index: u64) -> Body {
         9 => Body::ReadIndexResponse { round: at.index },
         10 => {
             let applied = Box::new(Applied { replica: replica(0), position: at, membership });
-            Body::SnapshotOffer {
-                applied,
-                log_start: other,
-                bytes: yes.then_some(0),
-                forks: [].into(),
-            }
+            Body::SnapshotOffer { applied, log_start: other, bytes: yes.then_some(0) }
         }
         11 => Body::SnapshotFetch { index: at.index, after: None },
         12 => Body::SnapshotChunk { index: at.index, after: None, rows: Vec::new(), last: yes },

@@ -2,7 +2,7 @@
 
 use tallyport_model::{
     ClusterId,
-    disk::{Applied, Evidence, Fingerprint, LogPressure, Position, Site},
+    disk::{Applied, Cut, Evidence, Fingerprint, LogPressure, Position, Site},
     placement::{DiskDoubt, Participation},
     protocol::LeaderAck,
     replication::{Body, Health, Message},
@@ -49,23 +49,6 @@ fn the_original_of_a_moved_replica_is_refused_even_after_its_witness_restarts() 
     let mut harness = Harness::new();
     let left_behind = original(&mut harness, 2);
     move_node(&mut harness, 2);
-    original_makes_no_majority(harness, left_behind, 1);
-}
-
-#[test]
-fn so_it_is_by_a_follower_that_was_away_when_the_moved_disk_was_trusted() {
-    let mut harness = Harness::new();
-    let left_behind = original(&mut harness, 2);
-    harness.isolate(1);
-    harness.reboot(2);
-    harness.group(2).trust_disk();
-    harness.within(5000, |harness| harness.report(2).verified);
-    harness.write(1);
-    assert_eq!(harness.leader(), Some(0));
-    // The follower comes back when only the leader is there to tell it.
-    harness.cuts.clear();
-    harness.cuts.extend([(1, 2), (2, 1)]);
-    harness.run(1000);
     original_makes_no_majority(harness, left_behind, 1);
 }
 
@@ -195,14 +178,16 @@ fn a_crash_just_after_a_trust_does_not_make_a_sound_disk_look_old() {
     let mut harness = Harness::new();
     harness.write(5);
     harness.kill(0);
-    harness.tuning.prefer_availability = true;
     harness.reboot(2);
+    harness.run(2000);
     harness.nodes[2].disk.log_stalled = true;
-    harness.within(1000, |harness| !harness.report(2).silent);
+    harness.rebuild_from(&[2]);
+    harness.reboot(1);
     harness.run(2000);
     harness.restart(2);
     harness.run(100);
     assert_eq!(harness.group(2).doubt(), None);
+    harness.rebuild_from(&[1, 2]);
     harness.write(1);
 }
 
@@ -233,7 +218,7 @@ fn the_answer_of_a_leftover_does_not_lower_the_log_that_an_old_disk_must_match()
 
     // The leftover does not stand in the way of an operator.
     harness.checks_promises = false;
-    harness.group(1).trust_disk();
+    harness.rebuild_from(&[1, 2]);
     harness.within(5000, |harness| harness.report(1).verified);
 }
 
@@ -309,7 +294,7 @@ fn a_restart_while_waiting_gives_no_evidence() {
     harness.restart(2);
     harness.run(3000);
     assert_eq!(harness.group(2).participation(), Participation::Waiting);
-    harness.group(2).trust_disk();
+    harness.rebuild_from(&[1, 2]);
     harness.write(1);
 }
 
@@ -359,7 +344,8 @@ fn a_replica_whose_committed_entry_is_contradicted_stops_for_good() {
         harness.cuts.clear();
         harness.isolate(0);
         harness.restore(2, copy);
-        harness.group(2).trust_disk();
+        harness.rebuild_from(&[1, 2]);
+        harness.set_target(&[0, 1, 2], None);
         harness.within(5000, |harness| harness.report(1).elected || harness.report(2).elected);
         harness.nodes[0].paused = false;
         harness.cuts.clear();
@@ -376,41 +362,17 @@ fn a_replica_whose_committed_entry_is_contradicted_stops_for_good() {
 }
 
 #[test]
-fn a_superseded_replica_waits_though_its_operator_prefers_availability() {
-    let mut harness = Harness::new();
-    let left_behind = original(&mut harness, 2);
-    move_node(&mut harness, 2);
-    harness.tuning.prefer_availability = true;
-    original_makes_no_majority(harness, left_behind, 1);
-}
-
-#[test]
-fn so_it_does_if_its_machine_has_rebooted() {
+fn a_superseded_disk_takes_part_after_a_rebuild() {
     let mut harness = Harness::new();
     let (disk, _) = original(&mut harness, 2);
     move_node(&mut harness, 2);
-    harness.tuning.prefer_availability = true;
-    let rebooted = Evidence { id: 7, is_rolled_back: false };
-    original_makes_no_majority(harness, (disk, rebooted), 1);
-}
-
-#[test]
-fn a_superseded_disk_takes_part_in_a_new_cluster_or_on_a_later_word_of_its_operator() {
-    for is_separating in [false, true] {
-        let mut harness = Harness::new();
-        let (disk, _) = original(&mut harness, 2);
-        move_node(&mut harness, 2);
-        harness.kill(0);
-        harness.lose_messages();
-        harness.tuning.is_separating = is_separating;
-        harness.restore(2, disk);
-        harness.run(100);
-        assert_eq!(harness.group(2).doubt(), Some(DiskDoubt::RolledBack));
-        if !is_separating {
-            harness.group(2).trust_disk();
-        }
-        harness.within(5000, |harness| harness.report(2).verified);
-    }
+    harness.kill(0);
+    harness.lose_messages();
+    harness.restore(2, disk);
+    harness.run(100);
+    assert_eq!(harness.group(2).doubt(), Some(DiskDoubt::RolledBack));
+    harness.rebuild_from(&[1, 2]);
+    harness.within(5000, |harness| harness.report(2).verified);
 }
 
 #[test]
@@ -430,87 +392,15 @@ fn what_is_committed_after_an_old_disk_was_trusted_is_kept() {
     harness.lose_messages();
     harness.cuts.clear();
     harness.restore(2, copy);
-    harness.group(2).trust_disk();
+    harness.rebuild_from(&[1, 2]);
     harness.within(5000, |harness| harness.report(1).elected || harness.report(2).elected);
     harness.run(500);
+    harness.set_target(&[0, 1, 2], None);
     harness.restart(0);
     harness.within(5000, |harness| harness.group(0).participation() == Participation::Diverged);
     assert!(
         [1, 2].iter().all(|&node| harness.group(node).participation() == Participation::Normal)
     );
-}
-
-#[test]
-fn a_copy_that_is_trusted_again_later_takes_a_higher_term() {
-    let mut harness = Harness::new();
-    harness.run(20);
-    let copies = [1, 2].map(|node| (node, harness.nodes[node].disk.clone()));
-    harness.kill(0);
-    harness.checks_promises = false;
-    let mut terms = Vec::new();
-    for seconds in (0..60).step_by(10) {
-        harness.lose_messages();
-        for (node, copy) in copies.clone() {
-            harness.restore(node, copy);
-            harness.group(node).set_start_time((1_800_000_000 + seconds) * 1000);
-            harness.group(node).trust_disk();
-        }
-        harness.within(5000, |harness| harness.report(1).elected || harness.report(2).elected);
-        terms.push(harness.report(2).term);
-    }
-    assert!(terms.is_sorted(), "{terms:?}");
-}
-
-/// Trusts node 1 and then node 2, which has seen its leap. Returns the term in which they commit.
-fn trust_in_turn(harness: &mut Harness, second: i64) -> u64 {
-    harness.lose_messages();
-    for node in [1, 2] {
-        harness.group(node).set_start_time((1_800_000_000 + second) * 1000);
-        harness.group(node).trust_disk();
-        harness.run(1000);
-    }
-    harness.run(2000);
-    harness.group(2).last_fork().unwrap().term
-}
-
-#[test]
-fn copies_that_are_trusted_ten_seconds_after_two_other_disks_take_a_higher_term() {
-    // The second disk of each pair leaps from the term of the first, and so ahead of the clock.
-    let mut harness = Harness::new();
-    harness.write(5);
-    harness.run(200);
-    let copies = [1, 2].map(|node| (node, harness.nodes[node].disk.clone()));
-    harness.kill(0);
-    harness.checks_promises = false;
-    for second in (0..200).step_by(20) {
-        [1, 2].into_iter().for_each(|node| harness.reboot(node));
-        let lost = trust_in_turn(&mut harness, second);
-
-        copies.clone().into_iter().for_each(|(node, copy)| harness.restore(node, copy));
-        let later = trust_in_turn(&mut harness, second + 10);
-        assert!(later > lost, "at second {second}, {later} is not above {lost}");
-    }
-}
-
-/// An expected failure: journal/bugs/old-disks/second-leap.md says why.
-#[test]
-#[should_panic(expected = "the earlier trust outranks the later")]
-fn copies_that_are_trusted_a_second_after_two_other_disks_take_a_higher_term() {
-    let mut harness = Harness::new();
-    harness.write(5);
-    harness.run(200);
-    let copies = [1, 2].map(|node| (node, harness.nodes[node].disk.clone()));
-    harness.kill(0);
-    harness.checks_promises = false;
-    // The leaps are drawn at random, so it takes several pairs to be sure of one in the wrong order.
-    for second in (0..1000).step_by(20) {
-        [1, 2].into_iter().for_each(|node| harness.reboot(node));
-        let lost = trust_in_turn(&mut harness, second);
-
-        copies.clone().into_iter().for_each(|(node, copy)| harness.restore(node, copy));
-        let later = trust_in_turn(&mut harness, second + 1);
-        assert!(later > lost, "at second {second}, the earlier trust outranks the later");
-    }
 }
 
 #[test]
@@ -542,7 +432,7 @@ fn a_replica_that_reboots_beside_one_that_is_proved_old_waits_for_the_right_disk
         harness.reboot(1);
         harness.within(5000, |harness| harness.group(1).participation() == Participation::Waiting);
         if is_trusted {
-            harness.group(1).trust_disk();
+            harness.rebuild_from(&[0, 1]);
         } else {
             harness.restore(2, right);
         }
@@ -620,7 +510,7 @@ fn two_old_disks_wait_for_an_operator_if_either_knows_that_it_was_rolled_back() 
             assert_eq!(harness.group(node).participation(), Participation::Waiting);
         }
         harness.checks_promises = false;
-        harness.group(1).trust_disk();
+        harness.rebuild_from(&[0, 1, 2]);
         harness.within(5000, |harness| (0..3).all(|node| harness.report(node).verified));
     }
 }
@@ -673,7 +563,7 @@ fn a_last_write_that_is_lost_in_a_power_cut_loses_no_commit_while_its_other_hold
 
 /// Nodes 0 and 2 commit five rows, and 0 is killed `quiet_ms` later. Then 1 and 2 go on without those
 /// rows, from a disk that an operator trusts. That disk `is_old`, or else nothing is lost.
-fn trust_after_a_kill(quiet_ms: u64, is_old: bool) -> Harness {
+fn trust_after_a_kill(quiet_ms: u64, is_old: bool) -> (Harness, Cut) {
     let mut harness = Harness::new();
     harness.run(20);
     let copy = harness.nodes[2].disk.clone();
@@ -688,9 +578,9 @@ fn trust_after_a_kill(quiet_ms: u64, is_old: bool) -> Harness {
         harness.nodes[2].disk = copy;
     }
     harness.reboot(2);
-    harness.group(2).trust_disk();
+    let cut = harness.rebuild_from(&[1, 2]);
     harness.within(5000, |harness| harness.leader().is_some());
-    harness
+    (harness, cut)
 }
 
 fn has_diverged(harness: &mut Harness, node: usize) -> bool {
@@ -699,7 +589,8 @@ fn has_diverged(harness: &mut Harness, node: usize) -> bool {
 
 #[test]
 fn a_replica_that_is_killed_under_load_still_knows_what_was_committed() {
-    let mut harness = trust_after_a_kill(0, true);
+    let (mut harness, _) = trust_after_a_kill(0, true);
+    harness.set_target(&[0, 1, 2], None);
     harness.restart(0);
     harness.within(5000, |harness| has_diverged(harness, 0));
 }
@@ -719,97 +610,22 @@ fn a_replica_that_is_killed_when_idle_knows_of_its_last_commit() {
 #[test]
 fn a_snapshot_does_not_replace_commits_that_the_group_has_lost() {
     for (is_old, leader) in [(true, 1), (true, 3), (false, 1)] {
-        let mut harness = trust_after_a_kill(300, is_old);
+        let (mut harness, cut) = trust_after_a_kill(300, is_old);
         harness.write(50);
         harness.run(500);
         (1..3).for_each(|node| harness.trim(node));
         harness.run(500);
-        // Node 1 knows of the fork only from its record, and node 3 only from its own snapshot.
         (1..3).for_each(|node| harness.restart(node));
-        let target = [0, leader, 2];
-        harness.set_target(&target, Some(leader));
+        harness.set_target(&[leader, 2], Some(leader));
         harness.within(10_000, |harness| harness.leader() == Some(leader));
         assert!(harness.report(leader).first_index > 50);
+        harness.set_target(&[0, leader, 2], Some(leader));
         harness.restart(0);
+        harness.group(0).check_cuts(&[cut]);
         harness.run(5000);
         assert_eq!(has_diverged(&mut harness, 0), is_old);
         assert_eq!(harness.has_everything(0), !is_old);
     }
-}
-
-#[test]
-fn a_copy_that_is_trusted_twice_loses_neither_history_unnoticed_whatever_the_clock_says() {
-    for seconds in [[0, 60], [60, 0], [0, 0]] {
-        let mut harness = Harness::new();
-        harness.run(20);
-        let copy = harness.nodes[2].disk.clone();
-        harness.checks_promises = false;
-        for (beside, seconds) in [0, 1].into_iter().zip(seconds) {
-            harness.kill(1 - beside);
-            harness.lose_messages();
-            harness.restart(beside);
-            harness.restore(2, copy.clone());
-            harness.group(2).set_start_time((1_800_000_000 + seconds) * 1000);
-            harness.group(2).trust_disk();
-            harness.within(5000, |harness| harness.report(2).verified);
-            harness.run(500);
-        }
-        harness.restart(0);
-        harness.within(5000, |harness| (0..3).any(|node| has_diverged(harness, node)));
-    }
-}
-
-/// An expected failure: journal/bugs/old-disks/trusted-twice.md says why.
-#[test]
-#[should_panic(expected = "both histories have one term")]
-fn a_copy_that_is_trusted_twice_takes_two_terms_although_its_clock_and_its_draws_repeat() {
-    let mut harness = Harness::new();
-    harness.run(20);
-    let copy = harness.nodes[2].disk.clone();
-    harness.checks_promises = false;
-    let terms = [0, 1].map(|beside| {
-        harness.kill(1 - beside);
-        harness.lose_messages();
-        harness.rng.seed(7);
-        harness.restart(beside);
-        harness.restore(2, copy.clone());
-        harness.group(2).set_start_time(1_800_000_000_000);
-        harness.group(2).trust_disk();
-        harness.within(5000, |harness| harness.report(2).verified);
-        harness.run(500);
-        harness.group(2).last_fork().expect("it has gone on").term
-    });
-    assert_ne!(terms[0], terms[1], "both histories have one term");
-}
-
-#[test]
-fn a_trusted_replica_stops_if_the_history_that_it_lacked_still_has_a_majority() {
-    let mut harness = Harness::new();
-    harness.write(5);
-    harness.run(200);
-    let copies = [1, 2].map(|node| harness.nodes[node].disk.clone());
-    harness.set_target(&[0, 1, 3], None);
-    harness.run(3000);
-    harness.write(5);
-
-    harness.checks_promises = false;
-    [0, 3].into_iter().for_each(|node| harness.kill(node));
-    harness.lose_messages();
-    harness.set_target(&[0, 1, 2], None);
-    for (node, copy) in [1, 2].into_iter().zip(copies) {
-        harness.restore(node, copy);
-        harness.group(node).trust_disk();
-    }
-    harness.run(5000);
-    assert!(harness.group(1).last_fork().is_some());
-
-    [1, 2].into_iter().for_each(|node| harness.kill(node));
-    harness.lose_messages();
-    harness.set_target(&[0, 1, 3], None);
-    [0, 3].into_iter().for_each(|node| harness.restart(node));
-    harness.run(3000);
-    harness.reboot(1);
-    harness.within(5000, |harness| has_diverged(harness, 1));
 }
 
 #[test]
@@ -821,9 +637,9 @@ fn a_paused_leader_and_an_old_disk_do_not_stop_a_replica_that_was_rightly_truste
     let paused = std::mem::take(&mut harness.nodes[0]);
     harness.lose_messages();
     harness.reboot(2);
-    harness.group(2).trust_disk();
+    harness.rebuild_from(&[1, 2]);
     harness.run(5000);
-    assert!(harness.group(1).last_fork().is_some());
+    assert!(harness.is_settled());
 
     harness.lose_messages();
     harness.restore(2, copy);
@@ -857,7 +673,7 @@ fn a_replica_that_is_proved_old_vouches_for_no_second_old_disk() {
         assert_eq!(harness.group(0).participation(), Participation::Waiting);
 
         harness.restore(0, right);
-        harness.group(0).trust_disk();
+        harness.rebuild_from(&[0, 1]);
         harness.write(1);
     }
 }
@@ -887,7 +703,7 @@ fn two_replicas_that_move_together_wait_for_an_operator_even_if_one_keeps_its_ad
             assert_eq!(harness.group(1).doubt(), Some(DiskDoubt::Moved));
             (1..3).for_each(|node| harness.reboot(node));
         }
-        harness.group(2).trust_disk();
+        harness.rebuild_from(&[0, 1, 2]);
         harness.within(5000, |harness| (0..3).all(|node| harness.report(node).verified));
         harness.write(1);
     }
@@ -908,8 +724,10 @@ fn so_do_two_that_keep_their_addresses_if_they_are_copies_or_are_on_other_machin
             assert!(harness.report(node).silent);
             assert_eq!(harness.group(node).doubt(), Some(DiskDoubt::Moved));
         }
-        harness.group(2).trust_disk();
-        harness.within(5000, |harness| (0..3).all(|node| harness.report(node).verified));
+        harness.rebuild_from(&[0, 1, 2]);
+        harness.within(5000, |harness| {
+            harness.is_settled() && (0..3).all(|node| harness.report(node).verified)
+        });
         // The move is over, so a power cut is like any other.
         harness.run(200);
         (0..3).for_each(|node| harness.reboot(node));
@@ -953,159 +771,37 @@ fn new_addresses_need_no_operator_on_the_same_machines_or_in_a_new_cluster() {
 }
 
 #[test]
-fn preferring_availability_does_not_trust_a_disk_that_is_known_to_be_old() {
-    let mut harness = Harness::new();
-    harness.run(20);
-    let copy = harness.nodes[2].disk.clone();
-    harness.isolate(1);
-    harness.write(5);
-    harness.kill(0);
-    harness.lose_messages();
-    harness.cuts.clear();
-    harness.tuning.prefer_availability = true;
-    harness.nodes[2].evidence.is_rolled_back = true;
-    harness.restore(2, copy);
-    for _start in 0..2 {
-        harness.run(5000);
-        assert_eq!(harness.group(2).participation(), Participation::Waiting);
-        assert_eq!(harness.group(2).doubt(), Some(DiskDoubt::RolledBack));
-        harness.nodes[2].evidence.is_rolled_back = false;
+fn a_last_entry_that_may_have_committed_is_kept_if_the_rebuild_left_it_out() {
+    for (is_left_out, is_trimmed) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut harness = Harness::new();
+        harness.write(5);
+        harness.run(300);
+        let copy = harness.nodes[2].disk.clone();
+        harness.isolate(1);
+        harness.write(1);
+        harness.kill(0);
+        harness.lose_messages();
+        harness.cuts.clear();
+        if is_left_out {
+            harness.committed.clear();
+            harness.nodes[2].disk = copy;
+        }
         harness.reboot(2);
-    }
-}
-
-#[test]
-fn a_last_entry_that_may_have_committed_is_kept_if_the_trusted_disk_was_known_to_be_old() {
-    for (is_old, is_trimmed, trusts_both) in
-        [(true, false, false), (true, true, false), (true, false, true), (false, false, true)]
-    {
-        let mut harness = Harness::new();
-        harness.write(5);
-        harness.run(300);
-        let copy = harness.nodes[2].disk.clone();
-        harness.isolate(1);
-        harness.write(1);
-        harness.kill(0);
-        harness.lose_messages();
-        harness.cuts.clear();
-        harness.committed.clear();
-        // Node 0's disk is the same if its last entry never reached a disk that is rightly trusted.
-        harness.nodes[2].evidence.is_rolled_back = is_old;
-        harness.restore(2, copy);
-        harness.group(2).trust_disk();
-        if trusts_both {
-            harness.reboot(1);
-            harness.run(1000);
-            harness.group(1).trust_disk();
-        }
+        let cut = harness.rebuild_from(&[1, 2]);
         harness.write(50);
         harness.run(500);
         if is_trimmed {
             (1..3).for_each(|node| harness.trim(node));
             harness.run(500);
         }
+        harness.set_target(&[0, 1, 2], None);
         harness.restart(0);
+        harness.group(0).check_cuts(&[cut]);
         let before = harness.report(0);
         assert!(before.committed < before.last_index);
         harness.run(5000);
-        assert_eq!(has_diverged(&mut harness, 0), is_old);
-        assert_eq!(harness.report(0).last_index == before.last_index, is_old);
-    }
-}
-
-#[test]
-fn so_it_is_if_the_trusted_files_were_a_copy_but_not_if_they_had_only_moved() {
-    for (peer, files) in [("home", 1), ("elsewhere", 1), ("elsewhere", 0)] {
-        let mut harness = Harness::new();
-        harness.write(5);
-        harness.run(300);
-        let copy = harness.nodes[2].disk.clone();
-        harness.isolate(1);
-        harness.write(1);
-        harness.kill(0);
-        harness.lose_messages();
-        harness.cuts.clear();
-        harness.committed.clear();
-        harness.sites[2] = Site::new(ClusterId(1), peer, Fingerprint { machine: 0, files });
-        harness.restore(2, copy);
-        harness.group(2).trust_disk();
-        harness.write(5);
-        harness.restart(0);
-        let before = harness.report(0);
-        assert!(before.committed < before.last_index);
-        harness.run(5000);
-        assert_eq!(has_diverged(&mut harness, 0), files != 0);
-        assert_eq!(harness.report(0).last_index == before.last_index, files != 0);
-    }
-}
-
-#[test]
-fn a_last_entry_that_may_have_committed_is_set_aside_if_nothing_knew_the_disk_to_be_old() {
-    for (is_trimmed, is_stalled) in [(false, false), (true, false), (true, true)] {
-        let mut harness = Harness::new();
-        harness.write(5);
-        harness.run(300);
-        let copy = harness.nodes[2].disk.clone();
-        harness.isolate(1);
-        harness.write(1);
-        harness.kill(0);
-        harness.lose_messages();
-        harness.cuts.clear();
-        harness.committed.clear();
-        harness.restore(2, copy);
-        harness.group(2).trust_disk();
-        harness.write(50);
-        harness.run(500);
-        if is_trimmed {
-            (1..3).for_each(|node| harness.trim(node));
-            harness.run(500);
-        }
-        harness.restart(0);
-        let last = harness.report(0).last_index;
-        if is_stalled {
-            // The log stalls just as the snapshot is offered, and the node is killed later.
-            for _ in 0..1000 {
-                harness.step();
-                let disk = &mut harness.nodes[0].disk;
-                disk.log_stalled |= disk.is_about_to_set_aside();
-            }
-            assert!(harness.nodes[0].disk.log_stalled);
-            harness.kill(0);
-            harness.restart(0);
-        }
-        harness.run(5000);
-        assert!(!has_diverged(&mut harness, 0) && harness.report(0).last_index > last);
-        assert!(harness.nodes[0].disk.set_aside.keys().eq([&last]));
-    }
-}
-
-#[test]
-fn lost_writes_are_kept_however_often_a_disk_has_been_trusted_since() {
-    for knows_of_commit in [true, false] {
-        let mut harness = Harness::new();
-        harness.write(5);
-        harness.run(300);
-        let copy = harness.nodes[2].disk.clone();
-        harness.isolate(1);
-        harness.write(1);
-        harness.run(if knows_of_commit { 500 } else { 0 });
-        harness.kill(0);
-        harness.lose_messages();
-        harness.cuts.clear();
-        harness.committed.clear();
-        harness.restore(2, copy);
-        for _ in 0..40 {
-            harness.reboot(2);
-            harness.group(2).trust_disk();
-            harness.run(2000);
-            harness.write(2);
-            harness.run(500);
-            (1..3).for_each(|node| harness.trim(node));
-        }
-        harness.run(500);
-        harness.restart(0);
-        harness.run(5000);
-        assert!(has_diverged(&mut harness, 0) || !harness.nodes[0].disk.set_aside.is_empty());
+        assert_eq!(has_diverged(&mut harness, 0), is_left_out);
+        assert_eq!(harness.report(0).last_index == before.last_index, is_left_out);
     }
 }
 
@@ -1796,7 +1492,7 @@ fn a_follower_that_calls_a_snapshot_outdated_sends_the_numbers_with_its_commit()
     let position = Position { term, index: 2 };
     let applied = Box::new(Applied { replica: replica(0), position, membership });
     let log_start = Position { term, index: 1000 };
-    let offer = Body::SnapshotOffer { applied, log_start, bytes: None, forks: [].into() };
+    let offer = Body::SnapshotOffer { applied, log_start, bytes: None };
     let offer = Message::new(replica(0), replica(1), term, Health::Fit, offer);
     harness.group(1).receive(offer.from.node(), offer);
     let mut sent = harness.sent_once_written(1).into_iter();

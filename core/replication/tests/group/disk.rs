@@ -19,7 +19,6 @@ pub type Rows = BTreeMap<Blob, Blob>;
 pub struct Disk {
     pub record: Option<ReplicaRecord>,
     entries: BTreeMap<u64, Entry>,
-    pub set_aside: BTreeMap<u64, Entry>,
     pub engine: Engine,
     pub flushed: Engine,
     views: BTreeMap<u64, Rows>,
@@ -40,15 +39,9 @@ pub struct Engine {
 impl Disk {
     pub fn submit(&mut self, work: DiskOp) {
         match work {
-            DiskOp::Append(_) | DiskOp::SetAside(_) | DiskOp::Fetch { .. } => {
-                self.log_queue.push_back(work)
-            }
+            DiskOp::Append(_) | DiskOp::Fetch { .. } => self.log_queue.push_back(work),
             _ => self.engine_queue.push_back(work),
         }
-    }
-
-    pub fn is_about_to_set_aside(&self) -> bool {
-        self.log_queue.iter().any(|work| matches!(work, DiskOp::SetAside(_)))
     }
 
     /// Does the oldest piece of work in each half.
@@ -87,15 +80,8 @@ impl Disk {
 
     /// Loses all that is not durable, and returns what a restart finds.
     pub fn crash(&mut self) -> Option<RecoveredReplica> {
-        let Disk { record, entries, set_aside, flushed, .. } = std::mem::take(self);
-        *self = Disk {
-            record,
-            entries,
-            set_aside,
-            engine: flushed.clone(),
-            flushed,
-            ..Disk::default()
-        };
+        let Disk { record, entries, flushed, .. } = std::mem::take(self);
+        *self = Disk { record, entries, engine: flushed.clone(), flushed, ..Disk::default() };
         Some(RecoveredReplica {
             group: GroupId(0),
             record: self.record.clone()?,
@@ -107,14 +93,6 @@ impl Disk {
     fn perform(&mut self, work: DiskOp) -> Option<DiskCompletion> {
         match work {
             DiskOp::Append(append) => return Some(self.append(append)),
-            DiskOp::SetAside(forks) => {
-                let commit = self.record.as_ref().map_or(0, |record| record.commit);
-                for (&index, entry) in self.entries.range(commit + 1..) {
-                    if forks.iter().any(|fork| fork.leaves_out(entry.position)) {
-                        self.set_aside.insert(index, entry.clone());
-                    }
-                }
-            }
             DiskOp::Fetch { fetch, first, last, .. } => {
                 let found = (first..=last).map_while(|index| self.entries.get(&index));
                 return Some(DiskCompletion::Fetched {

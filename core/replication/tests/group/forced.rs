@@ -45,47 +45,6 @@ fn a_group_can_be_rebuilt_in_any_generation() {
         harness.group(2).force_sole_voter(u64::from(generation) * TERMS_PER_GENERATION);
         harness.set_target(&[2, 3, 4], None);
         harness.within(5000, |harness| harness.is_settled());
-
-        // A trust leaps furthest when the clock is far ahead.
-        harness.kill(2);
-        harness.reboot(3);
-        harness.group(3).set_start_time(i64::MAX);
-        harness.group(3).trust_disk();
-        harness.within(5000, |harness| harness.report(3).verified);
-        harness.write(1);
-    }
-}
-
-#[test]
-fn forcing_may_be_repeated_across_a_crash_at_any_moment() {
-    for millis in (0..60).step_by(2).chain([300, 1000]) {
-        let mut harness = Harness::new();
-        harness.write(30);
-        harness.run(10);
-        harness.kill(0);
-        harness.kill(1);
-        force(&mut harness, 2);
-        harness.run(millis);
-        harness.restart(2);
-        force(&mut harness, 2);
-        harness.within(2000, |harness| harness.leader() == Some(2));
-        let term = harness.report(2).term;
-        force(&mut harness, 2);
-        harness.write(1);
-        assert_eq!(harness.report(2).term, term);
-    }
-}
-
-#[test]
-fn a_group_can_be_forced_at_any_step_of_a_move() {
-    for millis in (0..1500).step_by(25) {
-        let mut harness = Harness::new();
-        harness.write(3);
-        harness.set_target(&[0, 3, 4], None);
-        harness.run(millis);
-        (1..5).for_each(|node| harness.kill(node));
-        force(&mut harness, 0);
-        harness.within(2000, |harness| harness.report(0).term > TERM && harness.is_settled());
         harness.write(1);
     }
 }
@@ -101,7 +60,9 @@ fn a_survivor_whose_files_look_restored_can_be_forced() {
     harness.restore(2, copy);
     assert!(harness.group(2).log_state().is_none(), "it is too early to say");
     harness.run(3000);
-    assert!(harness.group(2).log_state().is_some_and(|log| log.has_rows && !log.can_vote));
+    assert!(
+        harness.group(2).log_state().is_some_and(|log| log.has_rows && log.votes_from.is_none())
+    );
     force(&mut harness, 2);
     harness.write(1);
 }
@@ -184,4 +145,18 @@ fn a_founder_that_finds_the_rows_of_an_earlier_replica_keeps_its_voters_and_its_
     }
     harness.within(5000, |harness| harness.is_settled());
     harness.write(1);
+}
+
+#[test]
+fn the_other_survivors_vote_again_without_a_snapshot() {
+    for rebooted in [&[1][..], &[2], &[1, 2]] {
+        let mut harness = Harness::new();
+        harness.write(5);
+        harness.kill(0);
+        rebooted.iter().for_each(|&node| harness.reboot(node));
+        harness.rebuild_from(&[1, 2]);
+        harness.within(2000, |harness| harness.is_settled());
+        harness.write(1);
+        assert!(harness.chunks_sent == 0 && (1..3).all(|node| harness.report(node).verified));
+    }
 }

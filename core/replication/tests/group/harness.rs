@@ -10,9 +10,9 @@ use std::{
 
 use tallyport_model::{
     Blob, ClusterId, GroupId, Instant, NodeId, ReplicaId,
-    disk::{DiskRequest, Evidence, Fingerprint, Site},
+    disk::{Cut, DiskRequest, Evidence, Fingerprint, Site},
     protocol::LeaderAck,
-    replication::{Body, Message},
+    replication::{Body, Message, TERMS_PER_GENERATION},
     rows::{Change, Changes},
 };
 use tallyport_replication::{Effect, Group, Identity, Report, Tuning};
@@ -181,6 +181,19 @@ impl Harness {
         for group in self.nodes.iter_mut().filter_map(|node| node.group.as_mut()) {
             group.set_target(&voters, preferred.map(replica));
         }
+    }
+
+    /// Does what `trust-disk` has placement do once these survivors can be read: the best of their logs
+    /// becomes the only voter, and adds the others. Returns the cut that the shard map would record.
+    pub fn rebuild_from(&mut self, survivors: &[usize]) -> Cut {
+        self.within(5000, |it| survivors.iter().all(|&node| it.group(node).log_state().is_some()));
+        let logs = survivors.iter().map(|&node| (self.group(node).log_state().unwrap().last, node));
+        let (last, source) = logs.max().expect("there is a survivor");
+        let terms = survivors.iter().map(|&node| self.report(node).term);
+        let term = (terms.max().unwrap() + 1).next_multiple_of(TERMS_PER_GENERATION);
+        self.group(source).force_sole_voter(term);
+        self.set_target(survivors, None);
+        Cut { term, last }
     }
 
     pub fn isolate(&mut self, node: usize) {

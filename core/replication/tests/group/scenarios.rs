@@ -480,7 +480,7 @@ fn nor_by_a_replica_that_has_lost_its_evidence() {
     harness.reboot(2);
     harness.run(10);
     harness.restart(0);
-    harness.nodes[2].group.as_mut().unwrap().trust_disk();
+    harness.restart(1);
     harness.within(10_000, |harness| harness.leader().is_some());
     harness.write(1);
 }
@@ -515,17 +515,6 @@ fn a_restored_disk_holds_out_for_a_better_log_though_its_witness_has_died_since(
     harness.kill(0);
     harness.run(20_000);
     assert!(harness.nodes.iter().all(|node| node.leads.is_none()));
-}
-
-#[test]
-fn a_trusted_disk_holds_out_for_a_better_log_while_its_witness_answers() {
-    let mut harness = harness_with_one_dead_witness();
-    harness.group(2).trust_disk();
-    harness.restart(0);
-    // Node 0 cannot save a vote for itself, so only node 1's shorter log could win.
-    harness.nodes[0].disk.log_stalled = true;
-    harness.run(2500);
-    assert!(!harness.report(2).silent && harness.nodes.iter().all(|node| node.leads.is_none()));
 }
 
 /// As above, but the dead witness is node 3, which joined after node 2's disk was copied.
@@ -632,37 +621,8 @@ fn the_only_voter_restarts_by_itself_and_reboots_on_its_operators_word() {
     harness.reboot(2);
     harness.run(10_000);
     assert!(harness.report(2).silent);
-    harness.group(2).trust_disk();
+    harness.rebuild_from(&[2]);
     harness.write(1);
-}
-
-#[test]
-fn an_operator_who_prefers_availability_does_not_wait_for_a_dead_witness() {
-    let mut harness = Harness::new();
-    harness.write(5);
-    harness.kill(0);
-    harness.tuning.prefer_availability = true;
-    harness.reboot(1);
-    harness.write(1);
-}
-
-#[test]
-fn a_new_replica_on_a_trusted_disk_deposes_nobody_however_late_it_is_added() {
-    for by_flag in [true, false] {
-        let mut harness = Harness::new();
-        harness.write(5);
-        harness.tuning.prefer_availability = by_flag;
-        harness.nodes[3].disk = Default::default();
-        harness.restart(3);
-        if !by_flag {
-            harness.group(3).trust_disk();
-        }
-        let term = harness.report(0).term;
-        harness.run(3000);
-        harness.set_target(&[0, 1, 3], Some(0));
-        harness.within(5000, |harness| harness.is_settled());
-        assert_eq!(harness.report(0).term, term);
-    }
 }
 
 #[test]

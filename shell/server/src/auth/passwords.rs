@@ -60,9 +60,13 @@ impl Hasher for Argon {
 
 /// Returns a random password, and its hash.
 pub fn new_password() -> (String, String) {
-    let password = BASE64_URL_SAFE_NO_PAD.encode(entropy::<24>());
+    let password = random_password();
     let hash = Argon.hash(&Password(password.as_bytes().into()));
     (password, hash)
+}
+
+pub(super) fn random_password() -> String {
+    BASE64_URL_SAFE_NO_PAD.encode(entropy::<24>())
 }
 
 fn entropy<const BYTES: usize>() -> [u8; BYTES] {

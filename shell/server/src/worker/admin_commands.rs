@@ -1,12 +1,41 @@
 //! Parses an operator's `TALLYPORT verb ...` command, and renders its answer as JSON.
 
-use tallyport_model::placement::{AdminAnswer, AdminRequest, RecoverRequest};
+use tallyport_model::{
+    placement::{AdminAnswer, AdminRequest, RecoverRequest},
+    users::DEFAULT_USER,
+};
+
+use crate::{auth::RecoveryKey, shared::Shared};
 
 const USAGE: &str = "try TALLYPORT STATUS, TALLYPORT INIT nodes [shards] or \
                      TALLYPORT DECOMMISSION host:port";
 
-/// `users_edition` names the users under which the command was let in.
-pub fn parse(verb: &str, arguments: &[String], users_edition: u64) -> Result<AdminRequest, String> {
+const WRONG_KEY: &str = "that is not this node's recovery key, which changes at each start";
+
+/// What is known of whoever sent a command.
+#[derive(Clone, Copy)]
+pub struct Sender<'a> {
+    /// Names the users under which the command was let in.
+    users_edition: u64,
+    /// They need not be shown to be an admin still, since they have the key or anyone is one.
+    is_beyond_doubt: bool,
+    key: &'a RecoveryKey,
+}
+
+impl Sender<'_> {
+    pub fn new(node: &Shared, users_edition: u64) -> Sender<'_> {
+        let policy = node.authenticator.policy();
+        let is_open = policy.admit(DEFAULT_USER, None).is_some_and(|anyone| anyone.is_admin);
+        Sender { users_edition, is_beyond_doubt: is_open, key: &node.recovery_key }
+    }
+
+    fn sends(self, request: AdminRequest) -> AdminRequest {
+        let (edition, needs_majority) = (self.users_edition, !self.is_beyond_doubt);
+        AdminRequest::UnderUsers { edition, needs_majority, request: request.into() }
+    }
+}
+
+pub fn parse(verb: &str, arguments: &[String], sender: Sender) -> Result<AdminRequest, String> {
     let count = |word: &String| match word.parse() {
         Ok(count @ 1..) => Ok(count),
         _ => Err("a count must be from 1 to 65535"),
@@ -18,16 +47,20 @@ pub fn parse(verb: &str, arguments: &[String], users_edition: u64) -> Result<Adm
             AdminRequest::Init { nodes: count(nodes)?, shards: Some(count(shards)?) }
         }
         ("decommission", [node]) => AdminRequest::Decommission { node: node.clone() },
-        ("trust-disk", []) => {
-            AdminRequest::UnderUsers(users_edition, AdminRequest::TrustDisk.into())
+        ("with-key", [key, verb, arguments @ ..]) if !verb.eq_ignore_ascii_case("with-key") => {
+            if !sender.key.matches(key) {
+                return Err(WRONG_KEY.to_owned());
+            }
+            parse(&verb.to_lowercase(), arguments, Sender { is_beyond_doubt: true, ..sender })?
         }
+        ("trust-disk", []) => sender.sends(AdminRequest::TrustDisk),
         ("overview", []) => AdminRequest::Overview,
         ("recover", [run, mode, lost @ ..]) if mode == "report" || mode == "accept-data-loss" => {
-            AdminRequest::Recover(RecoverRequest {
+            sender.sends(AdminRequest::Recover(RecoverRequest {
                 run: run.parse().map_err(|_| "use `tallyport recover`")?,
                 lost: lost.to_vec(),
                 accept_data_loss: mode != "report",
-            })
+            }))
         }
         _ => return Err(USAGE.to_owned()),
     })

@@ -363,7 +363,8 @@ impl Driver {
                     continue;
                 }
                 Call::Admin { verb, arguments } => {
-                    match admin_commands::parse(&verb, &arguments, self.clients.users_edition()) {
+                    let sender = admin_commands::Sender::new(node, self.clients.users_edition());
+                    match admin_commands::parse(&verb, &arguments, sender) {
                         Ok(request) => {
                             self.dispatcher.for_siblings[0]
                                 .push(Mail::Input(Input::Admin(ticket, request)));

@@ -204,7 +204,12 @@ impl Run {
         for _ in 0..MAX_POLLS {
             match self.ask(machine, AdminRequest::TrustDisk)? {
                 Some(AdminAnswer::Waiting(_)) => self.pass(millis(100))?,
-                answer => return Ok(matches!(answer, Some(AdminAnswer::DiskTrusted { replicas: 1.., .. }))),
+                answer => {
+                    return Ok(matches!(
+                        answer,
+                        Some(AdminAnswer::DiskTrusted { replicas: 1.., .. })
+                    ));
+                }
             }
         }
         Err(Promise::Recovers.broken(format!("trust-disk on m{machine} does not end")))

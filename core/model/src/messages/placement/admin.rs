@@ -36,9 +36,17 @@ pub enum AdminRequest {
     TrustDisk,
     /// Waits, for so long at most, until the users that this node knows hold throughout the cluster.
     ConfirmUsers(Duration),
-    /// A request that was let in under this edition of the users. It is refused if any member that
-    /// answers within a second knows of a later one.
-    UnderUsers(u64, Box<AdminRequest>),
+    /// A `Recover` or a `TrustDisk`, whose sender may have been deleted while this node was away.
+    UnderUsers {
+        /// The edition of the users that let it in. It is refused if any member that answers within a
+        /// second knows of a later one.
+        edition: u64,
+        /// It is also refused unless enough members answer to be sure that there is no later edition.
+        /// That is needless if the sender has the node's recovery key, or if anyone may be an admin.
+        needs_majority: bool,
+        /// The request itself.
+        request: Box<AdminRequest>,
+    },
     /// Says whether the node that is asked has caught up since it started.
     Readiness,
 }
