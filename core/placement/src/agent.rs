@@ -657,7 +657,12 @@ impl Agent {
             return self.discovery.greeted_by(profile.peer, now);
         };
         match holds {
-            Some((cluster, version)) if cluster != map.cluster || version >= map.version => {}
+            Some((cluster, version)) if cluster != map.cluster || version == map.version => {}
+            // It may have joined by an edit that no other node has saved, which a recovery must not lose.
+            Some((_, version)) if version > map.version => {
+                let holds = Some((map.cluster, map.version));
+                self.out.send(profile.id, Message::Hello { profile: self.out.me.clone(), holds });
+            }
             None if !map.members.contains_key(&profile.id) => {
                 self.decommissions.restart_wait(&profile.client, map);
                 let forward_join = Message::ForwardJoin { cluster: map.cluster, profile };

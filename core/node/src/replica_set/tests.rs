@@ -1,6 +1,6 @@
 use tallyport_model::{
     ClusterId, Timestamp,
-    disk::{Applied, DiskEvent, DiskVerification, Membership, ReplicaRecord},
+    disk::{Applied, Cut, DiskEvent, DiskVerification, Membership, ReplicaRecord},
     placement::{Assignment, ShardMap},
 };
 
@@ -18,7 +18,7 @@ fn replica(node: u64) -> ReplicaId {
 
 /// A replica has ten commits, all trimmed from its log. It meets damage, and then the map lets it go.
 /// Returns whether it is deleted, and whether its node starts again.
-fn release_after_damage(fork_at: Option<u64>, is_diverged: bool) -> (bool, bool) {
+fn release_after_damage(cut_at: Option<u64>, is_diverged: bool) -> (bool, bool) {
     let position = Position { term: 1, index: 10 };
     let record = ReplicaRecord {
         replica: replica(1),
@@ -46,7 +46,7 @@ fn release_after_damage(fork_at: Option<u64>, is_diverged: bool) -> (bool, bool)
     let (recovered, now) = (Recovered { replicas, ..Recovered::default() }, Instant(1000));
     let mut worker = Worker::new(config, &recovered, now).unwrap();
 
-    let adopt = |version: u16, first: u64, forks: Vec<Fork>| {
+    let adopt = |version: u16, first: u64, cuts: Vec<Cut>| {
         let assignment = Arc::new(Assignment {
             target: [first, 2, 3].map(replica).into(),
             leaving: Vec::new(),
@@ -55,7 +55,7 @@ fn release_after_damage(fork_at: Option<u64>, is_diverged: bool) -> (bool, bool)
             rebuild: None,
             replicas_before_loss: 0,
             defers_promotion: false,
-            forks,
+            cuts,
         });
         let map = Arc::new(ShardMap {
             cluster: ClusterId(7),
@@ -65,7 +65,7 @@ fn release_after_damage(fork_at: Option<u64>, is_diverged: bool) -> (bool, bool)
             members: BTreeMap::new(),
             groups: [(GROUP, assignment.clone()), (GroupId::MAP, assignment)].into(),
             users: Arc::default(),
-            lost: Vec::new(),
+            lineage: Default::default(),
         });
         let own = ReplicaAssignment { group: GROUP, replica: replica(1), initial_voters: vec![] };
         let replica_assignments = (first == 1).then_some(own).into_iter().collect();
@@ -73,9 +73,9 @@ fn release_after_damage(fork_at: Option<u64>, is_diverged: bool) -> (bool, bool)
         let command = WorkerMessageKind::SupervisorCommand(SupervisorCommand::Adopt(view));
         Input::WorkerMessage(WorkerMessage(command))
     };
-    let fork = fork_at.map(|index| Fork { term: 1 << 20, last: Position { term: 1, index } });
+    let cut = cut_at.map(|index| Cut { term: 1 << 20, last: Position { term: 1, index } });
     let damage = DiskEvent::Damaged { group: Some(GROUP), detail: "a bad checksum".into() };
-    for input in [adopt(1, 1, vec![]), Input::Disk(damage), adopt(2, 4, Vec::from_iter(fork))] {
+    for input in [adopt(1, 1, vec![]), Input::Disk(damage), adopt(2, 4, Vec::from_iter(cut))] {
         worker.handle(now, input);
         worker.turn(now, &mut |_, _| None);
     }

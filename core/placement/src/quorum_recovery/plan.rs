@@ -80,8 +80,10 @@ pub(super) fn choose(
             // Every node's copy of the map is as good as the rows of the map's group.
             let survivor = most_up_to_date(&survivors).filter(|_| group != GroupId::MAP);
             let source = survivor.unwrap_or(ReplicaId::new(founder, generation));
-            let is_vouched_for =
-                takes_trust && !survivors.iter().any(|it| is_trusted_though_old(it, poll));
+            // The source of an earlier rebuild may have yet to record that commits were lost.
+            let is_vouched_for = takes_trust
+                && assignment.rebuild.as_ref().is_none_or(Rebuild::is_vouched_for)
+                && !survivors.iter().any(|it| is_trusted_though_old(it, poll));
             Rebuild {
                 source,
                 term: Rebuild::term(generation, random, is_vouched_for),
@@ -183,7 +185,7 @@ fn is_being_rebuilt(assignment: &Assignment, survivors: &[&Survivor], poll: &Pol
     survivors.iter().filter(|it| it.transactions.is_some()).any(|it| {
         let pending =
             poll.evidence(it.replica.node()).and_then(|it| assignment.pending_rebuild(it));
-        pending.is_some_and(|rebuild| rebuild.source == it.replica)
+        pending.is_some_and(|rebuild| rebuild.source == it.replica && it.last.term < rebuild.term)
     })
 }
 

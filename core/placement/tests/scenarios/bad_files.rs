@@ -1,6 +1,6 @@
 //! Damaged, old and copied files are acted on only at the cluster's word.
 
-use tallyport_model::{
+use tallyport_model::{disk::{Cut, Position}, placement::{Assignment, Message}, quorum_recovery::{GroupPlan, Rebuild, RecoveryPlan},
     ClusterId, GroupId, NodeId,
     disk::DiskCondition,
     placement::{AdminAnswer, AdminRequest},
@@ -76,37 +76,53 @@ fn two_damaged_nodes_do_not_count_on_each_other() {
     assert_eq!(harness.nodes[1].stops, [Stop::Replaceable(harness.cluster.unwrap())]);
 }
 
-#[test]
-fn files_in_quarantine_are_judged_by_a_fork_that_the_map_has_yet_to_hear_of() {
-    use tallyport_model::disk::{Fork, Position};
-
-    let fork = Fork { last: Position { term: 1, index: 10 }, term: 1 << 20 };
-    let (mut harness, group) = (Harness::formed(3), GroupId(0));
-    harness.is_map_held = true;
-    harness.groups.get_mut(&group).unwrap().forks.push(fork);
-    let mut disk = harness.nodes[1].disk.clone();
-    disk.quarantined = vec![harness.cluster.unwrap()];
-    harness.restart_with(1, disk);
-    harness.run(seconds(10));
-    harness.is_map_held = false;
-    harness.run(seconds(10));
-    assert_eq!(harness.nodes[1].disk.judged_by, [(group, vec![fork])].into());
+/// Has the planner record that shard 0 is rebuilt from its leader, and returns the cut.
+fn rebuild_first_shard(harness: &mut Harness) -> Cut {
+    let (map, group) = (harness.map(), GroupId(0));
+    let Assignment { target, generation, .. } = &*map.groups[&group];
+    let source = *target.iter().find(|it| Some(it.node()) == harness.leader_of(group).map(|it| harness.nodes[it].disk.id)).unwrap();
+    let cut = Cut { term: Rebuild::term(generation + 1, 0, true), last: Position { term: 1, index: 10 } };
+    let planned = GroupPlan {
+        generations: (*generation, generation + 1),
+        rebuild: Some(Rebuild { source, term: cut.term, commits: Vec::new(), evidence: 0 }),
+        is_source_diverged: false,
+        last: cut.last,
+        kept: target.clone(),
+    };
+    let groups = [(group, planned)].into();
+    let plan = RecoveryPlan { cluster: map.cluster, version: map.version, lost: Vec::new(), groups };
+    let (planner, from) = (harness.leader_of(GroupId::MAP).unwrap(), source.node());
+    harness.with_agent(planner, |agent, now| agent.receive(from, Message::Recover(plan.into()), now));
+    cut
 }
 
 #[test]
-fn files_in_quarantine_are_compared_with_each_fork_while_the_cluster_is_still_degraded() {
-    use tallyport_model::disk::{Fork, Position};
+fn files_in_quarantine_are_judged_by_a_cut_that_the_map_has_yet_to_show() {
+    let (mut harness, group) = (Harness::formed(3), GroupId(0));
+    harness.is_map_held = true;
+    let cut = rebuild_first_shard(&mut harness);
+    harness.groups.get_mut(&group).unwrap().term = cut.term;
+    let holder = (0..3).find(|&it| Some(it) != harness.leader_of(GroupId::MAP)).unwrap();
+    let mut disk = harness.nodes[holder].disk.clone();
+    disk.quarantined = vec![harness.cluster.unwrap()];
+    harness.restart_with(holder, disk);
+    harness.run(seconds(10));
+    harness.is_map_held = false;
+    harness.run(seconds(10));
+    assert_eq!(harness.nodes[holder].disk.judged_by, [(group, vec![cut])].into());
+}
 
-    let fork = Fork { last: Position { term: 1, index: 10 }, term: 1 << 20 };
+#[test]
+fn files_in_quarantine_are_compared_with_each_cut_while_the_cluster_is_still_degraded() {
     let (mut harness, group) = (Harness::formed(3), GroupId(0));
     let mut disk = harness.nodes[1].disk.clone();
     disk.quarantined = vec![harness.cluster.unwrap()];
     harness.kill(2);
     harness.restart_with(1, disk);
     harness.run(seconds(10));
-    harness.groups.get_mut(&group).unwrap().forks.push(fork);
+    let cut = rebuild_first_shard(&mut harness);
     harness.run(seconds(20));
-    assert_eq!(harness.comparisons, [[].into(), [(group, vec![fork])].into()]);
+    assert_eq!(harness.comparisons, [[].into(), [(group, vec![cut])].into()]);
     assert_eq!(harness.nodes[1].disk.quarantined.len(), 1, "none is deleted yet");
 }
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_model::{
     Instant, NodeId, ReplicaId,
-    disk::{Fork, Membership},
+    disk::Membership,
     placement::{Assignment, LeaderStatus},
 };
 
@@ -21,7 +21,6 @@ pub struct Group {
     /// Requests a second.
     pub rate: u64,
     pub open_intents: u64,
-    pub forks: Vec<Fork>,
     /// How long a copy takes, if not `COPY`.
     pub copy_time: Option<Duration>,
     /// A node whose replica runs, but has not caught up.
@@ -99,7 +98,6 @@ impl Group {
             open_intents: self.open_intents,
             oldest_intent: Duration::from_millis(self.open_intents),
             stall: None,
-            forks: self.forks.clone(),
         }
     }
 }

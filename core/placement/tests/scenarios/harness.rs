@@ -14,7 +14,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use tallyport_model::{
     Blob, ClusterId, GroupId, HashMap, Instant, NodeId, ReplicaId, codec,
-    disk::{DiskCondition, Fork, Recovered, RecoveredReplica},
+    disk::{DiskCondition, Recovered, RecoveredReplica},
     event::Event,
     placement::{
         AdminAnswer, AdminRequest, DiskDoubt, Message, Participation, ReplicaReport, ShardMap,
@@ -42,8 +42,8 @@ pub struct Disk {
     sync_seq: u64,
     pub condition: DiskCondition,
     pub quarantined: Vec<ClusterId>,
-    /// The forks that came with the last request to delete them.
-    pub judged_by: tallyport_model::disk::ShardForks,
+    /// The cuts that came with the last request to delete them.
+    pub judged_by: tallyport_model::disk::ShardCuts,
     pub replicas: Vec<RecoveredReplica>,
 }
 
@@ -86,8 +86,8 @@ pub struct Harness {
     pub rng: Rng,
     pub tuning: Tuning,
     pub loss_percent: u8,
-    /// The forks that came with each request to compare files in quarantine.
-    pub comparisons: Vec<tallyport_model::disk::ShardForks>,
+    /// The cuts that came with each request to compare files in quarantine.
+    pub comparisons: Vec<tallyport_model::disk::ShardCuts>,
     /// Pairs of nodes whose messages to each other are all lost.
     pub cut_links: Vec<[usize; 2]>,
     /// Whether the disks are being written to.
@@ -249,7 +249,7 @@ impl Harness {
         let effects: Vec<_> = self.nodes[index].agent.as_mut().unwrap().effects().collect();
         for effect in effects {
             match effect {
-                Effect::TrustDisk | Effect::Enforce(_) => {}
+                Effect::Enforce(_) => {}
                 Effect::Send { to, message } => {
                     let receiver = self.by_id.get(&to).filter(|&&at| self.nodes[at].disk.id == to);
                     self.transmit(index, receiver.copied(), message);
@@ -266,10 +266,9 @@ impl Harness {
                 Effect::Answer { ticket, answer } => {
                     assert!(self.answers.insert(ticket, answer).is_none())
                 }
-                Effect::SetAside(_) => {}
-                Effect::CompareQuarantined(_, forks) => self.comparisons.push(forks),
-                Effect::DeleteQuarantined(cluster, forks) => {
-                    self.nodes[index].disk.judged_by = forks;
+                Effect::CompareQuarantined(_, cuts) => self.comparisons.push(cuts),
+                Effect::DeleteQuarantined(cluster, cuts) => {
+                    self.nodes[index].disk.judged_by = cuts;
                     self.nodes[index].disk.quarantined.retain(|&other| other != cluster);
                 }
                 Effect::Stop(why) => {
@@ -424,15 +423,6 @@ impl Harness {
     /// The rows of the map's group.
     pub fn map_rows(&self) -> BTreeMap<Blob, Blob> {
         self.rows.clone()
-    }
-
-    /// Stops every node, and puts the map's group back to these rows, as trusting old disks does.
-    pub fn roll_back_map(&mut self, rows: BTreeMap<Blob, Blob>) {
-        (0..self.nodes.len()).for_each(|index| self.kill(index));
-        self.network.clear();
-        self.rows = rows;
-        let fork = Fork { last: Default::default(), term: self.now.0 };
-        self.groups.get_mut(&GroupId::MAP).unwrap().forks.push(fork);
     }
 
     /// Takes this node's next report off the network.

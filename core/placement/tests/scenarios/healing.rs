@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use tallyport_model::{
     GroupId, ReplicaId,
-    disk::{DiskCondition, Fork, Position, RecoveredReplica, ReplicaRecord},
+    disk::{DiskCondition, },
     placement::{AdminRequest, Message, Participation, ReplicaReport, Role, ShardMap},
 };
 use tallyport_placement::{Effect, Stop};
@@ -381,32 +381,6 @@ fn a_late_report_does_not_drop_a_newcomer_that_its_group_may_yet_promote() {
         agent.receive(late.profile.id, Message::NodeReport(late), now);
         assert!(agent.take_batch().is_none());
     });
-}
-
-#[test]
-fn files_that_went_on_from_a_trusted_disk_are_set_aside_only_if_their_group_did_too() {
-    let fork_at = |index, term| Fork { last: Position { term: 1, index }, term };
-    let ours = fork_at(10, 1 << 20);
-    for theirs in [None, Some(fork_at(20, 2 << 20)), Some(ours)] {
-        let (mut harness, group) = (Harness::formed(3), GroupId(0));
-        harness.groups.get_mut(&group).unwrap().forks.extend(theirs);
-        harness.run(seconds(2));
-        let mut disk = harness.nodes[2].disk.clone();
-        let record = ReplicaRecord {
-            replica: ReplicaId::new(disk.id, 0),
-            term: ours.term,
-            vote: None,
-            commit: 11,
-            terms: vec![ours.last, Position { term: ours.term, index: 11 }],
-            initial_voters: Vec::new(),
-            verification: Default::default(),
-        };
-        disk.replicas.push(RecoveredReplica { group, record, last_index: Some(11), applied: None });
-        disk.condition = DiskCondition::Damaged;
-        harness.restart_with(2, disk);
-        harness.run(seconds(30));
-        assert_eq!(harness.nodes[2].stops.is_empty(), theirs != Some(ours));
-    }
 }
 
 #[test]

@@ -3,11 +3,9 @@
 use std::sync::Arc;
 
 use tallyport_model::{
-    GroupId, coverage,
-    disk::{Fork, Position},
-    placement::{AdminAnswer, AdminRequest, LostVersions, Message, ShardMap},
+    GroupId, ReplicaId, coverage,
+    placement::{AdminAnswer, AdminRequest, DiskDoubt, Message, Participation, RecoverRequest, ReplicaReport, ShardMap},
     request::Ticket,
-    rows::Row,
     users::{EDITION_GRACE, Users},
 };
 use tallyport_placement::Effect;
@@ -108,7 +106,7 @@ fn a_change_is_not_confirmed_while_a_node_that_has_not_heard_may_lead() {
     agent.admin(Ticket(1), AdminRequest::ConfirmUsers(seconds(2)), began);
     let mut is_confirmed_with = |leads, now| {
         let response =
-            Message::UsersResponse { cluster: map.cluster, enforced: 1, saved: 1, leads };
+            Message::UsersResponse { cluster: map.cluster, enforced: 1, saved: 1, leads, is_in_doubt: false };
         agent.receive(nodes[1], response, now);
         agent.effects().any(|it| matches!(it, Effect::Answer { ticket: Ticket(1), .. }))
     };
@@ -121,7 +119,8 @@ fn a_change_is_not_confirmed_while_a_node_that_has_not_heard_may_lead() {
 fn a_disk_is_not_trusted_under_users_that_any_running_member_knows_to_be_old() {
     let mut harness = Harness::formed(3);
     let is_trusted = |harness: &mut Harness, edition| {
-        let request = AdminRequest::UnderUsers(edition, AdminRequest::TrustDisk.into());
+        let (needs_majority, request) = (true, AdminRequest::TrustDisk.into());
+        let request = AdminRequest::UnderUsers { edition, needs_majority, request };
         let ticket = harness.submit(2, request);
         matches!(harness.answer(ticket), AdminAnswer::DiskTrusted { .. })
     };
@@ -139,275 +138,40 @@ fn a_disk_is_not_trusted_under_users_that_any_running_member_knows_to_be_old() {
 }
 
 #[test]
-fn a_map_that_its_group_has_lost_stops_no_change_and_keeps_no_user() {
-    for (lost_changes, later_changes) in [(1, 0), (3, 1), (1, 1), (2, 3), (200, 1)] {
+fn a_node_that_cannot_confirm_the_users_begins_a_recovery_only_with_its_key() {
+    for (running, has_key, is_let_in) in [(2, false, true), (1, false, false), (1, true, true)] {
         let mut harness = Harness::formed(3);
-        harness.busy = false;
-        propose(&mut harness, 0, table(1, "ann"));
-        harness.run(seconds(15));
-        let (rows, copies) = (harness.map_rows(), [1, 2].map(|it| harness.nodes[it].disk.clone()));
-        (0..lost_changes).for_each(|it| propose(&mut harness, 0, table(2 + it, "lost")));
-
-        harness.roll_back_map(rows);
-        [1, 2].into_iter().zip(copies).for_each(|(node, copy)| harness.restart_with(node, copy));
-        harness.run(seconds(5));
-        let edition = harness.map().users.edition;
-        assert!(edition > 1 + lost_changes, "node 0 would pass for up to date");
-        (1..=later_changes).for_each(|it| propose(&mut harness, 1, table(edition + it, "later")));
-        let users = table(0, if later_changes > 0 { "later" } else { "lost" }).by_name.clone();
-        harness.start(0);
-        harness.run(seconds(5));
-        let held = |harness: &Harness, node: usize| harness.nodes[node].view.clone().unwrap().map;
-        assert!((0..3).all(|node| held(&harness, node) == harness.map()));
-        assert_eq!(harness.map().users.by_name, users);
-
-        // The next planner must find the leap in its rows.
-        let planner = harness.leader_of(GroupId::MAP).unwrap();
-        harness.kill(planner);
-        harness.run(seconds(5));
-        harness.start(planner);
-        let next = table(harness.map().users.edition + 1, "bob");
-        propose(&mut harness, 0, next.clone());
-        assert!((0..3).all(|node| held(&harness, node).users == next));
+        (running..3).for_each(|node| harness.kill(node));
+        let recover = RecoverRequest { run: 1, lost: Vec::new(), accept_data_loss: false };
+        let request = AdminRequest::Recover(recover).into();
+        let ticket = harness.submit(0, AdminRequest::UnderUsers { edition: 0, needs_majority: !has_key, request });
+        match harness.answer(ticket) {
+            AdminAnswer::Refused(why) => assert!(!is_let_in && why.contains("--key-file"), "{why}"),
+            answer => assert!(is_let_in, "{answer:?}"),
+        }
     }
 }
 
 #[test]
-fn replicas_that_moved_by_a_map_that_its_group_has_lost_stay_where_they_are() {
-    let mut harness = Harness::formed(3);
-    harness.busy = false;
-    harness.run(seconds(15));
-    let rows = harness.map_rows();
-    harness.add();
-    harness.await_stable(seconds(120));
-    let lost = harness.map();
-    assert!(lost.replicas_on(harness.nodes[3].disk.id).count() > 0);
-
-    harness.roll_back_map(rows);
-    (0..4).for_each(|node| harness.start(node));
-    harness.run(seconds(5));
-    let next = table(harness.map().users.edition + 1, "ann");
-    propose(&mut harness, 3, next.clone());
-    assert_eq!(harness.map().users, next);
-    assert_eq!(harness.map().members, lost.members);
-    harness.await_stable(seconds(60));
-}
-
-/// Node 0 makes these tables its own in turn, and the others then go on without it from before that.
-fn lose_tables(harness: &mut Harness, names: &[&str]) -> Arc<ShardMap> {
-    harness.busy = false;
-    propose(harness, 0, table(1, "ann"));
-    harness.run(seconds(15));
-    let (rows, copies) = (harness.map_rows(), [1, 2].map(|it| harness.nodes[it].disk.clone()));
-    (2..).zip(names).for_each(|(edition, name)| propose(harness, 0, table(edition, name)));
-    let lost = harness.map();
-    harness.roll_back_map(rows);
-    [1, 2].into_iter().zip(copies).for_each(|(node, copy)| harness.restart_with(node, copy));
-    harness.run(seconds(5));
-    lost
-}
-
-fn offer(harness: &mut Harness, from: usize, to: usize, message: Message) {
-    let from = harness.nodes[from].disk.id;
-    harness.with_agent(to, |agent, now| agent.receive(from, message, now));
-}
-
-#[test]
-fn a_lost_map_is_merged_however_old_it_is_and_whatever_map_reaches_its_holder_first() {
-    for (later_changes, is_offered) in [(5, true), (140, false), (140, true)] {
+fn a_disk_that_is_known_to_be_old_confirms_no_admin() {
+    for doubt in [None, Some(DiskDoubt::RolledBack)] {
         let mut harness = Harness::formed(3);
-        lose_tables(&mut harness, &["lost"]);
-        for change in 0..later_changes {
-            harness.kill(2);
-            harness.nodes[2].identity.zone = format!("zone{change}");
-            harness.start(2);
-            harness.run(seconds(3));
-        }
         let map = harness.map();
-        harness.start(0);
-        if is_offered {
-            offer(&mut harness, 1, 0, Message::Map(map));
-        }
-        harness.run(seconds(5));
-        assert_eq!(harness.map().users.by_name, table(0, "lost").by_name);
-        assert_eq!(harness.nodes[0].view.as_ref().unwrap().map, harness.map());
+        let [me, other] = [0, 1].map(|it| harness.nodes[it].disk.id);
+        let (replica, participation) = (ReplicaId::new(me, 0), Participation::Waiting);
+        let report = ReplicaReport { group: GroupId::MAP, replica, leading: None, participation, doubt };
+        let (began, agent) = (harness.now, harness.nodes[0].agent.as_mut().unwrap());
+        agent.observe(0, vec![report], began);
+        let (needs_majority, request) = (true, AdminRequest::TrustDisk.into());
+        agent.admin(Ticket(1), AdminRequest::UnderUsers { edition: 0, needs_majority, request }, began);
+        let (cluster, leads) = (map.cluster, Vec::new());
+        let response = Message::UsersResponse { cluster, enforced: 0, saved: 0, leads, is_in_doubt: false };
+        agent.receive(other, response, began);
+        (1..10).for_each(|second| agent.tick(began + seconds(second)));
+        let answer = agent.effects().find_map(|it| match it {
+            Effect::Answer { answer, .. } => Some(answer),
+            _ => None,
+        });
+        assert_eq!(matches!(answer.unwrap(), AdminAnswer::Refused(_)), doubt.is_some());
     }
-}
-
-#[test]
-fn a_lost_map_never_takes_the_place_of_the_one_that_its_group_went_on_with() {
-    let mut harness = Harness::formed(3);
-    let lost = lose_tables(&mut harness, &["lost"; 20]);
-    let later = table(harness.map().users.edition + 1, "later");
-    propose(&mut harness, 1, later.clone());
-    harness.kill(2);
-    offer(&mut harness, 0, 1, Message::Map(lost));
-    harness.run(seconds(2));
-    assert_eq!(harness.nodes[1].view.as_ref().unwrap().map.users, later);
-}
-
-#[test]
-fn of_two_lost_tables_the_later_is_kept_whichever_returns_first() {
-    for order in [[0, 1], [1, 0]] {
-        let mut harness = Harness::formed(3);
-        let last = lose_tables(&mut harness, &["earlier", "last"]);
-        let (version, users) = (last.version - 1, table(2, "earlier"));
-        let earlier = ShardMap { version, stamp: 1, users, ..ShardMap::clone(&last) };
-        let (maps, planner) = ([Arc::new(earlier), last], harness.leader_of(GroupId::MAP).unwrap());
-        for index in order {
-            offer(&mut harness, 0, planner, Message::MapResponse(maps[index].clone()));
-            harness.run(seconds(2));
-        }
-        assert_eq!(harness.map().users.by_name, table(0, "last").by_name);
-    }
-}
-
-#[test]
-fn a_shard_that_went_on_from_trusted_disks_keeps_them_though_a_lost_map_had_moved_it() {
-    let mut harness = Harness::formed(3);
-    let mut lost = ShardMap::clone(&lose_tables(&mut harness, &["lost"]));
-    let shard = GroupId(0);
-    let fork = Fork { last: Default::default(), term: harness.now.0 };
-    harness.groups.get_mut(&shard).unwrap().forks.push(fork);
-    harness.run(seconds(2));
-    let mut voters = harness.map().groups[&shard].target.clone();
-
-    let moved = Arc::make_mut(lost.groups.get_mut(&shard).unwrap());
-    moved.generation += 1;
-    moved.target.retain(|replica| replica.node() == harness.nodes[0].disk.id);
-    let planner = harness.leader_of(GroupId::MAP).unwrap();
-    offer(&mut harness, 0, planner, Message::MapResponse(Arc::new(lost)));
-    harness.run(seconds(2));
-    assert_eq!(harness.map().users.by_name, table(0, "lost").by_name);
-    voters.retain(|voter| !harness.map().groups[&shard].target.contains(voter));
-    assert_eq!(voters, []);
-}
-
-#[test]
-fn a_later_fork_prevails_though_it_went_on_from_an_older_copy() {
-    let mut harness = Harness::formed(3);
-    let mut lost = ShardMap::clone(&lose_tables(&mut harness, &["lost"]));
-    let shard = GroupId(0);
-    let fork_at = |index, term| Fork { last: Position { term: 1, index }, term };
-    harness.groups.get_mut(&shard).unwrap().forks.push(fork_at(10, 2 << 20));
-    harness.run(seconds(2));
-    let voters = harness.map().groups[&shard].target.clone();
-
-    let moved = Arc::make_mut(lost.groups.get_mut(&shard).unwrap());
-    (moved.generation, moved.forks) = (moved.generation + 1, vec![fork_at(20, 1 << 20)]);
-    moved.target.retain(|replica| replica.node() == harness.nodes[0].disk.id);
-    let planner = harness.leader_of(GroupId::MAP).unwrap();
-    offer(&mut harness, 0, planner, Message::MapResponse(Arc::new(lost)));
-    harness.run(seconds(2));
-    assert!(voters.iter().all(|voter| harness.map().groups[&shard].target.contains(voter)));
-}
-
-#[test]
-fn a_planner_of_a_lost_history_does_not_merge_the_map_that_its_group_went_on_with() {
-    let mut harness = Harness::formed(3);
-    propose(&mut harness, 0, table(1, "leaver"));
-    let lost = harness.map();
-    let (version, edition) = (1 << 30, 1 << 36);
-    let versions = lost.version..version;
-    let skipped = vec![LostVersions { versions, merged: Vec::new(), edition, lost_edition: 1 }];
-    let users = table(edition + 1, "later");
-    let later = ShardMap { version, stamp: 1, users, lost: skipped, ..ShardMap::clone(&lost) };
-    let planner = harness.leader_of(GroupId::MAP).unwrap();
-    offer(&mut harness, (planner + 1) % 3, planner, Message::MapResponse(Arc::new(later)));
-    harness.run(seconds(2));
-    assert_eq!(harness.map(), lost);
-}
-
-#[test]
-fn a_planner_commits_no_version_before_it_knows_whether_its_group_has_forked() {
-    let mut harness = Harness::formed(3);
-    let rows = harness.map_rows().into_iter().map(|(name, value)| Row { name, value });
-    let Message::NodeReport(mut report) = harness.intercept_report(1) else { unreachable!() };
-    report.profile.zone = "elsewhere".into();
-    let (node, now) = (report.profile.id, harness.now);
-    let agent = harness.nodes[0].agent.as_mut().unwrap();
-    agent.elected(rows.collect(), now).unwrap();
-    agent.receive(node, Message::NodeReport(report), now);
-    assert_eq!(agent.take_batch(), None);
-}
-
-#[test]
-fn a_lost_table_is_taken_after_a_second_fork_unless_the_users_changed_between_the_two() {
-    for is_changed in [false, true] {
-        let mut harness = Harness::formed(3);
-        lose_tables(&mut harness, &["lost"]);
-        if is_changed {
-            let next = table(harness.map().users.edition + 1, "between");
-            propose(&mut harness, 1, next);
-        }
-        let between = harness.map();
-        harness.roll_back_map(harness.map_rows());
-        [1, 2].into_iter().for_each(|node| harness.start(node));
-        harness.run(seconds(5));
-        harness.start(0);
-        harness.run(seconds(5));
-
-        // A map that was lost at the second fork has no news of the users.
-        let version = harness.map().lost[1].versions.start;
-        let second = Arc::new(ShardMap { version, stamp: 1, ..ShardMap::clone(&between) });
-        let planner = harness.leader_of(GroupId::MAP).unwrap();
-        offer(&mut harness, 0, planner, Message::MapResponse(second));
-        harness.run(seconds(2));
-        let users = table(0, if is_changed { "between" } else { "lost" });
-        assert_eq!(harness.map().users.by_name, users.by_name);
-    }
-}
-
-#[test]
-fn a_map_that_leapt_at_a_rival_fork_is_merged_before_it_is_replaced() {
-    for later_changes in [5, 140] {
-        let mut harness = Harness::formed(3);
-        lose_tables(&mut harness, &["lost"]);
-        let leapt = harness.map();
-        let mut rival = ShardMap { stamp: 1, ..ShardMap::clone(&leapt) };
-        rival.lost[0].versions.start -= 1;
-        rival.users = table(leapt.users.edition + 1, "rival");
-        for change in 0..later_changes {
-            harness.kill(2);
-            harness.nodes[2].identity.zone = format!("zone{change}");
-            harness.start(2);
-            harness.run(seconds(3));
-        }
-        let map = harness.map();
-        harness.start(0);
-        offer(&mut harness, 1, 0, Message::ImposedMap(Arc::new(rival)));
-        offer(&mut harness, 1, 0, Message::Map(map));
-        harness.run(seconds(5));
-        assert_eq!(harness.map().users.by_name, table(0, "rival").by_name);
-        assert_eq!(harness.nodes[0].view.as_ref().unwrap().map, harness.map());
-    }
-}
-
-#[test]
-fn a_map_that_was_lost_after_two_forks_in_quick_succession_is_merged_after_a_third() {
-    let mut harness = Harness::formed(3);
-    harness.busy = false;
-    propose(&mut harness, 0, table(1, "leaver"));
-    harness.run(seconds(15));
-    let (rows, copies) = (harness.map_rows(), [1, 2].map(|it| harness.nodes[it].disk.clone()));
-    let fork_at = |harness: &mut Harness, rows, minutes: u64| {
-        harness.roll_back_map(rows);
-        let forks = &mut harness.groups.get_mut(&GroupId::MAP).unwrap().forks;
-        forks.last_mut().unwrap().term = (1 << 41) + minutes * 120_000;
-    };
-    for minutes in [0, 2] {
-        let rows = harness.map_rows();
-        fork_at(&mut harness, rows, minutes);
-        (0..3).for_each(|node| harness.start(node));
-        harness.run(seconds(5));
-    }
-
-    fork_at(&mut harness, rows, 4);
-    [1, 2].into_iter().zip(copies).for_each(|(node, copy)| harness.restart_with(node, copy));
-    harness.run(seconds(5));
-    let later = table(harness.map().users.edition + 1, "later");
-    propose(&mut harness, 1, later.clone());
-    harness.start(0);
-    harness.run(seconds(5));
-    assert!(harness.nodes.iter().all(|node| node.view.as_ref().unwrap().map.users == later));
 }
