@@ -108,13 +108,13 @@ fn topology() -> Box<Topology> {
         rebuild: None,
         replicas_before_loss: 0,
         defers_promotion: false,
-        forks: Vec::new(),
+        cuts: Vec::new(),
     });
     let map = ShardMap {
         cluster: ClusterId(1),
         version: 7,
         stamp: 0,
-        lost: Vec::new(),
+        lineage: Default::default(),
         shards: 2,
         members: [1, 2, 3].map(member).into(),
         groups: [0, 1].map(|shard| (GroupId(shard), assignment.clone())).into(),

@@ -269,7 +269,7 @@ pub fn compare_quarantined(dir: &Path, cluster: ClusterId, cuts: ShardCuts) {
 
 #[cfg(test)]
 mod tests {
-    use tallyport_model::{GroupId, NodeId, ReplicaId, disk::*};
+    use tallyport_model::{GroupId, disk::*};
 
     use super::*;
 

@@ -96,6 +96,8 @@ pub struct Cluster {
     pub furthest_rows: BTreeMap<(usize, GroupId), Blob>,
     /// A scenario has marked a replica as diverged, which no fault of a seed may bring about.
     pub expects_divergence: bool,
+    /// One copy of a disk has been trusted twice, so maps from two histories may meet.
+    pub has_two_histories: bool,
     worst_wall_error: Duration,
     /// When each process ended, on which machine, and what its wall clock showed then. Others go by that
     /// for a while.
@@ -148,6 +150,7 @@ impl Cluster {
             last_small_piece: Time::default(),
             furthest_rows: BTreeMap::new(),
             expects_divergence: false,
+            has_two_histories: false,
             worst_wall_error: Duration::ZERO,
             stopped_clocks: Vec::new(),
             next_wall_fault: 0,
@@ -712,10 +715,9 @@ impl Cluster {
         let gives_up = matches!(stop, Stop::OldDisk(_) | Stop::Damaged(_) | Stop::Replaceable(_));
         ensure!(!gives_up || is_spoiled, Durable, "m{index}, with a good disk: {stop:?}");
         // No fault makes bytes that are intact and senseless, or moves a whole cluster.
-        let is_impossible = matches!(
-            stop,
-            Stop::Foreign(_) | Stop::Separated | Stop::Diverged(_) | Stop::OtherHistory
-        ) || matches!(stop, Stop::Relocated | Stop::Duplicate) && !is_spoiled;
+        let is_impossible = matches!(stop, Stop::Foreign(_) | Stop::Separated | Stop::Diverged(_))
+            || stop == Stop::OtherHistory && !self.has_two_histories
+            || matches!(stop, Stop::Relocated | Stop::Duplicate) && !is_spoiled;
         ensure!(!is_impossible, Recovers, "m{index} exits: {stop:?}");
         self.crash(index);
         let machine = &mut self.machines[index];
@@ -739,6 +741,9 @@ impl Cluster {
 
     fn compare_map(&mut self, index: usize, map: Arc<ShardMap>) -> Verdict {
         say!(self, "m{index} has map {}", map.version);
+        if self.has_two_histories && self.map.as_ref().is_some_and(|it| it.lineage != map.lineage) {
+            return Ok(());
+        }
         if let Some(newest) = &self.map {
             // A node fences others in its own copy, under the version that it has.
             let is_fenced = |node| {

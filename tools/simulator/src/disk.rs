@@ -95,6 +95,11 @@ impl Contents {
         self.log.replicas.get(&group).is_some_and(|it| it.record.verification.is_diverged)
     }
 
+    #[cfg(test)]
+    pub fn last_index(&self, group: GroupId) -> Option<u64> {
+        self.log.replicas.get(&group)?.last_index()
+    }
+
     /// What the directory holds once these files have moved to the quarantine.
     pub fn quarantine(&self, cluster: ClusterId) -> Contents {
         let mut earlier_logs = self.earlier_logs.clone();

@@ -623,7 +623,7 @@ impl Run {
                 self.retire(machine);
             }
             // Only a disaster declares nodes lost, and it checks that they stay down.
-            Notice::Exited(_, Stop::DeclaredLost) => {}
+            Notice::Exited(_, Stop::DeclaredLost | Stop::OtherHistory) => {}
             Notice::Exited(machine, _) => self.cluster.start(machine),
         }
         Ok(())

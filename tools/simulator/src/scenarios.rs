@@ -4,7 +4,6 @@ mod bad_disks;
 mod client_routes;
 mod clocks;
 mod expiries;
-mod forks;
 mod full_disks;
 mod links;
 mod loose_keys;
@@ -15,6 +14,7 @@ mod slow_nodes;
 mod sole_voters;
 mod stalls;
 mod trial_reads;
+mod trusted_disks;
 mod wrong_clocks;
 
 use tallyport_model::placement::{AdminAnswer, AdminRequest, Status};

@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use tallyport_model::{
-    ClusterId, Endpoint, Slot, Timestamp,
+    ClusterId, Endpoint, ReplicaId, Slot, Timestamp,
     disk::{Membership, Position},
     placement::{LeaderStatus, Participation, Profile, ReplicaReport},
     protocol::Commit,
+    quorum_recovery::Survivor,
     quorum_recovery::{Finding, PartState, TxnOutcome, TxnSummary},
 };
 
@@ -71,7 +72,12 @@ impl Script {
         }
         Script {
             map: Arc::new(map),
-            recoveries: Recoveries::default(),
+            recoveries: Recoveries::new(Trust::new(
+                &Default::default(),
+                &Default::default(),
+                fastrand::Rng::with_seed(1),
+                Instant(0),
+            )),
             out: Outbox::new(profile(1)),
             now: Instant(0),
             silent: silent.iter().copied().collect(),
@@ -172,7 +178,8 @@ impl Script {
                 replica: replica(node),
                 last: self.logs.get(&node).copied().unwrap_or_default(),
                 membership: membership(),
-                can_vote: !self.verifying.contains(&node),
+                knows_voters: true,
+                votes_from: (!self.verifying.contains(&node)).then(Position::default),
                 transactions: Some(TxnSummary::default()),
             }),
         }
@@ -207,7 +214,7 @@ fn the_survivor_with_the_latest_term_is_chosen_and_nothing_is_proposed_until_acc
 
         script.ask(&[3, 4, 5], true);
         let plan = script.proposed.expect("it was accepted");
-        let map = recovered_map(&script.map, &plan, NodeId(1)).expect("node 1 is the founder");
+        let map = recovered_map(&script.map, &plan, NodeId(1), 7).expect("node 1 is the founder");
         let shard = &map.groups[&GroupId(0)];
         assert_eq!(
             (&shard.target[..], &shard.leaving[..]),
@@ -274,7 +281,7 @@ fn a_recovery_whose_groups_elect_no_leader_ends_and_says_so() {
         let mut script = Script::without(&[3, 4, 5]);
         script.ask(&[3, 4, 5], true);
         let plan = script.proposed.take().expect("it was accepted");
-        script.map = Arc::new(recovered_map(&script.map, &plan, NodeId(1)).unwrap());
+        script.map = Arc::new(recovered_map(&script.map, &plan, NodeId(1), 7).unwrap());
         script.evidence += u64::from(has_rebooted);
         let answer = (0..asks).map(|_| script.ask(&[3, 4, 5], true)).last();
         assert!(matches!(answer, Some(AdminAnswer::Refused(it)) if it.contains("no leader")));
@@ -294,7 +301,7 @@ fn an_instruction_lapses_once_its_group_grows_even_under_the_same_evidence() {
     let mut script = Script::without(&[3, 4, 5]);
     script.ask(&[3, 4, 5], true);
     let plan = script.proposed.take().expect("it was accepted");
-    let map = recovered_map(&script.map, &plan, NodeId(1)).unwrap();
+    let map = recovered_map(&script.map, &plan, NodeId(1), 7).unwrap();
     let mut assignment = Arc::unwrap_or_clone(map.groups[&GroupId(0)].clone());
     assert!(assignment.pending_rebuild(script.evidence).is_some());
     assignment.target.push(replica(6));

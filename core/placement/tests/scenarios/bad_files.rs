@@ -1,9 +1,12 @@
 //! Damaged, old and copied files are acted on only at the cluster's word.
 
-use tallyport_model::{disk::{Cut, Position}, placement::{Assignment, Message}, quorum_recovery::{GroupPlan, Rebuild, RecoveryPlan},
+use tallyport_model::{
     ClusterId, GroupId, NodeId,
     disk::DiskCondition,
+    disk::{Cut, Position},
     placement::{AdminAnswer, AdminRequest},
+    placement::{Assignment, Message},
+    quorum_recovery::{GroupPlan, Rebuild, RecoveryPlan},
 };
 use tallyport_placement::Stop;
 
@@ -80,8 +83,12 @@ fn two_damaged_nodes_do_not_count_on_each_other() {
 fn rebuild_first_shard(harness: &mut Harness) -> Cut {
     let (map, group) = (harness.map(), GroupId(0));
     let Assignment { target, generation, .. } = &*map.groups[&group];
-    let source = *target.iter().find(|it| Some(it.node()) == harness.leader_of(group).map(|it| harness.nodes[it].disk.id)).unwrap();
-    let cut = Cut { term: Rebuild::term(generation + 1, 0, true), last: Position { term: 1, index: 10 } };
+    let source = *target
+        .iter()
+        .find(|it| Some(it.node()) == harness.leader_of(group).map(|it| harness.nodes[it].disk.id))
+        .unwrap();
+    let cut =
+        Cut { term: Rebuild::term(generation + 1, 0, true), last: Position { term: 1, index: 10 } };
     let planned = GroupPlan {
         generations: (*generation, generation + 1),
         rebuild: Some(Rebuild { source, term: cut.term, commits: Vec::new(), evidence: 0 }),
@@ -90,9 +97,11 @@ fn rebuild_first_shard(harness: &mut Harness) -> Cut {
         kept: target.clone(),
     };
     let groups = [(group, planned)].into();
-    let plan = RecoveryPlan { cluster: map.cluster, version: map.version, lost: Vec::new(), groups };
+    let plan =
+        RecoveryPlan { cluster: map.cluster, version: map.version, lost: Vec::new(), groups };
     let (planner, from) = (harness.leader_of(GroupId::MAP).unwrap(), source.node());
-    harness.with_agent(planner, |agent, now| agent.receive(from, Message::Recover(plan.into()), now));
+    harness
+        .with_agent(planner, |agent, now| agent.receive(from, Message::Recover(plan.into()), now));
     cut
 }
 

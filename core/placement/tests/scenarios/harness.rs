@@ -420,11 +420,6 @@ impl Harness {
         self.collect(index);
     }
 
-    /// The rows of the map's group.
-    pub fn map_rows(&self) -> BTreeMap<Blob, Blob> {
-        self.rows.clone()
-    }
-
     /// Takes this node's next report off the network.
     pub fn intercept_report(&mut self, index: usize) -> Message {
         let id = self.nodes[index].disk.id;

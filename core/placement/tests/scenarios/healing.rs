@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use tallyport_model::{
     GroupId, ReplicaId,
-    disk::{DiskCondition, },
+    disk::DiskCondition,
     placement::{AdminRequest, Message, Participation, ReplicaReport, Role, ShardMap},
 };
 use tallyport_placement::{Effect, Stop};

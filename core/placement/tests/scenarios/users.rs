@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use tallyport_model::{
     GroupId, ReplicaId, coverage,
-    placement::{AdminAnswer, AdminRequest, DiskDoubt, Message, Participation, RecoverRequest, ReplicaReport, ShardMap},
+    placement::{
+        AdminAnswer, AdminRequest, DiskDoubt, Message, Participation, RecoverRequest,
+        ReplicaReport, ShardMap,
+    },
     request::Ticket,
     users::{EDITION_GRACE, Users},
 };
@@ -105,8 +108,13 @@ fn a_change_is_not_confirmed_while_a_node_that_has_not_heard_may_lead() {
     let agent = harness.nodes[0].agent.as_mut().unwrap();
     agent.admin(Ticket(1), AdminRequest::ConfirmUsers(seconds(2)), began);
     let mut is_confirmed_with = |leads, now| {
-        let response =
-            Message::UsersResponse { cluster: map.cluster, enforced: 1, saved: 1, leads, is_in_doubt: false };
+        let response = Message::UsersResponse {
+            cluster: map.cluster,
+            enforced: 1,
+            saved: 1,
+            leads,
+            is_in_doubt: false,
+        };
         agent.receive(nodes[1], response, now);
         agent.effects().any(|it| matches!(it, Effect::Answer { ticket: Ticket(1), .. }))
     };
@@ -144,7 +152,8 @@ fn a_node_that_cannot_confirm_the_users_begins_a_recovery_only_with_its_key() {
         (running..3).for_each(|node| harness.kill(node));
         let recover = RecoverRequest { run: 1, lost: Vec::new(), accept_data_loss: false };
         let request = AdminRequest::Recover(recover).into();
-        let ticket = harness.submit(0, AdminRequest::UnderUsers { edition: 0, needs_majority: !has_key, request });
+        let ticket = harness
+            .submit(0, AdminRequest::UnderUsers { edition: 0, needs_majority: !has_key, request });
         match harness.answer(ticket) {
             AdminAnswer::Refused(why) => assert!(!is_let_in && why.contains("--key-file"), "{why}"),
             answer => assert!(is_let_in, "{answer:?}"),
@@ -159,13 +168,19 @@ fn a_disk_that_is_known_to_be_old_confirms_no_admin() {
         let map = harness.map();
         let [me, other] = [0, 1].map(|it| harness.nodes[it].disk.id);
         let (replica, participation) = (ReplicaId::new(me, 0), Participation::Waiting);
-        let report = ReplicaReport { group: GroupId::MAP, replica, leading: None, participation, doubt };
+        let report =
+            ReplicaReport { group: GroupId::MAP, replica, leading: None, participation, doubt };
         let (began, agent) = (harness.now, harness.nodes[0].agent.as_mut().unwrap());
         agent.observe(0, vec![report], began);
         let (needs_majority, request) = (true, AdminRequest::TrustDisk.into());
-        agent.admin(Ticket(1), AdminRequest::UnderUsers { edition: 0, needs_majority, request }, began);
+        agent.admin(
+            Ticket(1),
+            AdminRequest::UnderUsers { edition: 0, needs_majority, request },
+            began,
+        );
         let (cluster, leads) = (map.cluster, Vec::new());
-        let response = Message::UsersResponse { cluster, enforced: 0, saved: 0, leads, is_in_doubt: false };
+        let response =
+            Message::UsersResponse { cluster, enforced: 0, saved: 0, leads, is_in_doubt: false };
         agent.receive(other, response, began);
         (1..10).for_each(|second| agent.tick(began + seconds(second)));
         let answer = agent.effects().find_map(|it| match it {

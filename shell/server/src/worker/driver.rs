@@ -363,7 +363,10 @@ impl Driver {
                     continue;
                 }
                 Call::Admin { verb, arguments } => {
-                    let sender = admin_commands::Sender::new(node, self.clients.users_edition());
+                    let sender = admin_commands::Sender::new(
+                        &self.dispatcher.node,
+                        self.clients.users_edition(),
+                    );
                     match admin_commands::parse(&verb, &arguments, sender) {
                         Ok(request) => {
                             self.dispatcher.for_siblings[0]

@@ -33,35 +33,7 @@ fn entries_and_records_survive_a_crash() {
 }
 
 #[test]
-fn entries_that_a_fork_leaves_out_are_set_aside_before_the_same_write_destroys_them() {
-    let dir = scratch();
-    let mut harness = Harness::open(dir.path());
-    let forks = vec![Fork { term: 1 << 20, last: Position { term: 1, index: 3 } }];
-    let request = |work| DiskRequest::Replica { group: GroupId(1), replica: replica(), work };
-    harness.append(1, Discard::Nothing, (1..=5).map(|index| entry(1, index, 5)).collect());
-    let set_aside = || DiskOp::SetAside(forks.clone());
-    harness.disk.submit([set_aside(), set_aside(), DiskOp::Drop].map(request));
-    harness.append(2, Discard::Nothing, vec![entry(1, 1, 5)]);
-    harness.tell(2, set_aside());
-    harness.append(2, Discard::Nothing, vec![]);
-
-    // A repeated copy makes no second file, and neither does a copy of nothing.
-    let image = harness.crash_image();
-    let [file] = &set_aside::list(image.path()).unwrap()[..] else { panic!() };
-    let text = "# entry 4 of term 1\n<1.4>\n# entry 5 of term 1\n<1.5>\n";
-    assert_eq!(std::fs::read_to_string(file).unwrap(), text);
-
-    // The file outlasts the node's other files, and is reported until an operator takes it.
-    let cluster = ClusterId(7);
-    quarantine::set_aside(image.path(), cluster).unwrap();
-    quarantine::delete(&Config::new(image.path(), 64 << 20, 1), cluster, &[].into()).unwrap();
-    assert_eq!(Harness::open(image.path()).disk.space_usage().set_aside_files, 1);
-    std::fs::remove_file(file).unwrap();
-    assert_eq!(Harness::open(image.path()).disk.space_usage().set_aside_files, 0);
-}
-
-#[test]
-fn files_in_quarantine_are_deleted_only_if_they_hold_nothing_that_a_fork_left_out() {
+fn files_in_quarantine_are_deleted_only_if_they_hold_nothing_that_a_cut_left_out() {
     assert_quarantine_is_judged(false);
 }
 
@@ -71,7 +43,7 @@ fn files_in_quarantine_are_judged_alike_before_they_may_be_deleted() {
 }
 
 fn assert_quarantine_is_judged(is_compared_first: bool) {
-    for (missing, fork_at, is_kept) in [
+    for (missing, cut_at, is_kept) in [
         (&["engine/MANIFEST"][..], Some(4), true),
         (&["engine/MANIFEST"], Some(5), false),
         (&["engine/MANIFEST", "./WITNESS"], Some(5), true),
@@ -92,83 +64,36 @@ fn assert_quarantine_is_judged(is_compared_first: bool) {
             }
         }
         let set = quarantine::set_aside(dir.path(), cluster).unwrap();
-        let fork = fork_at.map(|index| Fork { term: 1 << 20, last: Position { term: 1, index } });
-        let forks = fork.map(|fork| (GroupId(1), vec![fork])).into_iter().collect();
+        let cut = cut_at.map(|index| Cut { term: 1 << 20, last: Position { term: 1, index } });
+        let cuts = cut.map(|cut| (GroupId(1), vec![cut])).into_iter().collect();
         let mut config = Config::new(dir.path(), 64 << 20, 1);
         config.describe = |_, add| add(format_args!("a write"));
         if is_compared_first {
-            quarantine::compare(&config, cluster, &forks).unwrap();
+            quarantine::compare(&config, cluster, &cuts).unwrap();
             assert_eq!(set_aside::list(dir.path()).unwrap().len(), usize::from(is_kept));
             assert_eq!(set.exists(), !is_kept, "nothing is deleted yet");
         }
-        quarantine::delete(&config, cluster, &forks).unwrap();
+        quarantine::delete(&config, cluster, &cuts).unwrap();
         assert!(!set.exists() && quarantine::list(dir.path()).unwrap().is_empty());
         let kept = set_aside::list(dir.path()).unwrap();
-        assert_eq!(kept.len(), usize::from(is_kept), "{missing:?}, {fork_at:?}");
+        assert_eq!(kept.len(), usize::from(is_kept), "{missing:?}, {cut_at:?}");
         let disk = Harness::open(dir.path()).disk;
         assert_eq!(disk.space_usage().set_aside_files, kept.len());
-        if fork_at == Some(4) {
+        if cut_at == Some(4) {
             let text = std::fs::read_to_string(kept[0].join("lost-writes.txt")).unwrap();
             assert_eq!(text, "# entry 5 of shard 1\na write\n");
         }
         if let ([], [kept]) = (missing, &kept[..]) {
             assert_eq!(Harness::open(kept).fetch(1, 5, 5), [entry(1, 5, 5)]);
-        }
-    }
-}
-
-#[test]
-fn unreadable_files_are_kept_if_they_went_on_from_a_trusted_disk_unknown_to_the_cluster() {
-    let (fork, ordinary) = (1 << 20, 2);
-    for (group, term, is_kept) in
-        [(1, fork, true), (1, ordinary, false), (GroupId::MAP.0, fork, false)]
-    {
-        let (dir, cluster) = (scratch(), ClusterId(7));
-        let mut harness = Harness::open(dir.path());
-        let terms = vec![Position { term: 1, index: 1 }, Position { term, index: 2 }];
-        let record = Some(ReplicaRecord { commit: 2, terms, ..record(term) });
-        let entries = vec![entry(1, 1, 5), entry(term, 2, 5)];
-        let append = Append { write: 1, discard: Discard::Nothing, record, entries };
-        harness.ask(group, DiskOp::Append(append));
-        drop(harness);
-        std::fs::remove_dir_all(dir.path().join("log")).unwrap();
-        let config = Config::new(dir.path(), 64 << 20, 1);
-        // The files of the node that comes next have no such past.
-        for _ in 0..2 {
-            let set = quarantine::set_aside(dir.path(), cluster).unwrap();
+            // It outlasts the next node's files, and is reported until an operator takes it.
+            drop(disk);
+            quarantine::set_aside(dir.path(), cluster).unwrap();
             quarantine::delete(&config, cluster, &[].into()).unwrap();
-            assert!(!set.exists());
-            assert_eq!(set_aside::list(dir.path()).unwrap().len(), usize::from(is_kept));
+            assert_eq!(Harness::open(dir.path()).disk.space_usage().set_aside_files, 1);
+            std::fs::remove_dir_all(kept).unwrap();
+            assert_eq!(Harness::open(dir.path()).disk.space_usage().set_aside_files, 0);
         }
     }
-}
-
-#[test]
-fn commits_that_a_fork_leaves_out_are_set_aside_too() {
-    let dir = scratch();
-    let mut harness = Harness::open(dir.path());
-    let terms = vec![Position { term: 1, index: 1 }];
-    let record = Some(ReplicaRecord { commit: 5, terms, ..record(1) });
-    let entries = (1..=5).map(|index| entry(1, index, 5)).collect();
-    harness.ask(1, DiskOp::Append(Append { write: 1, discard: Discard::Nothing, record, entries }));
-    let fork = Fork { term: 1 << 20, last: Position { term: 1, index: 4 } };
-    harness.tell(1, DiskOp::SetAside(vec![fork]));
-    harness.tell(1, DiskOp::Drop);
-    drop(harness);
-    let [file] = &set_aside::list(dir.path()).unwrap()[..] else { panic!("nothing was kept") };
-    let text = std::fs::read_to_string(file).unwrap();
-    assert!(text.ends_with("not here\n# entry 5 of term 1\n<1.5>\n"), "{text}");
-}
-
-#[test]
-fn a_log_opens_again_after_a_turn_that_only_set_entries_aside() {
-    let dir = scratch();
-    let mut harness = Harness::open(dir.path());
-    harness.append(1, Discard::Nothing, vec![entry(1, 1, 5)]);
-    harness.tell(1, DiskOp::SetAside(vec![Fork { term: 1 << 20, last: Position::default() }]));
-    drop(harness);
-    assert_eq!(set_aside::list(dir.path()).unwrap().len(), 1);
-    assert_eq!(Harness::open(dir.path()).fetch(1, 1, 1), [entry(1, 1, 5)]);
 }
 
 #[test]

@@ -1,10 +1,10 @@
 //! Faults that come during `tallyport recover`, or while its instruction is still in the shard map.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use tallyport_model::{
     Address, Blob, Endpoint, Envelope, GroupId, Message, Slot, TimeLeft, Timestamp,
-    placement::{self, AdminAnswer, AdminRequest, LostVersions, RecoverRequest, ShardMap},
+    placement::{self, AdminAnswer, AdminRequest, RecoverRequest},
     protocol::{Attempt, Commit, Relay, ToShard, TxnMeta},
     quorum_recovery::{Audit, InspectionResult, PartState, RecoveryReport},
     request::{Answer, Outcome, Request},
@@ -552,55 +552,25 @@ fn a_diverged_replica_in_the_place_of_its_successor_does_not_hold_up_a_recovery(
 }
 
 #[test]
-fn a_replica_that_went_on_from_a_trusted_disk_is_kept_by_a_map_that_never_heard_of_that() {
+fn a_recovery_with_no_lost_node_ends_a_wait_and_keeps_every_survivor_as_a_voter() {
     let mut run = cluster(3);
-    let shard = GroupId(0);
-    run.pass(seconds(10)).unwrap();
-    let mut other = ShardMap::clone(run.cluster.map.as_ref().unwrap());
-    (0..2).for_each(|machine| run.cluster.crash(machine));
-    run.cluster.machines[1].disk.last_marks.clear();
-    run.cluster.start(1);
-    run.pass(seconds(4)).unwrap();
-    run.ask(1, AdminRequest::TrustDisk).unwrap();
-    run.commit_on_every_shard().unwrap();
+    let keys: Vec<_> = (0..SHARDS).map(|shard| run.unused_key(GroupId(shard))).collect();
+    run.retry_until_final(write(&keys)).unwrap();
+    run.pass(seconds(1)).unwrap();
+    let voters = |run: &Run| run.cluster.leaders()[&GroupId(0)].1.membership.voters.clone();
+    let before = voters(&run);
+    // Two machines take their disks for rolled back, so neither is a witness for the other.
+    for machine in LOST {
+        run.cluster.crash(machine);
+        run.cluster.machines[machine].disk.last_marks.values_mut().for_each(|it| it.sync_seq += 9);
+        run.cluster.start(machine);
+    }
+    run.pass(seconds(5)).unwrap();
+    assert_eq!(run.status().shards.unavailable, SHARDS.into());
 
-    // In the other history the shard has left this node.
-    run.cluster.crash(2);
-    let [from, to] =
-        [0, 1].map(|it| Address { node: run.cluster.machines[it].node, endpoint: Endpoint::Agent });
-    other.version = other.version_after_recovery();
-    let moved = Arc::make_mut(other.groups.get_mut(&shard).unwrap());
-    moved.generation += 1;
-    moved.target.retain(|replica| replica.node() != to.node);
-    let offer = Message::Placement(Box::new(placement::Message::Map(other.into())));
-    run.cluster.expects_divergence = true;
-    run.cluster.post(1, 0, Input::Envelope(Envelope::new(from, to, Timestamp(0), offer)));
-    run.pass(seconds(3)).unwrap();
-    assert!(run.cluster.machines[1].disk.contents.is_diverged(shard));
-}
-
-#[test]
-fn a_replica_that_moved_by_a_lost_map_is_kept_when_a_recovery_imposes_its_own() {
-    let mut run = cluster_with(4, |setup| setup.tuning.placement.dead_timeout = seconds(10));
-    let shard = GroupId(0);
-    run.pass(seconds(10)).unwrap();
-    let mut older = ShardMap::clone(run.cluster.map.as_ref().unwrap());
-    let before = holders(&run, shard);
-    let newcomer = (0..4).find(|machine| !before.contains(machine)).unwrap();
-    run.cluster.crash(before[0]);
-    run.pass_until(seconds(60), |run| !holders(run, shard).contains(&before[0])).unwrap();
-    run.pass(seconds(3)).unwrap();
-    run.commit_on_every_shard().unwrap();
-
-    before[1..].iter().for_each(|&machine| run.cluster.crash(machine));
-    let versions = older.version + 1..1 << 30;
-    older.version = versions.end;
-    older.lost = vec![LostVersions { versions, merged: Vec::new(), edition: 0, lost_edition: 0 }];
-    let [from, to] = [before[1], newcomer]
-        .map(|it| Address { node: run.cluster.machines[it].node, endpoint: Endpoint::Agent });
-    let imposed = Message::Placement(Box::new(placement::Message::ImposedMap(older.into())));
-    run.cluster.expects_divergence = true;
-    run.cluster.post(newcomer, 0, Input::Envelope(Envelope::new(from, to, Timestamp(0), imposed)));
-    run.pass(seconds(3)).unwrap();
-    assert!(run.cluster.machines[newcomer].disk.contents.is_diverged(shard));
+    let mut command = Command::new(&mut run, SURVIVOR, &[]);
+    assert_eq!(command.list(&mut run).shards.len(), SHARDS.into());
+    command.finish(&mut run);
+    assert_eq!(voters(&run), before);
+    assert!(keys.iter().all(|key| is_present(&mut run, key)));
 }

@@ -70,7 +70,7 @@ fn map(size: usize) -> Arc<ShardMap> {
         cluster: ClusterId(1),
         version: 1,
         stamp: 0,
-        lost: Vec::new(),
+        lineage: Default::default(),
         shards: 0,
         members,
         groups,

@@ -1,0 +1,427 @@
+//! `tallyport trust-disk`, and what becomes of the nodes and the disks that took no part in it.
+
+use std::slice;
+
+use tallyport_model::{
+    Blob, GroupId,
+    event::Event,
+    placement::{AdminAnswer, AdminRequest, Role},
+    request::{Answer, IdempotencyKey, Outcome, Request},
+    step::Output,
+};
+
+use super::{cluster, cluster_with};
+use crate::{
+    disk::Contents,
+    fault_kinds::Fault,
+    faults::single::{read, write},
+    machine::Machine,
+    network::Kind,
+    rng::{millis, seconds},
+    run::Run,
+    steps::set,
+};
+
+const SHARD: GroupId = GroupId(0);
+
+struct Loss {
+    run: Run,
+    /// The machine that has the lost write, and is down.
+    witness: usize,
+    trusted: usize,
+    key: Blob,
+    /// The disk that the trusted machine should have had.
+    right_disk: Contents,
+}
+
+fn holders(run: &Run) -> Vec<usize> {
+    let nodes = run.cluster.map.as_ref().unwrap().nodes_of(SHARD);
+    nodes.into_iter().map(|node| run.cluster.home(node)).collect()
+}
+
+/// If the disk is not `old`, it is trusted rightly, and nothing is lost.
+fn trust_a_disk(nodes: usize, is_old: bool, trims: bool) -> Loss {
+    let mut run = cluster_with(nodes, |setup| setup.tuning.placement.dead_timeout = seconds(40));
+    for machine in &mut run.cluster.machines {
+        machine.disk.make_healthy();
+    }
+    run.pass(seconds(10)).unwrap();
+    let witness = run.cluster.leaders()[&SHARD].0;
+    let others: Vec<_> = holders(&run).into_iter().filter(|&it| it != witness).collect();
+    let (absent, trusted) = (others[0], others[1]);
+    run.cluster.crash(absent);
+    run.pass(seconds(20)).unwrap();
+
+    let snapshot = run.cluster.machines[trusted].disk.contents.clone();
+    let key = run.unused_key(SHARD);
+    let idempotency_key =
+        Some(IdempotencyKey { id: key.clone(), fingerprint: 1, memo: Blob::default() });
+    let request = Request::Write { steps: vec![set(&key, None, "x".into())], idempotency_key };
+    let answer = run.call(witness, request).unwrap();
+    assert!(matches!(answer, Some(Answer::Final(Outcome::Committed { .. }))), "{answer:?}");
+    [witness, trusted].into_iter().for_each(|machine| run.cluster.crash(machine));
+    let machine = &mut run.cluster.machines[trusted];
+    let right_disk = machine.disk.contents.clone();
+    machine.disk.last_marks.clear();
+    if is_old {
+        (machine.disk.contents, machine.disk_spoiled) = (snapshot, true);
+    }
+    for machine in [absent, trusted] {
+        if trims {
+            run.cluster.machines[machine].disk.keep_no_log();
+        }
+        run.cluster.start(machine);
+    }
+    run.pass(seconds(4)).unwrap();
+    assert!(run.trust_disk(trusted).unwrap());
+    run.commit_on_every_shard().unwrap();
+    run.pass(seconds(if trims { 20 } else { 1 })).unwrap();
+    Loss { run, witness, trusted, key, right_disk }
+}
+
+impl Loss {
+    fn set_aside(&self) -> Vec<String> {
+        self.run.cluster.machines[self.witness].disk.contents.set_aside()
+    }
+
+    /// The witness returns, and the cluster becomes whole with no operator.
+    fn heal(&mut self) {
+        self.run.cluster.start(self.witness);
+        self.run.pass(seconds(10)).unwrap();
+        self.run.recover().unwrap();
+        assert!(self.run.status().healthy);
+    }
+
+    fn check_kept(mut self) {
+        self.heal();
+        let answer = self.run.call(self.trusted, read(slice::from_ref(&self.key))).unwrap();
+        assert!(!format!("{answer:?}").contains("\"x\""), "nothing was lost: {answer:?}");
+        let line = format!("SET {:?} \"x\"", self.key);
+        assert!(self.set_aside().contains(&line), "{line} is not in {:?}", self.set_aside());
+        let outcome = format!("OUTCOME {:?} Committed", self.key);
+        assert!(self.set_aside().iter().any(|line| line.starts_with(&outcome)));
+    }
+}
+
+fn reboot(run: &mut Run, machine: usize) {
+    run.cluster.crash(machine);
+    run.cluster.machines[machine].disk.last_marks.clear();
+    run.cluster.start(machine);
+}
+
+fn put_back(run: &mut Run, machine: usize, disk: Contents) {
+    run.cluster.crash(machine);
+    let Machine { disk: present, disk_spoiled, .. } = &mut run.cluster.machines[machine];
+    (present.contents, *disk_spoiled) = (disk, true);
+    reboot(run, machine);
+}
+
+fn is_committed(run: &mut Run, machine: usize, key: &Blob) -> bool {
+    let answer = run.call(machine, write(slice::from_ref(key))).unwrap();
+    matches!(answer, Some(Answer::Final(Outcome::Committed { .. })))
+}
+
+fn is_present(run: &mut Run, machine: usize, key: &Blob) -> Option<bool> {
+    match run.call(machine, read(slice::from_ref(key))).unwrap() {
+        Some(Answer::Snapshot { outputs, .. }) => Some(outputs != [Output::Nil]),
+        _ => None,
+    }
+}
+
+/// Of three machines, 0 is down and 1 has rebooted, so that it waits.
+fn waiting_beside_a_dead_node() -> Run {
+    let mut run = cluster(3);
+    run.pass(seconds(5)).unwrap();
+    run.cluster.crash(0);
+    reboot(&mut run, 1);
+    run.pass(seconds(3)).unwrap();
+    run
+}
+
+#[test]
+fn a_lost_write_is_set_aside_by_the_fenced_node_which_then_rejoins() {
+    for trims in [false, true] {
+        trust_a_disk(3, true, trims).check_kept();
+    }
+}
+
+#[test]
+fn a_lost_write_is_set_aside_however_often_a_disk_has_been_trusted_since() {
+    let mut loss = trust_a_disk(3, true, false);
+    for _ in 0..40 {
+        reboot(&mut loss.run, loss.trusted);
+        let other = loss.run.cluster.running().into_iter().find(|&it| it != loss.trusted).unwrap();
+        // Each is made to take its disk for rolled back, so that they cannot vouch for each other.
+        for machine in [loss.trusted, other] {
+            loss.run.cluster.crash(machine);
+            let marks = loss.run.cluster.machines[machine].disk.last_marks.values_mut();
+            marks.for_each(|mark| mark.sync_seq += 9);
+            loss.run.cluster.start(machine);
+        }
+        loss.run.pass(seconds(3)).unwrap();
+        assert!([loss.trusted, other].iter().all(|&it| loss.run.trust_disk(it).unwrap()));
+        loss.run.commit_on_every_shard().unwrap();
+        loss.run.pass(seconds(2)).unwrap();
+    }
+    loss.check_kept();
+}
+
+#[test]
+fn the_right_disk_of_a_node_that_was_trusted_on_an_old_one_keeps_the_lost_write() {
+    // Of five, the shard map may keep its majority, and then there is no new history.
+    for (nodes, trims) in [(3, false), (3, true), (5, false), (5, true)] {
+        let Loss { mut run, trusted, right_disk, .. } = trust_a_disk(nodes, true, trims);
+        run.cluster.expects_divergence = true;
+        let last = right_disk.last_index(SHARD);
+        put_back(&mut run, trusted, right_disk);
+        run.pass(seconds(20)).unwrap();
+        let disk = &run.cluster.machines[trusted].disk.contents;
+        assert!(disk.is_diverged(SHARD) && disk.last_index(SHARD) == last);
+        assert!(run.status().verdict.starts_with("DIVERGED"));
+    }
+}
+
+#[test]
+fn an_absent_node_that_returns_at_any_moment_makes_no_majority_beside_the_trusted_disk() {
+    for tenths in 15..45 {
+        let mut run = waiting_beside_a_dead_node();
+        run.ask(1, AdminRequest::TrustDisk).unwrap();
+        run.pass(millis(100 * tenths)).unwrap();
+        // From now on the third node hears only the one that was absent.
+        run.cut(seconds(12), |from, to| (from == 1) != (to == 1));
+        run.cluster.start(0);
+        run.pass(seconds(3)).unwrap();
+        let keys = [1, 2].map(|machine| (machine, run.unused_key(SHARD)));
+        let written: Vec<_> =
+            keys.iter().filter(|(via, key)| is_committed(&mut run, *via, key)).collect();
+        run.pass(seconds(12)).unwrap();
+        run.has_lost_disk = true;
+        run.recover().unwrap();
+        for (_, key) in written {
+            assert_eq!(
+                is_present(&mut run, 2, key),
+                Some(true),
+                "after {tenths} tenths of a second"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_fence_outlasts_a_restart_though_the_command_got_no_further() {
+    let mut run = waiting_beside_a_dead_node();
+    run.ask(1, AdminRequest::TrustDisk).unwrap();
+    let has_fenced = |run: &Run| {
+        let map = run.cluster.machines[2].process.as_ref().and_then(|it| it.map.as_ref());
+        map.is_some_and(|map| map.with_role(Role::Fenced).count() == 1)
+    };
+    run.pass_until(seconds(10), has_fenced).unwrap();
+    [1, 2].into_iter().for_each(|machine| run.cluster.crash(machine));
+    [0, 2].into_iter().for_each(|machine| run.cluster.start(machine));
+    run.pass(seconds(3)).unwrap();
+    let key = run.unused_key(SHARD);
+    assert!(has_fenced(&run) && !is_committed(&mut run, 2, &key));
+}
+
+#[test]
+fn nothing_is_acknowledged_until_a_second_survivor_votes_again() {
+    let mut run = waiting_beside_a_dead_node();
+    run.cluster.network.blocked = vec![(1, Kind::Replication), (2, Kind::Replication)];
+    assert!(run.trust_disk(1).unwrap());
+    let key = run.unused_key(SHARD);
+    assert!(run.cluster.leaders().contains_key(&SHARD) && !is_committed(&mut run, 1, &key));
+    run.cluster.network.blocked.clear();
+    run.commit_on_every_shard().unwrap();
+}
+
+#[test]
+fn no_node_is_fenced_until_the_trusted_disks_are_a_majority_of_every_group() {
+    let mut run = waiting_beside_a_dead_node();
+    reboot(&mut run, 2);
+    run.pass(seconds(3)).unwrap();
+    let answer = loop {
+        match run.ask(1, AdminRequest::TrustDisk).unwrap().unwrap() {
+            AdminAnswer::Waiting(_) => run.pass(millis(100)).unwrap(),
+            answer => break answer,
+        }
+    };
+    let AdminAnswer::DiskTrusted { fenced, awaits: Some(awaits), .. } = answer else {
+        panic!("{answer:?}")
+    };
+    assert!(fenced.is_empty() && awaits.contains("m2"), "{awaits}");
+    run.pass(seconds(10)).unwrap();
+
+    let node = run.cluster.machines[0].node;
+    run.cluster.start(0);
+    run.recover().unwrap();
+    assert_eq!(run.cluster.machines[0].node, node);
+}
+
+#[test]
+fn the_feed_goes_on_after_a_disk_was_rightly_trusted() {
+    let mut run = cluster(3);
+    run.enable_history().unwrap();
+    run.commit_on_every_shard().unwrap();
+    run.cluster.crash(0);
+    reboot(&mut run, 1);
+    run.pass(seconds(3)).unwrap();
+    assert!(run.trust_disk(1).unwrap());
+    run.commit_on_every_shard().unwrap();
+    assert_eq!(run.read_whole_feed().unwrap(), None);
+}
+
+#[test]
+fn preferring_availability_trusts_a_disk_unless_it_is_known_to_be_old() {
+    for is_old in [false, true] {
+        let mut run = cluster_with(3, |setup| setup.tuning.placement.prefer_availability = true);
+        run.pass(seconds(5)).unwrap();
+        let copy = run.cluster.machines[1].disk.contents.clone();
+        run.commit_on_every_shard().unwrap();
+        (0..2).for_each(|machine| run.cluster.crash(machine));
+        if is_old {
+            (run.cluster.machines[1].disk.contents, run.cluster.machines[1].disk_spoiled) =
+                (copy, true);
+            run.cluster.start(1);
+            run.pass(seconds(10)).unwrap();
+        }
+        reboot(&mut run, 1);
+        run.pass(seconds(10)).unwrap();
+        let key = run.unused_key(SHARD);
+        assert_eq!(is_committed(&mut run, 2, &key), !is_old);
+    }
+}
+
+/// Machine 2's disk is copied, and trusted once beside 0 and once beside 1. Each history gets a key.
+fn trust_one_copy_twice() -> (Run, [Blob; 2]) {
+    let mut run = cluster(3);
+    run.pass(seconds(5)).unwrap();
+    let copy = run.cluster.machines[2].disk.contents.clone();
+    (0..3).for_each(|machine| run.cluster.crash(machine));
+    let map = run.cluster.map.clone();
+    let keys = [0, 1].map(|beside| {
+        run.cluster.map.clone_from(&map);
+        run.cluster.crash(1 - beside);
+        run.pass(seconds(1)).unwrap();
+        put_back(&mut run, 2, copy.clone());
+        run.cluster.start(beside);
+        run.pass(seconds(3)).unwrap();
+        assert!(run.trust_disk(2).unwrap());
+        let key = run.unused_key(SHARD);
+        run.pass(seconds(5)).unwrap();
+        assert!(is_committed(&mut run, beside, &key));
+        key
+    });
+    run.cluster.has_two_histories = true;
+    (run, keys)
+}
+
+#[test]
+fn a_node_from_another_history_keeps_its_files_as_they_are_and_changes_nothing() {
+    let (mut run, [earlier, later]) = trust_one_copy_twice();
+    let node = run.cluster.machines[0].node;
+    run.cluster.start(0);
+    run.pass(seconds(5)).unwrap();
+    assert_eq!((run.cluster.running(), run.cluster.machines[0].node), (vec![1, 2], node));
+    assert_eq!(
+        [&earlier, &later].map(|key| is_present(&mut run, 1, key)),
+        [Some(false), Some(true)]
+    );
+}
+
+#[test]
+fn a_node_that_joined_another_history_stops_once_it_has_met_most_of_the_shard_maps_group() {
+    let mut run = cluster(3);
+    run.pass(seconds(5)).unwrap();
+    let (map, copies) =
+        (run.cluster.map.clone(), [1, 2].map(|it| run.cluster.machines[it].disk.contents.clone()));
+    run.cluster.crash(0);
+    reboot(&mut run, 1);
+    run.pass(seconds(3)).unwrap();
+    assert!(run.trust_disk(1).unwrap());
+    run.cluster.start(0);
+    run.recover().unwrap();
+    let newcomer = run.cluster.machines[0].node;
+
+    (0..3).for_each(|machine| run.cluster.crash(machine));
+    run.pass(seconds(1)).unwrap();
+    run.cluster.map = map;
+    [1, 2].into_iter().zip(copies).for_each(|(machine, copy)| put_back(&mut run, machine, copy));
+    run.pass(seconds(3)).unwrap();
+    assert!((1..3).all(|machine| run.trust_disk(machine).unwrap()));
+    run.pass(seconds(5)).unwrap();
+    run.cluster.has_two_histories = true;
+    run.cluster.start(0);
+    run.pass(seconds(10)).unwrap();
+    assert_eq!((run.cluster.running(), run.cluster.machines[0].node), (vec![1, 2], newcomer));
+    let met = |(_, machine, event): &&(_, usize, Event)| {
+        *machine == 0 && matches!(event, Event::OtherHistory { .. })
+    };
+    assert_eq!(run.cluster.events.iter().filter(met).count(), 2);
+    run.commit_on_every_shard().unwrap();
+}
+
+#[test]
+fn a_lost_write_is_set_aside_though_its_replica_has_been_replaced() {
+    let mut loss = trust_a_disk(4, true, false);
+    let witness = loss.witness;
+    loss.run.pass_until(seconds(120), |run| !holders(run).contains(&witness)).unwrap();
+    assert!(!holders(&loss.run).contains(&witness));
+    loss.check_kept();
+}
+
+#[test]
+fn a_lost_write_is_set_aside_though_a_new_node_has_taken_the_address() {
+    let mut loss = trust_a_disk(3, true, false);
+    let Loss { run, witness, .. } = &mut loss;
+    let machine = &run.cluster.machines[*witness];
+    let (node, files) = (machine.node, machine.disk.contents.clone());
+    run.cluster.erase(*witness);
+    run.cluster.start(*witness);
+    run.recover().unwrap();
+    run.cluster.crash(*witness);
+    let machine = &mut run.cluster.machines[*witness];
+    (machine.node, machine.disk.contents, machine.disk_spoiled) = (node, files, true);
+    loss.check_kept();
+}
+
+#[test]
+fn nothing_is_set_aside_that_the_trusted_disk_had_too() {
+    for trims in [false, true] {
+        let mut loss = trust_a_disk(3, false, trims);
+        loss.heal();
+        assert_eq!(loss.set_aside(), [""; 0]);
+    }
+}
+
+#[test]
+fn status_says_to_bring_back_a_node_to_which_an_old_map_gives_no_replica() {
+    let mut run = cluster_with(1, |_| {});
+    // A newcomer dies before it has been filled, and its replicas are called off.
+    run.cluster.network.blocked = vec![(1, Kind::Replication)];
+    run.inject(Fault::Join, 0);
+    run.pass(seconds(2)).unwrap();
+    run.cluster.crash(1);
+    run.cluster.network.blocked.clear();
+    run.pass(seconds(30)).unwrap();
+    let map = run.cluster.map.clone().unwrap();
+    assert!(map.members.len() == 2 && map.groups.values().all(|it| it.replicas().count() == 1));
+    let snapshot = run.cluster.machines[0].disk.contents.clone();
+
+    // It returns, and becomes a voter.
+    run.cluster.start(1);
+    run.pass(seconds(30)).unwrap();
+    assert_eq!(run.cluster.leaders()[&SHARD].1.membership.voters.len(), 2);
+    run.commit_on_every_shard().unwrap();
+
+    (0..2).for_each(|machine| run.cluster.crash(machine));
+    let machine = &mut run.cluster.machines[0];
+    machine.disk.last_marks.clear();
+    (machine.disk.contents, machine.disk_spoiled) = (snapshot, true);
+    run.cluster.start(0);
+    run.pass(seconds(5)).unwrap();
+    let verdict = run.status().verdict;
+    assert!(
+        verdict.contains("a missing replica") && verdict.contains("bring it back"),
+        "{verdict}"
+    );
+}
