@@ -169,6 +169,11 @@ pub struct Cut {
 }
 
 impl Cut {
+    /// See [`Rebuild::is_vouched_for`](crate::quorum_recovery::Rebuild::is_vouched_for).
+    pub fn is_vouched_for(&self) -> bool {
+        self.term % 2 == 1
+    }
+
     /// Whether the group has gone on without this entry.
     pub fn leaves_out(&self, entry: Position) -> bool {
         entry.term < self.term && (entry.term > self.last.term || entry.index > self.last.index)
@@ -484,6 +489,8 @@ pub struct DiskUsage {
     /// How many earlier data directories, or listings of writes, are set aside for an operator, since they
     /// may hold acknowledged writes that a shard has lost.
     pub set_aside_files: usize,
+    /// Some of those are known to hold such writes.
+    pub holds_lost_writes: bool,
 }
 
 impl DiskUsage {

@@ -30,8 +30,8 @@ use tallyport_model::{
     consistency::Consistency,
     coverage,
     event::Event,
-    placement::{Member, Message, NodeReport, Profile, Role, ShardMap},
-    quorum_recovery::RecoveryPlan,
+    placement::{Assignment, Member, Message, NodeReport, Profile, Role, ShardMap},
+    quorum_recovery::{Rebuild, RecoveryPlan},
     rows::Row,
     verify,
 };
@@ -150,17 +150,23 @@ impl Planner {
     /// Withdraws a recovery's instruction once its group has settled and has resolved the intents
     /// that it inherited, so that no old copy of a disk can act on the instruction again.
     fn finish_rebuilds(&mut self, now: Instant) {
-        let is_finished = |group, term| {
+        let is_finished = |group, assignment: &Assignment, rebuild: &Rebuild| {
             self.liveness.group(group, now).is_some_and(|state| {
                 let settled_for = state.unchanged_for(now);
-                state.leading.term >= term
+                let is_held = rebuild.is_vouched_for()
+                    && assignment.awaits_survivors(&state.leading.membership.voters);
+                state.leading.term >= rebuild.term
+                    && !is_held
                     && settled_for >= self.tuning.rebalance_delay
                     && state.leading.oldest_intent < settled_for / 2
             })
         };
         let groups = self.map_store.draft().groups.iter();
         let finished = groups.filter(|(group, assignment)| {
-            assignment.rebuild.as_ref().is_some_and(|rebuild| is_finished(**group, rebuild.term))
+            assignment
+                .rebuild
+                .as_ref()
+                .is_some_and(|rebuild| is_finished(**group, assignment, rebuild))
         });
         for group in finished.map(|(&group, _)| group).collect::<Vec<_>>() {
             self.map_store

@@ -260,7 +260,8 @@ fn note_disks(map: &ShardMap, responses: &Responses, status: &mut Status) {
             _ => ("a missing replica", "bring it back, or"),
         };
         let command = format!("run `tallyport trust-disk --host {addr}`");
-        let risk = "can lose acknowledged writes if that disk is an old copy, or if a copy of it ever runs";
+        let risk = "fences the nodes that are down, and can lose acknowledged writes if that disk is an old \
+            copy, or if a copy of it ever runs";
         let mut doubts = nodes_with(Participation::Waiting).map(|(report, _)| doubt(report));
         status.verdict += &match doubt(report) {
             // This node may have moved too, and have kept its address.
@@ -294,8 +295,12 @@ fn note_disks(map: &ShardMap, responses: &Responses, status: &mut Status) {
             keepers.join(", ")
         );
     }
-    let diverged = nodes_with(Participation::Diverged);
-    let diverged: Vec<_> = diverged.map(|(report, _)| report.profile.client.as_str()).collect();
+    let has_diverged = |report: &&&NodeReport| {
+        report.replicas.iter().any(|it| it.participation == Participation::Diverged)
+            || report.disk_usage.as_ref().is_some_and(|usage| usage.holds_lost_writes)
+    };
+    let diverged = reports.iter().filter(has_diverged);
+    let diverged: Vec<_> = diverged.map(|report| report.profile.client.as_str()).collect();
     if !diverged.is_empty() {
         let rest = status.verdict.split_once(": ").map_or("", |(_, rest)| rest);
         status.healthy = false;

@@ -49,7 +49,7 @@ use std::{
     iter::repeat_n,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     thread::{self, JoinHandle},
 };
@@ -133,6 +133,7 @@ struct Shared {
     untaken_history: history_reader::Untaken,
     /// How many files of entries were set aside, when the maintenance thread last looked.
     set_aside_files: AtomicUsize,
+    holds_lost_writes: AtomicBool,
     /// An error says why there is none.
     evidence: std::io::Result<EvidenceFile>,
     /// This field is last, so that the lock is held until all else is closed.
@@ -345,7 +346,14 @@ impl Disk {
         let sizes = engine.shard_sizes().into_iter().map(|(shard, size)| (shard, rounded(size)));
         let shortfall = space.shortfall().next_multiple_of(1 << 16);
         let set_aside_files = self.shared.set_aside_files.load(Relaxed);
-        DiskUsage { room: rounded(room), shortfall, sizes: sizes.collect(), set_aside_files }
+        let holds_lost_writes = self.shared.holds_lost_writes.load(Relaxed);
+        DiskUsage {
+            room: rounded(room),
+            shortfall,
+            sizes: sizes.collect(),
+            set_aside_files,
+            holds_lost_writes,
+        }
     }
 
     /// Measures the disk for the metrics.

@@ -97,6 +97,7 @@ impl Maintenance<'_> {
         }
         if let Ok(files) = set_aside::list(&self.shared.config.dir) {
             self.shared.set_aside_files.store(files.len(), Relaxed);
+            self.shared.holds_lost_writes.store(set_aside::is_any_diverged(&files), Relaxed);
         }
         // A burst may end with the log over its budget, and no next trim period to purge it.
         if self.last_trim.elapsed() > MAX_TRIM_SPREAD + CHECK_INTERVAL

@@ -85,7 +85,8 @@ pub(crate) fn recover(
     Ok((
         Shared {
             untaken_history: Default::default(),
-            set_aside_files: set_aside::list(&config.dir)?.len().into(),
+            set_aside_files: kept.len().into(),
+            holds_lost_writes: set_aside::is_any_diverged(&kept).into(),
             config: config.clone(),
             log,
             engine,

@@ -14,7 +14,7 @@ use std::{
 
 use tallyport_model::{
     ClusterId, GroupId,
-    disk::{Entry, EntryKind, RecoveredReplica, ShardCuts},
+    disk::{Applied, Cut, Entry, EntryKind, RecoveredReplica, ShardCuts},
 };
 
 use crate::{
@@ -34,7 +34,7 @@ const QUARANTINE: &str = "quarantine";
 /// The extension of a set whose files are still being moved in.
 const MOVING: &str = "moving";
 const DIVERGED: &str = "DIVERGED";
-const LOST_WRITES: &str = "lost-writes.txt";
+pub(crate) const LOST_WRITES: &str = "lost-writes.txt";
 /// Ends the name of a set that is being deleted, whose remains would otherwise be kept as unreadable.
 const CLEARED: &str = "-cleared";
 
@@ -87,7 +87,7 @@ pub(crate) fn list_diverged(dir: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(list(dir)?.into_iter().map(|(_, set)| set).filter(|set| has_diverged(set)).collect())
 }
 
-fn has_diverged(set: &Path) -> bool {
+pub(crate) fn has_diverged(set: &Path) -> bool {
     fs::exists(set.join(DIVERGED)).unwrap_or(true)
 }
 
@@ -145,6 +145,17 @@ fn may_hold_lost_writes(config: &Config, cuts: &ShardCuts) -> Result<bool, OpenE
     let (log, writer, _) = log::recover(config, &directory, files)?;
     // Nothing else can read this log if the engine does not open. The files are kept if this fails.
     let has_writes = write_out(config, &log, cuts)?;
+    // Entries were probably acknowledged if they are known to be committed, or the source to be old.
+    let is_loss_certain = writer.headers().iter().any(|(group, header)| {
+        let is_certain = |cut: &Cut| {
+            cut.leaves_out(header.record.committed())
+                || !cut.is_vouched_for() && found(*group, header, None).has_diverged_at(&[*cut])
+        };
+        cuts.get(group).into_iter().flatten().any(is_certain)
+    });
+    if is_loss_certain && has_writes {
+        mark_diverged(&config.dir)?;
+    }
     let engine = Engine::open(config, &directory, space, Access::ReadOnly);
     let mut stored = match engine.and_then(|engine| Ok(engine.flushed()?)) {
         Ok(stored) => stored,
@@ -162,14 +173,16 @@ fn may_hold_lost_writes(config: &Config, cuts: &ShardCuts) -> Result<bool, OpenE
     }
     for (&group, header) in writer.headers().range(..GroupId::MAP) {
         let cuts = cuts.get(&group).map_or(&[][..], Vec::as_slice);
-        let last_index = header.entries.as_ref().map(|entries| *entries.end());
-        let (record, applied) = (header.record.clone(), stored.remove(&group));
-        let found = RecoveredReplica { group, record, last_index, applied };
-        if found.has_diverged_at(cuts) {
+        if found(group, header, stored.remove(&group)).has_diverged_at(cuts) {
             return Ok(true);
         }
     }
     Ok(has_writes)
+}
+
+fn found(group: GroupId, header: &log::Header, applied: Option<Applied>) -> RecoveredReplica {
+    let last_index = header.entries.as_ref().map(|entries| *entries.end());
+    RecoveredReplica { group, record: header.record.clone(), last_index, applied }
 }
 
 /// Writes the entries that the cuts leave out as text, in the set, and returns whether they hold any writes.

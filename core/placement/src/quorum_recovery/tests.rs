@@ -218,7 +218,7 @@ fn the_survivor_with_the_latest_term_is_chosen_and_nothing_is_proposed_until_acc
         let shard = &map.groups[&GroupId(0)];
         assert_eq!(
             (&shard.target[..], &shard.leaving[..]),
-            (&[replica(best)][..], &[replica(other)][..])
+            (&[replica(best), replica(other)][..], &[][..])
         );
         assert!(
             map.is_sound() && map.is_founding() && map.version > script.map.version + (1 << 32)
@@ -304,7 +304,7 @@ fn an_instruction_lapses_once_its_group_grows_even_under_the_same_evidence() {
     let map = recovered_map(&script.map, &plan, NodeId(1), 7).unwrap();
     let mut assignment = Arc::unwrap_or_clone(map.groups[&GroupId(0)].clone());
     assert!(assignment.pending_rebuild(script.evidence).is_some());
-    assignment.target.push(replica(6));
+    assignment.target.push(ReplicaId::new(NodeId(6), assignment.generation + 1));
     assert!(assignment.pending_rebuild(script.evidence).is_none());
 }
 

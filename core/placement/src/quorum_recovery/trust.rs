@@ -83,6 +83,8 @@ impl Trust {
             return AdminAnswer::DiskTrusted { replicas, fenced, awaits };
         }
         let replicas = node.count(Participation::Waiting);
+        let is_starting =
+            node.count(Participation::Verifying) > 0 || node.replicas().next().is_none();
         if let Some(command) = &mut self.command {
             command.asked_at = now;
         } else if replicas > 0 {
@@ -92,7 +94,7 @@ impl Trust {
             // One that began without this word might report that it is missing.
             self.attempt.take_if(|it| it.fencing.is_none());
             self.next_attempt = now;
-        } else if now - self.started >= STARTUP_DELAY {
+        } else if now - self.started >= STARTUP_DELAY || !is_starting {
             return AdminAnswer::DiskTrusted { replicas, fenced: Vec::new(), awaits: None };
         }
         self.attempt.as_ref().map_or(waiting("to begin"), |it| it.run.answer.clone())

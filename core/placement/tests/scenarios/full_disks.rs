@@ -38,6 +38,7 @@ impl Disks {
                         shortfall: 0,
                         sizes,
                         set_aside_files: 0,
+                        holds_lost_writes: false,
                     }));
                 });
             }

@@ -91,8 +91,35 @@ fn assert_quarantine_is_judged(is_compared_first: bool) {
             quarantine::delete(&config, cluster, &[].into()).unwrap();
             assert_eq!(Harness::open(dir.path()).disk.space_usage().set_aside_files, 1);
             std::fs::remove_dir_all(kept).unwrap();
+            std::fs::remove_file(kept.with_extension("txt")).unwrap();
             assert_eq!(Harness::open(dir.path()).disk.space_usage().set_aside_files, 0);
         }
+    }
+}
+
+#[test]
+fn a_loss_is_certain_if_the_entries_were_committed_or_nobody_vouched_for_the_rebuild() {
+    let (vouched, unvouched) = ((1 << 48) + 1, 1 << 48);
+    for (commit, term, is_certain) in
+        [(4, vouched, false), (5, vouched, true), (4, unvouched, true)]
+    {
+        let (dir, cluster) = (scratch(), ClusterId(7));
+        let mut harness = Harness::open(dir.path());
+        let terms = vec![Position { term: 1, index: 0 }];
+        let record = Some(ReplicaRecord { commit, terms, ..record(1) });
+        let entries = (1..=5).map(|index| entry(1, index, 5)).collect();
+        harness.ask(
+            1,
+            DiskOp::Append(Append { write: 1, discard: Discard::Nothing, record, entries }),
+        );
+        drop(harness);
+        quarantine::set_aside(dir.path(), cluster).unwrap();
+        let mut config = Config::new(dir.path(), 64 << 20, 1);
+        config.describe = |_, add| add(format_args!("a write"));
+        let cuts = [(GroupId(1), vec![Cut { term, last: Position { term: 1, index: 4 } }])].into();
+        quarantine::delete(&config, cluster, &cuts).unwrap();
+        let usage = Harness::open(dir.path()).disk.space_usage();
+        assert_eq!((usage.set_aside_files, usage.holds_lost_writes), (1, is_certain));
     }
 }
 

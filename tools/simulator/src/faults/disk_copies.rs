@@ -244,16 +244,9 @@ impl Run {
             let name = format!("{:?}", run.cluster.machines[machine].node);
             waiting.contains(&name) && !run.old_disks.contains(&machine)
         };
-        // A trust covers a node's learners too, and would hide one that fails to recover by itself.
-        // So they are passed over only if no node could be trusted otherwise.
-        let is_crossed = !self
-            .cluster
-            .running()
-            .into_iter()
-            .any(|machine| is_candidate(self, machine) && self.waits_in_vain(machine, false));
         for machine in self.cluster.running() {
             if is_candidate(self, machine)
-                && self.waits_in_vain(machine, is_crossed)
+                && self.waits_in_vain(machine)
                 && self.trust_disk(machine)?
             {
                 tallyport_model::coverage::reached("an operator trusts a disk");
@@ -264,7 +257,7 @@ impl Run {
 
     /// Whether each replica that waits on this machine is its group's only voter, or has a fellow voter
     /// that is still in the map, and that a fault has destroyed, stopped or rolled back.
-    fn waits_in_vain(&self, machine: usize, passes_over_learners: bool) -> bool {
+    fn waits_in_vain(&self, machine: usize) -> bool {
         let replicas_on = |machine: usize| {
             let threads = self.cluster.machines[machine].process.iter().flat_map(|it| &it.threads);
             threads.flat_map(|thread| thread.worker.report().replicas)
@@ -290,8 +283,7 @@ impl Run {
                 Some(&rows?.applied.as_ref()?.membership.voters)
             };
             let Some(&[voter]) = voters_on(machine).map(Vec::as_slice) else { return false };
-            passes_over_learners
-                && voter != it.replica
+            voter != it.replica
                 && witnesses.iter().any(|other| {
                     (other.group, other.replica, other.participation)
                         == (it.group, voter, Participation::Waiting)

@@ -136,29 +136,3 @@ fn two_nodes_recover_from_a_power_cut_while_each_has_a_learner_of_a_shard_of_the
     run.recover().unwrap();
     run.commit_on_every_shard().unwrap();
 }
-
-#[test]
-fn the_operator_trusts_no_learner_that_could_end_its_own_wait() {
-    let mut run = crossed_sole_voters();
-    // Only the learners on the first node fall behind, so the second can be trusted by itself.
-    run.cluster.network.blocked =
-        [(0, Kind::Placement), (1, Kind::Placement), (0, Kind::Replication)].into_iter().collect();
-    for (group, (at, _)) in run.cluster.leaders() {
-        if at == 1 && group != GroupId::MAP {
-            let key = run.unused_key(group);
-            run.call(1, write(&[key])).unwrap();
-        }
-    }
-    run.cluster.network.blocked.clear();
-    run.inject(Fault::Blackout, 0);
-    run.pass(seconds(15)).unwrap();
-    let waiting =
-        |run: &mut Run| Vec::from_iter(run.status().nodes.iter().map(|it| it.waiting_replicas));
-    assert!(waiting(&mut run).iter().all(|&count| count > 0));
-    run.trust_waiting_disks().unwrap();
-    run.pass(seconds(2)).unwrap();
-    let after = waiting(&mut run);
-    assert!(after[0] > 0 && after[1] == 0, "{after:?}");
-    run.recover().unwrap();
-    run.commit_on_every_shard().unwrap();
-}

@@ -177,7 +177,8 @@ fn the_right_disk_of_a_node_that_was_trusted_on_an_old_one_keeps_the_lost_write(
         run.pass(seconds(20)).unwrap();
         let disk = &run.cluster.machines[trusted].disk.contents;
         assert!(disk.is_diverged(SHARD) && disk.last_index(SHARD) == last);
-        assert!(run.status().verdict.starts_with("DIVERGED"));
+        let status = format!("{:?}", run.ask(trusted, AdminRequest::Status).unwrap());
+        assert!(status.contains("DIVERGED"), "{status}");
     }
 }
 

@@ -120,7 +120,7 @@ impl Assignment {
     }
 
     /// The recovery's instruction, if a source that runs under this `evidence` may still have to carry
-    /// it out. The instruction is withdrawn once the source has led, but any copy of the map may be from before
+    /// it out. A target gets a new replica only once the source has led, but any copy of the map may be from before
     /// that. So only the evidence can show that the source has not obeyed and forgotten it.
     pub fn pending_rebuild(&self, evidence: u64) -> Option<&Rebuild> {
         self.rebuild
