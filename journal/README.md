@@ -45,6 +45,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [client-protocol](decisions/client-protocol.md) | Why Redis's protocol, and why the ID travels inside the request. |
 | [patterns](decisions/patterns.md) | Matching patterns in linear time, and other requests that cost more than their size. |
 | [retry-budgets](decisions/retry-budgets.md) | Keeping the project's own clients from prolonging an overload. |
+| [following-members](decisions/following-members.md) | How a backup or a feed outlives the nodes that it started with. |
 | [client-failover](decisions/client-failover.md) | Which node a client uses, so that one lost shard does not move every caller, and the TypeScript package. |
 | [cluster-mode](decisions/cluster-mode.md) | Looking like a Redis Cluster without its restrictions: whom to name as a leader, and when to say `MOVED`. |
 | [commands-that-read-first](decisions/commands-that-read-first.md) | `RENAME` and its kind, across shards. |
@@ -76,6 +77,8 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [copies-and-moves](decisions/copies-and-moves.md) | Telling a moved node from a copy, and a copied cluster from its original. |
 | [worker](decisions/worker.md) | What is pure, and what a turn costs. |
 | [threads-and-sockets](decisions/threads-and-sockets.md) | Who owns a connection, and how few wake-ups will do. |
+| [unread-pipelines](decisions/unread-pipelines.md) | Why the input of a client that is not reading goes to the disk, and every place where a node closes a connection. |
+| [time-at-the-head](decisions/time-at-the-head.md) | When the deadline of a command in a long pipeline begins. |
 | [pipelines](decisions/pipelines.md) | Many callers on one connection: overlapping commands with IDs, and committing plain writes in groups. |
 
 | clusters | |
