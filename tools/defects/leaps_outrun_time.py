@@ -1,8 +1,9 @@
-"""Two disks are copied. Twice, two nodes are rightly trusted after a reboot. Over a minute later the copies are trusted,
-and delete a user. The third node returns, and must serve again, without that user. But each leap had added nine hours'
-worth of versions, so its map said that the cluster's was lost, and it was never merged (journal/bugs/old-disks/leaps-outrun-time.md).
-The control leaves out the two reboots."""
+"""Two disks are copied. Twice, a node is rightly trusted after a reboot. Then the copies are trusted, and delete a user.
+The third node returns from the other history. It must not let that user in, must say why it stops, and must keep its
+files. On an empty directory it must serve again (journal/bugs/old-disks/leaps-outrun-time.md). The control leaves out
+the two reboots, and the third node then rejoins by itself."""
 
+import shutil
 import signal
 import time
 
@@ -27,11 +28,16 @@ def check():
             eventually(20, lambda: cluster.stuck_shards(B), "with a current disk trusted")
             cluster.start(A)
             cluster.settle()
-        # A leap in terms is worth up to 66 seconds.
-        time.sleep(75)
         trust_the_copies(cluster)
         cluster.client(B).insist("ACL", "DELUSER", "leaver")
         cluster.start(A)
+        if not CONTROL:
+            eventually(20, lambda: cluster.processes[A].poll() is None and "it still runs", "with two histories")
+            require("ANOTHER HISTORY" in cluster.log(A).splitlines()[-1], "the node does not say why it stops")
+            require((cluster.dir(A) / "log").exists(), "the node has given up its files")
+            cluster.stop(A)
+            shutil.rmtree(cluster.dir(A))
+            cluster.start(A)
 
         def complaint():
             reply = cluster.client(A)("GET", "key")

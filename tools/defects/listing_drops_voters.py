@@ -1,7 +1,7 @@
 """Of seven nodes, three are decommissioned, and every shard then takes a key. Two holders of the shard map are put back
-to disks from before that, and trusted. One of them dies, and the other nodes return with a map that no planner is left
-to merge. `recover` imposes the older map on them, even for a listing. That deleted the replicas which had moved, though
-their shards had lost nothing (journal/bugs/recovery/listing-drops-voters.md). Their keys must be served after the recovery.
+to disks from before that, and trusted. That must fence nobody, since most shards are on the nodes that are down. One of
+the two dies, the other nodes return, and `recover` is run. It once imposed the older map on them, which deleted the replicas
+that had moved (journal/bugs/recovery/listing-drops-voters.md). Their keys must be served after the recovery.
 The control leaves out the decommissions."""
 
 import shutil
@@ -42,14 +42,13 @@ def check():
         cluster.start(kept, dying)
         time.sleep(3)
         for node in (kept, dying):
-            cluster.command("trust-disk", via=node)
-        eventually(20, lambda: not cluster.status(kept).get("map", {}).get("leader") and "no planner", "after the trust")
+            said = cluster.command("trust-disk", via=node).stdout
+            require("STILL WAIT" in said and "fenced" not in said, f"trust-disk says {said.strip()[:200]!r}")
         time.sleep(3)
         cluster.stop(dying)
         cluster.start(via, *others - leavers)
         time.sleep(5)
-        lost = ",".join(map(cluster.address, [dying, *leavers]))
-        done = cluster.command("recover", "--lost", lost, "--accept-data-loss", via=kept)
+        done = cluster.command("recover", "--lost", cluster.address(dying), "--accept-data-loss", via=kept)
         require(done.returncode == 0, f"recover says {done.stdout.strip()[-200:]!r}")
 
         def complaint():

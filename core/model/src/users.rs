@@ -62,6 +62,14 @@ impl User {
 }
 
 impl Users {
+    /// The next edition, in which everyone but `kept` is switched off, unless they all are already.
+    pub fn without_all_but(&self, kept: &str) -> Option<Users> {
+        let mut next = Users { edition: self.edition + 1, ..self.clone() };
+        let others = next.by_name.iter_mut().filter(|(name, _)| *name != kept);
+        others.for_each(|(_, user)| Arc::make_mut(user).enabled = false);
+        (next.by_name != self.by_name).then_some(next)
+    }
+
     /// Whether anyone could still log in to change the table.
     pub fn has_admin(&self) -> bool {
         self.by_name.values().any(|user| {

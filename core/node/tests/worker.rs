@@ -207,7 +207,7 @@ fn a_node_that_goes_by_older_users_is_refused_and_reported_once_the_grace_has_en
 #[test]
 fn a_recovery_from_a_node_that_goes_by_older_users_is_refused() {
     let (lost, groups) = Default::default();
-    let plan = RecoveryPlan { cluster: ClusterId(1), version: 1, lost, groups };
+    let plan = RecoveryPlan { cluster: ClusterId(1), version: 1, lost, groups, users: None };
     let inspect = placement::Message::Inspect { run: 1, inspection: Inspection::Summarize };
     let recover = placement::Message::Recover(plan.into());
     for (to, message) in [(Endpoint::Group(GroupId(0)), inspect), (Endpoint::Agent, recover)] {

@@ -244,8 +244,8 @@ impl Agent {
                 };
                 self.out.answer(ticket, answer);
             }
-            AdminRequest::TrustDisk => {
-                let answer = self.recoveries.trust.serve(&self.heartbeater, now);
+            AdminRequest::TrustDisk { user } => {
+                let answer = self.recoveries.trust.serve(user, &self.heartbeater, now);
                 self.out.answer(ticket, answer);
             }
             AdminRequest::UnderUsers { request, .. }
@@ -458,7 +458,9 @@ impl Agent {
             self.user_confirmations.tick(map, now, &mut self.out);
             // A disk is trusted only while replicas wait, and otherwise the request has no effect.
             let is_waiting = self.heartbeater.count(Participation::Waiting) > 0;
-            let is_harmless = |request: &_| *request == AdminRequest::TrustDisk && !is_waiting;
+            let is_harmless = |request: &AdminRequest| {
+                matches!(request, AdminRequest::TrustDisk { .. }) && !is_waiting
+            };
             for (ticket, request) in self.users_checks.tick(map, is_harmless, now, &mut self.out) {
                 self.admin(ticket, request, now);
             }

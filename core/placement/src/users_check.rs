@@ -10,7 +10,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use tallyport_model::{
-    GroupId, Instant, NodeId,
+    Instant, NodeId,
     placement::{AdminAnswer, AdminRequest, Message, ShardMap},
     request::Ticket,
 };
@@ -43,21 +43,6 @@ struct Held {
     witnesses: BTreeSet<NodeId>,
     questions: u32,
     next_question: Instant,
-}
-
-impl Held {
-    /// Whether every majority of the map's group includes a witness. A group that is moving has more
-    /// nodes than voters, and any two of them may be a majority.
-    fn is_confirmed(&self, map: &ShardMap) -> bool {
-        let assignment = &map.groups[&GroupId::MAP];
-        let voters = if assignment.leaving.is_empty() {
-            assignment.target.len()
-        } else {
-            assignment.target.len().min(3)
-        };
-        let holders = map.nodes_of(GroupId::MAP);
-        holders.iter().filter(|node| !self.witnesses.contains(node)).count() <= voters / 2
-    }
 }
 
 impl UsersChecks {
@@ -110,7 +95,10 @@ impl UsersChecks {
                 return false;
             }
             if silent.clone().next().is_none() || is_due && held.questions == QUESTIONS {
-                if held.needs_majority && !held.is_confirmed(map) && !is_harmless(&held.request) {
+                if held.needs_majority
+                    && !map.has_witness_of_users(|node| held.witnesses.contains(&node))
+                    && !is_harmless(&held.request)
+                {
                     out.answer(held.ticket, AdminAnswer::Refused(UNCONFIRMED.into()));
                 } else {
                     passed.push((held.ticket, held.request.clone()));

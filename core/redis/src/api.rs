@@ -52,6 +52,8 @@ pub enum Call {
         verb: String,
         /// The other words, as they were sent.
         arguments: Vec<String>,
+        /// Who sent it.
+        user: String,
     },
     /// `INFO`. Wants [`Response::InfoFields`].
     InfoFields,

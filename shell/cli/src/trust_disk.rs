@@ -24,10 +24,10 @@ pub fn run(Args { host, key }: Args) -> Result<()> {
     let key = key.load()?;
     let (node, mut admin) = (&host.host, Admin::with_retries(host.client()?));
     let mut progress = Progress::new();
-    let (replicas, fenced, awaits) = loop {
+    let (replicas, fenced, awaits, has_suspended_users) = loop {
         match admin.trust_disk(key.as_deref())? {
-            AdminAnswer::DiskTrusted { replicas, fenced, awaits } => {
-                break (replicas, fenced, awaits);
+            AdminAnswer::DiskTrusted { replicas, fenced, awaits, has_suspended_users } => {
+                break (replicas, fenced, awaits, has_suspended_users);
             }
             other => progress.show(reason_to_wait(other)?),
         }
@@ -51,6 +51,15 @@ pub fn run(Args { host, key }: Args) -> Result<()> {
         );
     }
     println!("if the disk was moved or copied, erase the other copies: none may ever run again");
-    println!("if it is an older copy, check your users, since one that was deleted may be back");
+    if has_suspended_users {
+        println!(
+            "these disks are too old to say which users have been deleted, so EVERY OTHER USER IS \
+             SWITCHED OFF; review `ACL LIST`, and run `ACL SETUSER NAME on` for each that should stay"
+        );
+    } else {
+        println!(
+            "if it is an older copy, check your users, since one that was deleted may be back"
+        );
+    }
     Ok(())
 }

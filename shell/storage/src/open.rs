@@ -82,6 +82,7 @@ pub(crate) fn recover(
         quarantined: quarantine::list(&config.dir)?.into_iter().map(|set| set.0).collect(),
         ..Recovered::default()
     };
+    let kept = set_aside::list(&config.dir)?;
     Ok((
         Shared {
             untaken_history: Default::default(),

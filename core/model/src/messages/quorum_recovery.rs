@@ -18,6 +18,7 @@ use crate::{
     disk::{Membership, Position},
     protocol::{Attempt, Commit},
     replication::TERMS_PER_GENERATION,
+    users::Users,
 };
 
 /// A question for one replica, whether or not it leads. Answering changes nothing.
@@ -204,6 +205,8 @@ pub struct RecoveryPlan {
     pub lost: Vec<NodeId>,
     /// The groups that the plan changes.
     pub groups: BTreeMap<GroupId, GroupPlan>,
+    /// The table with which a new group for the map begins, if not the one that the survivors have.
+    pub users: Option<Arc<Users>>,
 }
 
 /// What a recovery does to one group.

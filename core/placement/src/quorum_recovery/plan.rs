@@ -114,7 +114,7 @@ pub(super) fn choose(
                 .insert(group, GroupPlan { generations, rebuild, is_source_diverged, last, kept });
         }
     }
-    RecoveryPlan { cluster: map.cluster, version: map.version, lost, groups: planned }
+    RecoveryPlan { cluster: map.cluster, version: map.version, lost, groups: planned, users: None }
 }
 
 fn has_lost_majority(
@@ -229,7 +229,7 @@ pub(crate) fn amend(map: &ShardMap, plan: &RecoveryPlan) -> Option<Delta> {
     if plan.cluster != map.cluster || plan.groups.is_empty() {
         return None;
     }
-    let mut delta = Delta::default();
+    let mut delta = Delta { users: plan.users.clone(), ..Delta::default() };
     for member in plan.lost.iter().filter_map(|node| map.members.get(node)) {
         let lost = Member { profile: member.profile.clone(), role: Role::Lost };
         delta.members.insert(member.profile.id, Some(Arc::new(lost)));

@@ -6,6 +6,9 @@
 //!
 //! An absent member may only be cut off, and could make a majority with any one survivor. So every survivor
 //! first fences it, durably, and only then are the logs read from which the plan is made.
+//!
+//! Disks that are known to be old may have users who have since been deleted. If only an absent member
+//! could say, every user is switched off but the one who gave the word.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -36,15 +39,18 @@ pub(crate) struct Trust {
 }
 
 /// An operator's word for the disk, which is void once more than this speaks against it.
-#[derive(Clone, Copy)]
 struct Word {
     despite: Option<DiskDoubt>,
+    /// Missing if the word is a flag's.
+    user: Option<String>,
 }
 
 struct Attempt {
     run: Run,
     /// Missing until it is known that the wait can be ended.
     fencing: Option<Fencing>,
+    user: Option<String>,
+    has_suspended_users: bool,
 }
 
 struct Fencing {
@@ -57,6 +63,7 @@ struct Fencing {
 struct Command {
     replicas: usize,
     fenced: Vec<String>,
+    has_suspended_users: bool,
     asked_at: Instant,
     /// Once an attempt has ended, what the wait still needs, if anything.
     outcome: Option<Option<String>>,
@@ -68,19 +75,21 @@ impl Trust {
         let is_salvaged = disk.replicas.iter().any(|it| it.record.verification.is_salvaged);
         let covers_old = tuning.is_separating || is_salvaged;
         let despite = Some(if covers_old { DiskDoubt::RolledBack } else { DiskDoubt::Moved });
-        let word = (tuning.prefer_availability || tuning.is_separating).then_some(Word { despite });
+        let word = (tuning.prefer_availability || tuning.is_separating)
+            .then_some(Word { despite, user: None });
         Trust { word, attempt: None, next_attempt: now, command: None, started: now, rng }
     }
 
     /// Takes an operator's word, if any replica waits for it, and says how far that has come.
-    pub fn serve(&mut self, node: &Heartbeater, now: Instant) -> AdminAnswer {
+    pub fn serve(&mut self, user: String, node: &Heartbeater, now: Instant) -> AdminAnswer {
         if !self.has_command(now) {
             self.command = None;
         }
-        if let Some(Command { replicas, fenced, outcome: Some(awaits), .. }) =
-            self.command.take_if(|it| it.outcome.is_some())
+        if let Some(Command {
+            replicas, fenced, has_suspended_users, outcome: Some(awaits), ..
+        }) = self.command.take_if(|it| it.outcome.is_some())
         {
-            return AdminAnswer::DiskTrusted { replicas, fenced, awaits };
+            return AdminAnswer::DiskTrusted { replicas, fenced, awaits, has_suspended_users };
         }
         let replicas = node.count(Participation::Waiting);
         let is_starting =
@@ -88,14 +97,24 @@ impl Trust {
         if let Some(command) = &mut self.command {
             command.asked_at = now;
         } else if replicas > 0 {
-            self.word = Some(Word { despite: node.doubt() });
-            self.command =
-                Some(Command { replicas, fenced: Vec::new(), asked_at: now, outcome: None });
+            self.word = Some(Word { despite: node.doubt(), user: Some(user) });
+            self.command = Some(Command {
+                replicas,
+                fenced: Vec::new(),
+                has_suspended_users: false,
+                asked_at: now,
+                outcome: None,
+            });
             // One that began without this word might report that it is missing.
             self.attempt.take_if(|it| it.fencing.is_none());
             self.next_attempt = now;
         } else if now - self.started >= STARTUP_DELAY || !is_starting {
-            return AdminAnswer::DiskTrusted { replicas, fenced: Vec::new(), awaits: None };
+            return AdminAnswer::DiskTrusted {
+                replicas,
+                fenced: Vec::new(),
+                awaits: None,
+                has_suspended_users: false,
+            };
         }
         self.attempt.as_ref().map_or(waiting("to begin"), |it| it.run.answer.clone())
     }
@@ -126,8 +145,10 @@ impl Trust {
         if self.attempt.is_none() && now >= self.next_attempt {
             self.next_attempt = now + ROUND_INTERVAL;
             if node.is_trusted && node.count(Participation::Waiting) > 0 {
+                let user = self.word.as_ref().and_then(|word| word.user.clone());
                 let run = Run::new(self.rng.u64(..), now);
-                self.attempt = Some(Attempt { run, fencing: None });
+                self.attempt =
+                    Some(Attempt { run, fencing: None, user, has_suspended_users: false });
             } else if let Some(command) = &mut self.command {
                 command.outcome.get_or_insert(None);
             }
@@ -140,6 +161,7 @@ impl Trust {
         if let Some((command, fencing)) = self.command.as_mut().zip(attempt.fencing.as_ref()) {
             let fenced = fencing.nodes.iter().filter_map(|&node| map.profile(node));
             command.fenced = fenced.map(|profile| profile.client.clone()).collect();
+            command.has_suspended_users |= attempt.has_suspended_users;
         }
         let outcome = match step {
             Ok(Some(awaits)) => Some(Some(awaits)),
@@ -163,7 +185,7 @@ impl Trust {
     /// Takes a survivor's confirmation that it has fenced these nodes.
     pub fn note_fenced(&mut self, run: u64, survivor: NodeId, nodes: &[NodeId]) {
         let attempt = self.attempt.as_mut().filter(|it| it.run.id == run);
-        let Some(Attempt { run, fencing: Some(fencing) }) = attempt else { return };
+        let Some(Attempt { run, fencing: Some(fencing), .. }) = attempt else { return };
         if fencing.nodes == nodes && fencing.awaited.remove(&survivor) && fencing.awaited.is_empty()
         {
             // The absent members may have been heeded until now.
@@ -229,7 +251,20 @@ impl Attempt {
             self.fencing = Some(Fencing { nodes: nodes.collect(), awaited });
             return Err(waiting("for the absent nodes to be fenced"));
         }
-        let plan = plan::choose(map, Vec::new(), &groups, &run.survivors, &run.poll, true, run.id);
+        let mut plan =
+            plan::choose(map, Vec::new(), &groups, &run.survivors, &run.poll, true, run.id);
+        let is_not_old = |node| {
+            let replicas = run.poll.report(node).map(|report| &report.replicas);
+            replicas.is_some_and(|all| all.iter().all(|it| it.doubt != Some(DiskDoubt::RolledBack)))
+        };
+        let has_absentees = self.fencing.as_ref().is_some_and(|it| !it.nodes.is_empty());
+        if plan::map_founder(&plan).is_some()
+            && has_absentees
+            && !map.has_witness_of_users(is_not_old)
+        {
+            let suspended = self.user.as_ref().and_then(|user| map.users.without_all_but(user));
+            (self.has_suspended_users, plan.users) = (suspended.is_some(), suspended.map(Arc::new));
+        }
         Err(run.accept(Arc::new(plan), map))
     }
 }

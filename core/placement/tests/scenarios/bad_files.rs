@@ -97,8 +97,13 @@ fn rebuild_first_shard(harness: &mut Harness) -> Cut {
         kept: target.clone(),
     };
     let groups = [(group, planned)].into();
-    let plan =
-        RecoveryPlan { cluster: map.cluster, version: map.version, lost: Vec::new(), groups };
+    let plan = RecoveryPlan {
+        cluster: map.cluster,
+        version: map.version,
+        lost: Vec::new(),
+        groups,
+        users: None,
+    };
     let (planner, from) = (harness.leader_of(GroupId::MAP).unwrap(), source.node());
     harness
         .with_agent(planner, |agent, now| agent.receive(from, Message::Recover(plan.into()), now));

@@ -127,7 +127,8 @@ fn a_change_is_not_confirmed_while_a_node_that_has_not_heard_may_lead() {
 fn a_disk_is_not_trusted_under_users_that_any_running_member_knows_to_be_old() {
     let mut harness = Harness::formed(3);
     let is_trusted = |harness: &mut Harness, edition| {
-        let (needs_majority, request) = (true, AdminRequest::TrustDisk.into());
+        let (needs_majority, request) =
+            (true, AdminRequest::TrustDisk { user: "ann".into() }.into());
         let request = AdminRequest::UnderUsers { edition, needs_majority, request };
         let ticket = harness.submit(2, request);
         matches!(harness.answer(ticket), AdminAnswer::DiskTrusted { .. })
@@ -172,7 +173,8 @@ fn a_disk_that_is_known_to_be_old_confirms_no_admin() {
             ReplicaReport { group: GroupId::MAP, replica, leading: None, participation, doubt };
         let (began, agent) = (harness.now, harness.nodes[0].agent.as_mut().unwrap());
         agent.observe(0, vec![report], began);
-        let (needs_majority, request) = (true, AdminRequest::TrustDisk.into());
+        let (needs_majority, request) =
+            (true, AdminRequest::TrustDisk { user: "ann".into() }.into());
         agent.admin(
             Ticket(1),
             AdminRequest::UnderUsers { edition: 0, needs_majority, request },

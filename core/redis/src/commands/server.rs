@@ -107,7 +107,8 @@ fn admin(client: &mut Client, arguments: Arguments) -> Result {
     let text = |word| String::from_utf8_lossy(word).into_owned();
     let verb = text(&arguments[0]).to_lowercase();
     let arguments = arguments.skip(1).iter().map(text).collect();
-    client.call(Call::Admin { verb, arguments }, Awaited::Admin)
+    let user = client.access.user_name().unwrap_or_default().to_owned();
+    client.call(Call::Admin { verb, arguments, user }, Awaited::Admin)
 }
 
 fn info(client: &mut Client, sections: Arguments) -> Result {

@@ -15,6 +15,7 @@ const WRONG_KEY: &str = "that is not this node's recovery key, which changes at 
 /// What is known of whoever sent a command.
 #[derive(Clone, Copy)]
 pub struct Sender<'a> {
+    user: &'a str,
     /// Names the users under which the command was let in.
     users_edition: u64,
     /// They need not be shown to be an admin still, since they have the key or anyone is one.
@@ -22,11 +23,11 @@ pub struct Sender<'a> {
     key: &'a RecoveryKey,
 }
 
-impl Sender<'_> {
-    pub fn new(node: &Shared, users_edition: u64) -> Sender<'_> {
+impl<'a> Sender<'a> {
+    pub fn new(node: &'a Shared, user: &'a str, users_edition: u64) -> Sender<'a> {
         let policy = node.authenticator.policy();
         let is_open = policy.admit(DEFAULT_USER, None).is_some_and(|anyone| anyone.is_admin);
-        Sender { users_edition, is_beyond_doubt: is_open, key: &node.recovery_key }
+        Sender { user, users_edition, is_beyond_doubt: is_open, key: &node.recovery_key }
     }
 
     fn sends(self, request: AdminRequest) -> AdminRequest {
@@ -53,7 +54,7 @@ pub fn parse(verb: &str, arguments: &[String], sender: Sender) -> Result<AdminRe
             }
             parse(&verb.to_lowercase(), arguments, Sender { is_beyond_doubt: true, ..sender })?
         }
-        ("trust-disk", []) => sender.sends(AdminRequest::TrustDisk),
+        ("trust-disk", []) => sender.sends(AdminRequest::TrustDisk { user: sender.user.into() }),
         ("overview", []) => AdminRequest::Overview,
         ("recover", [run, mode, lost @ ..]) if mode == "report" || mode == "accept-data-loss" => {
             sender.sends(AdminRequest::Recover(RecoverRequest {

@@ -366,9 +366,10 @@ impl Driver {
                     given = true;
                     continue;
                 }
-                Call::Admin { verb, arguments } => {
+                Call::Admin { verb, arguments, user } => {
                     let sender = admin_commands::Sender::new(
                         &self.dispatcher.node,
+                        &user,
                         self.clients.users_edition(),
                     );
                     match admin_commands::parse(&verb, &arguments, sender) {

@@ -20,6 +20,10 @@ use crate::{
 /// Far longer than `trust-disk` takes.
 const MAX_POLLS: usize = 600;
 
+pub fn trust_request() -> AdminRequest {
+    AdminRequest::TrustDisk { user: "operator".into() }
+}
+
 impl Run {
     pub fn copy_disk(&mut self, index: usize) {
         say!(self.cluster, "== m{index}'s disk is copied");
@@ -202,7 +206,7 @@ impl Run {
     /// Runs `tallyport trust-disk`, and returns whether any replica was waiting for it.
     pub fn trust_disk(&mut self, machine: usize) -> Result<bool, Violation> {
         for _ in 0..MAX_POLLS {
-            match self.ask(machine, AdminRequest::TrustDisk)? {
+            match self.ask(machine, trust_request())? {
                 Some(AdminAnswer::Waiting(_)) => self.pass(millis(100))?,
                 answer => {
                     return Ok(matches!(

@@ -8,7 +8,6 @@ use tallyport_model::{
 use super::cluster_with;
 use crate::{
     fault_kinds::Fault,
-    faults::single::write,
     network::Kind,
     rng::{millis, seconds},
     run::Run,

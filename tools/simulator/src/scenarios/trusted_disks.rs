@@ -1,6 +1,6 @@
 //! `tallyport trust-disk`, and what becomes of the nodes and the disks that took no part in it.
 
-use std::slice;
+use std::{slice, sync::Arc};
 
 use tallyport_model::{
     Blob, GroupId,
@@ -8,13 +8,17 @@ use tallyport_model::{
     placement::{AdminAnswer, AdminRequest, Role},
     request::{Answer, IdempotencyKey, Outcome, Request},
     step::Output,
+    users::{User, Users},
 };
 
 use super::{cluster, cluster_with};
 use crate::{
     disk::Contents,
     fault_kinds::Fault,
-    faults::single::{read, write},
+    faults::{
+        disk_copies::trust_request,
+        single::{read, write},
+    },
     machine::Machine,
     network::Kind,
     rng::{millis, seconds},
@@ -186,7 +190,7 @@ fn the_right_disk_of_a_node_that_was_trusted_on_an_old_one_keeps_the_lost_write(
 fn an_absent_node_that_returns_at_any_moment_makes_no_majority_beside_the_trusted_disk() {
     for tenths in 15..45 {
         let mut run = waiting_beside_a_dead_node();
-        run.ask(1, AdminRequest::TrustDisk).unwrap();
+        run.ask(1, trust_request()).unwrap();
         run.pass(millis(100 * tenths)).unwrap();
         // From now on the third node hears only the one that was absent.
         run.cut(seconds(12), |from, to| (from == 1) != (to == 1));
@@ -211,7 +215,7 @@ fn an_absent_node_that_returns_at_any_moment_makes_no_majority_beside_the_truste
 #[test]
 fn a_fence_outlasts_a_restart_though_the_command_got_no_further() {
     let mut run = waiting_beside_a_dead_node();
-    run.ask(1, AdminRequest::TrustDisk).unwrap();
+    run.ask(1, trust_request()).unwrap();
     let has_fenced = |run: &Run| {
         let map = run.cluster.machines[2].process.as_ref().and_then(|it| it.map.as_ref());
         map.is_some_and(|map| map.with_role(Role::Fenced).count() == 1)
@@ -241,7 +245,7 @@ fn no_node_is_fenced_until_the_trusted_disks_are_a_majority_of_every_group() {
     reboot(&mut run, 2);
     run.pass(seconds(3)).unwrap();
     let answer = loop {
-        match run.ask(1, AdminRequest::TrustDisk).unwrap().unwrap() {
+        match run.ask(1, trust_request()).unwrap().unwrap() {
             AdminAnswer::Waiting(_) => run.pass(millis(100)).unwrap(),
             answer => break answer,
         }
@@ -289,6 +293,38 @@ fn preferring_availability_trusts_a_disk_unless_it_is_known_to_be_old() {
         run.pass(seconds(10)).unwrap();
         let key = run.unused_key(SHARD);
         assert_eq!(is_committed(&mut run, 2, &key), !is_old);
+    }
+}
+
+#[test]
+fn a_user_whose_deletion_only_the_absent_node_knows_of_is_switched_off() {
+    for is_old in [false, true] {
+        let mut run = cluster(3);
+        let set_users = |run: &mut Run, edition, names: &[&str]| {
+            let by_name =
+                names.iter().map(|&it| (it.into(), Arc::new(User::superuser()))).collect();
+            run.ask(0, AdminRequest::ProposeUsers(Users { edition, by_name }.into())).unwrap();
+            run.pass(seconds(3)).unwrap();
+        };
+        run.pass(seconds(5)).unwrap();
+        set_users(&mut run, 1, &["leaver", "operator", "player"]);
+        let copies = [1, 2].map(|it| (it, run.cluster.machines[it].disk.contents.clone()));
+        set_users(&mut run, 2, &["operator", "player"]);
+        (0..3).for_each(|machine| run.cluster.crash(machine));
+        for (machine, copy) in copies {
+            if is_old {
+                run.cluster.machines[machine].disk.contents = copy;
+                run.cluster.start(machine);
+            } else {
+                reboot(&mut run, machine);
+            }
+        }
+        run.pass(seconds(3)).unwrap();
+        assert!((1..3).all(|machine| run.trust_disk(machine).unwrap()));
+        let users = &run.cluster.map.as_ref().unwrap().users.by_name;
+        let enabled: Vec<_> =
+            users.iter().filter(|(_, it)| it.enabled).map(|(name, _)| name).collect();
+        assert_eq!(enabled, if is_old { &["operator"][..] } else { &["operator", "player"] });
     }
 }
 

@@ -33,7 +33,10 @@ pub enum AdminRequest {
     Recover(RecoverRequest),
     /// Vouches for the disk of the node that is asked, which then ends its replicas' wait by a recovery.
     /// It must be asked again until the answer is not to wait.
-    TrustDisk,
+    TrustDisk {
+        /// Whose word it is.
+        user: String,
+    },
     /// Waits, for so long at most, until the users that this node knows hold throughout the cluster.
     ConfirmUsers(Duration),
     /// A `Recover` or a `TrustDisk`, whose sender may have been deleted while this node was away.
@@ -89,6 +92,8 @@ pub enum AdminAnswer {
         fenced: Vec<String>,
         /// What else must happen before the wait can end, if it has not.
         awaits: Option<String>,
+        /// The disks are too old to say which users have been deleted, so all others are switched off.
+        has_suspended_users: bool,
     },
     /// No shard will serve a node that goes by older users.
     UsersConfirmed,

@@ -123,9 +123,11 @@ impl Assignment {
     /// it out. A target gets a new replica only once the source has led, but any copy of the map may be from before
     /// that. So only the evidence can show that the source has not obeyed and forgotten it.
     pub fn pending_rebuild(&self, evidence: u64) -> Option<&Rebuild> {
-        self.rebuild
-            .as_ref()
-            .filter(|it| self.target.contains(&it.source) && it.evidence == evidence)
+        self.rebuild.as_ref().filter(|it| {
+            let is_as_planned = self.target.contains(&it.source)
+                && self.target.iter().all(|&id| id == it.source || it.is_survived_by(id));
+            is_as_planned && it.evidence == evidence
+        })
     }
 
     /// Whether the replica is to start the group from nothing, if its node has no record of it.
@@ -248,6 +250,15 @@ impl ShardMap {
     /// The members that have this role.
     pub fn with_role(&self, role: Role) -> impl Iterator<Item = NodeId> + '_ {
         self.members.iter().filter(move |(_, it)| it.role == role).map(|(&node, _)| node)
+    }
+
+    /// Whether one of these nodes has saved every change to the users that has been acknowledged, which a
+    /// majority of the map's group must have done. While that is moving, any two may be a majority.
+    pub fn has_witness_of_users(&self, is_among: impl Fn(NodeId) -> bool) -> bool {
+        let Assignment { target, leaving, .. } = &*self.groups[&GroupId::MAP];
+        let voters = if leaving.is_empty() { target.len() } else { target.len().min(3) };
+        let others = self.nodes_of(GroupId::MAP).into_iter().filter(|&node| !is_among(node));
+        others.count() <= voters / 2
     }
 
     /// The address of a node's cluster-mode port, unless it has none or has given that address up.
