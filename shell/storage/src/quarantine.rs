@@ -153,7 +153,7 @@ fn may_hold_lost_writes(config: &Config, cuts: &ShardCuts) -> Result<bool, OpenE
         };
         cuts.get(group).into_iter().flatten().any(is_certain)
     });
-    if is_loss_certain && has_writes {
+    if is_loss_certain {
         mark_diverged(&config.dir)?;
     }
     let engine = Engine::open(config, &directory, space, Access::ReadOnly);

@@ -123,8 +123,11 @@ fn a_node_and_then_the_whole_cluster_move_to_new_addresses() {
     nodes.await_advice_to_trust(3);
     nodes.trust_disk(3);
     nodes.write(3, "after");
+    // The node that was absent has been fenced, and returns as a new one.
     nodes.start(&[1]);
-    assert_eq!(nodes.await_healthy(1, &[0, 1, 3]), (members.clone(), cluster));
+    let (before, (members, same_cluster)) = (members, nodes.await_healthy(1, &[0, 1, 3]));
+    assert_eq!(members.iter().filter(|id| before.contains(id)).count(), 2);
+    assert_eq!(same_cluster, cluster);
 
     nodes.stop(&[0, 1, 3], Signal::KILL);
     for (from, to) in [(0, 4), (1, 5), (3, 6)] {

@@ -1,6 +1,6 @@
 //! A restart, a reboot and a rollback, each while another node is missing.
 
-use std::{fs, thread::sleep, time::Duration};
+use std::{fs, path::PathBuf, thread::sleep, time::Duration};
 
 use rustix::process::Signal;
 
@@ -36,10 +36,25 @@ fn a_power_cut_needs_every_node_back_and_a_restart_does_not() {
     nodes.write(1, "again");
 }
 
-fn diverged_replicas(nodes: &Nodes, node: usize) -> Option<u64> {
+fn metric(nodes: &Nodes, node: usize, name: &str) -> Option<u64> {
     let info = Session::open(&nodes.host(node)).try_send("INFO")?;
-    let (_, rest) = info.split_once("diverged_replicas:")?;
+    let (_, rest) = info.split_once(&format!("{name}:"))?;
     rest.split(|it: char| !it.is_ascii_digit()).next()?.parse().ok()
+}
+
+/// Waits until `status` says that this node has lost writes, and returns the directory that has them.
+fn await_lost_writes(nodes: &Nodes, node: usize) -> PathBuf {
+    nodes.await_status(1, "the loss", |status| {
+        let verdict = status["verdict"].as_str().unwrap();
+        verdict.starts_with("DIVERGED")
+            && verdict.contains(&nodes.host(node))
+            && status["healthy"] == false
+    });
+    let mut kept =
+        fs::read_dir(nodes.dir(node).join("set-aside")).unwrap().map(|it| it.unwrap().path());
+    let kept = kept.find(|path| path.is_dir()).unwrap();
+    assert!(fs::read_to_string(kept.with_extension("txt")).unwrap().contains("\"acknowledged\""));
+    kept
 }
 
 #[test]
@@ -62,23 +77,20 @@ fn a_rolled_back_disk_waits_and_if_it_is_trusted_the_lost_writes_are_kept() {
     nodes.trust_disk(2);
     nodes.write(1, "another history");
     nodes.signal(0, Signal::CONT);
+    nodes.await_log(0, "FENCED");
     for _start in 0..2 {
-        nodes.await_log(0, "ACKNOWLEDGED WRITES ARE MISSING");
-        nodes.await_status(1, "the loss", |status| {
-            status["verdict"].as_str().unwrap().starts_with("DIVERGED")
-                && status["healthy"] == false
-        });
-        eventually("the metric", || (diverged_replicas(&nodes, 0)? > 0).then_some(()));
-        assert_eq!(eventually("the metric", || diverged_replicas(&nodes, 1)), 0);
-        assert!(!nodes.dir(0).join("quarantine").exists());
+        await_lost_writes(&nodes, 0);
+        eventually("the metric", || (metric(&nodes, 0, "set_aside_files")? > 0).then_some(()));
+        assert_eq!(eventually("the metric", || metric(&nodes, 1, "set_aside_files")), 0);
+        nodes.expect(0, "another history");
         nodes.stop(&[0], Signal::TERM);
-        assert!(nodes.dir(0).join("DIVERGED").exists());
         nodes.start(&[0]);
     }
 
     // The runbook's way to read what was lost.
+    let kept = await_lost_writes(&nodes, 0);
     nodes.stop(&ALL, Signal::KILL);
-    nodes.copy(0, 4);
+    fs::rename(kept, nodes.dir(4)).unwrap();
     (nodes.join, nodes.flags) = (vec![4], "--new-cluster rescue".into());
     nodes.start(&[4]);
     nodes.await_status(4, "a cluster", |status| status["cluster"].is_string());
@@ -90,6 +102,7 @@ fn a_rolled_back_disk_waits_and_if_it_is_trusted_the_lost_writes_are_kept() {
 }
 
 /// Node 0 is killed, and the others go on from an old disk without writes that it had committed.
+/// Directory 5 has the disk that node 2 should have had.
 fn lose_writes_of_a_killed_node(flags: &str) -> Nodes {
     let mut nodes = Nodes::form(3, "before");
     nodes.stop(&[1, 2], Signal::KILL);
@@ -98,7 +111,7 @@ fn lose_writes_of_a_killed_node(flags: &str) -> Nodes {
     // Each write saves the commit index of the one before.
     (0..3).for_each(|_| nodes.write(0, "acknowledged"));
     nodes.stop(&[0, 2], Signal::KILL);
-    fs::remove_dir_all(nodes.dir(2)).unwrap();
+    fs::rename(nodes.dir(2), nodes.dir(5)).unwrap();
     nodes.copy(4, 2);
     nodes.flags = flags.into();
     nodes.start(&[1, 2]);
@@ -114,23 +127,39 @@ fn the_lost_writes_are_kept_by_a_node_that_was_killed_and_has_been_replaced() {
     nodes.start(&[3]);
     nodes.await_status(1, "the replacement", |status| {
         let mut all = status["nodes"].as_array().unwrap().iter();
-        all.any(|node| node["addr"] == nodes.host(0) && node["replicas"] == 0)
+        status["healthy"] == true && all.any(|node| node["addr"] == nodes.host(3))
     });
     nodes.start(&[0]);
-    nodes.await_log(0, "ACKNOWLEDGED WRITES ARE MISSING");
-    nodes.await_status(1, "the loss", |it| it["verdict"].as_str().unwrap().starts_with("DIVERGED"));
+    await_lost_writes(&nodes, 0);
 }
 
 #[test]
-fn so_they_are_by_one_that_has_been_forgotten_since_a_new_node_took_its_address() {
+fn so_they_are_by_one_whose_address_a_new_node_has_taken() {
     let mut nodes = lose_writes_of_a_killed_node("");
     fs::rename(nodes.dir(0), nodes.dir(3)).unwrap();
     nodes.start(&[0]);
     nodes.await_healthy(1, &ALL);
     nodes.start(&[3]);
-    // If the planner has yet to forget it, the node stays and says the same in other words.
-    nodes.await_log(3, "see \"Diverged\" in the runbook");
-    assert!(!nodes.dir(3).join("quarantine").exists());
+    await_lost_writes(&nodes, 3);
+}
+
+#[test]
+fn so_they_are_by_the_right_disk_of_the_node_that_was_trusted() {
+    let mut nodes = lose_writes_of_a_killed_node("");
+    nodes.stop(&[2], Signal::KILL);
+    fs::remove_dir_all(nodes.dir(2)).unwrap();
+    nodes.copy(5, 2);
+    for _start in 0..2 {
+        nodes.start(&[2]);
+        nodes.await_log(2, "ACKNOWLEDGED WRITES ARE MISSING");
+        nodes.await_status(1, "the loss", |it| {
+            it["verdict"].as_str().unwrap().starts_with("DIVERGED")
+        });
+        eventually("the metric", || (metric(&nodes, 2, "diverged_replicas")? > 0).then_some(()));
+        assert!(!nodes.dir(2).join("quarantine").exists());
+        nodes.stop(&[2], Signal::TERM);
+        assert!(nodes.dir(2).join("DIVERGED").exists());
+    }
 }
 
 #[test]
