@@ -2,6 +2,7 @@
 
 **Conclusion.** `tallyport recover` rebuilds a shard from one survivor by one edit of the shard map, and only when an operator accepts the loss.
 It keeps the survivor's whole log, lists the transactions that are left half applied, and fences the lost nodes.
+It also [keeps the other survivors as voters, and names each new history](fencing.md).
 
 A shard that lost two of its three disks was lost for good, although the third disk usually held every commit. The planner repairs only a group
 that has a leader, and in a cluster of three the shard map's own group was lost too. A backup needed every shard, so even the healthy shards could

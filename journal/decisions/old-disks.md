@@ -3,6 +3,7 @@
 **Conclusion.** A replica that restarts takes part only with evidence that its disk is current. The evidence is a file in memory that outlives the process, or else the answers of the other replicas.
 Incarnation numbers fence the files that a move leaves behind. The price is that a reboot while another replica is down needs an operator.
 The first design, which waited briefly and then went on, lost acknowledged writes.
+The operator's `trust-disk` [fences the absent nodes and rebuilds the group](fencing.md). What is said below of its leaps in terms, and of forks, describes the design that this replaced.
 
 Raft is safe only if no replica forgets. Suppose that A and C commit a trade while B is away, and C is then restored from last night's
 copy. If C votes for B, the trade is gone. If C votes twice in one term, there are two leaders. And raft-rs panics on the first

@@ -4,7 +4,7 @@
 |---|---|
 | [cached-password-guesses](cached-password-guesses.md) | The cache of passwords answered a right guess at once, so a guesser could skip the slow hash by never waiting for the wrong ones. |
 | [console-without-cert](console-without-cert.md) | With `--require-client-certs`, a password alone still read stored values through the HTTP port. |
-| [deleted-admin-recovers](deleted-admin-recovers.md) | This bug is open: a node that missed an admin's deletion, and can reach no node that knows of it, lets that admin run `recover` or `trust-disk`. |
+| [deleted-admin-recovers](deleted-admin-recovers.md) | A node that missed an admin's deletion let that admin run `recover` or `trust-disk`, so a node that cannot confirm its users now asks for a key from its own directory. |
 | [deleted-admin-returns](deleted-admin-returns.md) | An edit of the users was applied to the newest table without asking whether its sender was still an admin there, so a revocation could be undone for good. |
 | [deleted-admin-trusts](deleted-admin-trusts.md) | A node that had not yet heard of an admin's deletion carried out that admin's `trust-disk` at once, even beside nodes that knew. |
 | [first-password-returns](first-password-returns.md) | A node with an empty disk let the first admin password queue edits of the users, and committed those that were still queued when it joined. |

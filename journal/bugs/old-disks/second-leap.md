@@ -1,6 +1,6 @@
 # An earlier trust outranked a later one for a minute
 
-The second of two trusted disks leapt up to a minute's worth of terms ahead of the clock, so its history could prevail over a later trust, and terms now grow 16 times as fast with time.
+Leaps of terms could put two trusted histories in the wrong order, so there are no leaps any more, and [histories have names and never merge](../../decisions/fencing.md).
 
 **How it showed.** In about one run of three, `tools/defects/fork_from_older_copy.py` lost keys that were acknowledged after the later of its two trusts, which are some 25 seconds apart.
 

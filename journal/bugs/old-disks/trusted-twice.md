@@ -1,6 +1,6 @@
 # One old copy that is trusted twice
 
-No design can tell which of two such histories is the later, but whichever gives way is now kept and reported as `DIVERGED`.
+One copy that was trusted twice could give two histories the same term, so each now has [a random name](../../decisions/fencing.md), and a node from the other stops and keeps its files.
 
 **The suspicion.** An operator trusts one old copy beside one replica, and later the same copy beside the other. Only wall time [orders the two terms](../../decisions/old-disks.md#what-a-hostile-reading-found), so with a wrong clock the earlier history can prevail.
 

@@ -1,6 +1,6 @@
 # The history that trusted disks lack may still have a majority
 
-This bug is open: if a shard has moved since its trusted disks were copied, the other history can serve it again without the writes that were acknowledged after `trust-disk`, and no design can prevent that.
+After `trust-disk` on old copies, the shard's present replicas could serve it again without the later writes, so the command now [fences them first](../../decisions/fencing.md), and nodes that nobody can tell are another cluster.
 
 **How it shows.** In `tools/defects/two_majorities.py`, a shard moves from A, B and C to A, B and D. Older copies of B and C are trusted, acknowledge a key, and stop. A and D return, and a read gets the key's earlier value.
 If both pairs run and cannot reach each other, both take writes. The runbook spoke only of losing what the missing node had.
