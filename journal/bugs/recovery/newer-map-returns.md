@@ -7,7 +7,7 @@ If the cluster had made as many changes meanwhile, the node instead kept its own
 
 **The cause.** Maps were compared by version alone, and after a fork a version names two maps.
 
-**The fix.** Each map has a *stamp*, which is a hash of the deltas that made it, and a delta applies only to the stamp that it names. When a node reports a stamp that the planner has never made, the planner asks for that map and [merges it](../../../core/placement/src/planner/foreign_maps.rs).
+**The fix.** Each map has a *stamp*, which is a hash of the deltas that made it, and a delta applies only to the stamp that it names. When a node reports a stamp that the planner has never made, the planner asks for that map and merges it. [Fencing](../../decisions/fencing.md) has since replaced that.
 
 - For each group, the assignment of the later generation prevails, since the shard may have moved by it, unless the shard has itself gone on from a trusted disk. If that is not the returning map's, a replica that only that map lists is kept until its group lets it go.
 - Members that only the returning map has are added.
