@@ -62,3 +62,4 @@ The simulator found the first three in its first 900 seeds.
 - **A trust hid a loss.** `recover` was interrupted, the source rebooted, and `--prefer-availability` rebuilt it again as vouched for, so the feed never stopped. A rebuild now inherits the doubt of one that is unfinished.
 - **A node that had just joined was forgotten.** Only it had saved the map that named it. A member that is greeted by a node with a newer map now asks for that map.
 - The planner withdrew the instruction after three seconds, and with it the rule that the source must not serve alone.
+- One seed of 2,500 lost an anchor two seconds after a trust, and a key stayed locked. While a group is being rebuilt no shard takes a coordinator's word, which is needless if nothing was lost.

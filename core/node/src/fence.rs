@@ -22,7 +22,7 @@ pub(crate) struct Fence {
     lost: Vec<NodeId>,
     map: Option<Arc<ShardMap>>,
     next_show: Instant,
-    /// Whether a recovery has rebuilt a group that has yet to settle its intents.
+    /// See [`ShardMap::is_settling_a_loss`].
     is_rebuilding: bool,
 }
 
@@ -31,7 +31,7 @@ impl Fence {
         let lost = map.members.iter().filter(|(_, member)| member.role.is_lost());
         self.lost = lost.map(|(&node, _)| node).collect();
         (self.map, router.history) = (Some(map.clone()), map.lineage.current());
-        self.is_rebuilding = map.groups.values().any(|group| group.rebuild.is_some());
+        self.is_rebuilding = map.is_settling_a_loss();
     }
 
     /// Whether this is a coordinator's word on an attempt, while a recovery is settling intents. It may

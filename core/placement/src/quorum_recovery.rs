@@ -449,7 +449,7 @@ fn doubts(
     map: &ShardMap,
 ) -> Vec<(Address, Vec<Doubt>)> {
     // No shard takes a coordinator's word while a group is being rebuilt.
-    let is_rebuilding = map.groups.values().any(|group| group.rebuild.is_some());
+    let is_rebuilding = map.is_settling_a_loss();
     let mut attempts: BTreeMap<Attempt, (Address, bool)> = BTreeMap::new();
     for (shard, audit) in audits {
         for &(attempt, coordinator) in &audit.in_doubt {

@@ -261,6 +261,11 @@ impl ShardMap {
         others.count() <= voters / 2
     }
 
+    /// Whether a group has been rebuilt that may have lost commits, and has yet to settle its intents.
+    pub fn is_settling_a_loss(&self) -> bool {
+        self.groups.values().flat_map(|group| &group.rebuild).any(|it| !it.is_vouched_for())
+    }
+
     /// The address of a node's cluster-mode port, unless it has none or has given that address up.
     pub fn cluster_mode_address(&self, node: NodeId) -> Option<&str> {
         let Member { profile, role } = &**self.members.get(&node)?;
