@@ -107,6 +107,7 @@ impl Worker {
                 step_limiter: Default::default(),
                 tuning,
                 disk_condition: recovered.condition,
+                is_run_witnessed: false,
                 seeds,
                 leader_states_changed: false,
                 next_warmup_batch: now,
@@ -647,6 +648,9 @@ impl Worker {
             }
             SupervisorCommand::Reroute(peer, relays) => {
                 self.ctx.router.relay_table.set_relays(peer, relays)
+            }
+            SupervisorCommand::Run(status) => {
+                self.replica_set.set_run_status(status, &mut self.ctx)
             }
             SupervisorCommand::SlowNodes(nodes) => {
                 self.replica_set.set_slow_nodes(nodes);

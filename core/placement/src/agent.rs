@@ -19,8 +19,8 @@ use tallyport_model::{
     event::Event,
     health::Slowness,
     placement::{
-        AdminAnswer, AdminRequest, Delta, Lineage, Message, Participation, Profile, ReplicaReport,
-        Role, ShardMap,
+        AdminAnswer, AdminRequest, Delta, DiskDoubt, Lineage, Message, Participation, Profile,
+        ReplicaReport, Role, ShardMap,
     },
     quorum_recovery::RecoveryPlan,
     request::Ticket,
@@ -41,6 +41,7 @@ use crate::{
         discovery::Discovery,
         redundancy::{self, RedundancyCheck},
         relocation::{self, Relocation},
+        runs::RunRecorder,
     },
     status::{self, readiness::ReadinessCheck, requests::StatusRequests},
     user_confirmations::UserConfirmations,
@@ -70,6 +71,7 @@ pub struct Agent {
     status_requests: StatusRequests,
     redundancy: RedundancyCheck,
     relocation: Option<Relocation>,
+    run_recorder: RunRecorder,
     recoveries: Recoveries,
     decommissions: Decommissions,
     user_confirmations: UserConfirmations,
@@ -112,7 +114,14 @@ impl Agent {
             Heartbeater::new(rng.u64(..), workers, disk.sync_seq, tuning.report_interval, now);
         heartbeater.disk_damaged = disk.condition == DiskCondition::Damaged;
         heartbeater.evidence = disk.evidence.id;
+        let run_recorder = RunRecorder::new(
+            heartbeater.incarnation,
+            &record.runs,
+            record.map.as_deref(),
+            &mut out,
+        );
         let mut agent = Agent {
+            run_recorder,
             local_map_store: LocalMapStore::new(
                 record,
                 disk.evidence.id,
@@ -404,6 +413,7 @@ impl Agent {
             self.local_map_store.deadline(),
             self.needs_greeting().then(|| self.discovery.deadline()),
             reports.then(|| self.heartbeater.deadline()),
+            self.run_recorder.deadline(&self.local_map_store),
             self.status_requests.deadline(),
             self.user_confirmations.deadline(),
             self.users_checks.deadline(),
@@ -447,7 +457,9 @@ impl Agent {
         let outcome = self.bootstrap.as_mut().and_then(|init| init.tick(now, &mut self.out));
         self.conclude_init(outcome, now);
         self.local_map_store.tick(now, &mut self.out);
+        self.heartbeater.is_run_unrecorded = self.run_recorder.is_awaited();
         self.heartbeater.tick(self.local_map_store.record(), now, &mut self.out);
+        self.run_recorder.tick(&mut self.local_map_store, &self.heartbeater, now, &mut self.out);
         if self.needs_greeting() {
             self.discovery.tick(self.local_map_store.record(), now, &mut self.out);
         }
@@ -579,6 +591,22 @@ impl Agent {
             }
             Message::OldDisk { .. } => {}
 
+            // The map's record of each node's runs.
+            Message::RecordRun(request) => {
+                if let Some(planner) = &mut self.planner {
+                    planner.record_run(from, &request);
+                }
+            }
+            Message::RunRecorded { run } => {
+                self.run_recorder.recorded(run, &mut self.local_map_store, now, &mut self.out);
+            }
+            Message::RunRefused { run } => {
+                // Damaged files wait to be replaced already, and may be the last copies of their shards.
+                if self.run_recorder.refused(run) && !self.heartbeater.disk_damaged {
+                    self.stop(Stop::OldDisk(None));
+                }
+            }
+
             // Whether a change to the users has reached every node.
             Message::UsersQuery => {
                 let store = &self.local_map_store;
@@ -588,7 +616,7 @@ impl Agent {
                         enforced: newest.users.edition,
                         saved: saved.users.edition,
                         leads: self.heartbeater.led_groups(),
-                        is_in_doubt: self.heartbeater.doubt().is_some(),
+                        is_in_doubt: self.heartbeater.doubt() >= Some(DiskDoubt::Moved),
                     };
                     self.out.send(from, response);
                 }

@@ -182,7 +182,9 @@ pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
     status.map.leader = planner.and_then(|(node, _)| name(node));
     status.map.replicas = map.nodes_of(GroupId::MAP).into_iter().filter_map(name).collect();
     let map_is_whole = planner.is_some_and(|(_, leading)| {
-        summary.sound_voters(GroupId::MAP, leading).0 >= replicas_needed(&map.groups[&GroupId::MAP])
+        // It is not short of the voters that it has yet to gain beyond three.
+        let (sound, voters) = summary.sound_voters(GroupId::MAP, leading);
+        sound >= replicas_needed(&map.groups[&GroupId::MAP]).min(voters.max(REPLICAS))
     });
     let map_stall = planner.and_then(|(_, leading)| leading.stall);
     status.healthy = status.shards.under_replicated + status.shards.stalled == 0
@@ -265,12 +267,16 @@ fn note_disks(map: &ShardMap, responses: &Responses, status: &mut Status) {
         let mut doubts = nodes_with(Participation::Waiting).map(|(report, _)| doubt(report));
         status.verdict += &match doubt(report) {
             // This node may have moved too, and have kept its address.
-            None if doubts.any(|doubt| doubt == Some(DiskDoubt::Moved)) => format!(
-                "; {waiting_replicas} replicas on {addr} wait{others}, some of which have moved or \
+            None | Some(DiskDoubt::Unrecorded)
+                if doubts.any(|doubt| doubt == Some(DiskDoubt::Moved)) =>
+            {
+                format!(
+                    "; {waiting_replicas} replicas on {addr} wait{others}, some of which have moved or \
                  been copied: bring back any node that is down, or erase the files that the move left \
                  behind, for each node that moved, and then {command}, which {risk}"
-            ),
-            None => format!(
+                )
+            }
+            None | Some(DiskDoubt::Unrecorded) => format!(
                 "; {waiting_replicas} replicas on {addr} wait for {awaited} to confirm that their \
                  disk is current{others}: {remedy} {command}, which {risk}"
             ),
@@ -285,6 +291,14 @@ fn note_disks(map: &ShardMap, responses: &Responses, status: &mut Status) {
                  done, {command}, which loses the acknowledged writes that no running node has"
             ),
         };
+    }
+    let unrecorded = reports.iter().filter(|it| doubt(it) == Some(DiskDoubt::Unrecorded)).count();
+    if unrecorded > 0 && status.map.leader.is_none() {
+        status.verdict += &format!(
+            "; {unrecorded} nodes have restarted, and wait for the shard map's group to confirm \
+             that their disks are current: bring back most of {}",
+            status.map.replicas.join(", ")
+        );
     }
     let keepers = status.nodes.iter().filter(|node| node.set_aside_files > 0);
     let keepers: Vec<_> = keepers.map(|node| node.addr.as_str()).collect();

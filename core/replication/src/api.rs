@@ -170,6 +170,9 @@ pub struct Tuning {
     pub restart_timeout: Duration,
     /// Where the node runs now.
     pub site: Option<Site>,
+    /// The shard map has yet to [record](crate::Group::note_run_recorded) this run of the node. Until
+    /// it has, a copy of the disk may have run since, whatever the machine remembers.
+    pub is_run_unrecorded: bool,
 }
 
 impl Default for Tuning {
@@ -199,6 +202,7 @@ impl Default for Tuning {
             catch_up_timeout: Duration::from_secs(10),
             restart_timeout: Duration::from_millis(500),
             site: None,
+            is_run_unrecorded: false,
         }
     }
 }

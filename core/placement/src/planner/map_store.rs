@@ -22,7 +22,7 @@ use tallyport_model::{
     verify,
 };
 
-use super::liveness::SyncSeq;
+use super::{liveness::SyncSeq, run_records::RunRecords};
 
 /// A node that is further behind gets the whole map.
 const KEPT_DELTAS: u64 = 128;
@@ -43,6 +43,7 @@ enum Name {
     Users,
     /// Stored groups may have this row, which nothing reads.
     Unused,
+    Run(NodeId),
 }
 
 #[cfg(test)]
@@ -53,6 +54,7 @@ pub(super) struct MapStore {
     /// Edits not yet proposed.
     edits: Delta,
     sync_seqs: BTreeMap<NodeId, SyncSeq>,
+    pub runs: RunRecords,
     /// The group has no rows yet, so the next entry carries the whole founding map.
     blank: bool,
     /// The deltas in entries that have not committed, by entry.
@@ -80,6 +82,7 @@ impl MapStore {
             map.users = Arc::default();
         }
         let (mut sync_seqs, mut history) = (Vec::new(), Vec::<Arc<Delta>>::new());
+        let mut runs = RunRecords::default();
         for Row { name, value } in rows {
             match codec::decode(&name)? {
                 Name::Member(node) => drop(map.members.insert(node, codec::decode(&value)?)),
@@ -90,6 +93,10 @@ impl MapStore {
                     (cluster, sync_seq) if cluster == map.cluster => {
                         sync_seqs.push((node, sync_seq))
                     }
+                    _ => {}
+                },
+                Name::Run(node) => match codec::decode::<(ClusterId, u64)>(&value)? {
+                    (cluster, run) if cluster == map.cluster => runs.load(node, run),
                     _ => {}
                 },
                 Name::Delta(_) => history.push(codec::decode(&value)?),
@@ -112,6 +119,7 @@ impl MapStore {
             draft: map,
             edits: Delta::default(),
             sync_seqs: BTreeMap::new(),
+            runs,
             blank,
             proposed: VecDeque::new(),
             batches: 0,
@@ -159,6 +167,7 @@ impl MapStore {
     pub fn forget(&mut self, node: NodeId) {
         self.draft.members.remove(&node);
         self.sync_seqs.remove(&node);
+        self.runs.forget(node);
         self.edits.members.insert(node, None);
     }
 
@@ -180,7 +189,7 @@ impl MapStore {
 
     pub fn take_batch(&mut self) -> Option<Bytes> {
         let edited = self.blank || self.edits != Delta::default();
-        if !edited && self.sync_seqs.is_empty() {
+        if !edited && self.sync_seqs.is_empty() && !self.runs.has_unproposed() {
             return None;
         }
         self.batches += 1;
@@ -197,6 +206,9 @@ impl MapStore {
         }
         for (node, sync_seq) in mem::take(&mut self.sync_seqs) {
             put(&mut changes, Name::SyncSeq(node), &(self.draft.cluster, sync_seq));
+        }
+        for (node, run) in self.runs.propose(self.batches) {
+            put(&mut changes, Name::Run(node), &(self.draft.cluster, run));
         }
         if edited {
             let version = self.draft.version + 1;
@@ -246,7 +258,7 @@ fn put_delta(changes: &mut Changes, delta: &Delta) {
         if let Some(member) = member {
             put(changes, Name::Member(node), member);
         } else {
-            for name in [Name::Member(node), Name::SyncSeq(node)] {
+            for name in [Name::Member(node), Name::SyncSeq(node), Name::Run(node)] {
                 changes.push(Change::Delete { row: &codec::encode(&name) });
             }
         }

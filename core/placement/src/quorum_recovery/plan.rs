@@ -32,6 +32,7 @@ fn survivors_of(survivors: &Survivors, group: GroupId) -> Vec<&Survivor> {
 }
 
 /// The groups that would have no majority even if every disk that an operator has trusted is current.
+/// A replica that waits for the map to record its node's run counts too, since the map may soon do so.
 pub(super) fn short_of_trusted_disks(
     map: &ShardMap,
     groups: &BTreeMap<GroupId, GroupState>,
@@ -41,13 +42,16 @@ pub(super) fn short_of_trusted_disks(
     let is_short = |&group: &GroupId| {
         let (assignment, survivors) = (&map.groups[&group], survivors_of(survivors, group));
         has_lost_majority(assignment, &groups[&group], &survivors, poll)
-            && !has_trusted_majority(assignment, &groups[&group], &survivors, poll)
+            && !has_trusted_majority(assignment, &groups[&group], &survivors, |it| {
+                is_trusted(it, poll) || doubt(it, group, poll) == Some(DiskDoubt::Unrecorded)
+            })
     };
     map.groups.keys().copied().filter(is_short).collect()
 }
 
-/// Plans to rebuild every group that cannot elect a leader. With `takes_trust`, a rebuild counts as losing
-/// nothing unless it leans on a disk that is known to be old. `random` is fresh for each plan.
+/// Plans to rebuild every group that cannot elect a leader. With `takes_trust`, it must have a trusted
+/// majority, and counts as losing nothing unless a trusted disk is known to be old. `random` is fresh
+/// for each plan.
 pub(super) fn choose(
     map: &ShardMap,
     lost: Vec<NodeId>,
@@ -59,7 +63,12 @@ pub(super) fn choose(
 ) -> RecoveryPlan {
     let survivors_of = |group| survivors_of(survivors, group);
     let has_lost_majority = |group: GroupId| {
-        has_lost_majority(&map.groups[&group], &groups[&group], &survivors_of(group), poll)
+        let (assignment, survivors) = (&map.groups[&group], survivors_of(group));
+        has_lost_majority(assignment, &groups[&group], &survivors, poll)
+            && (!takes_trust
+                || has_trusted_majority(assignment, &groups[&group], &survivors, |it| {
+                    is_trusted(it, poll)
+                }))
     };
     // The choice depends only on who is alive, so that rival runs choose the same founder for the map.
     let mut initial_voters = poll.live_nodes();
@@ -83,7 +92,9 @@ pub(super) fn choose(
             // The source of an earlier rebuild may have yet to record that commits were lost.
             let is_vouched_for = takes_trust
                 && assignment.rebuild.as_ref().is_none_or(Rebuild::is_vouched_for)
-                && !survivors.iter().any(|it| is_trusted_though_old(it, poll));
+                && !survivors.iter().any(|it| {
+                    is_trusted(it, poll) && doubt(it, group, poll) == Some(DiskDoubt::RolledBack)
+                });
             Rebuild {
                 source,
                 term: Rebuild::term(generation, random, is_vouched_for),
@@ -134,11 +145,10 @@ fn has_trusted_majority(
     assignment: &Assignment,
     state: &GroupState,
     survivors: &[&Survivor],
-    poll: &Poll,
+    is_trusted: impl Fn(&Survivor) -> bool,
 ) -> bool {
     let votes_from = |voter: &Survivor| {
-        let is_trusted = poll.report(voter.replica.node()).is_some_and(|it| it.is_trusted)
-            && !state.diverged.contains(&voter.replica);
+        let is_trusted = is_trusted(voter) && !state.diverged.contains(&voter.replica);
         is_trusted.then(Position::default).or(voter.votes_from)
     };
     // The source of an earlier rebuild has changed the voters by itself, and the others may not know.
@@ -154,10 +164,12 @@ fn has_trusted_majority(
     candidates.any(|candidate| can_be_elected(candidate, survivors, votes_from))
 }
 
-fn is_trusted_though_old(survivor: &Survivor, poll: &Poll) -> bool {
-    let report = poll.report(survivor.replica.node()).filter(|it| it.is_trusted);
-    let mut replicas = report.iter().flat_map(|report| &report.replicas);
-    replicas.any(|it| it.doubt == Some(DiskDoubt::RolledBack))
+fn is_trusted(survivor: &Survivor, poll: &Poll) -> bool {
+    poll.report(survivor.replica.node()).is_some_and(|report| report.is_trusted)
+}
+
+fn doubt(survivor: &Survivor, group: GroupId, poll: &Poll) -> Option<DiskDoubt> {
+    poll.report(survivor.replica.node())?.replicas.iter().find(|it| it.group == group)?.doubt
 }
 
 /// Whether the candidate would win an election, in which each survivor votes for a log that is as good as

@@ -3,7 +3,7 @@
 use std::{slice, sync::Arc};
 
 use tallyport_model::{
-    Blob, GroupId,
+    Blob, GroupId, NodeId,
     event::Event,
     placement::{AdminAnswer, AdminRequest, Role},
     request::{Answer, IdempotencyKey, Outcome, Request},
@@ -260,6 +260,31 @@ fn no_node_is_fenced_until_the_trusted_disks_are_a_majority_of_every_group() {
     run.cluster.start(0);
     run.recover().unwrap();
     assert_eq!(run.cluster.machines[0].node, node);
+}
+
+#[test]
+fn shards_that_wait_for_the_map_do_not_keep_its_disks_from_being_trusted() {
+    let mut run = cluster_with(9, |setup| setup.shards = 3);
+    run.pass(seconds(30)).unwrap();
+    let map = run.cluster.map.clone().unwrap();
+    let of_map = map.nodes_of(GroupId::MAP);
+    let share_a_shard = |pair: &&[NodeId]| {
+        (0..3).any(|shard| pair.iter().all(|node| map.nodes_of(GroupId(shard)).contains(node)))
+    };
+    let pairs: Vec<_> = of_map.iter().flat_map(|&a| of_map.iter().map(move |&b| [a, b])).collect();
+    let dead =
+        pairs.iter().map(|it| &it[..]).find(|it| it[0] != it[1] && !share_a_shard(it)).unwrap();
+    let dead: Vec<_> = dead.iter().map(|&node| run.cluster.home(node)).collect();
+    (0..9).for_each(|machine| run.cluster.crash(machine));
+    (0..9).filter(|it| !dead.contains(it)).for_each(|machine| reboot(&mut run, machine));
+    // The shards beside a dead node begin to wait only once the map is back.
+    for _ in 0..2 {
+        run.pass(seconds(5)).unwrap();
+        for machine in run.cluster.running() {
+            run.trust_disk(machine).unwrap();
+        }
+    }
+    run.commit_on_every_shard().unwrap();
 }
 
 #[test]
