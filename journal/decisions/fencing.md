@@ -63,3 +63,4 @@ The simulator found the first three in its first 900 seeds.
 - **A node that had just joined was forgotten.** Only it had saved the map that named it. A member that is greeted by a node with a newer map now asks for that map.
 - The planner withdrew the instruction after three seconds, and with it the rule that the source must not serve alone.
 - One seed of 2,500 lost an anchor two seconds after a trust, and a key stayed locked. While a group is being rebuilt no shard takes a coordinator's word, which is needless if nothing was lost.
+- One disaster of 2,000 stopped a learner as diverged. A leader had outlasted its majority, and had filled the learner after the logs were read. A recovery now waits for such a leader to step down.

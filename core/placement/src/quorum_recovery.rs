@@ -259,6 +259,12 @@ impl Run {
         if groups[&GroupId::MAP].leader.is_none() && self.poll.newest_version() > map.version {
             return Err(waiting("for the newest copy of the shard map"));
         }
+        // Until a leader finds that it has lost its majority, the logs grow past any cut that is planned.
+        let is_growing = |state: &GroupState| state.is_claimed && state.leader.is_none();
+        if self.round < FIRST_AUDIT_ROUND && groups.values().any(is_growing) {
+            self.survivors.clear();
+            return Err(waiting("for the surviving replicas to stop writing"));
+        }
         let mut awaited = Vec::new();
         for (&group, state) in groups.iter().filter(|(_, state)| state.leader.is_none()) {
             awaited.extend(state.surviving.iter().map(|&replica| (group, replica)));

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, mem, time::Duration};
 
 use tallyport_model::{
     Blob, GroupId, Slot, coverage,
-    placement::{AdminAnswer, AdminRequest, RecoverRequest},
+    placement::{AdminAnswer, AdminRequest, RecoverRequest, Role},
     quorum_recovery::{AffectedTxn, PartState, RecoveryReport, TxnOutcome},
     request::{Answer, IdempotencyKey, Outcome, Request},
     step::{Op, Output},
@@ -312,14 +312,21 @@ impl Disaster<'_> {
         let was_needed = self.reports.iter().any(|it| it.rebuilds_map || !it.shards.is_empty());
         say!(self.run.cluster, "== {:?} return", self.lost);
         let first_call = self.run.cluster.history.calls.len();
+        let nodes: Vec<_> =
+            self.lost.iter().map(|&it| self.run.cluster.machines[it].node).collect();
         self.lost.iter().for_each(|&machine| self.run.cluster.start(machine));
         if !was_needed {
             return Ok(());
         }
+        let map = self.run.cluster.map.clone().expect("it is formed");
+        let are_fenced = nodes.iter().all(|node| map.members[node].role == Role::Fenced);
+        let has_lost_node =
+            |run: &Run, machine: usize| nodes.contains(&run.cluster.machines[machine].node);
         for _ in 0..30 {
-            for machine in
-                self.run.cluster.running().into_iter().filter(|it| self.lost.contains(it))
-            {
+            for machine in self.run.cluster.running() {
+                if !has_lost_node(self.run, machine) {
+                    continue;
+                }
                 let key = Blob::from(self.run.rng.bits() as i64);
                 let steps = vec![set(&key, None, "x".into())];
                 self.run.cluster.request(machine, Request::Write { steps, idempotency_key: None });
@@ -329,6 +336,12 @@ impl Disaster<'_> {
         let mut calls = self.run.cluster.history.calls[first_call..].iter();
         let served = calls.find(|call| matches!(call.answer(), Some(Answer::Final(_))));
         ensure!(served.is_none(), MinorityRefuses, "a lost node has served {served:?}");
+        // A survivor that prefers availability may have ended its wait before the command could.
+        if are_fenced {
+            let stays = self.lost.iter().find(|&&machine| has_lost_node(self.run, machine));
+            ensure!(stays.is_none(), MinorityRefuses, "m{stays:?} runs although it was fenced");
+            return self.crash_survivors();
+        }
 
         // They remember, even when there is nobody to tell them.
         self.run.cut(seconds(600), |from, to| self.lost.contains(&from) != self.lost.contains(&to));

@@ -46,7 +46,9 @@ pub(super) struct GroupState {
     pub diverged: Vec<ReplicaId>,
     /// A leader whose majority takes part, and its term.
     pub leader: Option<(ReplicaId, u64)>,
-    /// That leader's voters.
+    /// Some replica says that it leads, with or without such a majority.
+    pub is_claimed: bool,
+    /// The voters of the leader that has one.
     pub voters: Vec<ReplicaId>,
     /// The highest generation that any leader counts among the members.
     pub generation: u16,
@@ -206,6 +208,7 @@ impl Poll {
             else {
                 continue;
             };
+            state.is_claimed = true;
             state.generation = state.generation.max(leading.membership.generation);
             let has_majority =
                 is_quorum(&leading.membership, running.entry(replica.group).or_default());
