@@ -37,7 +37,13 @@ fn reply_to(message: ToShard) -> ToCoordinator {
         }
         ToShard::Read { request_id, at, .. } => {
             let outputs = Some(vec![Output::Nil]);
-            let reading = ReadResult { at, newest: at, outputs, required_ack: Some(ACK) };
+            let reading = ReadResult {
+                at,
+                newest: at,
+                outputs,
+                lifetimes: Default::default(),
+                required_ack: Some(ACK),
+            };
             ToCoordinator::Read { request_id, result: Ok(reading) }
         }
         other => unreachable!("{other:?} is not expected"),

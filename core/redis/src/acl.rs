@@ -250,7 +250,7 @@ impl Access {
     fn examine_request(&self, login: &Login, request: &Request) -> Result {
         match request {
             Request::Read(steps) | Request::MergedRead(steps) | Request::ReadPinned(_, steps) => {
-                steps.iter().try_for_each(|step| login.may(Right::Read, &step.key))
+                steps.iter().try_for_each(|step| login.may_on(Right::Read, step))
             }
             Request::Write { steps, idempotency_key } => {
                 match idempotency_key {
@@ -301,9 +301,9 @@ impl Login {
     /// A step needs the right to read unless it is known to give nothing away.
     fn may_take(&self, step: &Step) -> Result {
         if !step.op.writes() {
-            return self.may(Right::Read, &step.key);
+            return self.may_on(Right::Read, step);
         }
-        self.may(Right::Write, &step.key)?;
+        self.may_on(Right::Write, step)?;
         // An answer says whether the key, the field or the member was there, and the last two are a
         // key's contents. An add is never blind, since whether it overflows depends on the value.
         let is_blind = match &step.op {
@@ -316,6 +316,15 @@ impl Login {
             _ => false,
         };
         if is_blind { Ok(()) } else { self.may(Right::Read, &step.key) }
+    }
+
+    fn may_on(&self, right: Right, step: &Step) -> Result {
+        match step.op {
+            Op::Keyspace(_) if !reaches_all(&self.user, right) => {
+                Err(self.lacks("access all keys"))
+            }
+            _ => self.may(right, &step.key),
+        }
     }
 
     fn may_settle(&self, id: &[u8]) -> Result {

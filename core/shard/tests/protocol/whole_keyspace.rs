@@ -1,0 +1,279 @@
+//! Counts, listings and flushes are of one snapshot, and keys that expire together go together.
+
+use tallyport_model::{
+    Slot, Timestamp,
+    key_scan::{Cursor, KeyScan, Scope},
+    request::{Answer, Request, Ticket},
+    step::{KeyspaceOp, Op, Output, Step},
+};
+
+use crate::{
+    harness::{Harness, Kind::*, Letter, WAITING},
+    keyspace::key_scan,
+    script::{self, key},
+};
+
+fn on_shard(slot: Slot, op: KeyspaceOp) -> Step {
+    let answered = !matches!(op, KeyspaceOp::Flush { .. });
+    Step { key: slot.some_key(), op: Op::Keyspace(op), position: 1, answered }
+}
+
+fn counting(harness: &mut Harness) -> Vec<Step> {
+    let shards = key_scan(harness, Scope::Count).shards;
+    shards.into_iter().map(|(slot, _)| on_shard(slot, KeyspaceOp::Count)).collect()
+}
+
+fn start_count(harness: &mut Harness) -> Ticket {
+    let steps = counting(harness);
+    harness.submit(Request::Read(steps))
+}
+
+fn sum(harness: &mut Harness, ticket: Ticket) -> i64 {
+    harness.wait(ticket);
+    let counts = harness.outputs(ticket);
+    let count = |word: &str| word.trim_matches(|it: char| !it.is_ascii_digit()).parse::<i64>();
+    counts.split(' ').map(|word| count(word).expect(&counts)).sum()
+}
+
+pub fn count(harness: &mut Harness) -> i64 {
+    let ticket = start_count(harness);
+    sum(harness, ticket)
+}
+
+fn scan_all(harness: &mut Harness) -> KeyScan {
+    key_scan(harness, Scope::Names { from: Cursor(0), count: 1000 })
+}
+
+fn flush(KeyScan { names, shards, .. }: KeyScan) -> Request {
+    let delete = |key| Step { key, op: Op::Delete { field: None }, position: 1, answered: false };
+    let flushes = shards.iter().map(|&(slot, since)| on_shard(slot, KeyspaceOp::Flush { since }));
+    let steps = names.into_iter().map(delete).chain(flushes).collect();
+    Request::Write { steps, idempotency_key: None }
+}
+
+/// Starts a read, and returns its first message to shard `e` instead of delivering it.
+fn hold_from_e(
+    harness: &mut Harness,
+    start: impl FnOnce(&mut Harness) -> Ticket,
+) -> (Ticket, Vec<Letter>) {
+    harness.delay(Read);
+    let ticket = start(harness);
+    let (held, rest): (Vec<_>, Vec<_>) =
+        harness.intercept(Read).into_iter().partition(|letter| letter.involves('e'));
+    harness.deliver(&rest);
+    (ticket, held)
+}
+
+/// Keys `d` and `e` expire together, in 100 ms.
+fn with_twins() -> Harness {
+    let mut harness = Harness::new();
+    let soon = harness.shard('d').clock.wall() + 100;
+    assert_eq!(harness.run(&format!("SET d 1, SET e 1, EXPIRE d {soon}, EXPIRE e {soon}")), "ok");
+    harness.pass(90);
+    harness
+}
+
+#[test]
+fn a_count_sees_a_key_once_though_it_moves_between_the_reads_of_two_shards() {
+    for (first, moved) in [("SET d 1", "DEL d, SET e 1"), ("SET e.x 1", "DEL e.x, SET d.x 1")] {
+        let mut harness = Harness::new();
+        assert_eq!(harness.run(first), "ok");
+        let (ticket, held) = hold_from_e(&mut harness, start_count);
+        assert_eq!(harness.run(moved), "ok");
+        harness.deliver(&held);
+        assert_eq!(sum(&mut harness, ticket), 4, "{moved}");
+    }
+}
+
+#[test]
+fn a_count_leaves_out_what_commits_between_its_second_passes() {
+    let mut harness = Harness::new();
+    harness.use_coordinator_ahead_by(5);
+    assert_eq!(harness.run("SET d 1"), "ok");
+    harness.use_coordinator_ahead_by(0);
+    let (ticket, first) = hold_from_e(&mut harness, start_count);
+    let (_, second) = hold_from_e(&mut harness, |harness| {
+        harness.deliver(&first);
+        ticket
+    });
+    assert_eq!(second.len(), 1, "the commit was above the first pass");
+    assert_eq!(harness.run("DEL d, SET e 1"), "ok");
+    harness.deliver(&second);
+    assert_eq!(sum(&mut harness, ticket), 4);
+}
+
+#[test]
+fn a_count_has_every_acknowledged_commit_whatever_the_clocks_say() {
+    let mut harness = Harness::new();
+    harness.use_coordinator_ahead_by(5);
+    harness.delay(Resolve);
+    assert_eq!(harness.run("SET a1 1, SET d 1, SET e.x 1"), "ok");
+    harness.use_coordinator_ahead_by(0);
+    assert_eq!(count(&mut harness), 6);
+    harness.allow(Resolve);
+}
+
+#[test]
+fn a_listing_finds_the_keys_that_were_created_after_its_scan_unless_those_are_forgotten() {
+    let mut harness = Harness::new();
+    let KeyScan { shards, .. } = scan_all(&mut harness);
+    assert_eq!([harness.run("SET d 1, SET e.x 1, SET f 1"), harness.run("DEL f")], ["ok", "ok"]);
+    let (from, until) = (Cursor(0), Cursor(Cursor::LIMIT));
+    let created = |&(slot, since)| on_shard(slot, KeyspaceOp::Created { since, from, until });
+    let read = Request::Read(shards.iter().map(created).collect());
+    let ticket = harness.submit(read.clone());
+    let Answer::Snapshot { outputs, .. } = harness.wait_for_answer(ticket) else { panic!() };
+    let names = outputs.iter().flat_map(|output| match output {
+        Output::Fields(pairs) => pairs.iter().map(|(name, _)| name.to_vec()),
+        other => panic!("{other:?}"),
+    });
+    assert_eq!(Vec::from_iter(names), [key("d").to_vec(), key("e").to_vec()]);
+
+    harness.fail_over('d');
+    let ticket = harness.submit(read);
+    assert!(harness.wait(ticket).contains("failed(outdated)"));
+}
+
+#[test]
+fn a_flush_deletes_the_keys_that_were_created_after_its_scan() {
+    let mut harness = Harness::new();
+    let request = flush(scan_all(&mut harness));
+    harness.delay(Resolve);
+    assert_eq!(harness.run("SET a 1, SET a1 1, SET d 1, SET e.x 1"), "ok");
+    let ticket = harness.submit(request);
+    harness.pass(20);
+    harness.allow(Resolve);
+    assert_eq!(harness.wait(ticket), "ok");
+    assert_eq!(count(&mut harness), 0);
+}
+
+#[test]
+fn a_flush_whose_shard_has_forgotten_what_it_created_starts_again() {
+    let mut harness = Harness::new();
+    let request = flush(scan_all(&mut harness));
+    assert_eq!(harness.run("SET d 1"), "ok");
+    harness.fail_over('d');
+    let ticket = harness.submit(request);
+    assert_eq!(harness.wait(ticket), "Outdated");
+    assert_eq!(count(&mut harness), 4);
+}
+
+#[test]
+fn no_key_is_created_under_a_flush_that_has_prepared_even_by_a_new_leader() {
+    for fails_over in [false, true] {
+        let mut harness = Harness::new();
+        let request = flush(scan_all(&mut harness));
+        harness.delay(Decide);
+        let ticket = harness.submit(request);
+        let decide = harness.intercept(Decide);
+        if fails_over {
+            harness.fail_over('d');
+        }
+        let creation = harness.send("SET d 1");
+        harness.pass(100);
+        assert_eq!(harness.answer(creation), WAITING);
+        harness.deliver(&decide);
+        assert_eq!([harness.wait(ticket), harness.wait(creation)], ["ok", "ok"]);
+        assert_eq!(count(&mut harness), 1);
+    }
+}
+
+#[test]
+fn a_flush_whose_coordinator_dies_has_no_effect_and_holds_nobody_for_long() {
+    let mut harness = Harness::new();
+    let request = flush(scan_all(&mut harness));
+    harness.delay(Decide);
+    harness.submit(request);
+    harness.intercept(Decide);
+    harness.kill_coordinator();
+    harness.pass(500);
+    assert_eq!(harness.run("SET d 1"), "ok");
+    assert_eq!(count(&mut harness), 4);
+}
+
+#[test]
+fn transactions_that_count_take_turns_and_see_their_own_writes() {
+    let mut harness = Harness::new();
+    harness.delay(Prepare);
+    let tickets = ["SET d 1", "SET e 1"].map(|line| {
+        let Request::Write { mut steps, .. } = script::request(line, Timestamp(0)) else {
+            panic!()
+        };
+        steps.extend(counting(&mut harness));
+        harness.submit(Request::Write { steps, idempotency_key: None })
+    });
+    // Each gets to some shards first.
+    let (some, others): (Vec<_>, Vec<_>) =
+        harness.intercept(Prepare).into_iter().partition(|letter| letter.involves('f'));
+    harness.deliver(&Vec::from_iter(some.into_iter().rev().chain(others)));
+    let mut counts = tickets.map(|ticket| sum(&mut harness, ticket));
+    counts.sort_unstable();
+    assert_eq!(counts, [4, 5]);
+}
+
+#[test]
+fn a_read_that_falls_between_two_expiries_sees_both() {
+    let mut harness = with_twins();
+    let (ticket, held) = hold_from_e(&mut harness, |harness| harness.send("GET d, GET e"));
+    harness.pass(20);
+    assert_eq!(harness.run("GET e"), "nil");
+    harness.deliver(&held);
+    assert_eq!(harness.wait(ticket), "nil nil");
+}
+
+#[test]
+fn a_read_waits_for_a_key_that_is_held_past_the_expiry_of_its_twin() {
+    let mut harness = with_twins();
+    let pending = harness.prepare("ADD a 1, IF d GE 1");
+    harness.pass(20);
+    assert_eq!([harness.run("GET e"), harness.run("GET d")], ["nil", "1"]);
+    let both = harness.send("GET d, GET e");
+    let counted = start_count(&mut harness);
+    harness.pass(20);
+    assert_eq!(harness.decide(&pending), "ok");
+    assert_eq!(harness.wait(both), "nil nil");
+    assert_eq!(sum(&mut harness, counted), 3);
+}
+
+#[test]
+fn a_transaction_does_not_find_one_key_there_and_its_twin_gone() {
+    let mut harness = Harness::new();
+    let soon = harness.shard('d').clock.wall() + 100;
+    assert_eq!(harness.run(&format!("SET d 1, EXPIRE d {soon}, EXPIRE a {soon}")), "ok");
+    harness.pass(90);
+    let pending = harness.prepare("SET a1 1, GET a, GET d");
+    harness.pass(20);
+    harness.decide(&pending);
+    harness.wait(pending.ticket);
+    assert_eq!(harness.outputs(pending.ticket), "nil nil");
+}
+
+#[test]
+fn a_count_that_falls_between_two_expiries_sees_both() {
+    let mut harness = with_twins();
+    let (ticket, held) = hold_from_e(&mut harness, start_count);
+    harness.pass(20);
+    assert_eq!(harness.run("GET e"), "nil");
+    harness.deliver(&held);
+    assert_eq!(sum(&mut harness, ticket), 3);
+}
+
+#[test]
+fn a_pin_that_falls_between_two_expiries_has_both() {
+    let mut harness = with_twins();
+    // Shard `e` reports its clock only once it has deleted another key, and `d` before the twins are due.
+    let soon = harness.shard('e').clock.wall() + 1;
+    assert_eq!(harness.run(&format!("SET e1 1, EXPIRE e1 {soon}")), "ok");
+    harness.shard('e').stalls.loads = true;
+    harness.pass(5);
+    let ticket = harness.send("PIN");
+    harness.pass(20);
+    assert_eq!(harness.run("GET e"), "nil");
+    harness.shard('e').stalls.loads = false;
+    assert_eq!(harness.wait(ticket), "pinned");
+    assert_eq!(harness.run("PINNED GET d, GET e"), "nil nil");
+    let pin = harness.last_pin().expect("it is pinned");
+    let ticket = harness.submit(Request::KeyScanPinned(pin, Scope::Count));
+    assert!(matches!(harness.wait_for_answer(ticket), Answer::KeyScan(KeyScan { others: 3, .. })));
+    harness.run("UNPIN");
+}
