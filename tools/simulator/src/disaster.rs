@@ -340,6 +340,8 @@ impl Disaster<'_> {
         if are_fenced {
             let stays = self.lost.iter().find(|&&machine| has_lost_node(self.run, machine));
             ensure!(stays.is_none(), MinorityRefuses, "m{stays:?} runs although it was fenced");
+            // No listing was carried out, so nothing may have been lost.
+            self.reports.clear();
             return self.crash_survivors();
         }
 

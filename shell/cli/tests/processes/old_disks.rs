@@ -75,14 +75,14 @@ fn a_rolled_back_disk_waits_and_if_it_is_trusted_the_lost_writes_are_kept() {
     assert_eq!(nodes.try_get(1, &keys().collect::<Vec<_>>()), None);
 
     nodes.trust_disk(2);
-    nodes.write(1, "another history");
+    nodes.write(1, "another-history");
     nodes.signal(0, Signal::CONT);
     nodes.await_log(0, "FENCED");
     for _start in 0..2 {
         await_lost_writes(&nodes, 0);
         eventually("the metric", || (metric(&nodes, 0, "set_aside_files")? > 0).then_some(()));
         assert_eq!(eventually("the metric", || metric(&nodes, 1, "set_aside_files")), 0);
-        nodes.expect(0, "another history");
+        nodes.expect(0, "another-history");
         nodes.stop(&[0], Signal::TERM);
         nodes.start(&[0]);
     }
@@ -117,7 +117,7 @@ fn lose_writes_of_a_killed_node(flags: &str) -> Nodes {
     nodes.start(&[1, 2]);
     nodes.await_advice_to_trust(2);
     nodes.trust_disk(2);
-    nodes.write(1, "another history");
+    nodes.write(1, "another-history");
     nodes
 }
 

@@ -125,7 +125,8 @@ fn a_copy_of_part_of_a_cluster_decommissions_the_missing_node_and_not_its_origin
     nodes.start(&[3, 4]);
     nodes.expect(3, "gold");
     nodes.start(&[5]);
-    nodes.await_status(3, "a fourth node", |it| it["nodes"].as_array().unwrap().len() == 4);
+    // The missing node has been fenced, so it is not listed.
+    nodes.await_healthy(3, &COPY);
     output_of(decommission(&nodes, 3, 2));
     nodes.await_healthy(3, &COPY);
     assert_eq!(nodes.await_healthy(2, &ALL), original);

@@ -14,6 +14,7 @@ use crate::{
     promise::{Promise, Verdict, Violation},
     rng::{millis, seconds},
     run::{Action, Run},
+    setup::client_address,
     trace::say,
 };
 
@@ -208,15 +209,15 @@ impl Run {
 
     /// Runs `tallyport trust-disk`, and returns whether any replica was waiting for it.
     pub fn trust_disk(&mut self, machine: usize) -> Result<bool, Violation> {
+        let answer = self.await_trust(machine)?;
+        Ok(matches!(answer, Some(AdminAnswer::DiskTrusted { replicas: 1.., .. })))
+    }
+
+    fn await_trust(&mut self, machine: usize) -> Result<Option<AdminAnswer>, Violation> {
         for _ in 0..MAX_POLLS {
             match self.ask(machine, trust_request())? {
                 Some(AdminAnswer::Waiting(_)) => self.pass(millis(100))?,
-                answer => {
-                    return Ok(matches!(
-                        answer,
-                        Some(AdminAnswer::DiskTrusted { replicas: 1.., .. })
-                    ));
-                }
+                answer => return Ok(answer),
             }
         }
         Err(Promise::Recovers.broken(format!("trust-disk on m{machine} does not end")))
@@ -229,7 +230,7 @@ impl Run {
     }
 
     /// Does what `status` says for a replica that waits for one whose disk is gone or stopped, or
-    /// that is its group's only voter. After anything else, the cluster must recover by itself.
+    /// that is its group's only voter, and then what the command says. After anything else, the cluster must recover by itself.
     pub fn trust_waiting_disks(&mut self) -> Verdict {
         let mut running = self.cluster.running();
         // A member that has yet to hear of the map lists no nodes.
@@ -251,12 +252,17 @@ impl Run {
             let name = format!("{:?}", run.cluster.machines[machine].node);
             waiting.contains(&name) && !run.old_disks.contains(&machine)
         };
-        for machine in self.cluster.running() {
+        let mut advice = String::new();
+        for machine in [self.cluster.running(), self.cluster.running()].concat() {
+            let is_advised = advice.contains(&client_address(machine));
             if is_candidate(self, machine)
-                && self.waits_in_vain(machine)
-                && self.trust_disk(machine)?
+                && (is_advised || self.waits_in_vain(machine))
+                && let Some(AdminAnswer::DiskTrusted { replicas: 1.., awaits, .. }) =
+                    self.await_trust(machine)?
             {
                 tallyport_model::coverage::reached("an operator trusts a disk");
+                let Some(awaits) = awaits else { break };
+                advice = awaits;
             }
         }
         Ok(())
