@@ -70,9 +70,17 @@ pub(super) fn choose(
                     is_trusted(it, poll)
                 }))
     };
-    // The choice depends only on who is alive, so that rival runs choose the same founder for the map.
+    // The choice depends only on the nodes' reports, so that rival runs choose the same founder for the
+    // map. That is its group's only voter at first, so its disk should not be about to be replaced.
+    let is_unsound = |node| {
+        poll.report(node).is_none_or(|report| {
+            report.disk_damaged
+                || report.replicas.iter().any(|it| it.doubt >= Some(DiskDoubt::Moved))
+        })
+    };
     let mut initial_voters = poll.live_nodes();
-    initial_voters.sort_by_key(|node| (map.members[node].role != Role::Active, *node));
+    initial_voters
+        .sort_by_key(|&node| (map.members[&node].role != Role::Active, is_unsound(node), node));
 
     let refounds_map = has_lost_majority(GroupId::MAP);
     let mut planned = BTreeMap::new();

@@ -288,6 +288,21 @@ fn shards_that_wait_for_the_map_do_not_keep_its_disks_from_being_trusted() {
 }
 
 #[test]
+fn a_disk_that_is_known_to_be_old_does_not_found_the_new_group_for_the_map() {
+    for (old, sound) in [(1, 2), (2, 1)] {
+        let mut run = cluster(3);
+        run.pass(seconds(5)).unwrap();
+        [0, old].into_iter().for_each(|machine| run.cluster.crash(machine));
+        run.cluster.machines[old].disk.last_marks.values_mut().for_each(|it| it.sync_seq += 9);
+        run.cluster.start(old);
+        run.pass(seconds(3)).unwrap();
+        assert!(run.trust_disk(old).unwrap());
+        let rebuild = run.cluster.map.as_ref().unwrap().groups[&GroupId::MAP].rebuild.clone();
+        assert_eq!(rebuild.unwrap().source.node(), run.cluster.machines[sound].node);
+    }
+}
+
+#[test]
 fn the_feed_goes_on_after_a_disk_was_rightly_trusted() {
     let mut run = cluster(3);
     run.enable_history().unwrap();
