@@ -16,7 +16,7 @@ use bytes::Bytes;
 pub use history::{HistoryId, Lineage};
 pub use map::{Assignment, Delta, Member, Profile, Role, ShardMap};
 use serde::{Deserialize, Serialize};
-pub use topology::{Redirect, Topology};
+pub use topology::Topology;
 
 use crate::{
     ClusterId, GroupId, NodeId, ReplicaId,

@@ -50,6 +50,40 @@ fn a_group_can_be_rebuilt_in_any_generation() {
 }
 
 #[test]
+fn forcing_may_be_repeated_across_a_crash_at_any_moment() {
+    for millis in (0..60).step_by(2).chain([300, 1000]) {
+        let mut harness = Harness::new();
+        harness.write(30);
+        harness.run(10);
+        harness.kill(0);
+        harness.kill(1);
+        force(&mut harness, 2);
+        harness.run(millis);
+        harness.restart(2);
+        force(&mut harness, 2);
+        harness.within(2000, |harness| harness.leader() == Some(2));
+        let term = harness.report(2).term;
+        force(&mut harness, 2);
+        harness.write(1);
+        assert_eq!(harness.report(2).term, term);
+    }
+}
+
+#[test]
+fn a_group_can_be_forced_at_any_step_of_a_move() {
+    for millis in (0..1500).step_by(25) {
+        let mut harness = Harness::new();
+        harness.write(3);
+        harness.set_target(&[0, 3, 4], None);
+        harness.run(millis);
+        (1..5).for_each(|node| harness.kill(node));
+        force(&mut harness, 0);
+        harness.within(2000, |harness| harness.report(0).term > TERM && harness.is_settled());
+        harness.write(1);
+    }
+}
+
+#[test]
 fn a_survivor_whose_files_look_restored_can_be_forced() {
     let mut harness = Harness::new();
     harness.write(3);

@@ -1,7 +1,7 @@
 //! Whether a connection's input may still be what its client sent while the node stood still.
 //!
 //! A socket holds one window. Any amount more may have waited behind that, in the client's kernel, and
-//! may take any time to arrive. So no count of bytes or of seconds ends a backlog. It ends only on
+//! may take any time to arrive. So a backlog ends early only on
 //! evidence that the client's kernel has had nothing left to send, of which there are two kinds.
 //!
 //! - All that had gathered in the socket was far less than its window, so nothing was held back.
@@ -10,12 +10,14 @@
 //!
 //! How the input is cut up is no evidence, since a proxy may hand on a backlog one command at a time.
 //! Nor is a connection that gives none ever closed, since its client might then repeat its writes.
+//! Its backlog [expires](Backlog::has_expired) instead. What comes later still is like any write that the
+//! network has delayed.
 
 use std::time::Duration;
 
 use tallyport_redis::{
     Session,
-    limits::{BUFFER_BYTES, MAX_IN_FLIGHT_BYTES},
+    limits::{BUFFER_BYTES, MAX_IN_FLIGHT_BYTES, MAX_REQUEST_BYTES},
 };
 
 use crate::net::socket::Inflow;
@@ -23,9 +25,11 @@ use crate::net::socket::Inflow;
 /// How often a socket that has a backlog is looked at, to see whether it is still empty.
 pub(super) const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 /// So many looks span a second. They are counted, and not timed, since the node may stand still again.
-const QUIET_LOOKS: u8 = 5;
+pub(super) const QUIET_LOOKS: u8 = 5;
 /// All replies may be withheld for so many looks after a standstill, which leaves them in time.
 const WITHHOLDING_LOOKS: u8 = 8;
+/// A backlog expires after so many, which is nine seconds. A megabyte takes eight on a link of 1 Mbit/s.
+const EXPIRY_LOOKS: u8 = 36;
 
 /// An *arrival* is what is read between two moments at which the socket is empty.
 #[derive(Default)]
@@ -36,6 +40,8 @@ pub(super) struct Backlog {
     is_first: bool,
     looks: u8,
     quiet_looks: u8,
+    /// How many bytes the socket had received when its time ran out.
+    received_by_expiry: Option<u64>,
 }
 
 impl Backlog {
@@ -47,6 +53,9 @@ impl Backlog {
     /// Takes a look at the socket, which has received so many bytes in all.
     pub fn note_look(&mut self, received: u64, has_input: bool) {
         self.looks = self.looks.saturating_add(1);
+        if self.looks == EXPIRY_LOOKS {
+            self.received_by_expiry = Some(received);
+        }
         let is_quiet = received == self.received && !has_input;
         self.quiet_looks = if is_quiet { self.quiet_looks.saturating_add(1) } else { 0 };
     }
@@ -62,14 +71,19 @@ impl Backlog {
     pub fn withheld_bytes(&self, session: &Session, output_limit: usize) -> usize {
         let bytes = session.output().len();
         // A session that is closing is read no more, so its socket may never be found empty.
-        // One that is redirected does not begin to close until its output has been sent.
-        if !session.has_refused_stale_input() || session.is_closing() || session.is_redirected() {
+        if !session.has_refused_stale_input() || session.is_closing() {
             0
         } else if self.looks < WITHHOLDING_LOOKS && bytes < output_limit {
             bytes
         } else {
             usize::from(session.is_between_commands() && !session.is_waiting())
         }
+    }
+
+    /// Whether its time has run out, and all that the socket held by then has been read.
+    pub fn has_expired(&self, received: u64, has_input: impl FnOnce() -> bool) -> bool {
+        self.received_by_expiry
+            .is_some_and(|then| received - then > MAX_REQUEST_BYTES as u64 || !has_input())
     }
 
     /// Says whether the backlog has ended. The socket is empty, and has received so many bytes in all.
@@ -96,8 +110,7 @@ impl Backlog {
 
 #[cfg(test)]
 mod tests {
-    use tallyport_model::{Instant, placement::Redirect};
-    use tallyport_redis::{Call, Response};
+    use tallyport_model::Instant;
 
     use super::*;
 
@@ -161,31 +174,6 @@ mod tests {
         (0..100).for_each(|_| backlog.note_look(100_000, false));
         assert!(!backlog.has_ended(100_000, &session, inflow));
         assert!(backlog.has_ended(100_000, &session, || INFLOW));
-    }
-
-    #[test]
-    fn nothing_is_withheld_from_a_client_that_has_been_redirected() {
-        let (backlog, mut session) =
-            (Backlog::new(0, false), Session::new(1).in_cluster_mode(true));
-        for second in 0..10 {
-            let now = Instant(0) + Duration::from_secs(second);
-            session.receive(if second == 0 { b"SET k v\r\n" } else { b"GET k\r\n" }, now);
-            session.mark_input_stale(now);
-            while let Some((id, call)) = session.poll(now) {
-                let response = match call {
-                    Call::Redirect(_) => {
-                        Response::Redirect(Some(Redirect { address: "a:1".into() }))
-                    }
-                    _ => Response::Refused("UNAVAILABLE".into()),
-                };
-                session.respond(id, response);
-            }
-            assert_eq!(
-                backlog.withheld_bytes(&session, BUFFER_BYTES) == 0,
-                second >= 8,
-                "{second}"
-            );
-        }
     }
 
     #[test]
