@@ -585,9 +585,10 @@ impl Disaster<'_> {
         groups.map(|assignment| assignment.generation).collect()
     }
 
+    /// How many rebuilds `recover` has made. A node that prefers availability makes the others.
     fn rebuilds(&self) -> usize {
         let groups = self.run.cluster.map.iter().flat_map(|map| map.groups.values());
-        groups.filter(|assignment| assignment.rebuild.is_some()).count()
+        groups.flat_map(|assignment| &assignment.rebuild).filter(|it| !it.is_vouched_for()).count()
     }
 }
 
