@@ -37,7 +37,7 @@ The request goes through the log's own queue, so the copy is durable before the 
 
 Entries that hold only a shard's bookkeeping make no file. Nor do those of the shard map, since a node's own copy of a lost map is merged.
 
-**The tests.** [`forks.rs`](../../../tools/simulator/src/scenarios/forks.rs) loses an acknowledged write in each way, and requires its key and value in the text, and a whole cluster with no operator. In every seed, the simulated disk also refuses to overwrite an entry beyond a fork that it has not set aside.
+**The tests.** `forks.rs`, which went when [fencing](../../decisions/fencing.md) replaced forks, loses an acknowledged write in each way, and requires its key and value in the text, and a whole cluster with no operator. In every seed, the simulated disk also refuses to overwrite an entry beyond a fork that it has not set aside.
 `entries_that_a_fork_leaves_out_are_set_aside_before_the_same_write_destroys_them` tests the real disk. The mutants are `set_aside_append`, `set_aside_snapshot`, `set_aside_first`, `set_aside_deletion` and `set_aside_forgotten`.
 The script used to accept only the key or the word `DIVERGED`. It now also accepts a file on the witness with that key and its value, if `status` names that node and is healthy, both before and after the witness restarts. The two scripts that share its code still require `DIVERGED`.
 

@@ -90,8 +90,8 @@ pub struct Args {
     /// when the process ends [default: /dev/shm/tallyport-UID]
     #[arg(long, value_name = "DIR", value_parser = values::directory())]
     run_dir: Option<PathBuf>,
-    /// After a reboot or a move, do not wait for a missing replica to confirm that this disk is
-    /// current. If it was restored or copied, acknowledged writes can be lost
+    /// After a reboot or a move, run `tallyport trust-disk` on this node if it has to wait, which
+    /// fences the absent nodes. If the disk was restored or copied, acknowledged writes can be lost
     #[arg(long)]
     prefer_availability: bool,
     /// If only some of a cluster's nodes were moved or copied to new addresses, make them a cluster

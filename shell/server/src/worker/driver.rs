@@ -370,8 +370,13 @@ impl Driver {
                     given = true;
                     continue;
                 }
-                Call::Admin { verb, arguments } => {
-                    match admin_commands::parse(&verb, &arguments, self.clients.users_edition()) {
+                Call::Admin { verb, arguments, user } => {
+                    let sender = admin_commands::Sender::new(
+                        &self.dispatcher.node,
+                        &user,
+                        self.clients.users_edition(),
+                    );
+                    match admin_commands::parse(&verb, &arguments, sender) {
                         Ok(request) => {
                             self.dispatcher.for_siblings[0]
                                 .push(Mail::Input(Input::Admin(ticket, request)));
@@ -470,11 +475,11 @@ impl Dispatcher {
             Effect::Users(users) => self.node.authenticator.update(&users),
             Effect::Dispose(garbage) => self.node.disposer.dispose(garbage),
             Effect::Event(event) => self.node.acceptor.send(Notice::Event(event)),
-            Effect::CompareQuarantined(id, forks) => {
-                self.node.acceptor.send(Notice::CompareQuarantined(id, forks))
+            Effect::CompareQuarantined(id, cuts) => {
+                self.node.acceptor.send(Notice::CompareQuarantined(id, cuts))
             }
-            Effect::DeleteQuarantined(id, forks) => {
-                self.node.acceptor.send(Notice::DeleteQuarantined(id, forks))
+            Effect::DeleteQuarantined(id, cuts) => {
+                self.node.acceptor.send(Notice::DeleteQuarantined(id, cuts))
             }
             Effect::Delivered(_) => unreachable!("no echo was asked for"),
             Effect::Stop(stop) => self.node.acceptor.send(Notice::Stop(stop)),
