@@ -17,7 +17,7 @@ use super::LinkError;
 
 const MAGIC: [u8; 2] = *b"TP";
 /// Rises whenever older nodes could misread what newer ones send.
-pub const FORMAT: u16 = 16;
+pub const FORMAT: u16 = 17;
 const HEADER_BYTES: usize = 24;
 /// The largest payload. A frame that is nearly full has room for any message that is not large.
 pub const MAX_PAYLOAD: usize = 1 << 20;
