@@ -50,10 +50,9 @@ use std::{
     iter::repeat_n,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     thread::{self, JoinHandle},
-    time::Duration,
 };
 
 use crossbeam_channel::{Sender, unbounded};
@@ -135,8 +134,7 @@ struct Shared {
     untaken_history: history_reader::Untaken,
     /// How many files of entries were set aside, when the maintenance thread last looked.
     set_aside_files: AtomicUsize,
-    /// How many requests to set entries aside have yet to be carried out.
-    owed_copies: AtomicUsize,
+    holds_lost_writes: AtomicBool,
     /// An error says why there is none.
     evidence: std::io::Result<EvidenceFile>,
     /// This field is last, so that the lock is held until all else is closed.
@@ -276,10 +274,6 @@ impl Disk {
         use engine::Job;
         let job = match work {
             DiskOp::Append(append) => return writes.push(log::Job::Append(requester, append)),
-            DiskOp::SetAside(forks) => {
-                self.shared.owed_copies.fetch_add(1, Relaxed);
-                return writes.push(log::Job::SetAside(requester.group, forks));
-            }
             DiskOp::Load { load, query } if history_reader::serves(&query) => {
                 return self.history_reads.push((requester, reader::Job::Load { load, query }));
             }
@@ -346,20 +340,6 @@ impl Disk {
         self.shared.evidence.as_ref().map_or(Ok(()), EvidenceFile::remove)
     }
 
-    /// Waits until all that was to be [set aside](DiskOp::SetAside) has been, or says why it cannot be.
-    /// It is for a disk that is about to close, since no write waits for room afterwards.
-    pub fn finish_setting_aside(&self) -> Result<(), String> {
-        self.shared.space.stop_waiting();
-        loop {
-            let health = self.shared.notifier.check();
-            if self.shared.owed_copies.load(Relaxed) == 0 {
-                return Ok(());
-            }
-            health.map_err(|error| error.to_string())?;
-            thread::sleep(Duration::from_millis(10));
-        }
-    }
-
     /// Measures the disk for placement. The log's budget counts as used, since it soon will be.
     pub fn space_usage(&self) -> DiskUsage {
         let Shared { config, log, engine, space, .. } = &*self.shared;
@@ -367,7 +347,14 @@ impl Disk {
         let sizes = engine.shard_sizes().into_iter().map(|(shard, size)| (shard, rounded(size)));
         let shortfall = space.shortfall().next_multiple_of(1 << 16);
         let set_aside_files = self.shared.set_aside_files.load(Relaxed);
-        DiskUsage { room: rounded(room), shortfall, sizes: sizes.collect(), set_aside_files }
+        let holds_lost_writes = self.shared.holds_lost_writes.load(Relaxed);
+        DiskUsage {
+            room: rounded(room),
+            shortfall,
+            sizes: sizes.collect(),
+            set_aside_files,
+            holds_lost_writes,
+        }
     }
 
     /// Measures the disk for the metrics.

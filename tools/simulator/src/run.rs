@@ -612,7 +612,7 @@ impl Run {
                     self.inject(fault, victim);
                 }
             }
-            Notice::Exited(machine, Stop::Duplicate | Stop::Replaceable(_)) => {
+            Notice::Exited(machine, Stop::Duplicate | Stop::Replaceable(_) | Stop::Fenced(_)) => {
                 self.has_lost_disk = true;
                 self.wipe_given_up_disk(machine);
             }
@@ -623,7 +623,7 @@ impl Run {
                 self.retire(machine);
             }
             // Only a disaster declares nodes lost, and it checks that they stay down.
-            Notice::Exited(_, Stop::DeclaredLost) => {}
+            Notice::Exited(_, Stop::DeclaredLost | Stop::OtherHistory) => {}
             Notice::Exited(machine, _) => self.cluster.start(machine),
         }
         Ok(())

@@ -11,11 +11,19 @@ use tallyport_node::ReplicaState;
 
 use crate::{
     fault_kinds::{Duplicate, Fault, Repair},
-    promise::{Verdict, Violation},
+    promise::{Promise, Verdict, Violation},
     rng::{millis, seconds},
     run::{Action, Run},
+    setup::client_address,
     trace::say,
 };
+
+/// Far longer than `trust-disk` takes.
+const MAX_POLLS: usize = 600;
+
+pub fn trust_request() -> AdminRequest {
+    AdminRequest::TrustDisk { user: "operator".into() }
+}
 
 impl Run {
     pub fn copy_disk(&mut self, index: usize) {
@@ -193,12 +201,26 @@ impl Run {
         say!(self.cluster, "== m{machine}'s disk will be trusted while m{away} is away");
         self.cut(seconds(6), |from, to| (from == away) != (to == away));
         self.pass(seconds(4))?;
-        if let Some(AdminAnswer::DiskTrusted { replicas: 1.. }) =
-            self.ask(machine, AdminRequest::TrustDisk)?
-        {
+        if self.trust_disk(machine)? {
             tallyport_model::coverage::reached("an operator trusts a disk that has moved");
         }
         self.pass(seconds(2))
+    }
+
+    /// Runs `tallyport trust-disk`, and returns whether any replica was waiting for it.
+    pub fn trust_disk(&mut self, machine: usize) -> Result<bool, Violation> {
+        let answer = self.await_trust(machine)?;
+        Ok(matches!(answer, Some(AdminAnswer::DiskTrusted { replicas: 1.., .. })))
+    }
+
+    fn await_trust(&mut self, machine: usize) -> Result<Option<AdminAnswer>, Violation> {
+        for _ in 0..MAX_POLLS {
+            match self.ask(machine, trust_request())? {
+                Some(AdminAnswer::Waiting(_)) => self.pass(millis(100))?,
+                answer => return Ok(answer),
+            }
+        }
+        Err(Promise::Recovers.broken(format!("trust-disk on m{machine} does not end")))
     }
 
     fn any_other_than(&mut self, excluded: &[usize]) -> usize {
@@ -208,7 +230,7 @@ impl Run {
     }
 
     /// Does what `status` says for a replica that waits for one whose disk is gone or stopped, or
-    /// that is its group's only voter. After anything else, the cluster must recover by itself.
+    /// that is its group's only voter, and then what the command says. After anything else, the cluster must recover by itself.
     pub fn trust_waiting_disks(&mut self) -> Verdict {
         let mut running = self.cluster.running();
         // A member that has yet to hear of the map lists no nodes.
@@ -230,19 +252,17 @@ impl Run {
             let name = format!("{:?}", run.cluster.machines[machine].node);
             waiting.contains(&name) && !run.old_disks.contains(&machine)
         };
-        // A trust covers a node's learners too, and would hide one that fails to recover by itself.
-        // So they are passed over only if no node could be trusted otherwise.
-        let is_crossed = !self
-            .cluster
-            .running()
-            .into_iter()
-            .any(|machine| is_candidate(self, machine) && self.waits_in_vain(machine, false));
-        for machine in self.cluster.running() {
-            if is_candidate(self, machine) && self.waits_in_vain(machine, is_crossed) {
-                let answer = self.ask(machine, AdminRequest::TrustDisk)?;
-                if let Some(AdminAnswer::DiskTrusted { replicas: 1.. }) = answer {
-                    tallyport_model::coverage::reached("an operator trusts a disk");
-                }
+        let mut advice = String::new();
+        for machine in [self.cluster.running(), self.cluster.running()].concat() {
+            let is_advised = advice.contains(&client_address(machine));
+            if is_candidate(self, machine)
+                && (is_advised || self.waits_in_vain(machine))
+                && let Some(AdminAnswer::DiskTrusted { replicas: 1.., awaits, .. }) =
+                    self.await_trust(machine)?
+            {
+                tallyport_model::coverage::reached("an operator trusts a disk");
+                let Some(awaits) = awaits else { break };
+                advice = awaits;
             }
         }
         Ok(())
@@ -250,7 +270,7 @@ impl Run {
 
     /// Whether each replica that waits on this machine is its group's only voter, or has a fellow voter
     /// that is still in the map, and that a fault has destroyed, stopped or rolled back.
-    fn waits_in_vain(&self, machine: usize, passes_over_learners: bool) -> bool {
+    fn waits_in_vain(&self, machine: usize) -> bool {
         let replicas_on = |machine: usize| {
             let threads = self.cluster.machines[machine].process.iter().flat_map(|it| &it.threads);
             threads.flat_map(|thread| thread.worker.report().replicas)
@@ -276,8 +296,7 @@ impl Run {
                 Some(&rows?.applied.as_ref()?.membership.voters)
             };
             let Some(&[voter]) = voters_on(machine).map(Vec::as_slice) else { return false };
-            passes_over_learners
-                && voter != it.replica
+            voter != it.replica
                 && witnesses.iter().any(|other| {
                     (other.group, other.replica, other.participation)
                         == (it.group, voter, Participation::Waiting)
