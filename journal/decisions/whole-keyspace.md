@@ -48,3 +48,21 @@ A new leader supposes that anything that is due may have expired, so nothing mor
 A count waits until the overdue keys have been deleted, so a million keys that expire at once hold `DBSIZE` up for as long as that takes.
 
 **What went wrong.** A read whose key was held by an intent past its time went round between the coordinator and the shard without a pause. The scenario for it found that, and the read now waits at the shard.
+
+The simulator found two more. A prepared count keeps its shard's keys from expiring, and a read saw them after their time. It now waits. And when several clocks were hours apart, one leader reported a time as passed
+that another would not reach for hours, so reads of both waited for ever. A time that is over ten seconds off by a leader's own reckoning now tears nothing.
+
+## Measurements
+
+On three nodes of one busy machine, `DBSIZE` took 0.2 ms with 2,000,000 keys, and `RANDOMKEY` 3 ms. With 50,000 keys, `KEYS` and `FLUSHALL` each took 0.2 to 0.3 s.
+
+Each rule was taken out in turn. A scenario caught every one, and so many of 200 seeds failed:
+
+| rule | seeds | rule | seeds |
+|---|--:|---|--:|
+| `count_rewinds` | 11 | `gate_is_inherited` | 0 |
+| `count_awaits_intents` | 5 | `gate_drains` | 2 |
+| `count_is_fresh` | 0 | `read_sees_whole_expiry` | 5 |
+| `listing_adds_created` | 20 | `commit_sees_whole_expiry` | 5 |
+| `flush_is_checked` | 1 | `pin_sees_whole_expiry` | 8 |
+| `gate_refuses` | 5 | | |

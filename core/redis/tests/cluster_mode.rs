@@ -105,7 +105,7 @@ fn cluster_describes_each_shard_with_its_leader_first() {
     let (first, second) = ("*4 $4 host :1 $40 n1 *0", "*4 $4 host :2 $40 n2 *0");
     assert_eq!(
         send("CLUSTER SLOTS"),
-        format!("*2 *4 :0 :8191 {second} {first} *4 :8192 :16383 {first} {second}")
+        format!("*2 *3 :0 :8191 {second} *4 :8192 :16383 {first} {second}")
     );
     assert!(send("CLUSTER NODES").contains(
         " n1 host:1@0 myself,master - 0 0 7 connected 8192-16383\nn2 host:2@0 master - 0 0 7 connected 0-8191"

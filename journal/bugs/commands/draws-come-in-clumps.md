@@ -13,6 +13,6 @@ the seed and the contents, so an intent's replay pops the same members. `SPOP` s
 **What it costs.** A member takes about five seeks and twenty rows, where a whole request took one seek. A request that would load as much as the collection holds loads it whole.
 
 **What is left.** A draw of more than 4,096 from more than 131,072 takes 4,096 short runs, to bound its loads. `RANDOMKEY` cannot tell how many keys share a slot, so it slights those of a crowded hash tag.
-Both need counts by range, which every write would have to keep up.
+Both are open (`large_draws_clump.py` and `randomkey_slights_tags.py`), and need counts by range, which every write would have to keep up.
 
 **What else was considered.** The first row after a random place costs one seek, but is as likely as its gap is wide, and gaps vary a thousandfold.

@@ -3,12 +3,12 @@
 //! In Redis a node is either a master or one master's replica. Here each node leads some shards and
 //! follows others, so `SLOTS` and `SHARDS` give it both roles, and `NODES` calls every node a master.
 //!
-//! Clients differ in which nodes they then take for masters, but all take the leader of slot 0 for one.
-//! So when they ask each master for its keys, that node answers for all, and the others have none.
+//! When a client asks each master for its keys, the leader of slot 0 answers for all, and the others have
+//! none. Every client must take every leader for a master, so that its map still serves when that one changes.
 
 use std::{collections::BTreeMap, fmt::Write};
 
-use tallyport_model::{GroupId, HashMap, NodeId, Slot, placement::Topology};
+use tallyport_model::{GroupId, HashMap, HashSet, NodeId, Slot, placement::Topology};
 
 use super::command::{Command, Keys, Run::Alone, subcommand};
 use crate::{
@@ -87,9 +87,12 @@ fn slots(topology: &Topology, replies: &mut Replies) {
         replies.map(0);
     });
     replies.array(topology.leaders.len());
+    // redis-py gives a node the role in which it is first named, and asks only masters for their keys.
+    let mut unnamed: HashSet<_> = topology.leaders.iter().copied().collect();
     let mut nodes = Vec::new();
     for (shard, first, last) in ranges(topology) {
-        nodes.extend(entries.of(topology, shard));
+        unnamed.remove(&topology.leaders[usize::from(shard.0)]);
+        nodes.extend(entries.of(topology, shard, |node| !unnamed.contains(&node)));
         replies.array(2 + nodes.len());
         replies.integer(first.into());
         replies.integer(last.into());
@@ -113,7 +116,7 @@ fn shards(topology: &Topology, replies: &mut Replies) {
     replies.array(topology.leaders.len());
     let mut nodes = Vec::new();
     for (shard, first, last) in ranges(topology) {
-        nodes.extend(entries.of(topology, shard));
+        nodes.extend(entries.of(topology, shard, |_| true));
         replies.map(2);
         replies.bulk("slots");
         replies.array(2);
@@ -146,10 +149,19 @@ impl NodeEntries {
         NodeEntries(entries.collect())
     }
 
-    /// The entries of a shard's leader and then of its followers.
-    fn of(&self, topology: &Topology, shard: GroupId) -> impl Iterator<Item = &[u8]> {
+    /// The entries of a shard's leader and then of those of its followers that are to be named.
+    fn of(
+        &self,
+        topology: &Topology,
+        shard: GroupId,
+        is_named: impl Fn(NodeId) -> bool,
+    ) -> impl Iterator<Item = &[u8]> {
         let leader = topology.leaders[usize::from(shard.0)];
-        let followers = topology.map.nodes_of(shard).into_iter().filter(move |&it| it != leader);
+        let followers = topology
+            .map
+            .nodes_of(shard)
+            .into_iter()
+            .filter(move |&it| it != leader && is_named(it));
         let nodes = std::iter::once(leader).chain(followers);
         nodes.filter_map(move |node| Some(&*self.0.get(&node)?[usize::from(node != leader)]))
     }

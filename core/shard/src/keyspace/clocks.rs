@@ -19,6 +19,9 @@ use crate::{
 /// How often the clocks are read while a request waits for them.
 const CLOCK_INTERVAL: Duration = Duration::from_millis(4);
 
+/// No request lives this long.
+const HORIZON_MILLIS: UnixMillis = 10_000;
+
 /// What is known of the wall time at which a request came.
 ///
 /// A machine that was suspended with its clocks stopped goes by the old time. But the answers to a
@@ -207,6 +210,12 @@ impl AwaitingClocks {
 pub fn latest_passed(clock: &Clock) -> UnixMillis {
     let now = if clock.is_time_sure() { clock.wall() } else { clock.wall_earliest() };
     now.max(clock.wall_reached()) - 1
+}
+
+/// Whether this time cannot come while a request lives. Another leader takes it to have passed only if
+/// several clocks are wrong, and to wait for it then would stop requests for as long as they are.
+pub fn is_far_off(time: UnixMillis, clock: &Clock) -> bool {
+    time > clock.wall_limit().saturating_add(HORIZON_MILLIS)
 }
 
 pub fn expiry_times<'a>(plan: &'a Plan, cache: &'a Cache) -> impl Iterator<Item = UnixMillis> + 'a {

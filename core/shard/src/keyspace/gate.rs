@@ -57,6 +57,12 @@ impl Gate {
         self.0.iter().any(|keeper| intents.contains(&keeper.owner.attempt))
     }
 
+    /// What a write is told while it is closed.
+    pub fn refusal(&self, intents: &Intents) -> Refusal {
+        let mut held = self.0.iter().filter_map(|keeper| intents.get(&keeper.owner.attempt));
+        if held.any(is_stuck) { Refusal::Blocked } else { Refusal::Busy }
+    }
+
     /// `is_parked` says whether another attempt still has a job here.
     pub fn approach(
         &mut self,
@@ -67,19 +73,13 @@ impl Gate {
     ) -> Passage {
         let is_live = |it: Owner| is_parked(it.attempt) || intents.contains(&it.attempt);
         self.0.retain(|keeper| keeper.owner == owner || is_live(keeper.owner));
-        let is_stuck = |intent: &Intent| intent.holder.status == HolderStatus::Stuck;
         let own = self.0.iter().position(|keeper| keeper.owner == owner);
         if own.is_none() && (self.is_open() || !has_steps) {
             return Passage::Pass;
         }
         let Some(own) = own.filter(|_| self.0.iter().all(|keeper| keeper.owner >= owner)) else {
             coverage::reached("a write meets a closed gate");
-            let mut held = self.0.iter().filter_map(|keeper| intents.get(&keeper.owner.attempt));
-            return Passage::Refuse(if held.any(is_stuck) {
-                Refusal::Blocked
-            } else {
-                Refusal::Busy
-            });
+            return Passage::Refuse(self.refusal(intents));
         };
         if intents.is_empty() {
             return self.0[own].steps.take().map_or(Passage::Pass, Passage::Enter);
@@ -92,4 +92,8 @@ impl Gate {
             Passage::Wait
         }
     }
+}
+
+fn is_stuck(intent: &Intent) -> bool {
+    intent.holder.status == HolderStatus::Stuck
 }

@@ -49,6 +49,7 @@ pub fn seen_by(
         }
         seen.expired = seen.expired.max(census.expired_through(None));
     }
+    seen.soonest = seen.soonest.filter(|&time| !clocks::is_far_off(time, clock));
     // Clocks that were fast must not have every later request wait for the time that they showed.
     seen.expired = seen.expired.map(|time| time.min(clocks::latest_passed(clock)));
     seen

@@ -6,7 +6,7 @@ use tallyport_model::{
 };
 
 use super::{
-    clocks::{Arrived, expiry_times},
+    clocks::{Arrived, expiry_times, is_far_off},
     expiry::Expirer,
     polled::Polled,
     steps::keyspace_ops,
@@ -31,7 +31,7 @@ impl Expirer {
             return Ok(None);
         }
         if let Some(time) = expired_through
-            && expiry_times(request.plan, ctx.cache).any(|at| at <= time)
+            && expiry_times(request.plan, ctx.cache).any(|at| at <= time && !is_far_off(at, clock))
         {
             coverage::reached("a read waits for a key whose twin has expired");
             polled.add(request.name, clock.now());
@@ -50,7 +50,7 @@ impl Expirer {
         Err(Wait::Expiry)
     }
 
-    /// Whether every key whose time is before this has been deleted. If not, that is hurried.
+    /// Whether every key whose time is before this has been deleted, or it is too far off to wait for. If not, that is hurried.
     pub fn sweep_until(
         &mut self,
         time: UnixMillis,
@@ -58,6 +58,9 @@ impl Expirer {
         clock: &Clock,
         ctx: &mut Context,
     ) -> bool {
+        if is_far_off(time, clock) {
+            return true;
+        }
         let index = &mut ctx.cache.expiry_index;
         let batch = index.last_to_add_before(time);
         if index.has_reported_all(batch, time) {

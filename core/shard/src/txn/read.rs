@@ -31,7 +31,7 @@ use crate::{
         steps::keyspace_ops,
     },
     mvcc::{cache::BlockedRequest, census::ReadPoint},
-    wait::Halt,
+    wait::{Halt, Wait},
 };
 
 impl Leader {
@@ -88,6 +88,15 @@ impl Leader {
             return Err(Refusal::Blocked.into());
         }
         loaded?;
+        let is_overdue = |id| self.cache[id].meta.is_overdue(clock);
+        if self.gate.is_held(&self.intents) && request.plan.keys().any(is_overdue) {
+            coverage::reached("a read waits for a key that a closed gate keeps from expiring");
+            if self.gate.refusal(&self.intents) == Refusal::Blocked {
+                return Err(Refusal::Blocked.into());
+            }
+            self.polled.add(name, now);
+            return Err(Wait::Expiry.into());
+        }
         let polled = &mut self.polled;
         let swept =
             self.expirer.sweep_for(request, through, polled, &self.jobs, clock, context!(self))?;

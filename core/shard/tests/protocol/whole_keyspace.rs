@@ -277,3 +277,36 @@ fn a_pin_that_falls_between_two_expiries_has_both() {
     assert!(matches!(harness.wait_for_answer(ticket), Answer::KeyScan(KeyScan { others: 3, .. })));
     harness.run("UNPIN");
 }
+
+#[test]
+fn a_read_sees_no_key_that_a_prepared_count_keeps_from_expiring() {
+    let mut harness = with_twins();
+    let mut steps = counting(&mut harness);
+    steps.extend(crate::large_values::steps([("a", Op::Add { field: None, amount: 1 })]));
+    harness.delay(Decide);
+    harness.submit(Request::Write { steps, idempotency_key: None });
+    let decide = harness.intercept(Decide);
+    harness.pass(20);
+    let read = harness.send("GET d");
+    harness.deliver(&decide);
+    assert_eq!(harness.wait(read), "nil");
+}
+
+#[test]
+fn nothing_waits_for_a_time_that_only_another_leader_takes_to_have_passed() {
+    let mut harness = Harness::new();
+    let wall = harness.shard('d').clock.wall();
+    let (sooner, later) = (wall + 600_000, wall + 1_200_000);
+    assert_eq!(
+        harness.run(&format!("SET d 1, SET e 1, EXPIRE d {sooner}, EXPIRE e {later}")),
+        "ok"
+    );
+    harness.pass(50);
+    let clock = &mut harness.shard('e').clock;
+    clock.set_wall(clock.now(), Timestamp((wall as u64 + 3_600_000) * 1_000_000));
+    assert_eq!(harness.run("GET d, GET e"), "1 nil");
+    assert_eq!(count(&mut harness), 4);
+    assert_eq!(harness.run("SET a1 1, IF d GE 1, GET e"), "ok");
+    assert_eq!([harness.run("PIN"), harness.run("PINNED GET d, GET e")], ["pinned", "1 nil"]);
+    harness.run("UNPIN");
+}
