@@ -39,8 +39,31 @@ impl FailureDomain {
 }
 
 /// What two names of one zone have in common. Taking two zones for one only narrows the choice of
-/// nodes, while taking one for two puts a majority in it. So case and punctuation do not count.
+/// nodes, while taking one for two puts a majority in it. So case and punctuation do not count,
+/// except that punctuation keeps two numbers apart.
 fn zone_key(name: &str) -> String {
     let words = name.split(|it: char| !it.is_alphanumeric()).filter(|word| !word.is_empty());
-    words.collect::<Vec<_>>().join("-").to_lowercase()
+    let mut key = String::new();
+    for word in words {
+        if key.ends_with(char::is_numeric) && word.starts_with(char::is_numeric) {
+            key.push('-');
+        }
+        key.push_str(word);
+    }
+    key.to_lowercase()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn punctuation_tells_zones_apart_only_between_digits() {
+        for (one, other) in [("rack1", "Rack-1"), ("eu-west-1a", "euwest1-a"), ("r1.2", "r 1-2")] {
+            assert_eq!(zone_key(one), zone_key(other));
+        }
+        for (one, other) in [("rack-1", "rack-2"), ("r1-12", "r11-2"), ("r1-2", "r12")] {
+            assert_ne!(zone_key(one), zone_key(other));
+        }
+    }
 }

@@ -5,7 +5,7 @@
 **How it showed.** `misread_settings` spells one rack in three ways, and asks history to be kept for `5M`.
 
 **Zones.** Refusing capitals would stop nodes that run today, and folding the flag would leave the names that older nodes have stored. So placement compares names by their words in lower case, wherever they came from, and the planner then moves replicas apart as it does for any overlap.
-Taking two zones for one can only narrow the choice of nodes, so the comparison errs that way. `rack1` and `rack-1` stay apart, since dropping separators would also join `1-11` and `11-1`. Host names are compared without case too.
+Taking two zones for one can only narrow the choice of nodes, so the comparison errs that way. The first fix kept `rack1` and `rack-1` apart, since dropping separators would also join `1-11` and `11-1`. An independent check took that for the same bug, so a separator counts only between two digits, which joins the first pair and not the second. Host names are compared without case too.
 
 **The rest of the kind.** Every flag was read again for a second meaning, and all now go through `shell/cli/src/values.rs`.
 
