@@ -12,18 +12,22 @@ use std::{
     io::{self, ErrorKind, Write},
     os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::{Path, PathBuf},
+    pin::pin,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread::sleep,
     time::{Duration, Instant},
 };
 
-use anyhow::{Chain, Context, Result, anyhow, ensure};
+use anyhow::{Chain, Context, Result, anyhow, bail, ensure};
 use object_store::{
-    Error, ObjectStore, ObjectStoreExt, PutMode, RetryError, UpdateVersion,
+    Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, RetryError, UpdateVersion,
     aws::{AmazonS3, AmazonS3Builder},
     path::Path as ObjectPath,
 };
-use tokio::runtime::{self, Runtime};
+use tokio::{
+    runtime::{self, Runtime},
+    time::timeout,
+};
 
 use super::patience::{Patience, Stopped, TIMEOUT};
 
@@ -40,8 +44,6 @@ const PASSING_CODES: [&str; 3] = ["RequestTimeout", "IncompleteBody", "Throttlin
 pub struct Store {
     location: PathBuf,
     bucket: Option<Bucket>,
-    /// Without this, an [`Outage`] is returned at once.
-    patience: Option<Patience>,
     /// Until something has answered, its address is more likely wrong than down.
     has_answered: AtomicBool,
 }
@@ -50,6 +52,8 @@ struct Bucket {
     client: AmazonS3,
     prefix: ObjectPath,
     runtime: Runtime,
+    /// Without this, an [`Outage`] is returned at once.
+    patience: Option<Patience>,
 }
 
 /// A file as it was last read or written.
@@ -79,15 +83,16 @@ impl Store {
         let url = location.to_str().and_then(|text| text.split_once("://"));
         let bucket = url.map(|(scheme, rest)| {
             ensure!(scheme == "s3", "give a directory or s3://BUCKET/PREFIX, and not {scheme}://");
-            Bucket::open(AmazonS3Builder::from_env(), rest)
+            let retry = RetryConfig { retry_timeout: TIMEOUT, ..RetryConfig::default() };
+            Bucket::open(AmazonS3Builder::from_env().with_retry(retry), rest)
         });
         let (bucket, has_answered) = (bucket.transpose()?, AtomicBool::new(false));
-        Ok(Store { bucket, location, patience: None, has_answered })
+        Ok(Store { bucket, location, has_answered })
     }
 
     /// Has every call wait out an outage, for as long as one of the cluster.
     pub fn with_patience(self, patience: Patience) -> Store {
-        Store { patience: Some(patience), ..self }
+        Store { bucket: self.bucket.map(|it| Bucket { patience: Some(patience), ..it }), ..self }
     }
 
     fn retry<T>(&self, request: impl Fn() -> Result<T>) -> Result<T> {
@@ -96,7 +101,8 @@ impl Store {
             let result = request();
             let outage = result.as_ref().err().and_then(|error| error.downcast_ref::<Outage>());
             self.has_answered.fetch_or(outage.is_none_or(|it| it.is_reply), Relaxed);
-            let Some((outage, patience)) = outage.zip(self.patience.as_ref()) else {
+            let patience = self.bucket.as_ref().and_then(|it| it.patience.as_ref());
+            let Some((outage, patience)) = outage.zip(patience) else {
                 return result;
             };
             if patience.has_run_out() {
@@ -118,8 +124,8 @@ impl Store {
     /// Creates the directory if it is missing, and returns whether the store holds nothing but drafts.
     pub fn prepare(&self) -> Result<bool> {
         let is_empty = || match &self.bucket {
-            Some(Bucket { client, prefix, runtime }) => {
-                let listed = runtime.block_on(client.list_with_delimiter(Some(prefix)));
+            Some(bucket) => {
+                let listed = bucket.run(bucket.client.list_with_delimiter(Some(&bucket.prefix)));
                 let listed = listed.map_err(classify)?;
                 let has_only_drafts =
                     listed.objects.iter().all(|it| it.location.as_ref().ends_with(DRAFT));
@@ -215,6 +221,22 @@ impl Bucket {
             client: builder.with_bucket_name(bucket).build()?,
             prefix: ObjectPath::parse(prefix)?,
             runtime: runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?,
+            patience: None,
+        })
+    }
+
+    /// Waits for a request's answer, until the command has been stopped and has run out of time.
+    fn run<T>(&self, request: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+        self.runtime.block_on(async {
+            let mut request = pin!(request);
+            loop {
+                if let Ok(answer) = timeout(PAUSE, &mut request).await {
+                    return answer;
+                }
+                if self.patience.as_ref().is_some_and(Patience::has_run_out) {
+                    return Err(Error::Generic { store: "S3", source: "no answer".into() });
+                }
+            }
         })
     }
 
@@ -225,7 +247,7 @@ impl Bucket {
             let e_tag = found.meta.e_tag.clone();
             Ok(Version { contents: found.bytes().await?.into(), e_tag })
         };
-        match self.runtime.block_on(read) {
+        match self.run(read) {
             Err(Error::NotFound { .. }) => Ok(None),
             result => result.map(Some).map_err(classify),
         }
@@ -235,7 +257,7 @@ impl Bucket {
     fn put(&self, name: &str, contents: &[u8], mode: PutMode) -> Result<Option<String>, Error> {
         let path = self.prefix.clone().join(name);
         let put = self.client.put_opts(&path, contents.to_vec().into(), mode.into());
-        Ok(self.runtime.block_on(put)?.e_tag)
+        Ok(self.run(put)?.e_tag)
     }
 
     fn replace(
@@ -258,7 +280,8 @@ impl Bucket {
                         }
                         .into())
                     }
-                    _ => Err(Superseded.into()),
+                    Some(_) => Err(Superseded.into()),
+                    None => bail!("it or its bucket has been deleted; begin a new backup"),
                 }
             }
             result => result.map_err(classify),

@@ -148,6 +148,27 @@ fn an_expired_token_or_another_final_refusal_is_reported_and_not_waited_out() {
 }
 
 #[test]
+fn a_request_that_gets_no_answer_ends_when_the_command_is_stopped() {
+    let (store, server) = bucket();
+    let patience = Patience::new(true);
+    let store = store.with_patience(patience.clone());
+    let _silence = server.lock().unwrap();
+    patience.stop_after(Duration::ZERO);
+    for error in [store.write(NAME, b"1").unwrap_err(), store.read(NAME).unwrap_err()] {
+        assert!(error.is::<Stopped>() && format!("{error:#}").contains("no answer"), "{error:#}");
+    }
+}
+
+#[test]
+fn a_file_that_was_deleted_is_not_blamed_on_another_run() {
+    let (store, server) = bucket();
+    let version = store.replace(NAME, None, 1, b"1").unwrap();
+    server.lock().unwrap().objects.clear();
+    let error = store.replace(NAME, Some(&version), 1, b"2").err().unwrap();
+    assert!(format!("{error:#}").contains("has been deleted"), "{error:#}");
+}
+
+#[test]
 fn a_server_that_ignores_conditions_is_refused() {
     let (store, server) = bucket();
     store.check_conditions().unwrap();
