@@ -82,6 +82,9 @@ pub struct Args {
     /// The most that the node sends, and receives, each second to move or rebuild replicas
     #[arg(long, default_value_t = ByteSize::mib(64), value_parser = values::rate)]
     copy_rate: ByteSize,
+    /// About how long the node takes to check all of its data for damage, again and again. 0s turns that off
+    #[arg(long, default_value = "7d", value_parser = values::duration)]
+    scrub_period: Duration,
     /// In a cluster of more than three, about how many packets a second to write to other nodes.
     /// A higher rate makes requests quicker, if packets are cheap on your network
     #[arg(long, default_value_t = DEFAULT_PACKET_RATE, value_parser = clap::value_parser!(u32).range(2000..))]
@@ -156,6 +159,7 @@ pub fn run(args: Args) -> Result<()> {
         zone: args.zone.unwrap_or_default(),
         dead_after: args.dead_after,
         copy_rate: args.copy_rate.as_u64(),
+        scrub_period: args.scrub_period,
         packet_rate: args.packet_rate,
         run_dir: args.run_dir,
         prefer_availability: args.prefer_availability,

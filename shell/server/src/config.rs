@@ -44,6 +44,8 @@ pub struct Config {
     pub dead_after: Duration,
     /// In bytes a second, for the replicas that the node sends, and again for those it receives.
     pub copy_rate: u64,
+    /// About how long the scrub takes to check all of the node's rows once. Zero turns it off.
+    pub scrub_period: Duration,
     /// About how many packets a second the node writes to its peers, if it has more than two.
     pub packet_rate: u32,
     /// Whether replicas take part after a short wait, even without evidence that the disk is

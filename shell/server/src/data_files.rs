@@ -39,6 +39,7 @@ pub struct DataFiles {
     dir: PathBuf,
     run_dir: PathBuf,
     workers: u16,
+    scrub_period: Duration,
     condition: DiskCondition,
     /// The files have been proved old, which every replica must know when it starts again.
     is_old: bool,
@@ -54,6 +55,7 @@ impl DataFiles {
             dir: config.dir.clone(),
             run_dir: config.run_dir.clone().unwrap_or_else(storage::default_run_dir),
             workers: config.threads,
+            scrub_period: config.scrub_period,
             condition,
             is_old: false,
             is_separating: false,
@@ -73,6 +75,7 @@ impl DataFiles {
         let dir = if is_unusable { &temporary } else { &self.dir };
         let mut config = storage::Config::new(dir, memory, self.workers);
         config.run_dir = (!is_unusable).then(|| self.run_dir.clone());
+        config.scrub_period = self.scrub_period;
         config.is_damaged = self.condition == DiskCondition::Damaged;
         config.describe = tallyport_node::describe_entry;
         // If this fails, so does the opening that needs it.
@@ -280,6 +283,7 @@ mod tests {
             dir: root.join("data"),
             run_dir: root.join("run"),
             workers: 1,
+            scrub_period: Duration::ZERO,
             condition: DiskCondition::Sound,
             is_old: false,
             is_separating: false,

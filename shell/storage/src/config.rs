@@ -1,6 +1,6 @@
 //! How much memory and space a disk may use.
 
-use std::{fmt::Arguments, path::PathBuf};
+use std::{fmt::Arguments, path::PathBuf, time::Duration};
 
 pub(crate) const MIB: u64 = 1 << 20;
 
@@ -45,6 +45,8 @@ pub struct Config {
     /// Whether the engine is known to have damaged tables. It then opens in spite of them, and merges
     /// no tables, since a merge that met the damage would stop all writes. Reads still check theirs.
     pub is_damaged: bool,
+    /// About how long the scrub takes to read every row once. Zero turns it off.
+    pub scrub_period: Duration,
     /// Gives the lines of text that stand for an entry's body when it is [set aside](crate::set_aside).
     pub describe: fn(&[u8], Lines),
 }
@@ -62,6 +64,7 @@ impl Config {
             write_buffer: (memory / 6).clamp(1 << 20, 256 << 20),
             reserve: None,
             is_damaged: false,
+            scrub_period: Duration::ZERO,
             describe: |body, line| line(format_args!("{}", body.escape_ascii())),
         }
     }

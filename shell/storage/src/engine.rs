@@ -15,6 +15,7 @@ mod read;
 mod receipt_bound;
 pub(crate) mod reclaim;
 mod run;
+pub(crate) mod scrub;
 mod stage;
 mod writer;
 
@@ -65,6 +66,7 @@ pub(crate) struct Engine {
     activity: Mutex<Activity>,
     /// Held for the whole of a flush, so that only one thread retries one.
     flushing: Mutex<()>,
+    pub scrubbed: scrub::Counters,
 }
 
 impl Engine {
@@ -104,6 +106,7 @@ impl Engine {
             scan_miss_estimator: Default::default(),
             activity: Default::default(),
             flushing: Mutex::default(),
+            scrubbed: Default::default(),
         };
         let (newest, synced) = (engine.newest_table()?, directory.watermarks().table);
         if newest < synced {

@@ -4,6 +4,7 @@
 //! IDENTITY, IDENTITY.copy   the format and the node's name, twice; either one restores the other
 //! IDENTITY.draft            the same, while the directory is being made and so holds nothing yet
 //! WITNESS                   how far the log and the engine have synced: see `watermarks.rs`
+//! SCRUB                     how far the scrub has read: see `engine/scrub.rs`
 //! UNUSED                    present until the first write: see `fresh_marker.rs`
 //! DIVERGED                  present once a replica holds writes that its group has lost
 //! FORKED                    present once a shard here has gone on from a trusted disk
@@ -30,6 +31,7 @@ pub(crate) const DRAFT: &str = "IDENTITY.draft";
 pub(crate) const WATERMARKS: &str = "WITNESS";
 const LOCK: &str = "LOCK";
 pub(crate) const BALLAST: &str = "BALLAST";
+pub(crate) const SCRUB: &str = "SCRUB";
 pub(crate) const LOG: &str = "log";
 pub(crate) const ENGINE: &str = "engine";
 /// What the names of a migration's folders start with.

@@ -12,6 +12,7 @@
 //! | prefetcher | `reader` | loads rows that no request is waiting for |
 //! | maintenance | `maintenance` | flushes the engine, trims the log and watches free space |
 //! | reclaimer | `engine::reclaim` | compacts deleted rows away |
+//! | scrubber | `engine::scrub` | reads every row now and then, to find damage early |
 //! | delete scheduler | `delete_scheduler` | frees obsolete files in small steps |
 //!
 //! A disk that cannot prove that it still holds all that it acknowledged refuses to open, and is left
@@ -77,12 +78,13 @@ use crate::{
 };
 
 /// The name prefixes of the threads that no request normally waits for.
-pub const BACKGROUND_THREADS: [&str; 8] = [
+pub const BACKGROUND_THREADS: [&str; 9] = [
     "rocksdb:",
     "disk-engine",
     "disk-copier",
     "disk-maint",
     "disk-reclaimer",
+    "disk-scrubber",
     "disk-deleter",
     "disk-fetcher",
     "disk-prefetch",
@@ -120,6 +122,12 @@ pub struct Usage {
     pub free_bytes: u64,
     /// How many times the log has been synced since the directory was made.
     pub syncs: u64,
+    /// How many bytes of rows the scrub has read since the disk was opened.
+    pub scrubbed_bytes: u64,
+    /// How often it has come to the last row.
+    pub scrub_passes: u64,
+    /// How often it could not read some rows.
+    pub scrub_errors: u64,
     /// How many files and directories are [set aside](set_aside::list) for an operator.
     pub set_aside_files: u64,
 }
@@ -220,6 +228,12 @@ impl Disk {
             threads.spawn("reclaimer", move |shared| {
                 let result = engine::reclaim::run(&shared.engine, &shared.config, &stop);
                 result.unwrap_or_else(|error| shared.fail(error));
+            })?;
+        }
+        if !config.is_damaged && !config.scrub_period.is_zero() {
+            let stop = stop.clone();
+            threads.spawn("scrubber", move |shared| {
+                engine::scrub::run(&shared.engine, &shared.config, &shared.notifier, &stop)
             })?;
         }
         let dir = config.dir.join(layout::ENGINE);
@@ -379,6 +393,9 @@ impl Disk {
             memory_bytes: engine.memory(),
             free_bytes: space.free(),
             syncs: directory.sync_seq(),
+            scrubbed_bytes: engine.scrubbed.bytes.load(Relaxed),
+            scrub_passes: engine.scrubbed.passes.load(Relaxed),
+            scrub_errors: engine.scrubbed.errors.load(Relaxed),
             set_aside_files: self.shared.set_aside_files.load(Relaxed) as u64,
         }
     }

@@ -24,6 +24,7 @@ mod pipelines;
 mod pressure;
 mod recovery;
 mod runbook;
+mod scrub;
 mod session;
 mod settings;
 mod slow_nodes;

@@ -26,6 +26,8 @@ pub(super) struct Deletions {
     pub net_rows: u64,
     /// RocksDB's sequence number for the latest. A view that is older keeps those rows alive.
     pub sequence: u64,
+    /// Whether all of some group's rows are among them.
+    pub has_removal: bool,
 }
 
 /// What one write does to lasting rows, which are all but the ledger's.
@@ -44,6 +46,7 @@ impl Deletions {
     pub fn merge(&mut self, other: Deletions) {
         self.groups.extend(other.groups);
         self.net_rows = self.net_rows.saturating_add(other.net_rows);
+        self.has_removal |= other.has_removal;
         self.sequence = self.sequence.max(other.sequence);
     }
 }
@@ -61,6 +64,7 @@ impl Engine {
             deletions.net_rows.saturating_add(counts.deletes).saturating_sub(counts.puts);
         if counts.deletes > 0 {
             deletions.groups.insert(group);
+            deletions.has_removal |= counts.deletes == WriteCounts::RANGE_DELETED.deletes;
             deletions.sequence = self.db.latest_sequence_number();
         }
     }

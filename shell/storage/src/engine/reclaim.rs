@@ -122,13 +122,14 @@ impl Reclaimer<'_> {
 
     fn is_due(&self, is_full: bool) -> bool {
         let engine = self.engine;
-        let Deletions { net_rows, sequence, .. } = engine.activity().deletions;
+        let Deletions { net_rows, sequence, has_removal, .. } = engine.activity().deletions;
         let is_mass_deletion = || {
             net_rows >= engine.total(properties::ESTIMATE_NUM_KEYS) / MASS_DELETION_DIVISOR
                 && engine.size() >= LEAST_ENGINE_BYTES
         };
+        // A replica may have been removed for a damaged table, which would stop its successor too.
         sequence.min(self.oldest_visible()) > self.reclaimed_through
-            && (is_full || net_rows > 0 && is_mass_deletion())
+            && (is_full || has_removal || net_rows > 0 && is_mass_deletion())
     }
 
     /// The sequence number that the oldest view reads at. No later deletion can free anything.

@@ -7,3 +7,4 @@ mod harness;
 mod log;
 mod reclaim;
 mod salvage;
+mod scrub;

@@ -1,0 +1,172 @@
+//! Reads every row once in each period, so that damage to data which nobody reads is found while the
+//! other replicas are still sound.
+//!
+//! RocksDB checks each block and each large value that it reads. A replica whose rows fail is reported
+//! as it is after any read, and the cluster rebuilds it. The pace follows from the engine's size, and the
+//! place is kept in the file `SCRUB`, so that restarts do not keep a pass from ending.
+//! See journal/decisions/scrub.md.
+
+use std::{
+    fs,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use crossbeam_channel::{Receiver, RecvTimeoutError};
+use rocksdb::ReadOptions;
+use serde::{Deserialize, Serialize};
+use tallyport_model::{GroupId, codec};
+
+use super::{
+    Engine,
+    keys::{self, Family},
+};
+use crate::{
+    Config,
+    error::DiskError,
+    fs_util::{checksummed, verified},
+    layout::SCRUB,
+    notifier::Notifier,
+};
+
+const TICK: Duration = Duration::from_secs(1);
+/// One iterator reads about this much, so it keeps no file or write buffer alive for long.
+const PIECE_BYTES: usize = 256 << 10;
+/// After each piece the thread rests for so many times as long as that took, however short the period.
+const REST: u32 = 3;
+const SAVE_INTERVAL: Duration = Duration::from_secs(60);
+/// A smaller group would have no majority without the damaged replica, so nothing could rebuild it.
+const LEAST_VOTERS_TO_REBUILD: usize = 3;
+
+/// What the scrub has done since the disk was opened.
+#[derive(Default)]
+pub(crate) struct Counters {
+    pub bytes: AtomicU64,
+    pub passes: AtomicU64,
+    pub errors: AtomicU64,
+}
+
+/// The next row to read.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Place {
+    group: u16,
+    /// An index into [`Family::ALL`].
+    family: u8,
+    name: Vec<u8>,
+}
+
+#[cfg(test)]
+tallyport_golden::stored_types!(Place);
+
+struct Scrubber<'a> {
+    engine: &'a Engine,
+    notifier: &'a Notifier,
+    place: Place,
+}
+
+/// Runs until `stop`'s sender is dropped. The period is not zero.
+pub(crate) fn run(engine: &Engine, config: &Config, notifier: &Notifier, stop: &Receiver<()>) {
+    let sleep = |time| stop.recv_timeout(time) == Err(RecvTimeoutError::Timeout);
+    // The file is only a bookmark. If it cannot be read or written, some rows are read again.
+    let file = config.dir.join(SCRUB);
+    let saved = fs::read(&file).ok().and_then(|bytes| codec::decode(verified(&bytes)?).ok());
+    let mut saved: Place = saved.unwrap_or_default();
+    let mut scrubber = Scrubber { engine, notifier, place: saved.clone() };
+    let mut save = |place: &Place| {
+        if std::mem::replace(&mut saved, place.clone()) != *place {
+            _ = fs::write(&file, checksummed(&codec::encode(place)));
+        }
+    };
+    let (mut allowance, mut last_tick, mut last_save) = (0.0, Instant::now(), Instant::now());
+    while sleep(TICK.saturating_sub(last_tick.elapsed())) {
+        last_tick = Instant::now();
+        // A debt is carried over, and what was not used is not.
+        let earned = engine.size() as f64 * TICK.div_duration_f64(config.scrub_period);
+        allowance = earned.min(allowance + earned);
+        while allowance > 0.0 && last_tick.elapsed() < TICK {
+            let began = Instant::now();
+            let Some(bytes) = scrubber.step() else { break };
+            allowance -= bytes as f64;
+            if !sleep(REST * began.elapsed()) {
+                break;
+            }
+        }
+        if last_save.elapsed() >= SAVE_INTERVAL {
+            save(&scrubber.place);
+            last_save = Instant::now();
+        }
+    }
+    save(&scrubber.place);
+}
+
+impl Scrubber<'_> {
+    /// Reads one piece and returns its size, unless the pass has ended.
+    fn step(&mut self) -> Option<usize> {
+        let counters = &self.engine.scrubbed;
+        let groups = self.engine.groups();
+        let Some(group) = groups.into_iter().find(|group| group.0 >= self.place.group) else {
+            return self.end_pass();
+        };
+        if group.0 != self.place.group {
+            self.place = Place { group: group.0, ..Place::default() };
+        }
+        let Some(&family) = Family::ALL.get(usize::from(self.place.family)) else {
+            let Some(next) = group.0.checked_add(1) else { return self.end_pass() };
+            self.place = Place { group: next, ..Place::default() };
+            return Some(0);
+        };
+        let (bytes, next) = self.read(group, family).unwrap_or_else(|error| {
+            counters.errors.fetch_add(1, Relaxed);
+            self.report(group, error);
+            (0, None)
+        });
+        self.place.family += u8::from(next.is_none());
+        self.place.name = next.unwrap_or_default();
+        counters.bytes.fetch_add(bytes as u64, Relaxed);
+        Some(bytes)
+    }
+
+    fn end_pass(&mut self) -> Option<usize> {
+        self.engine.scrubbed.passes.fetch_add(1, Relaxed);
+        self.place = Place::default();
+        None
+    }
+
+    /// Returns how many bytes it read, and the name of the next row if there is one.
+    fn read(&self, group: GroupId, family: Family) -> Result<(usize, Option<Vec<u8>>), DiskError> {
+        let mut options = ReadOptions::default();
+        options.set_verify_checksums(true);
+        options.fill_cache(false);
+        options.set_total_order_seek(true);
+        options.set_iterate_upper_bound(keys::after_rows(group, &[]));
+        let mut cursor = self.engine.db.raw_iterator_cf_opt(self.engine.family(family), options);
+        cursor.seek(keys::row(group, &self.place.name));
+        let mut bytes = 0;
+        while let Some((key, value)) = cursor.item() {
+            if bytes >= PIECE_BYTES {
+                return Ok((bytes, Some(key[keys::ROW_HEADER..].into())));
+            }
+            bytes += key.len() + value.len();
+            cursor.next();
+        }
+        cursor.status()?;
+        Ok((bytes, None))
+    }
+
+    /// No request needs these rows yet, so nothing is stopped unless that leads to a repair. Any error but
+    /// damage may pass, and may strike every node at once.
+    fn report(&self, group: GroupId, error: DiskError) {
+        // The group's latest members may not have left the stage yet.
+        let applied =
+            self.engine.spill(group).and_then(|()| self.engine.applied(group)).ok().flatten();
+        let voters = applied.map_or(0, |it| it.membership.voters.len());
+        if matches!(error, DiskError::Damaged(_)) && voters >= LEAST_VOTERS_TO_REBUILD {
+            self.notifier.notify([error.into_event(group)]);
+        } else {
+            tracing::error!(
+                "the scrub cannot read some rows of {group:?}, and nothing will repair them; see \
+                 \"A failing or damaged disk\" in the runbook: {error}"
+            );
+        }
+    }
+}
