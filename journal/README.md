@@ -71,6 +71,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [endurance](decisions/endurance.md) | Half an hour of `peak`, losing a node under load, and doubling the threads. |
 | [memory-bound](decisions/memory-bound.md) | Where memory went in a bulk load, and the back-pressure that bounds it. |
 | [blob-collection](decisions/blob-collection.md) | Collecting large values with no change of RocksDB's options, which had lost data three times. |
+| [scrub](decisions/scrub.md) | Finding damage to cold data before it reaches a majority, and when not to act on it. |
 | [full-disks](decisions/full-disks.md) | Curing full disks by deleting keys or adding nodes, and what ate the reserve. |
 | [old-disks](decisions/old-disks.md) | Evidence that a disk is current, incarnations, and why a short wait and a seal were not enough. |
 | [clone-search](decisions/clone-search.md) | A random search for lost commits among clones during changes of members, and which old bugs it finds. |

@@ -7,6 +7,7 @@
 | [damaged-last-write](damaged-last-write.md) | This lead is ruled out: storage does take such damage for a tear after a power cut, but the replica then has no evidence, and waits for the peer that holds the commit. |
 | [damaged-replica-names-leader](damaged-replica-names-leader.md) | A node whose replica was stopped as damaged kept naming that replica's last leader in `CLUSTER SLOTS` until the replacement had a copy, and now goes by the map. |
 | [damaged-source](damaged-source.md) | With one node `WAITING` and one `DAMAGED`, adding nodes and decommissioning stopped the shards that the damaged node led, and `decommission` never returned. |
+| [damaged-table-stays](damaged-table-stays.md) | In an engine of under 8 MiB, a damaged table outlived the replica that was rebuilt for it, and stopped its successor too. |
 | [damaged-while-refilled](damaged-while-refilled.md) | A node whose new disk was damaged while it was being filled waited for a majority that its own unfinished learners denied it, so every shard stayed at two copies. |
 | [decommissioned-quarantine](decommissioned-quarantine.md) | A decommissioned node said that its directory could be deleted although files in its quarantine had not been compared with the forks, and it now names them instead. |
 | [early-deletion](early-deletion.md) | This lead is ruled out: files in quarantine go early only when a majority of every shard holds all that they held. |
