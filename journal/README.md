@@ -14,6 +14,8 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [performance-runs](decisions/performance-runs.md) | Later runs on three nodes, and what the fixes for correctness cost. |
 | [stored-formats](decisions/stored-formats.md) | Fixtures, golden bytes, and migrations that may be killed at any point. |
 | [slot-map](decisions/slot-map.md) | One table of who owns which slots, and shards that know their ranges. |
+| [collection-kinds](decisions/collection-kinds.md) | Rows that carry their place, so that a new kind of collection is one file. |
+| [leader-parts](decisions/leader-parts.md) | Dividing a shard's leader into parts that cannot run a request, and checking that nothing changed. |
 | [first-measurements](decisions/first-measurements.md) | The runs at the end of the first round of work, and other databases. |
 | [twice-the-trades](decisions/twice-the-trades.md) | Pinning, polling, huge pages and a profile for the compiler: what each gave, and what is left. |
 | [engine-lag](decisions/engine-lag.md) | Why a sustained `drop` collapsed, and what a node's return and an idle node cost. |
@@ -74,6 +76,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [scrub](decisions/scrub.md) | Finding damage to cold data before it reaches a majority, and when not to act on it. |
 | [full-disks](decisions/full-disks.md) | Curing full disks by deleting keys or adding nodes, and what ate the reserve. |
 | [old-disks](decisions/old-disks.md) | Evidence that a disk is current, incarnations, and why a short wait and a seal were not enough. |
+| [witnessed-runs](decisions/witnessed-runs.md) | The shard map's record of each node's runs, which refuses two old disks from five nodes up. |
 | [clone-search](decisions/clone-search.md) | A random search for lost commits among clones during changes of members, and which old bugs it finds. |
 | [replica-parts](decisions/replica-parts.md) | Breaking a Raft replica into parts, and the proof that its behaviour stayed the same. |
 | [failed-syncs](decisions/failed-syncs.md) | What a restart may trust after a sync has failed, tried on a real file system. |
@@ -81,6 +84,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [copies-and-moves](decisions/copies-and-moves.md) | Telling a moved node from a copy, and a copied cluster from its original. |
 | [worker](decisions/worker.md) | What is pure, and what a turn costs. |
 | [threads-and-sockets](decisions/threads-and-sockets.md) | Who owns a connection, and how few wake-ups will do. |
+| [closing-when-cut-off](decisions/closing-when-cut-off.md) | Why no node answers `MOVED`, how one that is cut off sends its clients away, and why most do not come back by themselves. |
 | [unread-pipelines](decisions/unread-pipelines.md) | Why the input of a client that is not reading goes to the disk, and every place where a node closes a connection. |
 | [time-at-the-head](decisions/time-at-the-head.md) | When the deadline of a command in a long pipeline begins. |
 | [pipelines](decisions/pipelines.md) | Many callers on one connection: overlapping commands with IDs, and committing plain writes in groups. |
