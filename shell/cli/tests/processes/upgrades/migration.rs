@@ -15,7 +15,7 @@ use super::{
     PARALLEL, RELEASES, contents, expect_whole_in_place,
     fixture::{Fixture, NODES},
 };
-use crate::harness::fails;
+use crate::harness::Process;
 
 const FORMAT: u8 = 11;
 /// Where the format's number is in `IDENTITY`, after the magic.
@@ -33,6 +33,13 @@ fn migrates_before_call(fixture: &Fixture, node: usize, call: u32) -> bool {
     child.kill().unwrap();
     assert_eq!(child.wait().unwrap().signal(), Some(9), "it failed by itself at call {call}");
     has_migrated
+}
+
+/// What a node logs before it exits with a failure.
+fn refusal(fixture: &Fixture, node: usize) -> String {
+    let log = fixture.path("refusal.log");
+    assert_eq!(Process::start(fixture.node(node), &log).exit_code(), Some(1));
+    fs::read_to_string(log).unwrap()
 }
 
 /// The format that a release would find, which is that of the first identity that is whole.
@@ -106,7 +113,7 @@ fn a_node_that_holds_an_unfinished_parallel_commit_is_refused_untouched() {
     for node in NODES {
         let dir = fixture.path(&format!("killed/node{node}"));
         let before = data_files(&dir);
-        let complaint = fails(fixture.node(node));
+        let complaint = refusal(&fixture, node);
         assert!(complaint.contains("shows no open intents"), "{complaint}");
         assert!(format_of(&dir) == 7 && data_files(&dir) == before);
     }
@@ -124,7 +131,7 @@ fn a_format_that_has_no_migration_is_refused_untouched_with_the_way_forward() {
         identity.extend(xxhash_rust::xxh3::xxh3_64(&identity).to_le_bytes());
         fs::write(dir.join("IDENTITY"), identity).unwrap();
         let before = data_files(&dir);
-        let complaint = fails(fixture.node(1));
+        let complaint = refusal(&fixture, 1);
         assert!(complaint.contains(advice), "{complaint}");
         assert!(format_of(&dir) == format && data_files(&dir) == before);
     }
