@@ -40,3 +40,5 @@ The noise is larger than any effect on latency. The one run of 65 ms may be the 
 ## What went wrong
 
 The first test on real processes passed for a blob file and failed for a table. The replica was rebuilt, but [the damaged table stayed](../bugs/storage/damaged-table-stays.md). The scrub then refused to stop the new replica, because it counted the voters that RocksDB held, and the latest were still in the stage.
+
+The fix for that empties the stage first, and at first ignored an error in doing so. The same test failed again on a later run, in which a compaction had met the bad block before the scrub did. The engine then took no writes, the scrub counted no voters, and the idle node went on as if it were sound. That error stops the disk, as it does for any write, and `damage_that_a_compaction_has_met_first_stops_the_whole_disk` shows it.

@@ -156,9 +156,12 @@ impl Scrubber<'_> {
     /// No request needs these rows yet, so nothing is stopped unless that leads to a repair. Any error but
     /// damage may pass, and may strike every node at once.
     fn report(&self, group: GroupId, error: DiskError) {
-        // The group's latest members may not have left the stage yet.
-        let applied =
-            self.engine.spill(group).and_then(|()| self.engine.applied(group)).ok().flatten();
+        // The group's latest members may not have left the stage yet. If a compaction has met the damage
+        // first, the engine takes no write, and on an idle node nothing else would say so.
+        if let Err(error) = self.engine.spill(group) {
+            return self.notifier.stop(error);
+        }
+        let applied = self.engine.applied(group).ok().flatten();
         let voters = applied.map_or(0, |it| it.membership.voters.len());
         if matches!(error, DiskError::Damaged(_)) && voters >= LEAST_VOTERS_TO_REBUILD {
             self.notifier.notify([error.into_event(group)]);

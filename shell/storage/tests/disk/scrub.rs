@@ -132,3 +132,24 @@ fn a_pass_keeps_to_its_pace_and_goes_on_after_a_restart() {
     let rest = await_usage(&harness, |it| it.scrubbed_bytes % bytes == bytes - first);
     assert_eq!((usage.scrub_errors, rest.scrub_errors), (0, 0));
 }
+
+#[test]
+fn damage_that_a_compaction_has_met_first_stops_the_whole_disk() {
+    let dir = scratch();
+    fill(dir.path(), 2);
+    flip(dir.path(), &value(0, 0, 500));
+    let mut harness = open(dir.path(), Duration::from_millis(1));
+    // A second table of the ledger sets off a compaction. So few rows are otherwise only staged.
+    let bodies = || vec![body([Change::Put { row: FAMILIES[0], value: b"" }])];
+    harness.checkpoint(0, 2, bodies());
+    let mut result = harness.try_ask(0, DiskOp::Install { applied: applied(3) });
+    for index in 4..1200 {
+        std::thread::sleep(Duration::from_millis(50));
+        let checkpoint = DiskOp::Checkpoint { bodies: bodies(), applied: applied(index) };
+        result = result.and_then(|_| harness.try_ask(0, checkpoint));
+        if result.is_err() {
+            break;
+        }
+    }
+    assert!(result.is_err_and(|detail| detail.contains("checksum")));
+}
