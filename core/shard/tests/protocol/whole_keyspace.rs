@@ -309,4 +309,5 @@ fn nothing_waits_for_a_time_that_only_another_leader_takes_to_have_passed() {
     assert_eq!(harness.run("SET a1 1, IF d GE 1, GET e"), "ok");
     assert_eq!([harness.run("PIN"), harness.run("PINNED GET d, GET e")], ["pinned", "1 nil"]);
     harness.run("UNPIN");
+    assert_eq!(harness.run("DEL d"), "ok");
 }
