@@ -105,7 +105,7 @@ fn cluster_describes_each_shard_with_its_leader_first() {
     let (first, second) = ("*4 $4 host :1 $40 n1 *0", "*4 $4 host :2 $40 n2 *0");
     assert_eq!(
         send("CLUSTER SLOTS"),
-        format!("*2 *3 :0 :8191 {second} *4 :8192 :16383 {first} {second}")
+        format!("*2 *4 :0 :8191 {second} {first} *4 :8192 :16383 {first} {second}")
     );
     assert!(send("CLUSTER NODES").contains(
         " n1 host:1@0 myself,master - 0 0 7 connected 8192-16383\nn2 host:2@0 master - 0 0 7 connected 0-8191"
@@ -164,4 +164,15 @@ fn only_the_leader_of_the_first_shard_answers_for_all_keys() {
     // The map and this node differ, so a client could hear from two nodes or from none.
     assert!(ask(true, 1, 2, "DBSIZE").starts_with("-UNAVAILABLE"));
     assert!(ask(true, 2, 1, "SCAN 0").starts_with("-UNAVAILABLE"));
+}
+
+#[test]
+fn redis_py_hears_of_every_leader_as_a_master_first() {
+    let mut connection = Connection::new(true);
+    let reply = connection.send("CLIENT SETINFO LIB-NAME redis-py; CLUSTER SLOTS");
+    let (first, second) = ("*4 $4 host :1 $40 n1 *0", "*4 $4 host :2 $40 n2 *0");
+    assert_eq!(
+        reply.replace(&"0".repeat(39), "n"),
+        format!("+OK *2 *3 :0 :8191 {second} *4 :8192 :16383 {first} {second}")
+    );
 }

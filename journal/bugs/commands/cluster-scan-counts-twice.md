@@ -10,7 +10,7 @@ that moves during a scan changes nothing. A node whose view of that leader diffe
 **The tests.** `only_the_leader_of_the_first_shard_answers_for_all_keys` and `the_node_that_answers_for_all_keys_goes_on_doing_so_as_the_cluster_grows`.
 
 **What went wrong.** At first redis-py took only one or two nodes for masters. An idle client then found no keys after the restart of one, since it never asked the successor.
-`CLUSTER SLOTS` now names each leader as a master before it names it as a replica, so every map has every leader.
+For a client that gives that library's name, `CLUSTER SLOTS` now leaves a leader out as a replica until it has named it as a master. Other clients are told of every replica, as the interface promises.
 
 **What is left.** This is open: a map that was fetched while the present master of slot 0 led nothing finds no keys (`tools/defects/scan_with_old_map.py`). No node can tell, since a connection says nothing
 of its client's map. The cure is to advertise slot 0 at a second address that always answers for all keys, which takes another port. And for the moment in which a new map spreads, two nodes or none may answer.

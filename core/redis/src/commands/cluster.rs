@@ -41,6 +41,14 @@ fn cluster(client: &mut Client, arguments: Arguments) -> Result {
     }
     let (verb, rest) = subcommand(arguments);
     let format = match &verb[..] {
+        // These give a node the role in which it is first named, and ask only masters for their keys.
+        b"slots"
+            if [&b"redis-py"[..], b"valkey-py"]
+                .iter()
+                .any(|it| client.library_name.starts_with(it)) =>
+        {
+            TopologyFormat::SlotsMastersFirst
+        }
         b"slots" => TopologyFormat::Slots,
         b"shards" => TopologyFormat::Shards,
         b"nodes" => TopologyFormat::Nodes,
@@ -69,7 +77,8 @@ fn change_nothing(client: &mut Client, _: Arguments) -> Result {
 pub fn reply(format: TopologyFormat, topology: Option<&Topology>, replies: &mut Replies) -> Result {
     let topology = topology.ok_or("UNAVAILABLE this node is not yet part of a cluster")?;
     match format {
-        TopologyFormat::Slots => slots(topology, replies),
+        TopologyFormat::Slots => slots(topology, &[], replies),
+        TopologyFormat::SlotsMastersFirst => slots(topology, &topology.leaders, replies),
         TopologyFormat::Shards => shards(topology, replies),
         TopologyFormat::Nodes => replies.verbatim(&nodes(topology)),
         TopologyFormat::Info => replies.verbatim(&info(topology)),
@@ -78,7 +87,8 @@ pub fn reply(format: TopologyFormat, topology: Option<&Topology>, replies: &mut 
     Ok(())
 }
 
-fn slots(topology: &Topology, replies: &mut Replies) {
+/// The nodes in `masters_first` are left out as replicas until they have been named as masters.
+fn slots(topology: &Topology, masters_first: &[NodeId], replies: &mut Replies) {
     let entries = NodeEntries::new(topology, replies, |node, (host, port), _, replies| {
         replies.array(4);
         replies.bulk(host);
@@ -87,8 +97,7 @@ fn slots(topology: &Topology, replies: &mut Replies) {
         replies.map(0);
     });
     replies.array(topology.leaders.len());
-    // redis-py gives a node the role in which it is first named, and asks only masters for their keys.
-    let mut unnamed: HashSet<_> = topology.leaders.iter().copied().collect();
+    let mut unnamed: HashSet<_> = masters_first.iter().copied().collect();
     let mut nodes = Vec::new();
     for (shard, first, last) in ranges(topology) {
         unnamed.remove(&topology.leaders[usize::from(shard.0)]);

@@ -288,6 +288,7 @@ fn a_read_sees_no_key_that_a_prepared_count_keeps_from_expiring() {
     let decide = harness.intercept(Decide);
     harness.pass(20);
     let read = harness.send("GET d");
+    harness.pass(5);
     harness.deliver(&decide);
     assert_eq!(harness.wait(read), "nil");
 }
@@ -302,12 +303,17 @@ fn nothing_waits_for_a_time_that_only_another_leader_takes_to_have_passed() {
         "ok"
     );
     harness.pass(50);
-    let clock = &mut harness.shard('e').clock;
-    clock.set_wall(clock.now(), Timestamp((wall as u64 + 3_600_000) * 1_000_000));
+    let set_ahead = |harness: &mut Harness, shard| {
+        let clock = &mut harness.shard(shard).clock;
+        clock.set_wall(clock.now(), Timestamp((wall as u64 + 3_600_000) * 1_000_000));
+    };
+    set_ahead(&mut harness, 'e');
     assert_eq!(harness.run("GET d, GET e"), "1 nil");
     assert_eq!(count(&mut harness), 4);
     assert_eq!(harness.run("SET a1 1, IF d GE 1, GET e"), "ok");
     assert_eq!([harness.run("PIN"), harness.run("PINNED GET d, GET e")], ["pinned", "1 nil"]);
     harness.run("UNPIN");
-    assert_eq!(harness.run("DEL d"), "ok");
+    set_ahead(&mut harness, 'd');
+    harness.pass(2000);
+    assert_eq!(harness.run("GET d"), "nil");
 }
