@@ -40,7 +40,7 @@ def check():
         other = (lister + 1) % 6
         cluster.stop(lister)
 
-        def fails():
+        def fails(client=client):
             try:
                 audit(client)
             except (redis.RedisError, redis.exceptions.RedisClusterException) as error:
@@ -50,8 +50,8 @@ def check():
         eventually(30, fails, "with a node dead")
         cluster.start(lister)
         eventually(60, lambda: cluster.unhealthy(other), "after its return")
-        audit(client)
-        audit(idle)
+        eventually(10, fails, "after its return")
+        eventually(10, lambda: fails(idle), "for an idle client")
 
 
 judge(check)

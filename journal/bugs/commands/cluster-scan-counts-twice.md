@@ -13,7 +13,7 @@ that moves during a scan changes nothing. A node whose view of that leader diffe
 For a client that gives that library's name, `CLUSTER SLOTS` now leaves a leader out as a replica until it has named it as a master. Other clients are told of every replica, as the interface promises.
 
 **What is left.** This is open: a map that was fetched while the present master of slot 0 led nothing finds no keys (`tools/defects/scan_with_old_map.py`). No node can tell, since a connection says nothing
-of its client's map. The cure is to advertise slot 0 at a second address that always answers for all keys, which takes another port. And for the moment in which a new map spreads, two nodes or none may answer.
+of its client's map. The cure is to advertise slot 0 at a second address that always answers for all keys, which takes another port. A node that has just learned of a new master says `UNAVAILABLE` for two seconds, so the fan-out is wrong only if a map takes longer than that to spread.
 
 **What else was considered.**
 - *Each leader answers for its own slots,* as in Redis. But a client with an old map would miss some keys.

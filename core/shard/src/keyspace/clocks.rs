@@ -205,11 +205,10 @@ impl AwaitingClocks {
     }
 }
 
-/// The latest time with which a key can have expired so far, under any leader. While the clocks differ
-/// too widely to say, it is the latest that has surely passed.
+/// The latest time with which a key can have expired so far, under any leader. While the clocks are in
+/// dispute it goes by the faster, since a key may have gone before the dispute began.
 pub fn latest_passed(clock: &Clock) -> UnixMillis {
-    let now = if clock.is_time_sure() { clock.wall() } else { clock.wall_earliest() };
-    now.max(clock.wall_reached()) - 1
+    clock.wall().max(clock.wall_reached()) - 1
 }
 
 /// Whether this time cannot come while a request lives. Another leader takes it to have passed only if

@@ -285,12 +285,15 @@ fn a_read_sees_no_key_that_a_prepared_count_keeps_from_expiring() {
     steps.extend(crate::large_values::steps([("a", Op::Add { field: None, amount: 1 })]));
     harness.delay(Decide);
     harness.submit(Request::Write { steps, idempotency_key: None });
+    harness.pass(8);
     let decide = harness.intercept(Decide);
+    assert!(!decide.is_empty());
     harness.pass(20);
-    let read = harness.send("GET d");
+    let reads = ["GET d", "GET e"].map(|line| harness.send(line));
     harness.pass(5);
+    assert!(reads.iter().any(|&read| harness.answer(read) == WAITING));
     harness.deliver(&decide);
-    assert_eq!(harness.wait(read), "nil");
+    assert_eq!(reads.map(|read| harness.wait(read)), ["nil", "nil"]);
 }
 
 #[test]
