@@ -250,7 +250,7 @@ pub fn salvage(dir: &Path) -> Result<storage::Salvaged> {
 pub fn delete_quarantined(dir: &Path, cluster: ClusterId, cuts: ShardCuts) {
     let mut config = storage::Config::new(dir, SALVAGE_MEMORY, 1);
     config.describe = tallyport_node::describe_entry;
-    let delete = move || match quarantine::delete(&config, cluster, &cuts) {
+    let delete = move || match quarantine::review::delete(&config, cluster, &cuts) {
         Ok(sets) => sets.iter().for_each(|set| {
             tracing::info!("deleted {}, which the cluster no longer needs", set.display());
         }),
@@ -264,7 +264,7 @@ pub fn compare_quarantined(dir: &Path, cluster: ClusterId, cuts: ShardCuts) {
     let mut config = storage::Config::new(dir, SALVAGE_MEMORY, 1);
     config.describe = tallyport_node::describe_entry;
     let compare = move || {
-        if let Err(error) = quarantine::compare(&config, cluster, &cuts) {
+        if let Err(error) = quarantine::review::compare(&config, cluster, &cuts) {
             tracing::warn!("cannot compare the files in quarantine with the cuts: {error}");
         }
     };
@@ -321,7 +321,7 @@ mod tests {
             Some(format!("{} {IS_UNCLEARED}", set.display()))
         );
         let config = storage::Config::new(&dir, SALVAGE_MEMORY, 1);
-        quarantine::delete(&config, ClusterId(7), &ShardCuts::new()).unwrap();
+        quarantine::review::delete(&config, ClusterId(7), &ShardCuts::new()).unwrap();
         assert_eq!(reason_to_keep(&dir).unwrap(), None);
         _ = fs::remove_dir_all(dir);
     }

@@ -18,7 +18,6 @@ use std::{
 
 use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
-use super::writer::TRIM_PERIODS;
 use crate::{Config, config::Access, error::DiskError, notifier::Notifier, space::Space};
 
 /// A sync that must also record a file's growth costs about twice as much, so a file grows ahead
@@ -59,6 +58,9 @@ pub(crate) struct Cursor {
     /// Whether the file is full, and has been cut at `length`.
     is_cut: bool,
 }
+
+/// A trim period lasts until this fraction of the log's budget has been written.
+pub(super) const TRIM_PERIODS: u64 = 8;
 
 /// The length at which the log goes on to its next file.
 pub(super) fn full_length(config: &Config) -> u64 {

@@ -15,7 +15,9 @@ use tallyport_model::{
     disk::{Append, Discard, DiskCompletion, DiskEvent},
 };
 
-use super::{Header, Log, NODE, RECORD, SPARE_RECORD, Stored, Trailer, digest};
+use super::{
+    Header, Log, NODE, RECORD, SPARE_RECORD, Stored, Trailer, digest, files::TRIM_PERIODS,
+};
 use crate::{
     Requester, Shared, error::DiskError, fresh_marker, maintenance::MaintenanceTask,
     notifier::Notifier, quarantine, queue::Queue, send,
@@ -28,8 +30,6 @@ const WRITE_DIVISOR: u64 = 128;
 /// large entry would make all of the others wait for one more slow sync.
 const SLOW_WRITE: Duration = Duration::from_millis(100);
 const SLOW_WRITE_DIVISOR: u64 = 16;
-/// A trim period lasts until this fraction of the log's budget has been written.
-pub(super) const TRIM_PERIODS: u64 = 8;
 /// How many of the latest trim periods keep their entries.
 const TRIM_PERIODS_KEPT: usize = 4;
 

@@ -464,9 +464,9 @@ fn files_that_are_set_aside_make_a_new_node_and_stay_whole_even_if_that_is_cut_s
         assert_eq!(harness.recovered.quarantined, [cluster]);
 
         let (config, cuts) = (tallyport_storage::Config::new(dir.path(), 64 << 20, 1), [].into());
-        assert!(quarantine::delete(&config, ClusterId(8), &cuts).unwrap().is_empty());
+        assert!(quarantine::review::delete(&config, ClusterId(8), &cuts).unwrap().is_empty());
         assert_whole(Harness::open(&set));
-        quarantine::delete(&config, cluster, &cuts).unwrap();
+        quarantine::review::delete(&config, cluster, &cuts).unwrap();
         assert!(!set.exists());
     }
 }

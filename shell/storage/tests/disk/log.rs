@@ -69,11 +69,11 @@ fn assert_quarantine_is_judged(is_compared_first: bool) {
         let mut config = Config::new(dir.path(), 64 << 20, 1);
         config.describe = |_, add| add(format_args!("a write"));
         if is_compared_first {
-            quarantine::compare(&config, cluster, &cuts).unwrap();
+            quarantine::review::compare(&config, cluster, &cuts).unwrap();
             assert_eq!(set_aside::list(dir.path()).unwrap().len(), usize::from(is_kept));
             assert_eq!(set.exists(), !is_kept, "nothing is deleted yet");
         }
-        quarantine::delete(&config, cluster, &cuts).unwrap();
+        quarantine::review::delete(&config, cluster, &cuts).unwrap();
         assert!(!set.exists() && quarantine::list(dir.path()).unwrap().is_empty());
         let kept = set_aside::list(dir.path()).unwrap();
         assert_eq!(kept.len(), usize::from(is_kept), "{missing:?}, {cut_at:?}");
@@ -88,7 +88,7 @@ fn assert_quarantine_is_judged(is_compared_first: bool) {
             // It outlasts the next node's files, and is reported until an operator takes it.
             drop(disk);
             quarantine::set_aside(dir.path(), cluster).unwrap();
-            quarantine::delete(&config, cluster, &[].into()).unwrap();
+            quarantine::review::delete(&config, cluster, &[].into()).unwrap();
             assert_eq!(Harness::open(dir.path()).disk.space_usage().set_aside_files, 1);
             std::fs::remove_dir_all(kept).unwrap();
             std::fs::remove_file(kept.with_extension("txt")).unwrap();
@@ -117,7 +117,7 @@ fn a_loss_is_certain_if_the_entries_were_committed_or_nobody_vouched_for_the_reb
         let mut config = Config::new(dir.path(), 64 << 20, 1);
         config.describe = |_, add| add(format_args!("a write"));
         let cuts = [(GroupId(1), vec![Cut { term, last: Position { term: 1, index: 4 } }])].into();
-        quarantine::delete(&config, cluster, &cuts).unwrap();
+        quarantine::review::delete(&config, cluster, &cuts).unwrap();
         let usage = Harness::open(dir.path()).disk.space_usage();
         assert_eq!((usage.set_aside_files, usage.holds_lost_writes), (1, is_certain));
     }
