@@ -1,7 +1,7 @@
 """A lone node's disk is full, and a seventh of its large values are deleted. The compaction that drops them finds no
 space. Once it could succeed again, the engine must give back half of the deleted bytes within 20 seconds, with no
 further step. The reclaimer was not told that a compaction failed, and took the deletions for done
-(journal/bugs/old-disks/failed-reclaim.md)."""
+(journal/bugs/storage/failed-reclaim.md)."""
 
 import os
 import shutil
