@@ -81,6 +81,8 @@ pub(crate) struct Recovery {
     required: Credibility,
     /// Another copy of this disk has taken part since, or a past that this one has lost.
     is_superseded: bool,
+    /// The disk knows that it has been moved or copied, so its original may yet run.
+    has_moved: bool,
     /// The incarnation that we ask for, once a first round has shown that enough replicas answer.
     /// So a copy that cannot reach them never shuts out its original.
     claim: Option<u64>,
@@ -208,6 +210,7 @@ impl Recovery {
             is_trusted,
             required: if is_in_doubt { Credibility::Current } else { Credibility::Unverified },
             is_superseded: false,
+            has_moved: false,
             claim: None,
             is_fenced: false,
             silent: true,
@@ -230,6 +233,10 @@ impl Recovery {
     /// Nothing speaks against the disk any more, so witnesses that have only rebooted count.
     pub fn end_doubt(&mut self) {
         self.required = Credibility::Unverified;
+    }
+
+    pub fn note_moved(&mut self) {
+        self.has_moved = true;
     }
 
     pub fn note_sealed(&mut self) {
@@ -483,14 +490,15 @@ impl Recovery {
             latest.voters.iter().all(|&id| id == ctx.replica)
                 || latest.outgoing == [ctx.replica] && *latest != ctx.membership
         };
-        // Our only fellow voter may be a leftover too. Our successor alone could have told it so.
+        // Our only fellow voter may be a leftover too. Our successor alone could have told it so. Or it
+        // may be the original of a clone that meets ours, and no third voter would witness both claims.
         let is_pair = |latest: &Membership| {
             quorum::voters(latest).count() == 2
                 && quorum::voters(latest).any(|id| id == ctx.replica)
         };
         knows_voters
             && have_answered(&ctx.membership)
-            && !(self.is_superseded && latest.is_some_and(is_pair))
+            && !((self.is_superseded || self.has_moved) && latest.is_some_and(is_pair))
             && latest.is_some_and(|latest| have_answered(latest) && !may_commit_alone(latest))
     }
 

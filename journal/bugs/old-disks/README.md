@@ -53,7 +53,7 @@
 | [two-majorities](two-majorities.md) | This bug is open: if a shard has moved since its trusted disks were copied, the other history can serve it again without the writes that were acknowledged after `trust-disk`, and no design can prevent that. |
 | [two-of-five-wait](two-of-five-wait.md) | Among five voters, one that had moved and one that had rebooted each waited for ever for a credible answer from the other, so beyond a leader's majority any grant now counts. |
 | [two-old-disks-of-nine](two-old-disks-of-nine.md) | Two disks that went back to snapshots and rebooted vouched for each other in a cluster of any size, so from five nodes up a replica now waits until the shard map has recorded its node's run. |
-| [two-voters-leftovers](two-voters-leftovers.md) | In a group of two voters, the leftovers of two moves vouched for each other, so a superseded disk now waits there, but two clones that each meet the other's original are still open. |
+| [two-voters-leftovers](two-voters-leftovers.md) | In a group of two voters, the leftovers of two moves vouched for each other, and so did each of two clones and the other's original, so a disk that is superseded or has moved now waits there. |
 | [unaware-witness](unaware-witness.md) | A rebooted disk from an earlier incarnation was believed until it had asked its own questions, so a second old disk could take part on its word, and a request now tells the witness its latest incarnation. |
 | [unrecorded-trust](unrecorded-trust.md) | A trusted replica spoke under its new incarnation before it had recorded it, so after a crash it took that number for another copy's, and its messages now wait for the record. |
 | [unusable-witness](unusable-witness.md) | If the only node with writes that a trusted disk lacked returned with unusable files, they were deleted from the quarantine, so files are now compared with the forks first, and are set aside unless that clears them. |

@@ -1,6 +1,6 @@
 # Leftovers of the only two voters vouched for each other
 
-In a group of two voters, the leftovers of two moves vouched for each other, so a superseded disk now waits there, but two clones that each meet the other's original are still open.
+In a group of two voters, the leftovers of two moves vouched for each other, and so did each of two clones and the other's original, so a disk that is superseded or has moved now waits there.
 
 **How it showed.** The [search among clones](../../decisions/clone-search.md) found it once it was given groups of one and two voters. A and B are the only voters. A moves, then B moves, and they commit. Then both old machines start the files that were left there.
 B's leftover tells A's that it was superseded. A's claims again, B's grants that, and they elect a second leader without the later commits.
@@ -9,12 +9,12 @@ B's leftover tells A's that it was superseded. A's claims again, B's grants that
 
 **The fix.** A replica that has heard of a higher number for itself, and has only one fellow voter, waits for an operator or for the right disk.
 
-**What is still open.** If both voters are cloned, and each clone can reach only the other's original, there are two majorities. Each pair sees exactly what it would see after one move, since no third voter witnesses both claims.
-To refuse that, every move and every reboot in a group of two would have to wait for `trust-disk`, and the operator's word would be no better informed. Stop a node before its copy starts.
+**Two clones.** If both voters are cloned, and each clone can reach only the other's original, there were two majorities. Each pair sees exactly what it would see after one move, since no third voter witnesses both claims.
+So a replica that knows that it has moved waits for `trust-disk` if it has only one fellow voter. The first guess was that every reboot would have to wait too. But two clones that cannot see that they are copies [defeat three voters as well](old-machines-same-address.md#what-is-left).
 
 **The tests** are in [`copies.rs`](../../../core/replication/tests/group/copies.rs): `the_originals_of_the_only_two_voters_make_no_majority_after_both_have_moved_in_turn`, whose mutant is `leftover_pair`, and `one_of_two_voters_that_was_only_rolled_back_still_catches_up_by_itself`.
-The expected failure is `clones_of_the_only_two_voters_make_no_second_majority_with_each_others_originals`.
+For the clones it is `clones_of_the_only_two_voters_make_no_second_majority_with_each_others_originals`, whose mutant is `moved_pair`.
 
 **The wrong guess** was argued, and not built. Making every rolled-back disk of a pair wait would stop a shard that can safely mend itself.
 
-**The cost.** One of two voters waits for `trust-disk` if its disk is from before its last reboot or move, or if it reboots again while it claims after a rollback. It used to catch up by itself. No format has changed.
+**The cost.** One of two voters waits for `trust-disk` after a move, or if its disk is from before its last reboot or move, or if it reboots again while it claims after a rollback. It used to catch up by itself. No format has changed.

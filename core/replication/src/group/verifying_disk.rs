@@ -27,6 +27,9 @@ impl Group {
         {
             recovery.note_superseded();
         }
+        if self.has_moved() {
+            recovery.note_moved();
+        }
         self.disk_status = DiskStatus::Recovering(recovery);
         self.ask_witnesses();
     }
@@ -57,14 +60,17 @@ impl Group {
 
     /// What speaks against this replica's disk, beyond a lack of evidence.
     pub fn doubt(&self) -> Option<DiskDoubt> {
-        let sites = self.ctx.tuning.site.zip(self.site);
-        let has_moved = sites.is_some_and(|(present, former)| present.is_move_from(former));
         let is_unrecorded =
             self.ctx.tuning.is_run_unrecorded && self.disk_status.recovery().is_some();
         self.is_rolled_back
             .then_some(DiskDoubt::RolledBack)
-            .or(has_moved.then_some(DiskDoubt::Moved))
+            .or(self.has_moved().then_some(DiskDoubt::Moved))
             .or(is_unrecorded.then_some(DiskDoubt::Unrecorded))
+    }
+
+    fn has_moved(&self) -> bool {
+        let sites = self.ctx.tuning.site.zip(self.site);
+        sites.is_some_and(|(present, former)| present.is_move_from(former))
     }
 
     /// The shard map has recorded this run of the node, so no later one began from a copy of the disk.

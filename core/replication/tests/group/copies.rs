@@ -1575,14 +1575,12 @@ fn the_originals_of_the_only_two_voters_make_no_majority_after_both_have_moved_i
         let mut harness = with_two_voters();
         let originals = [0, 1].map(|node| {
             let left_behind = original(&mut harness, node);
-            start_elsewhere(&mut harness, node);
-            harness.within(3000, |harness| harness.report(node).verified);
+            move_node(&mut harness, node);
             (node, left_behind)
         });
         harness.write(5);
         harness.lose_messages();
         for (node, left_behind) in originals {
-            harness.sites[node] = harness.sites[2];
             start_original(&mut harness, node, left_behind);
         }
         if has_rebooted {
@@ -1607,27 +1605,25 @@ fn one_of_two_voters_that_was_only_rolled_back_still_catches_up_by_itself() {
     harness.within(5000, |harness| harness.is_settled() && harness.report(1).verified);
 }
 
-/// An expected failure: journal/bugs/old-disks/two-voters-leftovers.md says why.
 #[test]
-#[should_panic(expected = "a stale leader")]
 fn clones_of_the_only_two_voters_make_no_second_majority_with_each_others_originals() {
     let mut harness = with_two_voters();
     harness.write(5);
     harness.run(200);
     let first = clone_elsewhere(&mut harness, 0);
     let copy = harness.nodes[1].disk.clone();
-    harness.within(3000, |harness| harness.report(0).verified);
-    harness.write(5);
+    harness.run(3000);
+    assert_eq!(harness.group(0).participation(), Participation::Waiting);
 
     harness.lose_messages();
     harness.nodes[0] = first;
     harness.nodes[1].disk = copy;
     start_elsewhere(&mut harness, 1);
-    harness.confirm(0);
-    harness.run(1000);
+    harness.run(3000);
+    assert_eq!(harness.group(1).participation(), Participation::Waiting);
 }
 
-/// An expected failure, for the same reason.
+/// An expected failure: journal/bugs/old-disks/two-voters-leftovers.md says why.
 #[test]
 #[should_panic(expected = "not within 5000 ms")]
 fn one_of_two_voters_catches_up_by_itself_on_a_disk_from_before_its_last_reboot() {
