@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Blob, ClusterId, GroupId, NodeId, ReplicaId,
+    last_run::{LastRun, RebootTicket},
     replication::{KnownIncarnations, TERMS_PER_GENERATION},
     rows::{Query, Row},
 };
@@ -558,6 +559,17 @@ pub struct Recovered {
     pub condition: DiskCondition,
     /// The clusters from whose nodes the directory keeps files in quarantine.
     pub quarantined: Vec<ClusterId>,
+    /// `None` if the files are new, or last ran under a release that kept no such record.
+    pub last_run: Option<LastRun>,
+    /// The machine remembers that the last run ended with the files as they are, here or in another place.
+    pub is_latest: bool,
+}
+
+impl Recovered {
+    /// The last run, if it stopped cleanly and the machine knows of no later one.
+    pub fn sealed_run(&self) -> Option<&LastRun> {
+        self.last_run.as_ref().filter(|run| run.seal.is_some() && !self.evidence.is_rolled_back)
+    }
 }
 
 /// What the node has found out about its files since the process started. Files that are not sound
@@ -601,6 +613,8 @@ impl DiskCondition {
 pub enum Stop {
     /// Others lead in this node's place, or it has waited long enough: exit.
     Drained,
+    /// The same, on a machine that is shutting down: give up the evidence, seal this ticket, and exit.
+    Ticketed(RebootTicket),
     /// The node was decommissioned: exit.
     Removed,
     /// `tallyport recover` has declared this node lost: exit with an error, and erase nothing.

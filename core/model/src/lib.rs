@@ -15,6 +15,7 @@ pub mod collections;
 mod diagnostics;
 pub mod disk;
 pub mod history;
+pub mod last_run;
 mod messages;
 pub mod rows;
 mod simulation;

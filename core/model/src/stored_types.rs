@@ -7,12 +7,13 @@ use crate::{
     disk::Applied,
     history::{ChangeRecord, Cursor, Epoch, KeyCursor, Position, TimeBucket},
     key_scan,
+    last_run::LastRun,
     rows::{Change, Changes},
     step,
     txn::receipt::Receipt,
 };
 
-stored_types!(Applied, ChangeRecord, Epoch, Receipt);
+stored_types!(Applied, ChangeRecord, Epoch, LastRun, Receipt);
 
 #[test]
 fn the_changes_in_a_log_entry_match_their_golden_bytes() {

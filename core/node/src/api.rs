@@ -116,6 +116,8 @@ pub enum Input {
     /// For worker 0 only: transfer every leadership, and then emit [`Stop::Drained`]. Requests
     /// are served throughout, so that no client is refused on a connection that is still open.
     Drain,
+    /// The same, on a machine that is shutting down. It may end in [`Stop::Ticketed`] instead.
+    ShutDown,
     /// For every worker, after an [`Effect::Users`]: its clients are now held to those users.
     UsersEnforced {
         /// The edition of the users.

@@ -360,10 +360,18 @@ impl ReplicaSet {
     }
 
     pub fn set_run_status(&mut self, status: RunStatus, ctx: &mut WorkerContext) {
-        self.is_run_unrecorded = status == RunStatus::Unrecorded;
+        self.is_run_unrecorded |= status == RunStatus::Unrecorded;
+        self.is_run_unrecorded &= status != RunStatus::Recorded;
         ctx.is_run_witnessed |= self.is_run_unrecorded;
-        if status == RunStatus::Recorded {
-            self.touch_all().for_each(|replica| replica.raft.note_run_recorded());
+        for (&group, slot) in &mut self.running {
+            let raft = &mut slot.touch(group, &mut self.touched).raft;
+            match status {
+                RunStatus::Recorded => raft.note_run_recorded(),
+                // The map's word is only as good as its own replicas, so none of those may rest on it.
+                RunStatus::Sealed(evidence) if group != GroupId::MAP => raft.honour_seal(evidence),
+                RunStatus::Redeemed(evidence) => raft.honour_ticket(evidence),
+                RunStatus::Unrecorded | RunStatus::Sealed(_) => {}
+            }
         }
     }
 

@@ -117,9 +117,7 @@ impl Supervisor {
                 self.agent().observe(worker, replicas, router.now());
 
                 self.drained[usize::from(worker)] = drained;
-                if !self.drained.contains(&false) {
-                    self.end_drain(router);
-                }
+                self.end_drain_if_done(router);
             }
         }
     }
@@ -169,9 +167,15 @@ impl Supervisor {
         }
     }
 
+    fn end_drain_if_done(&mut self, router: &mut Router) {
+        if !self.drained.contains(&false) && !self.agent.awaits_ticket() {
+            self.end_drain(router);
+        }
+    }
+
     fn end_drain(&mut self, router: &mut Router) {
         if let Drain::Until(_) = std::mem::replace(&mut self.drain, Drain::Over) {
-            router.emit(Effect::Stop(Stop::Drained));
+            router.emit(Effect::Stop(self.agent.ticket().map_or(Stop::Drained, Stop::Ticketed)));
         }
     }
 
@@ -210,6 +214,7 @@ impl Supervisor {
         if !std::mem::take(&mut self.may_have_changed) {
             return false;
         }
+        self.end_drain_if_done(router);
         for effect in self.agent.effects() {
             match effect {
                 placement::Effect::Send { to, message } => {

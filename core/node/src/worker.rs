@@ -432,6 +432,10 @@ impl Worker {
                 ctx.coordinator_host.route_effects(&mut ctx.router);
                 self.users_fence.enforce(edition, &mut ctx.router);
             }
+            Input::ShutDown => {
+                ctx.agent().prepare_reboot(now);
+                self.dispatch(Input::Drain);
+            }
             Input::Drain => {
                 let limit = ctx.tuning.drain_timeout;
                 let (supervisor, router) = ctx.supervisor();

@@ -16,6 +16,7 @@ use tallyport_model::{
     coverage,
     disk::{DiskCondition, DiskOp, DiskRequest, DiskUsage, Recovered, RecoveredReplica},
     health::Slowness,
+    last_run::RebootTicket,
     placement::{AdminAnswer, AdminRequest, Delta, Message, Profile, ReplicaReport, ShardMap},
     quorum_recovery::RecoveryPlan,
     request::Ticket,
@@ -34,9 +35,10 @@ use crate::{
     startup::{
         bootstrap::{self, Bootstrap, Outcome},
         discovery::Discovery,
+        reboot_tickets::RebootTickets,
         redundancy::{self, RedundancyCheck},
         relocation::{self, Relocation},
-        runs::RunRecorder,
+        runs::{self, RunRecorder},
     },
     status::{self, readiness::ReadinessCheck, requests::StatusRequests},
     user_confirmations::UserConfirmations,
@@ -67,6 +69,7 @@ pub struct Agent {
     redundancy: RedundancyCheck,
     relocation: Option<Relocation>,
     run_recorder: RunRecorder,
+    reboot_tickets: RebootTickets,
     recoveries: Recoveries,
     decommissions: Decommissions,
     user_confirmations: UserConfirmations,
@@ -96,7 +99,7 @@ impl Agent {
         now: Instant,
     ) -> Result<Agent, Malformed> {
         let mut record = Record::decode(disk.node.as_deref())?;
-        let relocation = Relocation::new(&record, &identity, &tuning, now);
+        let relocation = Relocation::new(&record, disk, &identity, &tuning, now);
         if relocation.is_some() {
             record = Record::default();
         }
@@ -107,14 +110,10 @@ impl Agent {
             Heartbeater::new(rng.u64(..), workers, disk.sync_seq, tuning.report_interval, now);
         heartbeater.disk_damaged = disk.condition == DiskCondition::Damaged;
         heartbeater.evidence = disk.evidence.id;
-        let run_recorder = RunRecorder::new(
-            heartbeater.incarnation,
-            &record.runs,
-            record.map.as_deref(),
-            &mut out,
-        );
+        let run_recorder = RunRecorder::new(heartbeater.incarnation, &record, disk, &mut out);
         let mut agent = Agent {
             run_recorder,
+            reboot_tickets: RebootTickets::new(heartbeater.incarnation, disk, now),
             local_map_store: LocalMapStore::new(
                 record,
                 disk.evidence.id,
@@ -343,6 +342,27 @@ impl Agent {
         self.tick(now);
     }
 
+    /// The machine is shutting down, and the node's evidence will go with it. If the map will not vouch
+    /// for its seal, it asks for a ticket.
+    pub fn prepare_reboot(&mut self, now: Instant) {
+        let record = self.local_map_store.record();
+        if record.map.as_ref().is_some_and(|it| it.members.len() > 1) && !runs::is_witnessed(record)
+        {
+            self.reboot_tickets.ask(now);
+            self.tick(now);
+        }
+    }
+
+    /// Whether a ticket has been asked for, and has yet to come.
+    pub fn awaits_ticket(&self) -> bool {
+        self.reboot_tickets.is_asking()
+    }
+
+    /// The ticket that has come.
+    pub fn ticket(&self) -> Option<RebootTicket> {
+        self.reboot_tickets.ticket()
+    }
+
     /// This node leads the map's group, whose rows answer [`map_query`](crate::map_query).
     pub fn elected(&mut self, rows: Vec<Row>, now: Instant) -> Result<(), Malformed> {
         let cached =
@@ -389,6 +409,7 @@ impl Agent {
             self.needs_greeting().then(|| self.discovery.deadline()),
             reports.then(|| self.heartbeater.deadline()),
             self.run_recorder.deadline(&self.local_map_store),
+            self.reboot_tickets.deadline(),
             self.status_requests.deadline(),
             self.user_confirmations.deadline(),
             self.users_checks.deadline(),
@@ -412,8 +433,8 @@ impl Agent {
     }
 
     /// Says why the node runs under a temporary name, if it does. It then joins no cluster.
-    fn reason_to_wait(&self) -> Option<&'static str> {
-        let relocating = self.relocation.as_ref().map(|_| RELOCATING);
+    fn reason_to_wait(&self) -> Option<&str> {
+        let relocating = self.relocation.as_ref().map(|it| it.refusal().unwrap_or(RELOCATING));
         relocating.or(self.redundancy.is_unusable().then_some(UNUSABLE))
     }
 
@@ -434,6 +455,7 @@ impl Agent {
         self.heartbeater.is_run_unrecorded = self.run_recorder.is_awaited();
         self.heartbeater.tick(self.local_map_store.record(), now, &mut self.out);
         self.run_recorder.tick(&mut self.local_map_store, &self.heartbeater, now, &mut self.out);
+        self.reboot_tickets.tick(self.local_map_store.record().map.as_deref(), now, &mut self.out);
         if self.needs_greeting() {
             self.discovery.tick(self.local_map_store.record(), now, &mut self.out);
         }
@@ -575,8 +597,15 @@ impl Agent {
                     planner.record_run(from, &request);
                 }
             }
-            Message::RunRecorded { run } => {
-                self.run_recorder.recorded(run, &mut self.local_map_store, now, &mut self.out);
+            Message::Ticket(message) => {
+                if self.local_map_store.published().is_some_and(|it| it.members.contains_key(&from))
+                {
+                    self.reboot_tickets.receive(from, message, &mut self.rng, &mut self.out);
+                }
+            }
+            Message::RunRecorded { run, has_predecessor } => {
+                let store = &mut self.local_map_store;
+                self.run_recorder.recorded(run, has_predecessor, store, now, &mut self.out);
             }
             Message::RunRefused { run } => {
                 // Damaged files wait to be replaced already, and may be the last copies of their shards.

@@ -106,13 +106,17 @@ pub enum Effect {
     Enforce(Arc<tallyport_model::users::Users>),
 }
 
-/// What the shard map has made of this start of the node.
+/// What other nodes have made of this start of the node.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum RunStatus {
     /// A later run may have begun from a copy of the disk, so the node's evidence does not count yet.
     Unrecorded,
     /// The disk names the node's latest run, and no other copy of it does any longer.
     Recorded,
+    /// Follows `Recorded`, if the last run had this evidence and sealed the disk.
+    Sealed(u64),
+    /// A peer has honoured the ticket that the last run got in return for this evidence.
+    Redeemed(u64),
 }
 
 /// The map, and this node's part in it.

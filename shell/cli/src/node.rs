@@ -30,7 +30,8 @@ const DEFAULT_LOG_FILTER: &str = "warn,tallyport=info,raft_engine=error";
 
 #[derive(clap::Args)]
 #[command(after_help = "The same command line serves for a first start, a restart, an empty or \
-    old disk, and a node added later.\nSIGTERM hands leadership over before stopping; SIGINT \
+    old disk, and a node added later.\nSIGTERM hands leadership over before stopping; SIGUSR1 \
+    does too, and says that the machine is shutting down; SIGINT \
     stops at once; SIGHUP is ignored. TALLYPORT_LOG=debug logs more.\nEvery flag is also a variable, such as \
     TALLYPORT_DEAD_AFTER, and a key in the --config file, such as dead-after.")]
 pub struct Args {

@@ -21,7 +21,7 @@ use mio::{
     net::{TcpListener, TcpStream},
 };
 use signal_hook::{
-    consts::{SIGHUP, SIGINT, SIGTERM},
+    consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR1},
     iterator::Signals,
 };
 use slab::Slab;
@@ -150,7 +150,9 @@ impl Acceptor {
         if let Some(node_handle) = &self.node_handle {
             node_handle.attach(Weak::new());
         }
-        let is_signal = |notice: &Notice| matches!(notice, Notice::Terminate | Notice::Interrupt);
+        let is_signal = |notice: &Notice| {
+            matches!(notice, Notice::Terminate | Notice::ShutDown | Notice::Interrupt)
+        };
         self.notices.retain(is_signal);
         self.mailbox().send_with(|waiting| waiting.retain(is_signal));
     }
@@ -329,11 +331,12 @@ impl BatchListener {
 }
 
 fn forward_signals(acceptor: Arc<Mailbox<Notice>>) -> Result<()> {
-    let mut signals = Signals::new([SIGTERM, SIGINT, SIGHUP])?;
+    let mut signals = Signals::new([SIGTERM, SIGUSR1, SIGINT, SIGHUP])?;
     std::thread::Builder::new().name("signals".into()).spawn(move || {
         for signal in &mut signals {
             match signal {
                 SIGTERM => acceptor.send(Notice::Terminate),
+                SIGUSR1 => acceptor.send(Notice::ShutDown),
                 SIGINT => acceptor.send(Notice::Interrupt),
                 // A closed terminal sends it, and so do tools that expect a server to reload.
                 _ => tracing::warn!("ignored SIGHUP; send SIGTERM to stop this node"),

@@ -126,7 +126,7 @@ impl DataFiles {
         self.is_separating = stop == Stop::Separated;
         self.is_old |= matches!(stop, Stop::OldDisk(_));
         match stop {
-            Stop::Drained => return Ok(false),
+            Stop::Drained | Stop::Ticketed(_) => return Ok(false),
             Stop::Removed => {
                 match reason_to_keep(&self.dir)? {
                     Some(reason) => tracing::warn!("decommissioned, but {reason}"),

@@ -12,10 +12,12 @@ use std::{
 use anyhow::{Context, Result};
 use tallyport_model::{
     NodeId,
-    disk::{DiskCondition, DiskEvent},
+    disk::{DiskCondition, DiskEvent, Recovered},
+    last_run::LastRun,
 };
 use tallyport_node::{self as node, GiantGate, Input, Stop, Worker};
 use tallyport_placement::Identity;
+use tallyport_storage::Disk;
 
 use crate::{
     acceptor::{Acceptor, tls_handshaker},
@@ -67,6 +69,7 @@ pub fn run_once(
     let has_moved =
         tallyport_placement::has_moved(recovered.node.as_deref(), &config.peer_advertise);
     let name = if has_moved { NodeId::from_random(random()) } else { disk.node() };
+    let run = begin_run(&disk, &recovered, has_moved);
     let tls_handshaker = MailboxReceiver::new()?;
     let chunk_bytes = node::Tuning::default().replication.message_bytes;
     let shared = Arc::new(Shared {
@@ -74,7 +77,8 @@ pub fn run_once(
         started_at: Instant::now(),
         address_book: Arc::new(
             AddressBook::new(name, config.peer_advertise.clone(), config.memory)
-                .with_packet_rate(config.packet_rate),
+                .with_packet_rate(config.packet_rate)
+                .with_run(run.as_ref().map_or(0, |run| run.number)),
         ),
         copying: CopyBudget::new(config.copy_rate, chunk_bytes),
         readings: Mutex::new(Readings::first(&disk, config)),
@@ -181,11 +185,39 @@ pub fn run_once(
         shared.broadcast(|| Mail::Exit);
         ending
     })
-    .inspect(|_| {
+    .inspect(|stop| {
+        run.into_iter().for_each(|run| seal(&shared, run, has_moved, stop.as_ref()));
         acceptor.forget_workers();
         files.note_cluster(shared.address_book.cluster());
     })
     .map(|stop| stop.map(|stop| data_files::confirm(stop, &shared.disk)))
+}
+
+/// Records this run on the disk, and returns it. Files that have moved serve nothing in this one, so they
+/// keep their last run, which is returned if it is sealed.
+fn begin_run(disk: &Disk, recovered: &Recovered, has_moved: bool) -> Option<LastRun> {
+    if has_moved {
+        return recovered.last_run.clone().filter(|last| last.seal.is_some());
+    }
+    let Recovered { last_run, sync_seq, evidence, .. } = recovered;
+    let run = LastRun::after(last_run.as_ref(), *sync_seq, evidence.id);
+    if let Err(error) = disk.begin_run(&run) {
+        tracing::warn!("cannot record this start: {error}");
+    }
+    Some(run)
+}
+
+/// Has the disk sealed if the node stops by request, or seals it again if it has only changed its address.
+/// The workers must have ended.
+fn seal(shared: &Shared, run: LastRun, has_moved: bool, stop: Option<&Stop>) {
+    let ticket = match stop {
+        _ if has_moved => return shared.disk.seal_on_close(run, None),
+        None | Some(Stop::Drained) => None,
+        Some(Stop::Ticketed(ticket)) => Some(*ticket),
+        Some(_) => return,
+    };
+    let heard = shared.address_book.heard_runs(&run.heard);
+    shared.disk.seal_on_close(LastRun { heard, ..run }, ticket);
 }
 
 /// Runs the acceptor and the periodic work of the main thread until the node must stop.
@@ -196,13 +228,17 @@ fn supervise(shared: &Arc<Shared>, acceptor: &mut Acceptor) -> Option<Stop> {
     let mut next_check = next_console_metrics;
     let stop = loop {
         match acceptor.serve(shared, next_check) {
-            Some(Notice::Terminate) if !draining => {
+            Some(notice @ (Notice::Terminate | Notice::ShutDown)) if !draining => {
                 tracing::info!("handing over leadership before stopping");
-                shared.mailbox(0).send(Mail::Input(Input::Drain));
+                let input =
+                    if let Notice::ShutDown = notice { Input::ShutDown } else { Input::Drain };
+                shared.mailbox(0).send(Mail::Input(input));
                 draining = true;
             }
             Some(Notice::Interrupt) => return None,
-            Some(Notice::Stop(stop @ (Stop::Drained | Stop::Removed))) => break stop,
+            Some(Notice::Stop(stop @ (Stop::Drained | Stop::Ticketed(_) | Stop::Removed))) => {
+                break stop;
+            }
             Some(Notice::Stop(stop)) => {
                 let recorded = match stop {
                     Stop::OldDisk(_) | Stop::Replaceable(_) => shared.disk.discard_evidence(),
@@ -222,7 +258,7 @@ fn supervise(shared: &Arc<Shared>, acceptor: &mut Acceptor) -> Option<Stop> {
                 data_files::delete_quarantined(&shared.config.dir, cluster, forks);
             }
             Some(Notice::Event(event)) => shared.events.record(event),
-            Some(Notice::Terminate | Notice::ClientsClosed) => {}
+            Some(Notice::Terminate | Notice::ShutDown | Notice::ClientsClosed) => {}
             None => {
                 let (now, resident) = (Instant::now(), memory::resident().unwrap_or(0));
                 let wait = memory_monitor.check(resident, || shared.relieve_memory());

@@ -68,6 +68,8 @@ impl Forwarded {
 pub enum Notice {
     /// SIGTERM: stop, once others have taken over.
     Terminate,
+    /// SIGUSR1: the same, since the machine is shutting down.
+    ShutDown,
     /// SIGINT: stop now.
     Interrupt,
     /// This cluster no longer needs the files that are in quarantine,

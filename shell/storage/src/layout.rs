@@ -4,6 +4,7 @@
 //! IDENTITY, IDENTITY.copy   the format and the node's name, twice; either one restores the other
 //! IDENTITY.draft            the same, while the directory is being made and so holds nothing yet
 //! WITNESS                   how far the log and the engine have synced: see `watermarks.rs`
+//! LAST_RUN                  the last run, and whether it stopped cleanly: see `last_run.rs`
 //! UNUSED                    present until the first write: see `fresh_marker.rs`
 //! DIVERGED                  present once a replica holds writes that its group has lost
 //! FORKED                    present once a shard here has gone on from a trusted disk

@@ -30,6 +30,7 @@ mod fingerprint;
 mod fresh_marker;
 mod fs_util;
 mod history_reader;
+mod last_run;
 mod layout;
 mod log;
 mod maintenance;
@@ -60,6 +61,7 @@ use crossbeam_channel::{Sender, unbounded};
 use tallyport_model::{
     ClusterId, GroupId, NodeId, ReplicaId,
     disk::{DiskCompletion, DiskEvent, DiskOp, DiskRequest, DiskUsage, Recovered},
+    last_run::{LastRun, RebootTicket},
     rows::{Query, Row},
 };
 
@@ -137,6 +139,8 @@ struct Shared {
     set_aside_files: AtomicUsize,
     /// How many requests to set entries aside have yet to be carried out.
     owed_copies: AtomicUsize,
+    /// The run that is to be sealed when the disk closes.
+    seal: std::sync::OnceLock<(LastRun, Option<RebootTicket>)>,
     /// An error says why there is none.
     evidence: std::io::Result<EvidenceFile>,
     /// This field is last, so that the lock is held until all else is closed.
@@ -422,5 +426,6 @@ impl Drop for Threads {
             // A thread that panicked has already printed why.
             let _ = handle.join();
         }
+        last_run::seal(&self.shared);
     }
 }

@@ -73,7 +73,14 @@ pub(crate) fn recover(
         }
     }
     let unrecorded = Evidence { id: random(), is_rolled_back: false };
+    let last_run = crate::last_run::read(&config.dir, writer.sync_seq())?;
+    let is_latest = evidence.as_ref().ok().zip(last_run.as_ref()).is_some_and(|(file, last)| {
+        !file.evidence.is_rolled_back
+            && (file.evidence.id == last.evidence || originals.contains(&last.evidence))
+    });
     let recovered = Recovered {
+        last_run,
+        is_latest,
         node,
         replicas,
         sync_seq: writer.sync_seq(),
@@ -92,6 +99,7 @@ pub(crate) fn recover(
             engine,
             space,
             notifier,
+            seal: Default::default(),
             evidence,
             directory,
         },

@@ -12,6 +12,7 @@ use tallyport_model::{
     Blob, Envelope, GroupId, Message, NodeId, Threshold, Timestamp, codec,
     disk::{DiskCondition, DiskEvent, DiskOp, DiskRequest, EntryKind},
     event::Event,
+    last_run::RebootTicket,
     placement::{AdminAnswer, AdminRequest, LeaderStatus, Role, ShardMap},
     protocol::{Refusal, ToCoordinator},
     request::{Answer, Request, Ticket},
@@ -345,6 +346,20 @@ impl Cluster {
         self.stopped_clocks.push((self.now, index, process.wall(self.now)));
         self.machines[index].close_disk();
         self.notices.extend(process.calls.into_keys().map(Notice::Ended));
+    }
+
+    /// Ends the process as a signal does, so that its disk is sealed.
+    pub fn stop_cleanly(&mut self, index: usize, ticket: Option<RebootTicket>) {
+        let Machine { process, unused, relocating, disk, .. } = &self.machines[index];
+        // Files that have only changed their address keep the seal that they had, if any.
+        let was_sealed = disk.contents.last_run.as_ref().is_some_and(|run| run.seal.is_some());
+        let seals = process.is_some() && unused.is_none() && (relocating.is_none() || was_sealed);
+        self.crash(index);
+        if seals {
+            say!(self, "m{index}'s disk is sealed, with {ticket:?}");
+            let Machine { node, disk, .. } = &mut self.machines[index];
+            disk.seal(*node, ticket);
+        }
     }
 
     /// Tells every other node that this machine refuses connections.
@@ -718,7 +733,11 @@ impl Cluster {
         if matches!(stop, Stop::OldDisk(_) | Stop::Replaceable(_)) {
             machine.disk.finish_setting_aside();
         }
-        self.crash(index);
+        match stop {
+            Stop::Drained | Stop::Relocated => self.stop_cleanly(index, None),
+            Stop::Ticketed(ticket) => self.stop_cleanly(index, Some(ticket)),
+            _ => self.crash(index),
+        }
         let machine = &mut self.machines[index];
         match stop {
             Stop::OldDisk(_) => {

@@ -14,6 +14,7 @@ use tallyport_model::{
         DiskCompletion, DiskEvent, DiskOp, DiskRequest, Evidence, LastSyncSeq, Recovered,
         RecoveredReplica,
     },
+    last_run::{LastRun, RebootTicket, Seal},
     rows::{Query, Row},
 };
 
@@ -70,6 +71,7 @@ pub struct Contents {
     pub unreadable: bool,
     /// The clusters from which files have been set aside.
     pub quarantined: Vec<ClusterId>,
+    pub last_run: Option<LastRun>,
 }
 
 impl Contents {
@@ -347,7 +349,26 @@ impl Disk {
         });
         let replicas = replicas.collect();
         let (node, quarantined) = (log.node.clone(), quarantined.clone());
-        Recovered { node, replicas, sync_seq, evidence, quarantined, ..Recovered::default() }
+        let last_run = self.contents.last_run.clone().map(|last| last.found_at(sync_seq));
+        Recovered {
+            node,
+            replicas,
+            sync_seq,
+            evidence,
+            quarantined,
+            last_run,
+            ..Recovered::default()
+        }
+    }
+
+    /// Seals the disk, which has been closed. A ticket takes the place of the evidence.
+    pub fn seal(&mut self, node: NodeId, ticket: Option<RebootTicket>) {
+        if let Some(run) = &mut self.contents.last_run {
+            run.seal = Some(Seal { sync_seq: self.contents.log.sync_seq, ticket });
+        }
+        if ticket.is_some() {
+            self.last_marks.remove(&node);
+        }
     }
 
     fn due(&mut self, lane: Lane, typical: Duration, now: Time) -> Time {

@@ -116,6 +116,7 @@ impl Run {
                 self.power_off(machine, length);
                 self.cluster.machines[machine].disk.last_marks.clear();
             }),
+            Fault::Drain if self.rng.chance(0.5) => self.cluster.post(victim, 0, Input::ShutDown),
             Fault::Drain => self.cluster.post(victim, 0, Input::Drain),
             Fault::Pause => {
                 let process = &mut self.cluster.machines[victim].process;

@@ -12,6 +12,7 @@ use tallyport_model::{
     coverage,
     cpu_cost::CpuCost,
     disk::{DiskCondition, DiskEvent, Recovered},
+    last_run::LastRun,
     placement::{Role, ShardMap},
 };
 use tallyport_node::{Effect, Input, IntakeBudget, Worker};
@@ -172,6 +173,11 @@ impl Machine {
             self.is_proved_old && self.condition != DiskCondition::Sound;
         if tallyport_placement::has_moved(recovered.node.as_deref(), &peer_address(self.address)) {
             self.relocating = Some(std::mem::replace(&mut self.node, new_name()));
+            self.disk.contents.last_run.clone_from(&recovered.last_run);
+        } else {
+            let Recovered { last_run, sync_seq, evidence, .. } = &recovered;
+            self.disk.contents.last_run =
+                Some(LastRun::after(last_run.as_ref(), *sync_seq, evidence.id));
         }
         recovered
     }

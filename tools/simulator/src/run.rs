@@ -624,6 +624,9 @@ impl Run {
             }
             // Only a disaster declares nodes lost, and it checks that they stay down.
             Notice::Exited(_, Stop::DeclaredLost) => {}
+            Notice::Exited(machine, Stop::Drained | Stop::Ticketed(_)) => {
+                self.restart_sealed(machine)
+            }
             Notice::Exited(machine, _) => self.cluster.start(machine),
         }
         Ok(())

@@ -144,6 +144,12 @@ pub enum Event {
         lasted: Duration,
     },
 
+    /// A whole cluster has been copied, and does not start, since the copies may hold parts of transactions.
+    CopiesStaggered {
+        /// What is wrong, and what an operator can do.
+        advice: String,
+    },
+
     /// So many events of this kind were left out because they came too quickly.
     Suppressed {
         /// The kind whose allowance ran out.
@@ -228,7 +234,9 @@ impl Event {
             Event::ReplicaMoveBegan { .. } | Event::ReplicaMoveEnded { .. } => Kind::Move,
             Event::SheddingBegan { .. } | Event::SheddingEnded { .. } => Kind::Shedding,
             Event::HotKey { .. } => Kind::HotKey,
-            Event::ReplicaWaiting { .. } | Event::ReplicaDiverged { .. } => Kind::OldDisk,
+            Event::ReplicaWaiting { .. }
+            | Event::ReplicaDiverged { .. }
+            | Event::CopiesStaggered { .. } => Kind::OldDisk,
             Event::LinkBroken { .. } | Event::LinkMended { .. } => Kind::Link,
             Event::NodeSuspected { .. } | Event::NodeSlow { .. } | Event::NodeRecovered { .. } => {
                 Kind::SlowNode
@@ -244,6 +252,7 @@ impl Event {
             Event::Rebuilt { .. }
                 | Event::ReplicaWaiting { .. }
                 | Event::ReplicaDiverged { .. }
+                | Event::CopiesStaggered { .. }
                 | Event::SheddingBegan { .. }
                 | Event::LinkBroken { .. }
                 | Event::NodeSlow { .. }
@@ -263,6 +272,7 @@ impl Event {
                 "a recovery rebuilds {} from this node's replica; entries after {last_index} are lost",
                 group_name(*group)
             ),
+            Event::CopiesStaggered { advice } => advice.clone(),
             Event::ReplicaWaiting { group } => format!(
                 "the replica of {} waits: nothing shows that this disk is current, and a replica \
                  that could say so does not answer; see `tallyport status`",

@@ -20,6 +20,7 @@ use crate::{
     ClusterId, GroupId, NodeId, ReplicaId,
     disk::{DiskUsage, Fork, Membership},
     health::Slowness,
+    last_run::Provenance,
     protocol::{Attempt, Commit},
     quorum_recovery::{Doubt, Inspection, InspectionResult, RecoveryPlan, RevivedIntent},
     users::Users,
@@ -105,12 +106,16 @@ pub enum Message {
     RunRecorded {
         /// The [`RunRequest::run`].
         run: u64,
+        /// It took the place of a run that the disk names. Otherwise the map had no record to go by.
+        has_predecessor: bool,
     },
     /// The node's latest run is one that this disk does not name, so the disk is old.
     RunRefused {
         /// The [`RunRequest::run`].
         run: u64,
     },
+    /// About a ticket for a planned reboot.
+    Ticket(TicketMessage),
     /// Asks the planner to empty a node.
     Decommission {
         /// The sender's cluster.
@@ -168,6 +173,8 @@ pub enum Message {
         address: String,
         /// The version of the newest map that it has.
         version: u64,
+        /// When its files were copied, as far as they show.
+        provenance: Arc<Provenance>,
     },
     /// The answer of a running member of that cluster.
     Unmoved {
@@ -272,6 +279,20 @@ pub enum Message {
     MapResponse(Arc<ShardMap>),
     /// A recovery's map, which takes the place even of a lost one that has yet to be merged.
     ImposedMap(Arc<ShardMap>),
+}
+
+/// Between a node that reboots and the peer that holds its ticket. Each `run` is the former's.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[expect(missing_docs)]
+pub enum TicketMessage {
+    /// The sender's machine is shutting down.
+    Ask { run: u64 },
+    /// The answer, with the [ticket's ID](crate::last_run::RebootTicket::id).
+    Issue { run: u64, id: u64 },
+    /// The sender has started on a disk that was sealed with this ticket.
+    Redeem { run: u64, id: u64 },
+    /// The answer, which honours the ticket for one run only.
+    Redeemed { run: u64, is_honoured: bool },
 }
 
 /// A node's request to have its run recorded, in place of one of its earlier runs.

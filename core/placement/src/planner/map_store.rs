@@ -22,7 +22,10 @@ use tallyport_model::{
     verify,
 };
 
-use super::{liveness::SyncSeq, run_records::RunRecords};
+use super::{
+    liveness::SyncSeq,
+    run_records::{RunRecord, RunRecords},
+};
 
 /// A node that is further behind gets the whole map.
 const KEPT_DELTAS: u64 = 128;
@@ -97,7 +100,7 @@ impl MapStore {
                     }
                     _ => {}
                 },
-                Name::Run(node) => match codec::decode::<(ClusterId, u64)>(&value)? {
+                Name::Run(node) => match codec::decode::<(ClusterId, RunRecord)>(&value)? {
                     (cluster, run) if cluster == map.cluster => runs.load(node, run),
                     _ => {}
                 },

@@ -11,15 +11,26 @@ use std::{
     mem,
 };
 
+use serde::{Deserialize, Serialize};
 use tallyport_model::{
     NodeId, coverage,
     placement::{Message, RunRequest},
 };
 
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct RunRecord {
+    run: u64,
+    /// Whether it took the place of another, and so was checked against that.
+    has_predecessor: bool,
+}
+
+#[cfg(test)]
+tallyport_golden::stored_types!(RunRecord);
+
 #[derive(Default)]
 pub(super) struct RunRecords {
     /// With the swaps that have yet to commit.
-    latest: BTreeMap<NodeId, u64>,
+    latest: BTreeMap<NodeId, RunRecord>,
     /// The answers that wait for the next entry. A node whose answer is displaced asks again.
     unproposed: BTreeMap<NodeId, Message>,
     /// The answers that wait for entries which have been proposed, by entry.
@@ -27,8 +38,8 @@ pub(super) struct RunRecords {
 }
 
 impl RunRecords {
-    pub fn load(&mut self, node: NodeId, run: u64) {
-        self.latest.insert(node, run);
+    pub fn load(&mut self, node: NodeId, record: RunRecord) {
+        self.latest.insert(node, record);
     }
 
     pub fn forget(&mut self, node: NodeId) {
@@ -42,11 +53,12 @@ impl RunRecords {
         node: NodeId,
         &RunRequest { run, ref earlier, .. }: &RunRequest,
     ) -> bool {
-        let latest = self.latest.entry(node).or_insert(run);
-        let is_current = *latest == run || earlier.contains(latest);
+        let latest = self.latest.entry(node).or_insert(RunRecord { run, has_predecessor: false });
+        let is_current = latest.run == run || earlier.contains(&latest.run);
         let answer = if is_current {
-            *latest = run;
-            Message::RunRecorded { run }
+            let has_predecessor = latest.has_predecessor || latest.run != run;
+            *latest = RunRecord { run, has_predecessor };
+            Message::RunRecorded { run, has_predecessor }
         } else {
             coverage::reached("placement: a disk does not name its node's latest run");
             Message::RunRefused { run }
@@ -60,7 +72,7 @@ impl RunRecords {
     }
 
     /// The records that entry `batch` must write.
-    pub fn propose(&mut self, batch: u64) -> Vec<(NodeId, u64)> {
+    pub fn propose(&mut self, batch: u64) -> Vec<(NodeId, RunRecord)> {
         let answers = mem::take(&mut self.unproposed);
         let records = answers.keys().map(|node| (*node, self.latest[node])).collect();
         self.proposed.extend(answers.into_iter().map(|(node, answer)| (batch, node, answer)));

@@ -7,6 +7,7 @@
 //!   turns out to have that name. Then it is a duplicate, and never runs at this address.
 //! - If all the members have a new address, the whole cluster was moved or copied. It takes a new
 //!   cluster ID, so that it and any original refuse each other's connections from then on.
+//!   It goes on by itself only if the copies are known to form one [`cut`].
 //!
 //! Who "all the members" are depends on the map, and a node that was stopped early has an old one.
 //! So the nodes that have moved pass the newest map around, and decide only when they all hold it.
@@ -20,14 +21,22 @@ use std::{
 
 use tallyport_model::{
     ClusterId, Instant, NodeId, codec, coverage,
+    disk::Recovered,
+    event::Event,
+    last_run::Provenance,
     placement::{Message, Role, ShardMap},
 };
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::cut;
 use crate::{Effect, Identity, Stop, Tuning, local_map_store::Record, outbox::Outbox};
 
 /// Members that greet this node are asked too, up to this many addresses in all.
 const MAX_CONTACTS: usize = 64;
+const STAGGERED: &str = "the nodes' files may be COPIES FROM DIFFERENT MOMENTS, which would hold \
+    parts of transactions";
+const REMEDY: &str = "restore a backup, or stop every node of the original before you copy any; to \
+    take the files as they are, start each node with --new-cluster NAME";
 
 /// Whether a node with this record must establish who it is before it runs at `peer`. If so, its
 /// [`Agent`](crate::Agent) must be given a temporary name, and not the one that belongs to the disk.
@@ -55,6 +64,9 @@ pub(crate) struct Relocation {
     answered: Option<(Instant, Instant)>,
     /// The nodes of this cluster that have moved.
     moved: BTreeMap<NodeId, MovedNode>,
+    provenance: Arc<Provenance>,
+    /// What `status` says, if all the members have moved but may be copies from different moments.
+    refusal: Option<String>,
     /// Set once the outcome is being saved.
     outcome: Option<Stop>,
 }
@@ -63,6 +75,7 @@ pub(crate) struct Relocation {
 struct MovedNode {
     address: String,
     map_version: u64,
+    provenance: Arc<Provenance>,
     heard_at: Instant,
 }
 
@@ -70,6 +83,7 @@ impl Relocation {
     /// Returns `None` unless the node has moved.
     pub fn new(
         record: &Record,
+        disk: &Recovered,
         identity: &Identity,
         tuning: &Tuning,
         now: Instant,
@@ -93,6 +107,8 @@ impl Relocation {
             began: now,
             answered: None,
             moved: BTreeMap::new(),
+            provenance: Arc::new(cut::provenance(disk)),
+            refusal: None,
             outcome: None,
         };
         relocation.contacts.remove(&identity.peer);
@@ -106,6 +122,10 @@ impl Relocation {
         self.next
     }
 
+    pub fn refusal(&self) -> Option<&str> {
+        self.refusal.as_deref()
+    }
+
     /// How the node stops, once a save is durable.
     pub fn outcome(&self) -> Option<Stop> {
         self.outcome.clone()
@@ -115,10 +135,12 @@ impl Relocation {
         let ours = self.map.cluster;
         match message {
             _ if self.outcome.is_some() => {}
-            Message::Moved { cluster, node, address, version } if cluster == ours => {
+            Message::Moved { cluster, node, address, version, provenance } if cluster == ours => {
                 if self.map.members.contains_key(&node) {
-                    self.moved
-                        .insert(node, MovedNode { address, map_version: version, heard_at: now });
+                    self.moved.insert(
+                        node,
+                        MovedNode { address, map_version: version, provenance, heard_at: now },
+                    );
                 }
                 // The sender may not be in `--join`, and then hears from this node in no other way.
                 match version.cmp(&self.map.version) {
@@ -160,7 +182,10 @@ impl Relocation {
         self.answered.take_if(|(_, latest)| now - *latest >= self.listen_timeout);
         self.moved.retain(|_, it| now - it.heard_at < self.listen_timeout);
         let (address, map_version) = (out.me.peer.clone(), self.map.version);
-        self.moved.insert(self.node, MovedNode { address, map_version, heard_at: now });
+        self.moved.insert(
+            self.node,
+            MovedNode { address, map_version, provenance: self.provenance.clone(), heard_at: now },
+        );
         if self.outcome.is_none() {
             self.decide(now, out);
         }
@@ -177,7 +202,13 @@ impl Relocation {
 
     fn announcement(&self, out: &Outbox) -> Message {
         let ShardMap { cluster, version, .. } = *self.map;
-        Message::Moved { cluster, node: self.node, address: out.me.peer.clone(), version }
+        Message::Moved {
+            cluster,
+            node: self.node,
+            address: out.me.peer.clone(),
+            version,
+            provenance: self.provenance.clone(),
+        }
     }
 
     /// A map that has forgotten this node or declared it lost is left for a running member to bring.
@@ -188,13 +219,13 @@ impl Relocation {
             && map.members.get(&self.node).is_some_and(|it| it.role != Role::Lost)
     }
 
-    fn decide(&mut self, now: Instant, out: &Outbox) {
+    fn decide(&mut self, now: Instant, out: &mut Outbox) {
         if let Some((first, latest)) = self.answered {
             if latest - first >= self.name_query_timeout {
                 self.settle(now, out);
             }
         } else if now - self.began >= self.listen_timeout
-            && let Some(cluster) = self.requested.or_else(|| self.agreed_id())
+            && let Some(cluster) = self.requested.or_else(|| self.agreed_id(out))
         {
             coverage::reached("placement: a cluster that has moved takes a new ID");
             let moved = self.moved.iter().map(|(&node, it)| (node, it.address.clone()));
@@ -203,13 +234,24 @@ impl Relocation {
         }
     }
 
-    /// If all the members have moved and hold this map, an ID on which any node that sees this agrees.
-    fn agreed_id(&self) -> Option<ClusterId> {
+    /// If all the members have moved, hold this map and form one cut, an ID on which any node that sees
+    /// this agrees.
+    fn agreed_id(&mut self, out: &mut Outbox) -> Option<ClusterId> {
         let members = self.map.members.iter();
         let present = members.filter(|(_, it)| matches!(it.role, Role::Active | Role::Leaving));
         let agreeing = |node| self.moved.get(node).filter(|it| it.map_version == self.map.version);
-        let all: Option<Vec<_>> = present.map(|(node, _)| agreeing(node)).collect();
-        Some(cluster_id(&codec::encode(&(self.map.cluster, &all?.first()?.address))))
+        let all: BTreeMap<_, _> =
+            present.map(|(node, _)| Some((*node, agreeing(node)?))).collect::<Option<_>>()?;
+        let copies = all.iter().map(|(&node, moved)| (node, &*moved.provenance)).collect();
+        if let Err(doubt) = cut::check(&copies) {
+            let why = doubt.describe(|node| format!("the node at {}", all[&node].address));
+            let advice = format!("{STAGGERED}, since {why}; {REMEDY}");
+            if self.refusal.replace(format!("WAITING: {advice}")).is_none() {
+                out.effects.push(Effect::Event(Event::CopiesStaggered { advice }));
+            }
+            return None;
+        }
+        Some(cluster_id(&codec::encode(&(self.map.cluster, &all.values().next()?.address))))
     }
 
     /// The map's own group still has the old addresses. The new ones let its replicas find each

@@ -12,6 +12,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
     GroupId, Instant,
+    disk::Recovered,
     placement::{Message, Role, RunRequest, ShardMap},
 };
 
@@ -19,7 +20,7 @@ use crate::{
     Effect, RunStatus,
     heartbeater::Heartbeater,
     layout::{REPLICAS, WITNESSED_FROM},
-    local_map_store::LocalMapStore,
+    local_map_store::{LocalMapStore, Record},
     outbox::Outbox,
 };
 
@@ -60,6 +61,8 @@ pub(crate) struct RunRecorder {
     stage: Stage,
     /// Whether the shards' replicas wait for the record.
     is_awaited: bool,
+    /// The evidence of the last run, if that sealed the disk.
+    sealed_evidence: Option<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -80,12 +83,17 @@ enum Stage {
 
 impl RunRecorder {
     /// Must come before the first view is published, since replicas start with that.
-    pub fn new(run: u64, history: &RunHistory, map: Option<&ShardMap>, out: &mut Outbox) -> Self {
-        let is_awaited = map.is_some_and(|map| history.is_witnessed || is_large(map));
+    pub fn new(run: u64, record: &Record, disk: &Recovered, out: &mut Outbox) -> Self {
+        let is_awaited = is_witnessed(record);
         if is_awaited {
             out.effects.push(Effect::Run(RunStatus::Unrecorded));
         }
-        RunRecorder { run, stage: Stage::Unneeded, is_awaited }
+        RunRecorder {
+            run,
+            stage: Stage::Unneeded,
+            is_awaited,
+            sealed_evidence: disk.sealed_run().map(|last| last.evidence),
+        }
     }
 
     pub fn is_awaited(&self) -> bool {
@@ -134,10 +142,12 @@ impl RunRecorder {
         self.is_durable(store).then_some(next)
     }
 
-    /// The map has committed `run` as this node's latest.
+    /// The map has committed `run` as this node's latest. If it had a record to go by, then no other
+    /// start from this disk has been recorded or ever will be, so the disk's seal counts.
     pub fn recorded(
         &mut self,
         run: u64,
+        has_predecessor: bool,
         store: &mut LocalMapStore,
         now: Instant,
         out: &mut Outbox,
@@ -151,6 +161,8 @@ impl RunRecorder {
         }
         if std::mem::take(&mut self.is_awaited) {
             out.effects.push(Effect::Run(RunStatus::Recorded));
+            let sealed = self.sealed_evidence.filter(|_| has_predecessor);
+            out.effects.extend(sealed.map(|evidence| Effect::Run(RunStatus::Sealed(evidence))));
         }
     }
 
@@ -171,6 +183,11 @@ impl RunRecorder {
     fn is_durable(&self, store: &LocalMapStore) -> bool {
         store.durable_run() == Some(self.run)
     }
+}
+
+/// Whether the next run from this record must wait to be recorded.
+pub(crate) fn is_witnessed(record: &Record) -> bool {
+    record.map.as_ref().is_some_and(|map| record.runs.is_witnessed || is_large(map))
 }
 
 /// A map that has yet to gain its further voters would be no more available than the shards.

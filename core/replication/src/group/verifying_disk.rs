@@ -97,6 +97,14 @@ impl Group {
         }
     }
 
+    /// The same, on the word of one peer. Nothing refuses the files that a move has left behind until the
+    /// replica claims, so one that has moved must do that.
+    pub fn honour_ticket(&mut self, evidence: u64) {
+        if self.doubt().is_none() {
+            self.honour_seal(evidence);
+        }
+    }
+
     /// Records that the replica's move is over, if it has moved.
     pub(super) fn settle_here(&mut self) {
         if self.site != self.ctx.tuning.site {

@@ -4,7 +4,7 @@
 //! most stories one node's disk is copied and rolled back at will, and its copies run side by side. In
 //! the rest any node may move, and what it leaves behind runs on. No disk is ever trusted.
 //!
-//! Two more [kinds](Kind) of story cover the shard map's own group, and the shards whose runs it records.
+//! More [kinds](Kind) of story cover the shard map's own group, the shards whose runs it records, and tickets.
 //!
 //! `SEEDS=0..8 STORIES=100000` in the environment runs more. A failure prints a `STORY=...`, which tells
 //! that story alone with all its messages. journal/decisions/clone-search.md says what the search has found.
@@ -41,6 +41,11 @@ fn no_copy_of_a_disk_does_so_in_a_group_that_restarts_without_one_of_its_many_vo
 #[test]
 fn no_copy_of_any_stopped_disk_does_so_while_the_map_records_runs() {
     search_among(Kind::Witnessed);
+}
+
+#[test]
+fn no_copy_of_a_disk_does_so_while_nodes_reboot_on_tickets() {
+    search_among(Kind::Ticketed);
 }
 
 fn search_among(kind: Kind) {

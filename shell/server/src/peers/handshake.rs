@@ -4,9 +4,12 @@
 //! them is read unless the greeting is accepted, so a node never hears what was meant for another
 //! cluster, or for whoever had its address before.
 
-use std::sync::{
-    OnceLock, RwLock,
-    atomic::{AtomicUsize, Ordering},
+use std::{
+    collections::BTreeMap,
+    sync::{
+        OnceLock, RwLock,
+        atomic::{AtomicUsize, Ordering},
+    },
 };
 
 use serde::{Deserialize, Serialize};
@@ -40,6 +43,8 @@ pub struct Hello {
     /// Missing if whoever is at the dialled address will do.
     pub to: Option<NodeId>,
     pub lane: Lane,
+    /// The [number](tallyport_model::last_run::LastRun::number) of the sender's run.
+    pub run: u64,
 }
 
 /// Who this node is and where the others are: what all its threads' links have in common.
@@ -48,6 +53,7 @@ pub struct AddressBook {
     /// How many packets a second its paced links write between them.
     pub(super) packet_rate: u32,
     address: String,
+    run: u64,
     cluster: OnceLock<ClusterId>,
     addresses: RwLock<HashMap<NodeId, PeerAddress>>,
     /// The size of `addresses`, which is wanted for every envelope.
@@ -70,6 +76,8 @@ struct PeerAddress {
     listed: Option<String>,
     /// How many other peers were known before it.
     rank: usize,
+    /// The number of the run that last greeted this one.
+    run: Option<u64>,
 }
 
 impl AddressBook {
@@ -83,6 +91,7 @@ impl AddressBook {
             node,
             packet_rate: DEFAULT_PACKET_RATE,
             address,
+            run: 0,
             cluster,
             addresses,
             known,
@@ -96,6 +105,17 @@ impl AddressBook {
 
     pub fn with_packet_rate(self, packet_rate: u32) -> AddressBook {
         AddressBook { packet_rate, ..self }
+    }
+
+    pub fn with_run(self, run: u64) -> AddressBook {
+        AddressBook { run, ..self }
+    }
+
+    /// The latest run of each member that has greeted this node, now or as `earlier` runs heard.
+    pub fn heard_runs(&self, earlier: &BTreeMap<NodeId, u64>) -> BTreeMap<NodeId, u64> {
+        let addresses = self.addresses.read().expect("a panic stops the node");
+        let members = addresses.iter().filter(|(_, known)| known.listed.is_some());
+        members.filter_map(|(&id, it)| Some((id, it.run.or(earlier.get(&id).copied())?))).collect()
     }
 
     pub fn cluster(&self) -> Option<ClusterId> {
@@ -140,7 +160,12 @@ impl AddressBook {
     fn update(&self, peer: NodeId, change: impl FnOnce(&mut PeerAddress)) {
         let mut addresses = self.addresses.write().expect("a panic stops the node");
         if peer != self.node && (addresses.len() < MAX_ADDRESSES || addresses.contains_key(&peer)) {
-            let new = PeerAddress { current: String::new(), listed: None, rank: addresses.len() };
+            let new = PeerAddress {
+                current: String::new(),
+                listed: None,
+                rank: addresses.len(),
+                run: None,
+            };
             change(addresses.entry(peer).or_insert(new));
             self.known.store(addresses.len(), Ordering::Relaxed);
         }
@@ -153,6 +178,7 @@ impl AddressBook {
             address: self.address.clone(),
             to,
             lane,
+            run: self.run,
         }))
     }
 
@@ -179,7 +205,10 @@ impl AddressBook {
             }
             Greeting::Hello(hello) => {
                 self.admit(frame)?;
-                self.update(hello.from, |known| known.current.clone_from(&hello.address));
+                self.update(hello.from, |known| {
+                    known.current.clone_from(&hello.address);
+                    known.run = Some(hello.run);
+                });
                 Ok(hello)
             }
         }

@@ -170,7 +170,7 @@ impl Run {
     /// Moves a node as the runbook says, and perhaps adds another. The files that were left behind
     /// will soon be started by mistake. Returns their machine, and any other.
     fn move_disk(&mut self, original: usize) -> Result<(usize, usize), Violation> {
-        self.cluster.crash(original);
+        self.stop_somehow(original);
         self.copy_disk(original);
         let copy = self.start_copy(original, Duration::ZERO);
         let mut behind = self.any_other_than(&[original, copy]);

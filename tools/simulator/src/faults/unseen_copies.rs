@@ -58,6 +58,28 @@ impl Run {
         Ok(())
     }
 
+    pub fn stop_somehow(&mut self, machine: usize) {
+        match self.rng.chance(0.5) {
+            true => self.cluster.stop_cleanly(machine, None),
+            false => self.cluster.crash(machine),
+        }
+    }
+
+    /// Starts a node that has stopped cleanly. During a storm its disk may first be copied with its
+    /// seal, and its machine may reboot.
+    pub fn restart_sealed(&mut self, machine: usize) {
+        if self.cluster.now < self.storm_until {
+            if self.rng.chance(0.5) {
+                self.copy_disk(machine);
+            }
+            if self.rng.chance(0.5) {
+                say!(self.cluster, "== m{machine} reboots");
+                self.cluster.machines[machine].disk.last_marks.clear();
+            }
+        }
+        self.cluster.start(machine);
+    }
+
     /// The machines of a group's voters, if it has a leader.
     pub fn machines_of(&self, group: GroupId) -> Vec<usize> {
         let voters = self.cluster.leaders().remove(&group).map(|(_, it)| it.membership.voters);
@@ -72,7 +94,7 @@ impl Run {
         are_clones: bool,
     ) -> Result<[Image; 2], Violation> {
         let stale = pair.map(|machine| {
-            self.cluster.crash(machine);
+            self.stop_somehow(machine);
             let Machine { node, disk, .. } = &mut self.cluster.machines[machine];
             let marks = if are_clones { std::mem::take(&mut disk.last_marks) } else { [].into() };
             Image { node: *node, contents: disk.contents.clone(), marks }

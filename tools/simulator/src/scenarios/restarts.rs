@@ -5,8 +5,15 @@ use tallyport_model::{
     request::{Answer, Request},
 };
 
+use tallyport_node::Input;
+
 use super::cluster;
-use crate::{faults::single::write, rng::seconds, run::Run};
+use crate::{
+    disk::Contents,
+    faults::single::write,
+    rng::{millis, seconds},
+    run::Run,
+};
 
 const SHARD: GroupId = GroupId(0);
 
@@ -58,6 +65,67 @@ fn two_disks_that_were_copied_unseen_serve_nothing_and_the_right_ones_can_be_put
         assert!(run.serves(third, SHARD), "{nodes} nodes, as clones: {are_clones}");
         run.recover().unwrap();
     }
+}
+
+/// Kills one of the shard's voters, and has the machine of another shut down and reboot. Returns that
+/// one, the third, and the disk as it was sealed.
+fn reboot_beside_a_dead_node(run: &mut Run) -> (usize, usize, Contents) {
+    let [dead, rebooted, third] = run.voters();
+    run.cluster.crash(dead);
+    run.pass(seconds(3)).unwrap();
+    run.cluster.post(rebooted, 0, Input::ShutDown);
+    while run.cluster.machines[rebooted].process.is_some() {
+        run.cluster.notices.clear();
+        run.cluster.step(run.cluster.now + millis(10)).unwrap();
+    }
+    run.cluster.notices.clear();
+    let sealed = run.cluster.machines[rebooted].disk.contents.clone();
+    run.reboot(rebooted);
+    run.pass(seconds(3)).unwrap();
+    (rebooted, third, sealed)
+}
+
+#[test]
+fn a_planned_reboot_beside_a_dead_node_serves_and_its_disk_cannot_do_so_a_second_time() {
+    for nodes in [3, 4, 5, 9] {
+        let mut run = cluster(nodes);
+        let (rebooted, third, sealed) = reboot_beside_a_dead_node(&mut run);
+        assert!(run.serves(third, SHARD), "{nodes} nodes");
+
+        // The third has forgotten what it could prove, so only the used seal speaks against the copy.
+        run.cluster.crash(rebooted);
+        run.pass(seconds(3)).unwrap();
+        let machine = &mut run.cluster.machines[rebooted];
+        (machine.disk.contents, machine.disk_spoiled) = (sealed, true);
+        run.reboot(rebooted);
+        run.pass(seconds(4)).unwrap();
+        assert!(!run.serves(third, SHARD), "{nodes} nodes");
+    }
+}
+
+#[test]
+fn a_machine_that_crashes_beside_a_dead_node_waits_although_an_earlier_run_stopped_cleanly() {
+    for nodes in [3, 5] {
+        let mut run = cluster(nodes);
+        let (rebooted, third, _) = reboot_beside_a_dead_node(&mut run);
+        run.reboot(rebooted);
+        run.pass(seconds(4)).unwrap();
+        assert!(!run.serves(third, SHARD), "{nodes} nodes");
+    }
+}
+
+#[test]
+fn a_sealed_disk_that_moves_beside_a_dead_node_serves_from_five_nodes_up() {
+    let mut run = cluster(5);
+    let [dead, moved, third] = run.voters();
+    run.cluster.crash(dead);
+    run.cluster.stop_cleanly(moved, None);
+    let machine = &mut run.cluster.machines[moved];
+    (machine.address, machine.id, machine.disk_spoiled) = (5, 1, true);
+    run.cluster.machines[5].address = moved;
+    run.reboot(moved);
+    run.pass(seconds(8)).unwrap();
+    assert!(run.serves(third, SHARD));
 }
 
 #[test]

@@ -26,6 +26,8 @@ pub enum Kind {
     /// A shard whose nodes' runs the map records. Any of its disks may be copied unseen while its node
     /// is stopped, cleanly or not, and any such copy may start at any later time.
     Witnessed,
+    /// As `Shard`, but a node that stops may give up its evidence for a ticket, and be copied with that.
+    Ticketed,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -76,7 +78,9 @@ impl Story {
         let sizes = match kind {
             Kind::Shard => [(4, 3), (4, 3), (4, 3), (4, 3), (5, 3), (5, 3), (5, 5), (6, 5)],
             Kind::Map => [(5, 5), (5, 5), (5, 5), (6, 5), (6, 5), (6, 5), (5, 4), (5, 4)],
-            Kind::Witnessed => [(4, 3), (4, 3), (4, 3), (4, 3), (4, 3), (4, 3), (5, 3), (5, 3)],
+            Kind::Witnessed | Kind::Ticketed => {
+                [(4, 3), (4, 3), (4, 3), (4, 3), (4, 3), (4, 3), (5, 3), (5, 3)]
+            }
         };
         let (nodes, founders) = sizes[rng.usize(..8)];
         let odds = std::array::from_fn(|_| [0, 0, 8, 25][rng.usize(..4)]);
@@ -168,7 +172,7 @@ impl Story {
 
     /// Ends a run, cleanly or not, and returns what that leaves on the disk. Someone copies the disk.
     fn stop(&mut self, index: usize) -> Runs {
-        if self.kind != Kind::Witnessed {
+        if matches!(self.kind, Kind::Shard | Kind::Map) {
             return Runs::default();
         }
         let is_clean = self.chance(60);
@@ -178,8 +182,16 @@ impl Story {
             (disk.log_stalled, disk.engine_stalled) = (false, false);
             disk.run();
         }
-        let runs = if is_clean { runs.sealed(evidence.id) } else { runs.unsealed() };
-        self.stopped_images.push((*node, disk.clone(), *site, runs.clone()));
+        let (node, disk, site, id) = (*node, disk.clone(), *site, evidence.id);
+        let runs = match self.kind {
+            _ if !is_clean => runs.unsealed(),
+            Kind::Witnessed => runs.sealed(id),
+            _ => {
+                self.world.processes[index].evidence.id = self.world.rng.u64(..);
+                self.world.issue_ticket(id)
+            }
+        };
+        self.stopped_images.push((node, disk, site, runs.clone()));
         runs
     }
 
@@ -188,14 +200,16 @@ impl Story {
         let images = |story: &Story| -> Vec<_> {
             story.stopped_images.iter().filter(|it| it.0 == story.subject).cloned().collect()
         };
-        let is_earlier = !images(self).is_empty() && self.chance(50);
+        // Without the map, many nodes may be copied only if every copy is current, and shows.
+        let must_show = self.kind == Kind::Ticketed && self.has_many_movers;
+        let is_earlier = !must_show && !images(self).is_empty() && self.chance(50);
         if !is_earlier {
             self.restart(self.successor, false);
         }
         let (mut images, World { processes, rng, .. }) = (images(self), &mut self.world);
         let chosen = if is_earlier { rng.usize(..images.len()) } else { images.len() - 1 };
         let (node, disk, mut site, runs) = images.swap_remove(chosen);
-        if rng.u8(..4) == 0 {
+        if must_show || rng.u8(..4) == 0 {
             site = Site::new(ClusterId(1), "home", Fingerprint { machine: rng.u32(..), files: 0 });
         }
         let (index, evidence) =
@@ -216,7 +230,7 @@ impl Story {
             (self.successor, self.original) =
                 (self.current[self.subject], self.current[self.subject]);
         }
-        if self.kind == Kind::Witnessed {
+        if self.kind == Kind::Witnessed || self.kind == Kind::Ticketed && self.chance(60) {
             return self.start_stopped_copy();
         }
         let (World { processes, rng, .. }, subject) = (&mut self.world, self.subject);
@@ -268,9 +282,10 @@ impl Story {
         if self.chance(target / 2) {
             self.change_target();
         }
-        if self.kind == Kind::Witnessed {
+        if matches!(self.kind, Kind::Witnessed | Kind::Ticketed) {
             self.world.map_odds = [0, 3, 30, 30][self.world.rng.usize(..4)];
-        } else if self.chance(image * 2) {
+        }
+        if self.kind != Kind::Witnessed && self.chance(image * 2) {
             let subject = self.successor;
             self.say(format_args!("an image is taken of p{subject}"));
             self.images.push(self.world.processes[subject].disk.clone());

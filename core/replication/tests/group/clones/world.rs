@@ -77,7 +77,9 @@ pub struct World {
     pub tuning: Tuning,
     /// Each node's latest run, if the shard map records them.
     pub recorded_runs: Option<Vec<Option<u64>>>,
-    /// The chance, in percent, that a process reaches the shard map in one step.
+    /// The tickets that have yet to be redeemed.
+    pub tickets: Vec<u64>,
+    /// The chance, in percent, that a process reaches the map, or its ticket's holder, in one step.
     pub map_odds: u8,
     group: GroupId,
     founders: usize,
@@ -111,6 +113,7 @@ impl World {
         let mut world = World {
             recorded_runs: (kind == Kind::Witnessed).then(|| vec![None; nodes]),
             map_odds: 100,
+            tickets: Vec::new(),
             group: if kind == Kind::Map { GroupId::MAP } else { GroupId(0) },
             processes: Vec::new(),
             links: Vec::new(),
@@ -240,7 +243,9 @@ impl World {
         self.moments.clear();
         for index in 0..self.processes.len() {
             if !self.processes[index].is_paused {
-                if self.recorded_runs.is_some() && self.rng.u8(..100) < self.map_odds {
+                let may_ask = self.recorded_runs.is_some() || !self.tickets.is_empty();
+                if may_ask && self.rng.u8(..100) < self.map_odds {
+                    self.redeem_ticket(index);
                     self.record_run(index);
                 }
                 self.turn(index)?;

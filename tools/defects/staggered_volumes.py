@@ -1,0 +1,88 @@
+"""Each node's files are copied at another moment while transfers run, and the copies are started at new addresses as
+the runbook says. First each node is frozen for its copy, as for a snapshot of its volume, and then each is stopped and
+started again. If the copies serve, the coins must add up. Otherwise `status` and the log must say why they do not.
+Copies that are made once every node has stopped must serve, and the control makes only those."""
+
+import itertools
+import random
+import shutil
+import signal
+import time
+
+from power_cut_bad_disk import Machines
+from rig import CONTROL, eventually, failed, judge, require
+
+NODES = range(6)
+REFUSAL = "COPIES FROM DIFFERENT MOMENTS"
+
+
+class Copied(Machines):
+    shift = 0
+
+    def peer_port(self, node):
+        return super().peer_port(node) + self.shift
+
+    def copy(self, node):
+        shutil.copytree(self.dir(node), self.root / f"copy{node}", ignore=shutil.ignore_patterns("BALLAST"))
+
+
+def frozen_in_turn(cluster, trade):
+    for node in NODES:
+        trade()
+        cluster.processes[node].send_signal(signal.SIGSTOP)
+        time.sleep(0.05)
+        cluster.copy(node)
+        cluster.processes[node].send_signal(signal.SIGCONT)
+
+
+def stopped_in_turn(cluster, trade):
+    for node in NODES:
+        trade()
+        cluster.stop(node, how=signal.SIGTERM)
+        cluster.copy(node)
+        cluster.start(node)
+
+
+def stopped_together(cluster, trade):
+    trade()
+    cluster.stop(*NODES, how=signal.SIGTERM)
+    for node in NODES:
+        cluster.copy(node)
+    cluster.start(*NODES)
+    trade()
+
+
+def restore(copy_all):
+    with Copied(size=len(NODES), shards=12, memory_mib=256) as cluster:
+        cluster.settle()
+        wallets, ids = [tag + "w" for tag in cluster.tags], itertools.count()
+        cluster.client().insist("MSET", *[word for key in wallets for word in (key, 1000)])
+
+        def trade():
+            client = cluster.client()
+            for _ in range(30):
+                (payer, payee), amount = random.sample(wallets, 2), random.randint(1, 50)
+                client.insist("TXN", f"t{next(ids)}", "ADD", payer, -amount, "ADD", payee, amount)
+
+        copy_all(cluster, trade)
+        cluster.switch_off(*NODES)
+        for node in NODES:
+            shutil.rmtree(cluster.dir(node))
+            (cluster.root / f"copy{node}").rename(cluster.dir(node))
+        cluster.shift = 10
+        cluster.start(*NODES)
+
+        def is_refused():
+            return copy_all != stopped_together and REFUSAL in cluster.status().get("verdict", "")
+
+        eventually(60, lambda: not is_refused() and cluster.unhealthy(), copy_all.__name__)
+        if is_refused():
+            require(REFUSAL in cluster.log(0), "the log does not say why the copies wait")
+            time.sleep(3)
+            require(all(failed(cluster.client(node)("MGET", *wallets)) for node in NODES), "refused copies serve")
+        else:
+            total = sum(map(int, cluster.client().insist("MGET", *wallets)))
+            require(total == 12000, f"{copy_all.__name__}: the wallets hold {total} of 12000 coins")
+
+
+judge(lambda: [restore(it) for it in (frozen_in_turn, stopped_in_turn, stopped_together)[2 if CONTROL else 0 :]])
