@@ -48,7 +48,7 @@ pub(crate) fn first_map(
             rebuild: None,
             replicas_before_loss: 0,
             defers_promotion: false,
-            forks: Vec::new(),
+            cuts: Vec::new(),
         })
     };
 
@@ -68,7 +68,7 @@ pub(crate) fn first_map(
 
     let member = |profile: Profile| (profile.id, Arc::new(Member { profile, role: Role::Active }));
     let members = nodes.into_iter().map(member).collect();
-    let (users, lost) = Default::default();
+    let (users, lineage) = Default::default();
     ShardMap {
         cluster,
         version: ShardMap::FIRST_VERSION,
@@ -77,7 +77,7 @@ pub(crate) fn first_map(
         members,
         groups,
         users,
-        lost,
+        lineage,
     }
 }
 

@@ -31,13 +31,25 @@ pub enum AdminRequest {
     ProposeUsers(Arc<Users>),
     /// Takes a recovery one step on. It must be asked again until the answer is not to wait.
     Recover(RecoverRequest),
-    /// Lets the replicas of the node that is asked take part without evidence that its disk is current.
-    TrustDisk,
+    /// Vouches for the disk of the node that is asked, which then ends its replicas' wait by a recovery.
+    /// It must be asked again until the answer is not to wait.
+    TrustDisk {
+        /// Whose word it is.
+        user: String,
+    },
     /// Waits, for so long at most, until the users that this node knows hold throughout the cluster.
     ConfirmUsers(Duration),
-    /// A request that was let in under this edition of the users. It is refused if any member that
-    /// answers within a second knows of a later one.
-    UnderUsers(u64, Box<AdminRequest>),
+    /// A `Recover` or a `TrustDisk`, whose sender may have been deleted while this node was away.
+    UnderUsers {
+        /// The edition of the users that let it in. It is refused if any member that answers within a
+        /// second knows of a later one.
+        edition: u64,
+        /// It is also refused unless enough members answer to be sure that there is no later edition.
+        /// That is needless if the sender has the node's recovery key, or if anyone may be an admin.
+        needs_majority: bool,
+        /// The request itself.
+        request: Box<AdminRequest>,
+    },
     /// Says whether the node that is asked has caught up since it started.
     Readiness,
 }
@@ -72,10 +84,16 @@ pub enum AdminAnswer {
     RecoveryReport(Box<RecoveryReport>),
     /// Every node has the recovered map, and every rebuilt group has a leader.
     Recovered,
-    /// So many replicas were waiting, and now take part.
+    /// The node has the operator's word for its disk, or has no need of it.
     DiskTrusted {
-        /// How many replicas were waiting.
+        /// How many of its replicas were waiting.
         replicas: usize,
+        /// The client addresses of the absent nodes that have been fenced.
+        fenced: Vec<String>,
+        /// What else must happen before the wait can end, if it has not.
+        awaits: Option<String>,
+        /// The disks are too old to say which users have been deleted, so all others are switched off.
+        has_suspended_users: bool,
     },
     /// No shard will serve a node that goes by older users.
     UsersConfirmed,
@@ -135,6 +153,8 @@ pub struct Status {
     pub nodes_needed: usize,
     /// `None` before `init`.
     pub cluster: Option<String>,
+    /// The [name](super::HistoryId) of the history that the node which was asked is in.
+    pub history: Option<String>,
     /// The members, whether or not they answered.
     pub nodes: Vec<NodeStatus>,
     /// The state of the shards, in total.
