@@ -16,6 +16,7 @@ use tallyport_model::{
     Blob, ClusterId, GroupId, HashMap, Instant, NodeId, ReplicaId, codec,
     disk::{DiskCondition, Recovered, RecoveredReplica},
     event::Event,
+    last_run::LastRun,
     placement::{
         AdminAnswer, AdminRequest, DiskDoubt, Message, Participation, ReplicaReport, ShardMap,
         Status,
@@ -45,6 +46,7 @@ pub struct Disk {
     /// The cuts that came with the last request to delete them.
     pub judged_by: tallyport_model::disk::ShardCuts,
     pub replicas: Vec<RecoveredReplica>,
+    pub last_run: Option<LastRun>,
 }
 
 impl Disk {
@@ -194,7 +196,7 @@ impl Harness {
     pub fn empty_disk(&mut self) -> Disk {
         let (record, sync_seq, condition, quarantined, judged_by, replicas) = Default::default();
         let id = NodeId::from_random(self.rng.u64(..));
-        Disk { id, record, sync_seq, condition, quarantined, judged_by, replicas }
+        Disk { id, record, sync_seq, condition, quarantined, judged_by, replicas, last_run: None }
     }
 
     pub fn start(&mut self, index: usize) {
@@ -207,6 +209,7 @@ impl Harness {
             condition: disk.condition,
             quarantined: disk.quarantined.clone(),
             replicas: disk.replicas.clone(),
+            last_run: disk.last_run.clone(),
             ..Recovered::default()
         };
         let (seed, tuning) = (self.rng.u64(..), self.tuning.clone());
@@ -423,6 +426,14 @@ impl Harness {
         *batches += 1;
         agent.committed(*batches, self.now);
         self.collect(index);
+    }
+
+    /// Has a new planner start without any record of runs, as after a recovery.
+    pub fn forget_runs(&mut self) {
+        const RUN_ROW: u8 = 6;
+        self.rows.retain(|name, _| name[0] != RUN_ROW);
+        self.groups.get_mut(&GroupId::MAP).unwrap().term += 1;
+        self.step();
     }
 
     /// Takes this node's next report off the network.

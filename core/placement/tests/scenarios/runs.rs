@@ -1,6 +1,9 @@
 //! The shard map's record of each node's runs.
 
-use tallyport_model::GroupId;
+use tallyport_model::{
+    GroupId,
+    last_run::{LastRun, RebootTicket, Seal},
+};
 use tallyport_placement::{RunStatus, Stop};
 
 use crate::harness::{Disk, Harness, seconds};
@@ -131,4 +134,42 @@ fn the_maps_group_gives_up_a_dead_voter_that_has_no_successor_and_takes_it_back(
     harness.run(seconds(5));
     harness.await_stable(seconds(60));
     assert_eq!(harness.voters_of(GroupId::MAP).len(), 5);
+}
+
+fn seal(disk: &mut Disk, ticket: Option<RebootTicket>) {
+    let seal = Some(Seal { sync_seq: 0, ticket });
+    disk.last_run = Some(LastRun { evidence: 7, seal, ..LastRun::default() });
+}
+
+#[test]
+fn a_seal_counts_only_if_the_map_had_a_record_to_check_the_disk_against() {
+    for has_record in [true, false] {
+        let mut harness = idle(5);
+        let node = not_the_planner(&harness);
+        if !has_record {
+            harness.forget_runs();
+        }
+        seal(&mut harness.nodes[node].disk, None);
+        let expected = if has_record { RunStatus::Sealed(7) } else { RunStatus::Recorded };
+        assert_eq!(restart(&mut harness, node), Some(expected));
+    }
+}
+
+#[test]
+fn a_ticket_is_honoured_once_and_only_while_its_holder_has_kept_running() {
+    for has_holder_restarted in [false, true] {
+        let mut harness = idle(3);
+        harness.kill(0);
+        harness.with_agent(1, |agent, now| agent.prepare_reboot(now));
+        harness.run(seconds(1));
+        let ticket = harness.nodes[1].agent.as_ref().unwrap().ticket();
+        assert_eq!(ticket.unwrap().holder, harness.nodes[2].disk.id);
+        seal(&mut harness.nodes[1].disk, ticket);
+        if has_holder_restarted {
+            restart(&mut harness, 2);
+        }
+        let expected = (!has_holder_restarted).then_some(RunStatus::Redeemed(7));
+        assert_eq!(restart(&mut harness, 1), expected);
+        assert_eq!(restart(&mut harness, 1), None);
+    }
 }

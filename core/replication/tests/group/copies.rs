@@ -1667,3 +1667,25 @@ fn a_voter_that_is_about_to_be_the_only_one_serves_again_after_a_reboot() {
     harness.cuts.clear();
     harness.within(5000, |harness| harness.is_settled());
 }
+
+#[test]
+fn a_ticket_ends_the_wait_of_a_replica_that_has_rebooted_but_not_of_one_that_has_moved() {
+    for has_moved in [false, true] {
+        let mut harness = Harness::new();
+        harness.write(5);
+        harness.run(200);
+        harness.kill(0);
+        let evidence = harness.group(1).evidence().id;
+        if has_moved {
+            start_elsewhere(&mut harness, 1)
+        } else {
+            harness.reboot(1)
+        }
+        harness.group(1).honour_ticket(evidence ^ 1);
+        harness.run(2000);
+        assert!(harness.report(1).silent);
+        harness.group(1).honour_ticket(evidence);
+        harness.run(2000);
+        assert_eq!(harness.report(1).silent, has_moved);
+    }
+}

@@ -8,8 +8,9 @@ use std::{
 };
 
 use tallyport_model::{
-    ClusterId,
+    ClusterId, NodeId,
     disk::{Append, Discard, DiskOp, Evidence, Site},
+    last_run::{LastRun, RebootTicket},
 };
 use tallyport_storage::Config;
 
@@ -230,4 +231,24 @@ fn a_file_that_would_be_copied_with_the_directory_is_not_used() {
 fn a_file_on_a_disk_that_could_be_rolled_back_is_not_used() {
     let (dir, on_disk) = (scratch(), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
     assert_ne!(run(dir.path(), on_disk.path()).id, run(dir.path(), on_disk.path()).id);
+}
+
+#[test]
+fn a_seal_lasts_until_the_next_write_and_a_ticket_takes_the_place_of_the_evidence() {
+    for ticket in [None, Some(RebootTicket { holder: NodeId(2), id: 7 })] {
+        let (dir, run_dir) = (scratch(), scratch());
+        let mut harness = open(dir.path(), run_dir.path());
+        let evidence = harness.recovered.evidence.id;
+        harness.append(1, Discard::Nothing, vec![]);
+        harness.disk.seal_on_close(LastRun::after(None, 0, evidence), ticket);
+        drop(harness);
+
+        let mut harness = open(dir.path(), run_dir.path());
+        let found = harness.recovered.clone();
+        assert_eq!(found.sealed_run().unwrap().seal.unwrap().ticket, ticket);
+        assert_eq!([found.evidence.id == evidence, found.is_latest], [ticket.is_none(); 2]);
+        harness.append(1, Discard::Nothing, vec![]);
+        drop(harness);
+        assert_eq!(open(dir.path(), run_dir.path()).recovered.last_run.unwrap().seal, None);
+    }
 }
