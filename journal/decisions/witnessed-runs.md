@@ -34,7 +34,7 @@ The planner did remember how far each disk had synced. But that was a race, sinc
 - **A disk names its last 32 runs, and the last that it knows to be recorded.** A crash can come between the swap and its answer. Reusing an unanswered ID would let two copies have it.
 - **A disk waits for the map until a recorded run has seen the cluster shrink.** Otherwise a leftover could learn a small map and escape at its next start.
 - **A missing record accepts any disk.** That covers the directories of earlier releases, a cluster that has just grown, and a map that `recover` has founded anew. Running nodes ask again whenever the map's group changes.
-- **A claim in the map's group may leave out one of four or five voters, if no witness leads.** Any majority that counts the original has two other voters, so one is a witness, and its votes and acceptances carry the number.
+- **A claim in the map's group may leave out one of four or five voters, if no witness leads and the claimant is not in doubt.** Any majority that counts the original has two other voters, so one is a witness, and its votes and acceptances carry the number.
 - **The map's group gives up a dead voter for which there is no other node.** Five nodes with one dead would otherwise never be healthy again.
 
 ## How it was checked
@@ -47,6 +47,8 @@ Both change members throughout. The simulator copies two stopped disks of a shar
 - **The first rule left a voter out whenever it was slow.** `a_clone_among_five_voters_makes_no_second_majority` then could not even set its scene, since the clone shut its original out. While a leader serves there is no need, so the rule now holds only without one. That also leaves fewer chances for two clones to pass one voter by.
 - **It also applied to any group of four voters or more.** The search found a stale read in story 31,243 of seed 0. The voter that was left out was the leader, and had a read confirmed by the original and a witness, since those answers carry no numbers.
   Adding them would cost every read. Only the map has so many voters, and it serves no reads, so the rule is now the map's alone.
+- **It applied to disks in doubt too.** A later search lost a commit in story 36,164 of seed 1, after 120,000 stories had found nothing. Two of four voters had visibly moved, and all their copies ran. A copy of each claimed from a copy of the other and from one third voter, which made two majorities with no process in common.
+  A replica that has moved or is known to be old now needs every voter. That costs nothing after a power cut, since such a replica is no witness for the others either.
 - **The map grew onto dead nodes.** Three nodes with two failed replacements count five members. A fourth voter made the group need three of them, and it stopped. It now grows only onto nodes that are up.
 - **Four nodes with a replaced disk counted as five.** In one seed of 1,500 a shard waited for a map that had only three voters, one of them lost. Runs are now recorded only if the map's target has more than three. In another, the map grew to four voters for the same reason, so the planner counts addresses.
 - **The right disk could not be put back.** In 15 of 58 seeds that made two unseen copies, the cluster did not recover or a check of deletions failed after the operator undid the mistake. The refused disks had caught up in the map's group and in other shards, which made the right ones old.

@@ -16,7 +16,16 @@ mod world;
 
 use std::ops::Range;
 
-use self::story::{Kind, Story};
+use tallyport_model::{
+    ClusterId,
+    disk::{Evidence, Fingerprint, Site},
+};
+
+use self::{
+    runs::Runs,
+    story::{Kind, Story},
+    world::{Link, Process, World},
+};
 
 fn setting(name: &str, default: &str) -> String {
     std::env::var(name).unwrap_or(default.into())
@@ -46,6 +55,26 @@ fn no_copy_of_any_stopped_disk_does_so_while_the_map_records_runs() {
 #[test]
 fn no_copy_of_a_disk_does_so_while_nodes_reboot_on_tickets() {
     search_among(Kind::Ticketed);
+}
+
+#[test]
+fn a_voter_of_the_map_leaves_out_one_that_is_missing_only_if_it_has_not_moved() {
+    for has_moved in [false, true] {
+        let mut world = World::new(Kind::Map, fastrand::Rng::with_seed(0), 5, 5);
+        world.links.iter_mut().for_each(|links| links.fill(Link::Open));
+        (0..50).for_each(|_| world.step().unwrap());
+        // The leader is gone, and the others reach only the last voter.
+        for (from, links) in world.links.iter_mut().enumerate() {
+            let is_open = |to| from.min(to) > 0 && from.max(to) == 4;
+            *links = (0..5).map(|to| if is_open(to) { Link::Open } else { Link::Cut }).collect();
+        }
+        let Process { disk, site, .. } = &world.processes[4];
+        let elsewhere = Site::new(ClusterId(1), "elsewhere", Fingerprint::default());
+        let (disk, site) = (disk.clone(), if has_moved { elsewhere } else { *site });
+        world.start(4, 4, disk, Evidence { id: 1, is_rolled_back: false }, site, Runs::default());
+        (0..200).for_each(|_| world.step().unwrap());
+        assert_eq!(world.processes[4].report.silent, has_moved);
+    }
 }
 
 fn search_among(kind: Kind) {

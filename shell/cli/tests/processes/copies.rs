@@ -129,7 +129,7 @@ fn a_node_and_then_the_whole_cluster_move_to_new_addresses() {
     assert_eq!(members.iter().filter(|id| before.contains(id)).count(), 2);
     assert_eq!(same_cluster, cluster);
 
-    nodes.stop(&[0, 1, 3], Signal::KILL);
+    nodes.stop(&[0, 1, 3], Signal::INT);
     for (from, to) in [(0, 4), (1, 5), (3, 6)] {
         fs::rename(nodes.dir(from), nodes.dir(to)).unwrap();
     }
@@ -137,4 +137,21 @@ fn a_node_and_then_the_whole_cluster_move_to_new_addresses() {
     nodes.start(&[4, 5, 6]);
     nodes.expect(6, "after");
     assert_eq!(nodes.await_healthy(4, &[4, 5, 6]).0, members);
+}
+
+#[test]
+fn a_cluster_that_was_killed_moves_to_other_machines_only_on_an_operators_word() {
+    let mut nodes = Nodes::form(3, "before");
+    let (members, _) = nodes.await_healthy(0, &ORIGINAL);
+    nodes.stop(&ORIGINAL, Signal::KILL);
+    ORIGINAL.iter().for_each(|&node| fs::rename(nodes.dir(node), nodes.dir(node + 3)).unwrap());
+    nodes.join = COPY.into();
+    nodes.start(&COPY);
+    nodes.await_log(3, "had not been stopped cleanly");
+
+    nodes.stop(&COPY, Signal::TERM);
+    nodes.flags = "--new-cluster moved".into();
+    nodes.start(&COPY);
+    nodes.expect(3, "before");
+    assert_eq!(nodes.await_healthy(3, &COPY).0, members);
 }
