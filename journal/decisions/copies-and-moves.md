@@ -1,7 +1,7 @@
 # Telling a copy from a move
 
 **Conclusion.** A node that starts at a new address runs under a temporary name until its `--join` addresses show whether it was moved or copied. That decides only which node gets a name.
-Safety does not depend on it, and comes from [evidence and incarnations](old-disks.md).
+Safety does not depend on it, and comes from [evidence and incarnations](old-disks.md). A whole cluster that has moved must also show that its disks [form one cut](seals.md#copies-of-a-whole-cluster).
 
 ## The problem
 

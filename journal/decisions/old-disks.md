@@ -1,7 +1,7 @@
 # A replica that comes back with an old disk
 
 **Conclusion.** A replica that restarts takes part only with evidence that its disk is current. The evidence is a file in memory that outlives the process, or else the answers of the other replicas.
-Incarnation numbers fence the files that a move leaves behind. The price is that a reboot while another replica is down needs an operator.
+Incarnation numbers fence the files that a move leaves behind. The price is that a reboot while another replica is down needs an operator, unless [it was planned](seals.md).
 From five nodes up, [the shard map witnesses each node's runs](witnessed-runs.md) too.
 The first design, which waited briefly and then went on, lost acknowledged writes.
 The operator's `trust-disk` [fences the absent nodes and rebuilds the group](fencing.md). What is said below of its leaps in terms, and of forks, describes the design that this replaced.

@@ -29,7 +29,7 @@ The planner did remember how far each disk had synced. But that was a race, sinc
 
 ## The rules, and why
 
-- **The record only adds refusals.** A recorded replica follows the earlier rules, so no fault in the map can make a shard less safe than it was.
+- **The record only adds refusals.** A recorded replica follows the earlier rules, so no fault in the map can make a shard less safe than it was. Only a [seal](seals.md) rests on the map's word.
 - **A refusal waits for a commit, as a grant does.** A deposed planner has an old record, and would refuse a good disk.
 - **A disk names its last 32 runs, and the last that it knows to be recorded.** A crash can come between the swap and its answer. Reusing an unanswered ID would let two copies have it.
 - **A disk waits for the map until a recorded run has seen the cluster shrink.** Otherwise a leftover could learn a small map and escape at its next start.

@@ -1,6 +1,6 @@
 # A planned reboot while another node is dead
 
-This bug is open: the shard waits for `trust-disk`, because every way to end the wait either admits an old disk that is refused today or makes an ordinary restart wait instead.
+A planned reboot beside a dead node serves on [a seal](../../decisions/seals.md), from five nodes up or after SIGUSR1, and the bug stays open only for a bare SIGTERM in a smaller cluster.
 
 **How it shows.** In `tools/defects/planned_reboot.py`, A is dead. B is stopped with SIGTERM, reboots, and starts on its own disk beside C. Two of three replicas are up, and no shard serves. `status` names the command that ends the wait.
 
@@ -16,4 +16,4 @@ Take the disk *D* with which B stops, and these three futures.
 In the last step of 3, B's disk and memory are as in 1, and C has seen nothing that it could not see in 1. So a design that serves in 1 and 2 also serves in 3, and loses commits.
 The token avoids that only by giving up 2. Even then an operator would end the wait in 2 with `trust-disk`, rightly, and 3 would follow with a disk that is refused today.
 
-**So the wait stays.** Serving in 1 needs something on B's machine that outlives a reboot and that no restore brings back, such as a hardware counter. No test fails for a wrong answer here, and nothing was changed.
+**So the wait stays after SIGTERM.** The proof assumes that the node cannot know that future 2 is ruled out, and that there is nobody else to ask. Otherwise serving in 1 needs something on B's machine that outlives a reboot and that no restore brings back, such as a hardware counter. No test fails for a wrong answer here. `tools/defects/reboot_beside_dead_node.py` has the cases that serve.
