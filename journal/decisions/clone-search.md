@@ -11,7 +11,7 @@ All of them restart, reboot, pause and stall, and their links are cut, slowed or
 
 It checks that a term has one leader, that every leader holds what was committed in earlier terms, that no two replicas commit different entries at one index, that no deposed leader has a read confirmed, and that no sound disk is called old.
 
-Two more kinds of story cover [the map's own group, and shards whose runs it records](witnessed-runs.md#how-it-was-checked).
+More kinds of story cover [the map's own group, shards whose runs it records](witnessed-runs.md#how-it-was-checked), and [seals and tickets](seals.md#how-it-was-checked).
 
 `make test` tells 8,000 stories of each kind, in about 12 seconds on a busy machine. That is a guard, and too few for most of the table below. After a change to claims, run this with several ranges of seeds:
 

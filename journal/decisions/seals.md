@@ -45,5 +45,5 @@ Directories of the last release have no record of runs, and are taken as they ar
 
 ## How it was checked
 
-The [search among clones](clone-search.md) seals most stops in the stories whose runs the map records, and has a fourth kind of story with tickets. In the simulator a drained node is sealed, and may be copied and rebooted before it starts, and moves and unseen copies are sealed half the time.
+The [search among clones](clone-search.md) seals most stops in the stories whose runs the map records, and has a fourth kind of story with tickets. It finds a ticket that is honoured twice within 26 stories, and a seal that the map has not checked within 168. In the simulator a drained node is sealed, and may be copied and rebooted before it starts, and moves and unseen copies are sealed half the time.
 No seed moves a whole cluster, so the check of a cut has only unit tests and real processes.
