@@ -70,6 +70,8 @@ pub(crate) struct Recovery {
     required: Credibility,
     /// Another copy of this disk has taken part since, or a past that this one has lost.
     is_superseded: bool,
+    /// The disk knows that it has been moved or copied, so its original may yet run.
+    has_moved: bool,
     /// The incarnation that we ask for, once a first round has shown that enough replicas answer.
     /// So a copy that cannot reach them never shuts out its original.
     claim: Option<u64>,
@@ -192,6 +194,7 @@ impl Recovery {
             is_sealed: false,
             required: if is_in_doubt { Credibility::Current } else { Credibility::Unverified },
             is_superseded: false,
+            has_moved: false,
             claim: None,
             is_fenced: false,
             silent: true,
@@ -208,6 +211,10 @@ impl Recovery {
     /// Nothing speaks against the disk any more, so witnesses that have only rebooted count.
     pub fn end_doubt(&mut self) {
         self.required = Credibility::Unverified;
+    }
+
+    pub fn note_moved(&mut self) {
+        self.has_moved = true;
     }
 
     pub fn note_sealed(&mut self) {
@@ -381,9 +388,11 @@ impl Recovery {
     /// Whether all the other voters have answered. The shard map's group does without one that has had
     /// its time, if it has enough of them and no witness leads. No shard may: that one could lead, and have
     /// its reads confirmed by the original and a witness, whose answers to those carry no numbers.
+    /// Nor may a disk in doubt, since copies of two nodes could each claim from the other's original.
     fn have_all_answered(&self, ctx: &Context, knows_voters: bool, has_timed_out: bool) -> bool {
         let may_spare = ctx.group == GroupId::MAP
             && has_timed_out
+            && self.required == Credibility::Unverified
             && !self.responses().any(|witness| witness.leads);
         let are_enough = |voters: &Vec<ReplicaId>| {
             let missing = voters.iter().filter(|&&id| id != ctx.replica && !self.has_answered(id));
@@ -402,14 +411,15 @@ impl Recovery {
             latest.voters.iter().all(|&id| id == ctx.replica)
                 || latest.outgoing == [ctx.replica] && *latest != ctx.membership
         };
-        // Our only fellow voter may be a leftover too. Our successor alone could have told it so.
+        // Our only fellow voter may be a leftover too. Our successor alone could have told it so. Or it
+        // may be the original of a clone that meets ours, and no third voter would witness both claims.
         let is_pair = |latest: &Membership| {
             quorum::voters(latest).count() == 2
                 && quorum::voters(latest).any(|id| id == ctx.replica)
         };
         knows_voters
             && have_answered(&ctx.membership)
-            && !(self.is_superseded && latest.is_some_and(is_pair))
+            && !((self.is_superseded || self.has_moved) && latest.is_some_and(is_pair))
             && latest.is_some_and(|latest| have_answered(latest) && !may_commit_alone(latest))
     }
 

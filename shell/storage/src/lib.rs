@@ -31,6 +31,7 @@ mod fingerprint;
 mod fresh_marker;
 mod fs_util;
 mod history_reader;
+mod last_run;
 mod layout;
 mod log;
 mod maintenance;
@@ -60,6 +61,7 @@ use crossbeam_channel::{Sender, unbounded};
 use tallyport_model::{
     ClusterId, GroupId, NodeId, ReplicaId,
     disk::{DiskCompletion, DiskEvent, DiskOp, DiskRequest, DiskUsage, Recovered},
+    last_run::{LastRun, RebootTicket},
     rows::{Query, Row},
 };
 
@@ -143,6 +145,8 @@ struct Shared {
     /// How many files of entries were set aside, when the maintenance thread last looked.
     set_aside_files: AtomicUsize,
     holds_lost_writes: AtomicBool,
+    /// The run that is to be sealed when the disk closes.
+    seal: std::sync::OnceLock<(LastRun, Option<RebootTicket>)>,
     /// An error says why there is none.
     evidence: std::io::Result<EvidenceFile>,
     /// This field is last, so that the lock is held until all else is closed.
@@ -426,5 +430,6 @@ impl Drop for Threads {
             // A thread that panicked has already printed why.
             let _ = handle.join();
         }
+        last_run::seal(&self.shared);
     }
 }

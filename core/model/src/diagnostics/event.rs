@@ -155,6 +155,12 @@ pub enum Event {
         lasted: Duration,
     },
 
+    /// A whole cluster has been copied, and does not start, since the copies may hold parts of transactions.
+    CopiesStaggered {
+        /// What is wrong, and what an operator can do.
+        advice: String,
+    },
+
     /// So many events of this kind were left out because they came too quickly.
     Suppressed {
         /// The kind whose allowance ran out.
@@ -241,6 +247,7 @@ impl Event {
             Event::HotKey { .. } => Kind::HotKey,
             Event::ReplicaWaiting { .. }
             | Event::ReplicaDiverged { .. }
+            | Event::CopiesStaggered { .. }
             | Event::NodeFenced { .. }
             | Event::OtherHistory { .. } => Kind::OldDisk,
             Event::LinkBroken { .. } | Event::LinkMended { .. } => Kind::Link,
@@ -258,6 +265,7 @@ impl Event {
             Event::Rebuilt { .. }
                 | Event::ReplicaWaiting { .. }
                 | Event::ReplicaDiverged { .. }
+                | Event::CopiesStaggered { .. }
                 | Event::NodeFenced { .. }
                 | Event::OtherHistory { .. }
                 | Event::SheddingBegan { .. }
@@ -279,6 +287,7 @@ impl Event {
                 "a recovery rebuilds {} from this node's replica; entries after {last_index} are lost",
                 group_name(*group)
             ),
+            Event::CopiesStaggered { advice } => advice.clone(),
             Event::ReplicaWaiting { group } => format!(
                 "the replica of {} waits: nothing shows that this disk is current, and a replica \
                  that could say so does not answer; see `tallyport status`",
