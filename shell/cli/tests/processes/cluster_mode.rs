@@ -43,7 +43,8 @@ fn the_port_names_the_leaders_serves_any_key_and_closes_only_when_cut_off() {
     session.expect("GET k", "1");
     let rest = [leader, (leader + 2) % 3];
     rest.iter().for_each(|&node| cluster.signal(node, Signal::STOP));
-    assert!(had_no_effect(&session.send("GET k")));
+    let reply = session.send("GET k");
+    assert!(had_no_effect(&reply), "{reply}");
     let is_open = || TcpStream::connect(&hosts[other]).is_ok();
     eventually("the port to close", || (!is_open()).then_some(()));
     session.expect_end();

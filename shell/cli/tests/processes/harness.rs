@@ -131,8 +131,19 @@ impl Cluster {
         }
     }
 
+    /// On a busy machine a node's threads run on for a while after SIGSTOP, so this waits for them.
     pub fn signal(&self, node: usize, signal: Signal) {
-        kill_process(self.nodes[node].pid.expect("it is up"), signal).unwrap();
+        let pid = self.nodes[node].pid.expect("it is up");
+        kill_process(pid, signal).unwrap();
+        let runs = |thread: fs::DirEntry| {
+            fs::read_to_string(thread.path().join("status"))
+                .is_ok_and(|it| !it.contains("(stopped)"))
+        };
+        let threads = || fs::read_dir(format!("/proc/{}/task", pid.as_raw_nonzero()));
+        if signal == Signal::STOP {
+            let has_stopped = || !threads().into_iter().flatten().flatten().any(runs);
+            eventually("the node to stop", || has_stopped().then_some(()));
+        }
     }
 
     pub fn http_address(&self, node: usize) -> &str {
