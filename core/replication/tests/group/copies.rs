@@ -174,6 +174,22 @@ fn two_rebooted_replicas_take_part_although_the_link_between_them_is_slow() {
 }
 
 #[test]
+fn a_member_that_witnessed_no_claim_is_told_the_incarnation() {
+    let mut harness = Harness::new();
+    harness.isolate(3);
+    harness.set_target(&[0, 1, 2, 3], None);
+    harness.write(5);
+    harness.reboot(2);
+    harness.within(5000, |harness| harness.report(2).verified);
+    harness.run(500);
+    harness.cuts.retain(|&link| link != (2, 3) && link != (3, 2));
+    harness.within(2000, |harness| {
+        let record = harness.nodes[3].disk.record.as_ref();
+        record.is_some_and(|it| it.verification.known.0.contains_key(&replica(2)))
+    });
+}
+
+#[test]
 fn a_crash_just_after_a_trust_does_not_make_a_sound_disk_look_old() {
     let mut harness = Harness::new();
     harness.write(5);

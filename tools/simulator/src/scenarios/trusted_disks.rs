@@ -188,12 +188,21 @@ fn the_right_disk_of_a_node_that_was_trusted_on_an_old_one_keeps_the_lost_write(
 
 #[test]
 fn an_absent_node_that_returns_at_any_moment_makes_no_majority_beside_the_trusted_disk() {
-    for tenths in 15..45 {
-        let mut run = waiting_beside_a_dead_node();
-        run.ask(1, trust_request()).unwrap();
-        run.pass(millis(100 * tenths)).unwrap();
+    let is_rebuilt = |run: &Run, machine: usize| {
+        let map = run.cluster.machines[machine].process.as_ref().and_then(|it| it.map.as_ref());
+        map.is_some_and(|map| map.groups[&SHARD].rebuild.is_some())
+    };
+    for (tenths, waiting) in (15..45).flat_map(|tenths| [(tenths, 1), (tenths, 2)]) {
+        let mut run = cluster(3);
+        run.pass(seconds(5)).unwrap();
+        run.cluster.crash(0);
+        reboot(&mut run, waiting);
+        run.pass(seconds(3)).unwrap();
+        run.ask(waiting, trust_request()).unwrap();
+        // The worst moment is when only the trusted node has the map that rebuilds the shard.
+        run.pass_until(millis(100 * tenths), |run| is_rebuilt(run, waiting)).unwrap();
         // From now on the third node hears only the one that was absent.
-        run.cut(seconds(12), |from, to| (from == 1) != (to == 1));
+        run.cut(seconds(12), |from, to| (from == waiting) != (to == waiting));
         run.cluster.start(0);
         run.pass(seconds(3)).unwrap();
         let keys = [1, 2].map(|machine| (machine, run.unused_key(SHARD)));
@@ -221,6 +230,9 @@ fn a_fence_outlasts_a_restart_though_the_command_got_no_further() {
         map.is_some_and(|map| map.with_role(Role::Fenced).count() == 1)
     };
     run.pass_until(seconds(10), has_fenced).unwrap();
+    assert!(has_fenced(&run));
+    // No repeated request must reach it after the restart.
+    run.cut(seconds(10), |from, _| from == 1);
     [1, 2].into_iter().for_each(|machine| run.cluster.crash(machine));
     [0, 2].into_iter().for_each(|machine| run.cluster.start(machine));
     run.pass(seconds(3)).unwrap();
