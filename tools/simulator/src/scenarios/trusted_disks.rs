@@ -1,6 +1,6 @@
 //! `tallyport trust-disk`, and what becomes of the nodes and the disks that took no part in it.
 
-use std::{slice, sync::Arc};
+use std::{slice, sync::Arc, time::Duration};
 
 use tallyport_model::{
     Blob, GroupId, NodeId,
@@ -132,6 +132,14 @@ fn is_present(run: &mut Run, machine: usize, key: &Blob) -> Option<bool> {
     }
 }
 
+/// Like `pass_until`, but looks often enough to stop between two messages.
+fn creep_until(run: &mut Run, at_most: Duration, done: impl Fn(&Run) -> bool) {
+    let end = run.cluster.now + at_most;
+    while run.cluster.now < end && !done(run) {
+        run.pass(Duration::from_micros(50)).unwrap();
+    }
+}
+
 /// Of three machines, 0 is down and 1 has rebooted, so that it waits.
 fn waiting_beside_a_dead_node() -> Run {
     let mut run = cluster(3);
@@ -200,7 +208,7 @@ fn an_absent_node_that_returns_at_any_moment_makes_no_majority_beside_the_truste
         run.pass(seconds(3)).unwrap();
         run.ask(waiting, trust_request()).unwrap();
         // The worst moment is when only the trusted node has the map that rebuilds the shard.
-        run.pass_until(millis(100 * tenths), |run| is_rebuilt(run, waiting)).unwrap();
+        creep_until(&mut run, millis(100 * tenths), |run| is_rebuilt(run, waiting));
         // From now on the third node hears only the one that was absent.
         run.cut(seconds(12), |from, to| (from == waiting) != (to == waiting));
         run.cluster.start(0);
@@ -229,8 +237,8 @@ fn a_fence_outlasts_a_restart_though_the_command_got_no_further() {
         let map = run.cluster.machines[2].process.as_ref().and_then(|it| it.map.as_ref());
         map.is_some_and(|map| map.with_role(Role::Fenced).count() == 1)
     };
-    run.pass_until(seconds(10), has_fenced).unwrap();
-    assert!(has_fenced(&run));
+    creep_until(&mut run, seconds(10), has_fenced);
+    assert!(has_fenced(&run) && run.cluster.map.as_ref().unwrap().groups[&SHARD].cuts.is_empty());
     // No repeated request must reach it after the restart.
     run.cut(seconds(10), |from, _| from == 1);
     [1, 2].into_iter().for_each(|machine| run.cluster.crash(machine));
