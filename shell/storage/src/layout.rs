@@ -5,6 +5,7 @@
 //! IDENTITY.draft            the same, while the directory is being made and so holds nothing yet
 //! WITNESS                   how far the log and the engine have synced: see `watermarks.rs`
 //! SCRUB                     how far the scrub has read: see `engine/scrub.rs`
+//! LAST_RUN                  the last run, and whether it stopped cleanly: see `last_run.rs`
 //! UNUSED                    present until the first write: see `fresh_marker.rs`
 //! DIVERGED                  present once a replica holds writes that its group has lost
 //! RECOVERY_KEY              a secret that the server writes at each start, for `tallyport recover`
