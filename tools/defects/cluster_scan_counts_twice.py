@@ -1,6 +1,6 @@
 """An audit through a cluster-mode client must find each coin once, whichever nodes the client takes
-for masters. That must hold when the node that answers for all keys has died and come back, both for a
-client that saw it die and for one that was idle."""
+for masters. redis-py takes one among three nodes and two among six. The same must hold for a client
+that asks every leader, and after the node that answers for all keys has died and come back."""
 
 import redis
 
@@ -33,14 +33,13 @@ def check():
         client = redis.RedisCluster("127.0.0.1", cluster.mode_port(0))
         for player in range(WALLETS):
             client.set(f"wallet:{player}", 100)
-        idle = redis.RedisCluster("127.0.0.1", cluster.mode_port(0))
         audit(client)
 
-        lister = client.nodes_manager.slots_cache[0][0].port - cluster.mode_port(0)
+        lister = client.get_default_node().port - cluster.mode_port(0)
         other = (lister + 1) % 6
         cluster.stop(lister)
 
-        def fails(client=client):
+        def fails():
             try:
                 audit(client)
             except (redis.RedisError, redis.exceptions.RedisClusterException) as error:
@@ -50,8 +49,7 @@ def check():
         eventually(30, fails, "with a node dead")
         cluster.start(lister)
         eventually(60, lambda: cluster.unhealthy(other), "after its return")
-        eventually(10, fails, "after its return")
-        eventually(10, lambda: fails(idle), "for an idle client")
+        audit(client)
 
 
 judge(check)

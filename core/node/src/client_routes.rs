@@ -44,8 +44,6 @@ pub(crate) struct ClientRoutes {
     me: Profile,
     map: Option<Arc<ShardMap>>,
     map_changed: Instant,
-    /// When a map last replaced the node that answers for all keys.
-    lister_changed: Option<Instant>,
     /// The peers whose processes seem to have ended, and when. Each is kept until a later message
     /// from it, or a later map, says more.
     exits: Vec<(NodeId, Instant)>,
@@ -58,26 +56,13 @@ impl ClientRoutes {
     pub fn new(config: &Config) -> ClientRoutes {
         let me = config.identity.profile(config.node, config.workers);
         let (map, map_changed, exits, followed) = Default::default();
-        let (rounds, next_round, lister_changed) = Default::default();
+        let (rounds, next_round) = Default::default();
         let watches_shards = config.index == 0 && !me.cluster_mode.is_empty();
-        ClientRoutes {
-            watches_shards,
-            rounds,
-            next_round,
-            me,
-            map,
-            map_changed,
-            lister_changed,
-            exits,
-            followed,
-        }
+        ClientRoutes { watches_shards, rounds, next_round, me, map, map_changed, exits, followed }
     }
 
     pub fn set_map(&mut self, map: &Arc<ShardMap>, now: Instant) {
         self.exits.retain(|&(_, at)| now - at < EXIT_DELAY);
-        if self.map.as_ref().is_some_and(|old| Topology::lister(old) != Topology::lister(map)) {
-            self.lister_changed = Some(now);
-        }
         (self.map, self.map_changed) = (Some(map.clone()), now);
     }
 
@@ -108,8 +93,7 @@ impl ClientRoutes {
         let map = self.map.clone()?;
         let leaders = (0..map.shards).map(|it| self.choose(&map, GroupId(it), coordinator, now));
         let (leaders, exited) = (leaders.collect(), self.exits.iter().map(|it| it.0).collect());
-        let has_new_lister = self.lister_changed.is_some_and(|at| now - at < PLANNER_DELAY);
-        Some(Topology { map, me: self.me.clone(), leaders, exited, has_new_lister })
+        Some(Topology { map, me: self.me.clone(), leaders, exited })
     }
 
     pub fn is_cut_off(&self) -> bool {

@@ -96,8 +96,6 @@ pub enum Awaited {
 /// The subcommands of `CLUSTER` that describe the topology.
 pub enum TopologyFormat {
     Slots,
-    /// The same, but no leader is named as a replica before it has been named as a master.
-    SlotsMastersFirst,
     Shards,
     Nodes,
     Info,

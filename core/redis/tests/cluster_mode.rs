@@ -95,13 +95,7 @@ fn topology() -> Box<Topology> {
         users: Default::default(),
     };
     let (leaders, exited) = (vec![NodeId(2), NodeId(1)], Vec::new());
-    Box::new(Topology {
-        map: Arc::new(map),
-        me: profile(1),
-        leaders,
-        exited,
-        has_new_lister: false,
-    })
+    Box::new(Topology { map: Arc::new(map), me: profile(1), leaders, exited })
 }
 
 #[test]
@@ -170,25 +164,4 @@ fn only_the_leader_of_the_first_shard_answers_for_all_keys() {
     // The map and this node differ, so a client could hear from two nodes or from none.
     assert!(ask(true, 1, 2, "DBSIZE").starts_with("-UNAVAILABLE"));
     assert!(ask(true, 2, 1, "SCAN 0").starts_with("-UNAVAILABLE"));
-}
-
-#[test]
-fn redis_py_hears_of_every_leader_as_a_master_first() {
-    let mut connection = Connection::new(true);
-    let reply = connection.send("CLIENT SETINFO LIB-NAME redis-py; CLUSTER SLOTS");
-    let (first, second) = ("*4 $4 host :1 $40 n1 *0", "*4 $4 host :2 $40 n2 *0");
-    assert_eq!(
-        reply.replace(&"0".repeat(39), "n"),
-        format!("+OK *2 *3 :0 :8191 {second} *4 :8192 :16383 {first} {second}")
-    );
-}
-
-#[test]
-fn no_node_says_that_it_has_no_keys_while_others_may_not_know_who_has_them() {
-    let mut connection = Connection::new(true);
-    let first = Arc::make_mut(&mut connection.topology.map).groups.get_mut(&GroupId(0)).unwrap();
-    Arc::make_mut(first).target.swap(0, 1);
-    assert_eq!(connection.send("DBSIZE"), ":0");
-    connection.topology.has_new_lister = true;
-    assert!(connection.send("DBSIZE").starts_with("-UNAVAILABLE"));
 }

@@ -9,13 +9,9 @@ that moves during a scan changes nothing. A node whose view of that leader diffe
 
 **The tests.** `only_the_leader_of_the_first_shard_answers_for_all_keys` and `the_node_that_answers_for_all_keys_goes_on_doing_so_as_the_cluster_grows`.
 
-**What went wrong.** At first redis-py took only one or two nodes for masters. An idle client then found no keys after the restart of one, since it never asked the successor.
-For a client that gives that library's name, `CLUSTER SLOTS` now leaves a leader out as a replica until it has named it as a master. Other clients are told of every replica, as the interface promises.
-
-**What is left.** This is open: a map that was fetched while the present master of slot 0 led nothing finds no keys (`tools/defects/scan_with_old_map.py`). No node can tell, since a connection says nothing
-of its client's map. The cure is to advertise slot 0 at a second address that always answers for all keys, which takes another port. A node that has just learned of a new master says `UNAVAILABLE` for two seconds, so the fan-out is wrong only if a map takes longer than that to spread.
+**What is left.** A client whose map is older than a change of that leader may not ask the new one, and finds nothing. And for the moment in which a new map spreads, two nodes or none may answer.
 
 **What else was considered.**
-- *Each leader answers for its own slots,* as in Redis. But a client with an old map would miss some keys.
+- *Each leader answers for its own slots,* as in Redis. But redis-py gives a node the role in which `CLUSTER SLOTS` first mentions it, so it takes most leaders for replicas and would miss their keys.
   A leader that moved between two masters' scans would lose or repeat a shard, and a sum of `DBSIZE` would be of no one moment.
 - *A fixed node* is not a master to every client, and may be down. The master of slot 0 is the first that any client hears of.

@@ -3,12 +3,12 @@
 //! In Redis a node is either a master or one master's replica. Here each node leads some shards and
 //! follows others, so `SLOTS` and `SHARDS` give it both roles, and `NODES` calls every node a master.
 //!
-//! When a client asks each master for its keys, the leader of slot 0 answers for all, and the others have
-//! none. Every client must take every leader for a master, so that its map still serves when that one changes.
+//! Clients differ in which nodes they then take for masters, but all take the leader of slot 0 for one.
+//! So when they ask each master for its keys, that node answers for all, and the others have none.
 
 use std::{collections::BTreeMap, fmt::Write};
 
-use tallyport_model::{GroupId, HashMap, HashSet, NodeId, Slot, placement::Topology};
+use tallyport_model::{GroupId, HashMap, NodeId, Slot, placement::Topology};
 
 use super::command::{Command, Keys, Run::Alone, subcommand};
 use crate::{
@@ -41,14 +41,6 @@ fn cluster(client: &mut Client, arguments: Arguments) -> Result {
     }
     let (verb, rest) = subcommand(arguments);
     let format = match &verb[..] {
-        // These give a node the role in which it is first named, and ask only masters for their keys.
-        b"slots"
-            if [&b"redis-py"[..], b"valkey-py"]
-                .iter()
-                .any(|it| client.library_name.starts_with(it)) =>
-        {
-            TopologyFormat::SlotsMastersFirst
-        }
         b"slots" => TopologyFormat::Slots,
         b"shards" => TopologyFormat::Shards,
         b"nodes" => TopologyFormat::Nodes,
@@ -77,8 +69,7 @@ fn change_nothing(client: &mut Client, _: Arguments) -> Result {
 pub fn reply(format: TopologyFormat, topology: Option<&Topology>, replies: &mut Replies) -> Result {
     let topology = topology.ok_or("UNAVAILABLE this node is not yet part of a cluster")?;
     match format {
-        TopologyFormat::Slots => slots(topology, &[], replies),
-        TopologyFormat::SlotsMastersFirst => slots(topology, &topology.leaders, replies),
+        TopologyFormat::Slots => slots(topology, replies),
         TopologyFormat::Shards => shards(topology, replies),
         TopologyFormat::Nodes => replies.verbatim(&nodes(topology)),
         TopologyFormat::Info => replies.verbatim(&info(topology)),
@@ -87,8 +78,7 @@ pub fn reply(format: TopologyFormat, topology: Option<&Topology>, replies: &mut 
     Ok(())
 }
 
-/// The nodes in `masters_first` are left out as replicas until they have been named as masters.
-fn slots(topology: &Topology, masters_first: &[NodeId], replies: &mut Replies) {
+fn slots(topology: &Topology, replies: &mut Replies) {
     let entries = NodeEntries::new(topology, replies, |node, (host, port), _, replies| {
         replies.array(4);
         replies.bulk(host);
@@ -97,11 +87,9 @@ fn slots(topology: &Topology, masters_first: &[NodeId], replies: &mut Replies) {
         replies.map(0);
     });
     replies.array(topology.leaders.len());
-    let mut unnamed: HashSet<_> = masters_first.iter().copied().collect();
     let mut nodes = Vec::new();
     for (shard, first, last) in ranges(topology) {
-        unnamed.remove(&topology.leaders[usize::from(shard.0)]);
-        nodes.extend(entries.of(topology, shard, |node| !unnamed.contains(&node)));
+        nodes.extend(entries.of(topology, shard));
         replies.array(2 + nodes.len());
         replies.integer(first.into());
         replies.integer(last.into());
@@ -125,7 +113,7 @@ fn shards(topology: &Topology, replies: &mut Replies) {
     replies.array(topology.leaders.len());
     let mut nodes = Vec::new();
     for (shard, first, last) in ranges(topology) {
-        nodes.extend(entries.of(topology, shard, |_| true));
+        nodes.extend(entries.of(topology, shard));
         replies.map(2);
         replies.bulk("slots");
         replies.array(2);
@@ -158,19 +146,10 @@ impl NodeEntries {
         NodeEntries(entries.collect())
     }
 
-    /// The entries of a shard's leader and then of those of its followers that are to be named.
-    fn of(
-        &self,
-        topology: &Topology,
-        shard: GroupId,
-        is_named: impl Fn(NodeId) -> bool,
-    ) -> impl Iterator<Item = &[u8]> {
+    /// The entries of a shard's leader and then of its followers.
+    fn of(&self, topology: &Topology, shard: GroupId) -> impl Iterator<Item = &[u8]> {
         let leader = topology.leaders[usize::from(shard.0)];
-        let followers = topology
-            .map
-            .nodes_of(shard)
-            .into_iter()
-            .filter(move |&it| it != leader && is_named(it));
+        let followers = topology.map.nodes_of(shard).into_iter().filter(move |&it| it != leader);
         let nodes = std::iter::once(leader).chain(followers);
         nodes.filter_map(move |node| Some(&*self.0.get(&node)?[usize::from(node != leader)]))
     }

@@ -17,8 +17,6 @@ pub struct Topology {
     pub leaders: Vec<NodeId>,
     /// The nodes whose processes have been seen to end.
     pub exited: Vec<NodeId>,
-    /// The [listing shard](Topology::LISTING_SHARD) has changed hands so lately that other nodes may not know.
-    pub has_new_lister: bool,
 }
 
 impl Topology {
@@ -26,20 +24,14 @@ impl Topology {
     /// its keys. It is the first in the order of slots, which a split never takes from it.
     pub const LISTING_SHARD: GroupId = GroupId(0);
 
-    /// The node that a map prefers as that leader.
-    pub fn lister(map: &ShardMap) -> Option<NodeId> {
-        Some(map.groups.get(&Topology::LISTING_SHARD)?.target.first()?.node())
-    }
-
     /// Whether this node is that leader. There is no answer while what it has seen differs from the
-    /// map, since other nodes may then go by either. Nor does it rely on another that is new.
+    /// map, since other nodes may then go by either.
     pub fn lists_keys(&self) -> Option<bool> {
-        let preferred = Topology::lister(&self.map)?;
+        let preferred = self.map.groups.get(&Topology::LISTING_SHARD)?.target.first()?.node();
         let leader = *self.leaders.get(usize::from(Topology::LISTING_SHARD.0))?;
         let has_no_port =
             preferred != self.me.id && self.map.cluster_mode_address(preferred).is_none();
-        let is_me = leader == self.me.id;
-        ((leader == preferred || has_no_port) && (is_me || !self.has_new_lister)).then_some(is_me)
+        (leader == preferred || has_no_port).then_some(leader == self.me.id)
     }
 
     /// Every node that has a cluster-mode port, with its address. This node is first.
