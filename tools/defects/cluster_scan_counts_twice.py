@@ -1,6 +1,5 @@
-"""An audit through a cluster-mode client must find each coin once, whichever nodes the client takes
-for masters. redis-py takes one among three nodes and two among six. The same must hold for a client
-that asks every leader, and after the node that answers for all keys has died and come back."""
+"""An audit through redis-py's cluster client must find each coin once among six nodes. That must hold
+when its master has died and come back, both for a client that saw it die and for one that was idle."""
 
 import redis
 
@@ -20,8 +19,7 @@ class ClusterMode(Cluster):
 def audit(client):
     coins = sum(int(client.get(key)) for key in client.scan_iter("wallet:*", count=100))
     require(coins == 100 * WALLETS, f"the scan found {coins} coins of {100 * WALLETS}")
-    leaders = {master[0].name: master[0] for master in client.nodes_manager.slots_cache.values()}
-    for masters in client.PRIMARIES, list(leaders.values()):
+    for masters in client.PRIMARIES, None:
         counted = client.dbsize(target_nodes=masters)
         listed = len(client.keys("*", target_nodes=masters))
         require(counted == listed == WALLETS, f"DBSIZE found {counted} keys and KEYS {listed}")
@@ -33,11 +31,12 @@ def check():
         client = redis.RedisCluster("127.0.0.1", cluster.mode_port(0))
         for player in range(WALLETS):
             client.set(f"wallet:{player}", 100)
+        idle = redis.RedisCluster("127.0.0.1", cluster.mode_port(0))
         audit(client)
 
-        lister = client.get_default_node().port - cluster.mode_port(0)
-        other = (lister + 1) % 6
-        cluster.stop(lister)
+        master = client.get_default_node().port - cluster.mode_port(0)
+        other = (master + 1) % 6
+        cluster.stop(master)
 
         def fails():
             try:
@@ -47,9 +46,10 @@ def check():
             return None
 
         eventually(30, fails, "with a node dead")
-        cluster.start(lister)
+        cluster.start(master)
         eventually(60, lambda: cluster.unhealthy(other), "after its return")
         audit(client)
+        audit(idle)
 
 
 judge(check)

@@ -19,7 +19,7 @@ def check():
             cursor, order = int(cursor), order + page
         winners = set(client.insist("SRANDMEMBER", "entrants", DRAWN))
         pairs = sum(one in winners and other in winners for one, other in itertools.pairwise(order))
-        require(pairs < DRAWN / 5, f"{pairs} of {DRAWN} winners were followed by another")
+        require(pairs < 1.2 * DRAWN**2 / MEMBERS + 30, f"{pairs} of {DRAWN} winners were followed by another")
 
 
 judge(check)

@@ -70,9 +70,6 @@ pub enum Awaited {
     ReadModifyWrite(Box<ReadModifyWrite>),
     Locate,
     Topology(TopologyFormat),
-    /// Whether this node answers for all keys on the cluster-mode port, with the reply if it does not
-    /// and the read-modify-write if it does.
-    Lister(ReplyFormat, Box<Block>),
     Admin,
     /// `INFO`, with the sections asked for.
     Info(Vec<Blob>),

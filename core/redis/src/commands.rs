@@ -12,7 +12,7 @@ pub mod history;
 mod introspection;
 mod keys;
 mod random_key;
-pub mod scans;
+mod scans;
 pub mod server;
 mod sets;
 pub mod slowlog;

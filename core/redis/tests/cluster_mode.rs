@@ -4,12 +4,11 @@ use std::sync::Arc;
 
 use tallyport_model::{
     ClusterId, GroupId, Instant, NodeId, ReplicaId, Timestamp,
-    key_scan::KeyScan,
     placement::{Assignment, Member, Profile, Role, ShardMap, Topology},
     request::{Answer, Outcome, Request},
     step::Output,
 };
-use tallyport_redis::{Call, Moment, Response, Session};
+use tallyport_redis::{Call, Response, Session};
 
 /// A connection to node 1.
 struct Connection {
@@ -32,12 +31,6 @@ impl Connection {
         while let Some((id, call)) = session.poll(Instant(0)) {
             let response = match call {
                 Call::Topology => Response::Topology(Some(self.topology.clone())),
-                Call::Moment => Response::Moment(Moment {
-                    now: Instant(0),
-                    wall: Timestamp(0),
-                    agreed: None,
-                    serial: 0,
-                }),
                 Call::InfoFields => Response::InfoFields(Vec::new()),
                 Call::Request(request) => Response::Answer(answer(request)),
                 other => panic!("{other:?}"),
@@ -55,8 +48,6 @@ fn answer(request: Request) -> Answer {
         Request::Read(steps) | Request::MergedRead(steps) => {
             Answer::Snapshot { at: Timestamp(1), outputs: vec![Output::Nil; steps.len()] }
         }
-        // There is one key.
-        Request::KeyScan(_) => Answer::KeyScan(KeyScan { others: 1, ..KeyScan::default() }),
         Request::Continuation { request, .. } => answer(*request),
         _ => Answer::Final(Outcome::Committed { outputs: Vec::new(), memo: Default::default() }),
     }
@@ -148,20 +139,15 @@ fn a_connection_cannot_be_left_while_its_next_commands_depend_on_it() {
 }
 
 #[test]
-fn only_the_leader_of_the_first_shard_answers_for_all_keys() {
-    let ask = |is_cluster_mode, preferred: usize, leader, line| {
-        let mut connection = Connection::new(is_cluster_mode);
-        let topology = &mut connection.topology;
-        let first = Arc::make_mut(&mut topology.map).groups.get_mut(&GroupId(0)).unwrap();
-        Arc::make_mut(first).target.swap(0, preferred - 1);
-        topology.leaders[0] = NodeId(leader);
-        connection.send(line)
-    };
-    assert_eq!(ask(true, 1, 1, "DBSIZE"), ":1");
-    assert_eq!(ask(true, 2, 2, "DBSIZE; KEYS *; SCAN 0 COUNT 5"), ":0 *0 *2 $1 0 *0");
-    assert_eq!(ask(true, 2, 2, "MULTI; DBSIZE; EXEC"), "+OK +QUEUED *1 :1");
-    assert_eq!(ask(false, 2, 2, "DBSIZE"), ":1");
-    // The map and this node differ, so a client could hear from two nodes or from none.
-    assert!(ask(true, 1, 2, "DBSIZE").starts_with("-UNAVAILABLE"));
-    assert!(ask(true, 2, 1, "SCAN 0").starts_with("-UNAVAILABLE"));
+fn every_leader_but_the_first_is_named_as_a_replica_before_it_is_named_as_a_master() {
+    let mut connection = Connection::new(true);
+    let first = Arc::make_mut(&mut connection.topology.map).groups.get_mut(&GroupId(0)).unwrap();
+    Arc::make_mut(first).target.remove(0);
+    let (first, second) = ("*4 $4 host :1 $40 n1 *0", "*4 $4 host :2 $40 n2 *0");
+    assert_eq!(
+        connection.send("CLUSTER SLOTS").replace(&"0".repeat(39), "n"),
+        format!(
+            "*3 *4 :0 :0 {second} {first} *3 :1 :8191 {second} *4 :8192 :16383 {first} {second}"
+        )
+    );
 }

@@ -1,17 +1,21 @@
 # A cluster-mode scan returned each key once for each master
 
-Every node answered `SCAN`, `KEYS` and `DBSIZE` for the whole cluster. A cluster-mode client asks each master and adds up the answers.
+This bug is fixed for redis-py, and open for clients that ask every leader. Every node answers `SCAN`, `KEYS` and `DBSIZE` for the whole cluster, and a cluster-mode client asks each master and adds up the answers.
 
 **How it showed.** An audit through redis-py found every coin twice on six nodes. `tools/defects/cluster_scan_counts_twice.py` shows it.
 
-**The fix.** On that port the leader of shard 0 answers for all keys, and the others say that they have none. Only `SCAN 0` is treated so: any node goes on from a later cursor, so a leader
-that moves during a scan changes nothing. A node whose view of that leader differs from the map's says `UNAVAILABLE`. The planner no longer moves that leader for balance.
+**The fix.** redis-py gives a node the role in which `CLUSTER SLOTS` first names it. Where a second leader would first appear as a master, slot 0 now has an entry of its own that names all other leaders as replicas.
+So that client has one master, and any map is right however old it is, since every node answers for all keys. Each command still goes to its slot's leader.
 
-**The tests.** `only_the_leader_of_the_first_shard_answers_for_all_keys` and `the_node_that_answers_for_all_keys_goes_on_doing_so_as_the_cluster_grows`.
+**The test.** `every_leader_but_the_first_is_named_as_a_replica_before_it_is_named_as_a_master`.
 
-**What is left.** A client whose map is older than a change of that leader may not ask the new one, and finds nothing. And for the moment in which a new map spreads, two nodes or none may answer.
+**What is left.** go-redis's `ForEachMaster`, ioredis and Lettuce take every leader for a master (`tools/defects/every_master_has_all_keys.py`). The cure is to advertise slot 0 at a second address that answers
+for all keys, while the first address of every node answers for none. Every map then has exactly one such address. That takes another port on each node.
 
-**What else was considered.**
-- *Each leader answers for its own slots,* as in Redis. But redis-py gives a node the role in which `CLUSTER SLOTS` first mentions it, so it takes most leaders for replicas and would miss their keys.
-  A leader that moved between two masters' scans would lose or repeat a shard, and a sum of `DBSIZE` would be of no one moment.
-- *A fixed node* is not a master to every client, and may be down. The master of slot 0 is the first that any client hears of.
+**What was tried.** In `6169e96d` the leader of shard 0 answered for all keys, and the other nodes said that they had none. That was taken out, because no node can tell whether its asker knows the present leader.
+- After one restart of that leader, an idle redis-py found no keys, with no error. Showing it every leader as a master (`4574b133`) mended its scan, but it sends `KEYS` and `DBSIZE` to one node only.
+- A map that was fetched while that leader was down found no keys either, and so did a program that asked one node.
+- With a node dead, 3 runs of 10 still found no keys. The cause was not found.
+- A scan was refused while that leader changed, so a rolling restart gave errors.
+
+*Each leader could answer for its own slots,* as in Redis. But a client with an old map would miss keys, a leader that moved between two masters' scans would lose or repeat a shard, and a sum of `DBSIZE` would be of no one moment.

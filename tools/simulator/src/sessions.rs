@@ -5,13 +5,10 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::Arc,
     time::Duration,
 };
 
-use tallyport_model::{
-    Instant, ReplicaId, SlotMap, coverage, placement::Topology, request::Request,
-};
+use tallyport_model::{Instant, SlotMap, coverage, request::Request};
 use tallyport_redis::{Call, CallId, Moment, Response, Session};
 
 use crate::{
@@ -188,12 +185,6 @@ impl Connections {
                         );
                         awaited.insert(call, (number, id));
                     }
-                    Call::Topology => {
-                        let process = connection.process(cluster).expect("it is running");
-                        let topology = process.threads[0].worker.topology(now);
-                        let topology = Response::Topology(topology.map(as_lister));
-                        connection.session.respond(id, topology);
-                    }
                     call => panic!("no simulated command makes {call:?}"),
                 }
             }
@@ -206,16 +197,6 @@ impl Connections {
             connection.take_replies(cluster, now, resumed)?;
         }
     }
-}
-
-/// Has a node answer for all keys on its cluster-mode port, so that the model can check every reply.
-fn as_lister(mut topology: Topology) -> Box<Topology> {
-    let (shard, me) = (Topology::LISTING_SHARD, topology.me.id);
-    let assignment =
-        Arc::make_mut(&mut topology.map).groups.get_mut(&shard).expect("it is a shard");
-    Arc::make_mut(assignment).target[0] = ReplicaId::new(me, 0);
-    topology.leaders[usize::from(shard.0)] = me;
-    Box::new(topology)
 }
 
 impl Connection {

@@ -2,15 +2,12 @@
 //!
 //! A preference leaves a node that is down, leaving or slow at once. Otherwise it moves only if
 //! that evens out the worker threads, by the shards' weights. Such moves are made one at a time for
-//! each node, and never while the cluster is working off the backlog of a failure. Clients
-//! remember who leads the [listing shard](Topology::LISTING_SHARD), so that one is never moved for balance.
+//! each node, and never while the cluster is working off the backlog of a failure.
 
 use std::{collections::VecDeque, iter};
 
 use tallyport_model::{
-    GroupId, HashMap, HashSet, NodeId, ReplicaId, coverage,
-    event::Event,
-    placement::{ShardMap, Topology},
+    GroupId, HashMap, HashSet, NodeId, ReplicaId, coverage, event::Event, placement::ShardMap,
 };
 
 use super::{cluster_load::ClusterLoad, map_store::MapStore};
@@ -112,7 +109,6 @@ fn balance_candidates(
     let is_stable = cluster_load.is_stable(group, &map.groups[&group]);
     eligible_leaders(cluster_load, map, group).filter(move |replica| {
         is_stable
-            && group != Topology::LISTING_SHARD
             && cluster_load.node_load(replica.node()).is_steady
             && !involved.contains(&replica.node())
     })

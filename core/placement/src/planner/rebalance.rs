@@ -9,10 +9,7 @@ use std::{
     sync::Arc,
 };
 
-use tallyport_model::{
-    GroupId, NodeId, ReplicaId, coverage,
-    placement::{Assignment, Topology},
-};
+use tallyport_model::{GroupId, NodeId, ReplicaId, coverage, placement::Assignment};
 
 use super::{
     cluster_load::{ClusterLoad, NodeLoad},
@@ -122,9 +119,7 @@ fn best_move(
         return None;
     }
     let leader = cluster_load.state(group)?.leader;
-    // Clients remember who leads the listing shard, so only its followers move.
-    let movable = assignment.target.iter().skip((group == Topology::LISTING_SHARD).into());
-    let improvements = movable.filter_map(|&from| {
+    let improvements = assignment.target.iter().filter_map(|&from| {
         let others = other_failure_domains(cluster_load, assignment, Some(from));
         let cost = |node_load: &NodeLoad, added| {
             let level =

@@ -2,10 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tallyport_model::{
-    GroupId,
-    placement::{AdminAnswer, Topology},
-};
+use tallyport_model::{GroupId, placement::AdminAnswer};
 use tallyport_placement::Stop;
 
 use crate::harness::{Harness, seconds, spread};
@@ -284,18 +281,4 @@ fn zones_that_differ_only_in_case_or_punctuation_are_one() {
         let in_rack = voters.iter().filter(|&&node| node < 3).count();
         assert!((1..=voters.len().div_ceil(3)).contains(&in_rack), "{voters:?}");
     }
-}
-
-#[test]
-fn the_node_that_answers_for_all_keys_goes_on_doing_so_as_the_cluster_grows() {
-    let mut harness = Harness::formed(3);
-    harness.await_stable(seconds(60));
-    let lister = harness.leader_of(Topology::LISTING_SHARD);
-    (0..9).for_each(|_| harness.add());
-    for _ in 0..200 {
-        harness.run(seconds(1) / 4);
-        assert_eq!(harness.leader_of(Topology::LISTING_SHARD), lister);
-    }
-    harness.await_stable(seconds(60));
-    assert_eq!(spread(harness.leaders_by_worker()), (0, 1));
 }

@@ -44,21 +44,6 @@ pub const COMMANDS: &[Command] = &[
         .doc("[ASYNC | SYNC]", "The same as FLUSHALL."),
 ];
 
-/// What a node answers that has none of the keys, if this is a command that cluster-mode clients
-/// send to every master. A scan that has begun goes on at any node.
-pub fn reply_without_keys(name: &str, arguments: Arguments) -> Option<ReplyFormat> {
-    let nothing = |next| ReplyFormat::Listing(Box::new(Listing { next, ..Listing::default() }));
-    match name {
-        "dbsize" => Some(ReplyFormat::Integer(0)),
-        "keys" => Some(nothing(None)),
-        "scan" => Options::parse(arguments)
-            .ok()
-            .filter(|it| it.cursor == Some(0))
-            .map(|_| nothing(Some(0))),
-        _ => None,
-    }
-}
-
 struct Options<'a> {
     /// Missing if it is past any that was ever given out.
     cursor: Option<u32>,

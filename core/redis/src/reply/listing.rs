@@ -12,7 +12,7 @@ use super::{cursor, integer, list, pairs};
 use crate::{glob::Pattern, resp::Replies};
 
 /// Its outputs are the kind of each of the names, and then each shard's other keys with their kinds.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing {
     /// The keys that a scan proposed, and that fit the pattern.
     pub names: Vec<Blob>,

@@ -8,13 +8,12 @@ use tallyport_model::{
 use super::{Session, calls::must_be_fresh, pipeline::Source};
 use crate::{
     acl::NOT_LOGGED_IN,
-    api::{Call, Response},
+    api::Response,
     client::{Awaited, Client, multi::Block},
     commands::{
         async_requests,
         command::{Command, Run},
         connection::BEFORE_LOGIN,
-        scans,
         table::TABLE,
     },
     error::{Error, Limit, Result},
@@ -141,14 +140,7 @@ fn run(client: &mut Client, command: &Command, words: Arguments) -> Result {
             if matches!(command.run, Run::Write(_)) {
                 client.require_no_snapshot()?;
             }
-            let block = Block::of_one(compile, arguments);
-            let is_fanned_out = client.is_cluster_mode && client.pin.is_none();
-            match scans::reply_without_keys(command.name, arguments).filter(|_| is_fanned_out) {
-                Some(nothing) => {
-                    client.call(Call::Topology, Awaited::Lister(nothing, block.into()))
-                }
-                None => client.start_read_modify_write(block),
-            }
+            client.start_read_modify_write(Block::of_one(compile, arguments))
         }
         (result, _) => result,
     }

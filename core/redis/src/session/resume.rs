@@ -88,12 +88,6 @@ impl Client {
             (Awaited::Locate, Response::Location(location)) => {
                 server::reply_to_locate(location, replies)?;
             }
-            (Awaited::Lister(nothing, block), Response::Topology(topology)) => {
-                match topology.and_then(|it| it.lists_keys()).ok_or(cluster::NO_LISTER)? {
-                    true => self.start_read_modify_write(*block)?,
-                    false => nothing.reply(&[], replies),
-                }
-            }
             (Awaited::Topology(format), Response::Topology(topology)) => {
                 cluster::reply(format, topology.as_deref(), replies)?;
             }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::{Profile, ShardMap};
-use crate::{GroupId, HashSet, NodeId};
+use crate::{HashSet, NodeId};
 
 /// The shard map, with one node's best guess at each shard's leader. Any node serves any key, so a
 /// wrong guess costs a client only a network hop.
@@ -20,20 +20,6 @@ pub struct Topology {
 }
 
 impl Topology {
-    /// The shard whose leader answers for every key, when a cluster-mode client asks each master for
-    /// its keys. It is the first in the order of slots, which a split never takes from it.
-    pub const LISTING_SHARD: GroupId = GroupId(0);
-
-    /// Whether this node is that leader. There is no answer while what it has seen differs from the
-    /// map, since other nodes may then go by either.
-    pub fn lists_keys(&self) -> Option<bool> {
-        let preferred = self.map.groups.get(&Topology::LISTING_SHARD)?.target.first()?.node();
-        let leader = *self.leaders.get(usize::from(Topology::LISTING_SHARD.0))?;
-        let has_no_port =
-            preferred != self.me.id && self.map.cluster_mode_address(preferred).is_none();
-        (leader == preferred || has_no_port).then_some(leader == self.me.id)
-    }
-
     /// Every node that has a cluster-mode port, with its address. This node is first.
     pub fn addresses(&self) -> impl Iterator<Item = (NodeId, &str)> {
         let others = self.map.members.keys().copied().filter(|&node| node != self.me.id);
