@@ -1,7 +1,5 @@
-"""In a fair draw of 20,000 from 200,000, a winner's neighbour in the order of SSCAN wins one time in ten.
+"""In a fair draw of 20,000 from 200,000, the winners on each page of SSCAN vary as chance has it, and no more.
 The control draws 2,000."""
-
-import itertools
 
 from rig import CONTROL, Cluster, judge, require
 
@@ -13,13 +11,14 @@ def check():
         client = cluster.client(0)
         for first in range(0, MEMBERS, 2000):
             client.insist("SADD", "entrants", *range(first, first + 2000))
-        cursor, order = 0, []
-        while cursor or not order:
+        cursor, pages = 0, []
+        while cursor or not pages:
             cursor, page = client.insist("SSCAN", "entrants", cursor, "COUNT", 1000)
-            cursor, order = int(cursor), order + page
+            cursor, pages = int(cursor), [*pages, page]
         winners = set(client.insist("SRANDMEMBER", "entrants", DRAWN))
-        pairs = sum(one in winners and other in winners for one, other in itertools.pairwise(order))
-        require(pairs < 1.2 * DRAWN**2 / MEMBERS + 30, f"{pairs} of {DRAWN} winners were followed by another")
+        counts = [(len(winners.intersection(page)), len(page) * DRAWN / MEMBERS) for page in pages if page]
+        spread = sum((count - fair) ** 2 / fair for count, fair in counts) / len(counts)
+        require(spread < 1.6, f"the winners of a page varied {spread:.1f} times as much as in a fair draw")
 
 
 judge(check)
