@@ -39,6 +39,7 @@ mod lifetime_check;
 mod replica;
 mod replica_set;
 mod router;
+pub mod standstill;
 mod status_reporter;
 mod supervisor;
 mod users_fence;

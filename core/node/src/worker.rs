@@ -309,8 +309,10 @@ impl Worker {
     /// could otherwise start an attempt, with a timestamp from those inputs that hides its age.
     #[inline]
     pub fn notice_standstill(&mut self, now: Instant) {
-        const STANDSTILL: std::time::Duration = std::time::Duration::from_secs(1);
-        if now - self.ctx.router.now() >= STANDSTILL {
+        if crate::standstill::has_stood_still(
+            now - self.ctx.router.now(),
+            std::time::Duration::ZERO,
+        ) {
             self.ctx.router.clock.advance(now);
         }
     }

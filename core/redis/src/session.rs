@@ -167,6 +167,11 @@ impl Session {
         self.has_refused_stale_input
     }
 
+    /// How many bytes it has been given.
+    pub fn received(&self) -> u64 {
+        self.arrivals.received()
+    }
+
     /// Whether it has taken up all of its input, which ends with a whole command.
     pub fn is_between_commands(&self) -> bool {
         self.parser.backlog() == 0

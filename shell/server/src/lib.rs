@@ -13,7 +13,7 @@
 //! | `watchdog` | `worker` | ends the process if a worker is stuck |
 //! | `scheduling` | `resources` | pins busy workers to cores |
 //! | `meter` | `resources` | measures the disk, and keeps file descriptors free for it |
-//! | `spooler` | `net` | keeps on the disk what clients have sent far ahead, or have not read |
+//! | `spooler` | `clients` | keeps on the disk what clients have sent far ahead, or have not read |
 //! | `http` | `web` | serves the probes, the metrics and the console |
 //! | disk threads | [`tallyport_storage`] | write the log and the engine, and answer by mail |
 //!

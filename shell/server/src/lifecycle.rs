@@ -10,6 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use tallyport_connections::{ClientLoad, spool::Progress};
 use tallyport_model::{
     NodeId,
     disk::{DiskCondition, DiskEvent},
@@ -20,19 +21,18 @@ use tallyport_placement::Identity;
 use crate::{
     acceptor::{Acceptor, tls_handshaker},
     auth::Authenticator,
-    clients::{ClientLoad, console_requests::ConsoleRequests},
+    clients::{console_requests::ConsoleRequests, spooler},
     config::Config,
     data_files::{self, DataFiles},
     mail::{Mail, Notice},
     mailbox::{Mailbox, MailboxReceiver},
-    net::spool::Spooler,
-    observe::{events::EventLog, slowlog::SlowLog},
+    observe::{events::EventLog, metrics::LEADER_SEARCH_TIMEOUT, slowlog::SlowLog},
     peers::{AddressBook, CopyBudget},
     resources::{
         activity::WorkerActivity,
         disposer::Disposer,
         memory::{self, LoadMonitor, MemoryMonitor, Shares},
-        meter::{self, Readings},
+        meter,
     },
     shared::Shared,
     system::wall_time,
@@ -42,9 +42,6 @@ use crate::{
 
 /// How long a node that leads nothing stays, to point other nodes' coordinators at its successors.
 const SHUTDOWN_DELAY: Duration = Duration::from_millis(400);
-/// A restarted node refuses clients until it has heard from its shards' leaders, since they are better
-/// served by another node meanwhile. It waits for no longer than this.
-pub const LEADER_SEARCH_TIMEOUT: Duration = Duration::from_millis(600);
 /// A little over the time within which every request is answered.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(3200);
 
@@ -69,6 +66,7 @@ pub fn run_once(
     let name = if has_moved { NodeId::from_random(random()) } else { disk.node() };
     let tls_handshaker = MailboxReceiver::new()?;
     let chunk_bytes = node::Tuning::default().replication.message_bytes;
+    let (clients, spool_jobs) = ClientLoad::new(config.threads, shares.clients);
     let shared = Arc::new(Shared {
         config: config.clone(),
         started_at: Instant::now(),
@@ -77,13 +75,10 @@ pub fn run_once(
                 .with_packet_rate(config.packet_rate),
         ),
         copying: CopyBudget::new(config.copy_rate, chunk_bytes),
-        readings: Mutex::new(Readings::first(&disk, config)),
+        readings: Mutex::new(meter::first_readings(&disk, config)),
         disk,
-        clients: Arc::new(ClientLoad::new(
-            config.threads,
-            shares.clients,
-            Spooler::start(&config.dir)?,
-        )),
+        clients: Arc::new(clients),
+        spool_space: spooler::start(&config.dir, spool_jobs, deliver_spooled(mailboxes.clone()))?,
         acceptor: acceptor.mailbox(),
         tls_handshaker: tls_handshaker.mailbox(),
         authenticator: Arc::new(Authenticator::start(config, mailboxes.clone())?),
@@ -276,6 +271,12 @@ fn deliver_to(
         }
         let mail = events.into_iter().map(|event| Mail::Input(Input::Disk(event)));
         mailboxes[worker].send_with(|waiting| waiting.extend(mail));
+    }
+}
+
+fn deliver_spooled(mailboxes: Vec<Arc<Mailbox<Mail>>>) -> impl Fn(Progress) + Send {
+    move |progress| {
+        mailboxes[usize::from(progress.spool.worker)].send(Mail::Spooled(progress.into()))
     }
 }
 

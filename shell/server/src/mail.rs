@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use tallyport_connections::spool::Progress;
 use tallyport_model::{
     ClusterId, Envelope, NodeId,
     disk::ShardForks,
@@ -12,7 +13,7 @@ use tallyport_node::{Input, Stop};
 use tallyport_redis::Response;
 
 use crate::{
-    net::{socket::Socket, spool::Progress},
+    net::socket::Socket,
     peers::{AcceptedPeer, Lane, Resolved},
 };
 

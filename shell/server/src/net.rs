@@ -2,5 +2,3 @@
 
 pub mod http;
 pub mod socket;
-pub mod spool;
-pub mod wire;

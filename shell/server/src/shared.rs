@@ -8,13 +8,14 @@ use std::{
     time::Instant,
 };
 
+use tallyport_connections::ClientLoad;
 use tallyport_model::disk::DiskUsage;
 use tallyport_node::Input;
-use tallyport_storage::Disk;
+use tallyport_storage::{Disk, Usage};
 
 use crate::{
     auth::Authenticator,
-    clients::{ClientLoad, console_requests::ConsoleRequests},
+    clients::{console_requests::ConsoleRequests, spooler::SpoolSpace},
     config::Config,
     mail::{Mail, Notice, PendingClient},
     mailbox::Mailbox,
@@ -24,9 +25,16 @@ use crate::{
         activity::WorkerActivity,
         disposer::Disposer,
         memory::{self, Shares},
-        meter::Readings,
     },
 };
+
+/// What the meter last measured.
+#[derive(Clone, Copy)]
+pub struct Readings {
+    pub disk: Usage,
+    /// Further clients are turned away.
+    pub max_clients: usize,
+}
 
 /// The state that outlives any one of the node's threads. It is rebuilt when the node restarts.
 pub struct Shared {
@@ -37,6 +45,7 @@ pub struct Shared {
     pub disk: Disk,
     pub readings: Mutex<Readings>,
     pub clients: Arc<ClientLoad>,
+    pub spool_space: Arc<SpoolSpace>,
     pub acceptor: Arc<Mailbox<Notice>>,
     pub tls_handshaker: Arc<Mailbox<Option<PendingClient>>>,
     pub authenticator: Arc<Authenticator>,
@@ -111,7 +120,7 @@ impl Shared {
     #[expect(clippy::disallowed_methods, reason = "only the meter may call this")]
     pub fn publish_disk_usage(&self, last: &mut Option<Arc<DiskUsage>>) {
         let usage = Arc::new(self.disk.space_usage());
-        self.clients.spooler.set_room(usage.room);
+        self.spool_space.set_room(usage.room);
         if last.replace(usage.clone()).as_ref() != Some(&usage) {
             self.broadcast(|| Mail::Input(Input::DiskUsage(usage.clone())));
         }

@@ -340,6 +340,8 @@ impl Run {
     /// Reads every key, asks after every ID, and commits something new.
     fn audit(&mut self) -> Verdict {
         say!(self.cluster, "== audit");
+        // A client may not be reading yet, and a reply may be being withheld.
+        self.pass_until(seconds(15), |run| run.connections.unanswered(&run.cluster).is_none())?;
         self.eventually(|run| {
             let processes =
                 run.cluster.machines.iter().filter_map(|machine| machine.process.as_ref());
@@ -503,10 +505,11 @@ impl Run {
         let end = self.cluster.now + at_most;
         while self.cluster.now < end && !done(self) {
             let next = self.agenda.first_key_value().map_or(Time::NEVER, |((at, _), _)| *at);
-            self.cluster.step(next.min(end))?;
+            self.cluster.step(next.min(end).min(self.connections.deadline()))?;
             while let Some(notice) = self.cluster.notices.pop_front() {
                 self.react(notice)?;
             }
+            self.connections.wake(&mut self.cluster, &mut self.rng)?;
             if let Some(due) =
                 self.agenda.first_entry().filter(|due| due.key().0 <= self.cluster.now)
             {

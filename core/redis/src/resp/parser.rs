@@ -161,14 +161,12 @@ impl Parser {
         self.buffer.len() - self.start
     }
 
-    /// Gives back its spare room, unless a large command is about to need it.
+    /// Gives back its spare room.
     pub fn shrink(&mut self) {
-        if self.large_command().is_none() {
-            self.drop_spent();
-            self.buffer.shrink_to_fit();
-            self.words.shrink_to_fit();
-            self.spans.shrink_to_fit();
-        }
+        self.drop_spent();
+        self.buffer.shrink_to_fit();
+        self.words.shrink_to_fit();
+        self.spans.shrink_to_fit();
     }
 
     pub fn memory(&self) -> usize {

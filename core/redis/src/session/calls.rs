@@ -1,7 +1,7 @@
 //! The calls that a session makes to its node: which call goes next, and where its response belongs.
 
 use tallyport_model::{
-    Instant,
+    Instant, coverage,
     history::HistoryRequest,
     request::{Answer, Request},
 };
@@ -35,6 +35,7 @@ impl Session {
             let is_authorized = matches!(id, Caller::Async(_) | Caller::Clock);
             match if is_authorized { Ok(call) } else { self.client.authorize(call) } {
                 Ok(call) if self.arrivals.is_stale(self.client.read_at) && must_be_fresh(&call) => {
+                    coverage::reached("connections: a stale write is refused");
                     self.has_refused_stale_input = true;
                     self.respond(CallId(id), Response::Refused(STALE.into()));
                 }

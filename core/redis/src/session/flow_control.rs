@@ -1,6 +1,8 @@
 //! Bounds the memory of one connection: when to stop reading, when to stop running commands, and
 //! which commands may be refused before they are compiled.
 
+use tallyport_model::coverage;
+
 use super::Session;
 use crate::{
     api::LoadShedder,
@@ -194,6 +196,7 @@ impl Session {
                 refuses,
             )
         {
+            coverage::reached("connections: an ASYNC command is shed");
             self.parser.consume();
             refused += 1;
         }

@@ -13,8 +13,10 @@ use std::{
 use mio::{Events, Token};
 use slab::Slab;
 
+use tallyport_connections::Stream;
+use tallyport_node::standstill::{self, has_stood_still};
+
 use crate::{
-    clients::STANDSTILL,
     mail::{Mail, NewClient, PendingClient},
     mailbox::MailboxReceiver,
     shared::Shared,
@@ -100,7 +102,10 @@ pub fn run(node: &Shared, mut receiver: MailboxReceiver<Option<PendingClient>>) 
 /// A standstill is not forgotten, though, since the client may have queued commands and given up.
 fn note_wait_for_client(client: &mut NewClient, now: Instant) {
     let wait = now - client.not_before;
-    if (CHECK_INTERVAL..STANDSTILL).contains(&wait) && !client.socket.has_input() {
+    if wait >= CHECK_INTERVAL
+        && !has_stood_still(wait, standstill::MAX_SLEEP)
+        && !client.socket.has_input()
+    {
         client.not_before = now;
     }
 }
@@ -129,10 +134,10 @@ mod tests {
                 now += interval;
                 note_wait_for_client(client, now);
             }
-            now - client.not_before >= STANDSTILL
+            has_stood_still(now - client.not_before, standstill::MAX_SLEEP)
         };
         assert!(!seems_stale_after(&mut client, 10, CHECK_INTERVAL));
-        assert!(seems_stale_after(&mut client, 1, STANDSTILL));
+        assert!(seems_stale_after(&mut client, 1, standstill::MAX_SLEEP + standstill::STANDSTILL));
         theirs.write_all(b"hello").unwrap();
         while !client.socket.has_input() {
             std::thread::yield_now();

@@ -13,6 +13,7 @@ use std::{
     time::Duration,
 };
 
+use tallyport_connections::tickets::NOBODY;
 use tallyport_model::{
     placement::AdminRequest,
     request::Ticket,
@@ -21,7 +22,7 @@ use tallyport_model::{
 use tallyport_node::Input;
 use tallyport_redis::Policy;
 
-use crate::{clients::NOBODY, config::FIRST_ADMIN, mail::Mail, mailbox::Mailbox};
+use crate::{config::FIRST_ADMIN, mail::Mail, mailbox::Mailbox};
 
 /// How often a node offers its initial admin, until the table has an admin.
 const OFFER_INTERVAL: Duration = Duration::from_millis(200);

@@ -8,13 +8,12 @@ use std::sync::{
     mpsc::{Receiver, SyncSender, sync_channel},
 };
 
+use tallyport_connections::tickets;
 use tallyport_model::{
     HashMap,
     placement::AdminAnswer,
     request::{Answer, Ticket},
 };
-
-use crate::clients;
 
 /// Worker 0's answer to a client's request or to an operator's.
 pub enum ConsoleResponse {
@@ -37,7 +36,7 @@ impl ConsoleRequests {
     pub fn open(&self) -> (Ticket, Receiver<ConsoleResponse>) {
         let (mut pending, (asker, reply)) = (self.pending(), sync_channel(1));
         pending.so_far += 1;
-        let ticket = clients::console_ticket(pending.so_far);
+        let ticket = tickets::console_ticket(pending.so_far);
         pending.awaited.insert(ticket, asker);
         (ticket, reply)
     }

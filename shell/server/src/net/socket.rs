@@ -6,6 +6,7 @@
 use std::io::{self, ErrorKind, Read, Write};
 
 use mio::{Interest, Registry, Token, event::Event, net::TcpStream};
+use tallyport_connections::{Inflow, Stream};
 use tallyport_model::health::PacketCount;
 use tallyport_tls::Tunnel;
 
@@ -13,15 +14,6 @@ use tallyport_tls::Tunnel;
 const HANDSHAKE_READ: usize = 4 << 10;
 /// About what a tunnel's keys and its smallest buffers take.
 const TLS_STATE_BYTES: usize = 12 << 10;
-
-/// How input reaches a socket, in bytes.
-#[derive(Clone, Copy)]
-pub struct Inflow {
-    /// The least window that the other end is known to be offered while the socket is empty.
-    pub window: u64,
-    /// Whether TLS holds back the last of it, which is only part of a record.
-    pub is_within_record: bool,
-}
 
 /// No larger window can be offered to a new connection.
 const MAX_FIRST_WINDOW: u64 = 64 << 10;
@@ -108,34 +100,6 @@ impl Socket {
         None
     }
 
-    /// What the kernel knows of the input. Only Linux says. It tells the most that it would offer, which
-    /// a burst raises at once, so ask first when the socket is new.
-    pub fn inflow(&mut self) -> Inflow {
-        let is_within_record = self.tunnel.as_ref().is_some_and(|tunnel| tunnel.is_within_record());
-        #[cfg(target_os = "linux")]
-        if let Some(info) = self.tcp_info() {
-            self.least_window = self.least_window.min(info.tcpi_rcv_ssthresh.into());
-            return Inflow { window: self.least_window, is_within_record };
-        }
-        Inflow { window: self.least_window.min(SMALL_WINDOW), is_within_record }
-    }
-
-    /// How many bytes have been read from the kernel, before any decryption.
-    pub fn received(&self) -> u64 {
-        self.received
-    }
-
-    /// Whether there is anything to read, even if its event has yet to be collected.
-    pub fn has_input(&self) -> bool {
-        self.is_readable() || self.stream.peek(&mut [0]).is_ok()
-    }
-
-    /// How many bytes the kernel holds.
-    #[cfg(test)]
-    pub fn peek_length(&self) -> usize {
-        self.stream.peek(&mut vec![0; 1 << 20]).unwrap_or(0)
-    }
-
     pub fn peer_address(&self) -> Option<std::net::SocketAddr> {
         self.stream.peer_addr().ok()
     }
@@ -155,16 +119,6 @@ impl Socket {
         self.writable |= event.is_writable() || event.is_error();
     }
 
-    /// Has the next read ask the kernel, although no event has come.
-    pub fn presume_readable(&mut self) {
-        self.readable = true;
-    }
-
-    /// About the memory that TLS takes although no bytes are on their way.
-    pub fn tls_state_bytes(&self) -> usize {
-        if self.tunnel.is_some() { TLS_STATE_BYTES } else { 0 }
-    }
-
     /// About the memory in which TLS holds bytes on their way in or out.
     pub fn buffered_bytes(&self) -> usize {
         self.tunnel.as_ref().map_or(0, |tunnel| tunnel.buffered_bytes())
@@ -172,10 +126,6 @@ impl Socket {
 
     pub fn is_readable(&self) -> bool {
         self.readable || self.has_plaintext()
-    }
-
-    pub fn is_writable(&self) -> bool {
-        self.writable
     }
 
     /// Reads at most once. The end of the stream is [`ErrorKind::UnexpectedEof`].
@@ -229,14 +179,86 @@ impl Socket {
         Ok(count)
     }
 
-    /// Tells the other end that nothing more will be written.
-    pub fn end_output(&self) {
-        // This fails only on a broken connection, which the next read reports.
-        _ = self.stream.shutdown(std::net::Shutdown::Write);
-    }
-
     fn readable_after(&mut self, error: io::Error) -> io::Result<()> {
         self.readable = false;
         if error.kind() == ErrorKind::WouldBlock { Ok(()) } else { Err(error) }
+    }
+}
+
+impl Stream for Socket {
+    fn is_readable(&self) -> bool {
+        Socket::is_readable(self)
+    }
+
+    fn read<'a>(&mut self, scratch: &'a mut [u8]) -> io::Result<&'a [u8]> {
+        Socket::read(self, scratch)
+    }
+
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        Socket::write(self, bytes)
+    }
+
+    fn buffered_bytes(&self) -> usize {
+        Socket::buffered_bytes(self)
+    }
+
+    /// What the kernel knows of the input. Only Linux says. It tells the most that it would offer, which
+    /// a burst raises at once, so ask first when the socket is new.
+    fn inflow(&mut self) -> Inflow {
+        let is_within_record = self.tunnel.as_ref().is_some_and(|tunnel| tunnel.is_within_record());
+        #[cfg(target_os = "linux")]
+        if let Some(info) = self.tcp_info() {
+            self.least_window = self.least_window.min(info.tcpi_rcv_ssthresh.into());
+            return Inflow { window: self.least_window, is_within_record };
+        }
+        Inflow { window: self.least_window.min(SMALL_WINDOW), is_within_record }
+    }
+
+    fn received(&self) -> u64 {
+        self.received
+    }
+
+    fn has_input(&self) -> bool {
+        self.is_readable() || self.stream.peek(&mut [0]).is_ok()
+    }
+
+    fn presume_readable(&mut self) {
+        self.readable = true;
+    }
+
+    fn idle_bytes(&self) -> usize {
+        if self.tunnel.is_some() { TLS_STATE_BYTES } else { 0 }
+    }
+
+    fn is_writable(&self) -> bool {
+        self.writable
+    }
+
+    fn end_output(&mut self) {
+        // This fails only on a broken connection, which the next read reports.
+        _ = self.stream.shutdown(std::net::Shutdown::Write);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn a_window_that_a_backlog_has_raised_is_not_taken_for_the_one_that_it_filled() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut socket = Socket::new(TcpStream::from_std(listener.accept().unwrap().0));
+        let first = socket.inflow().window;
+        let sender =
+            std::thread::spawn(move || client.write_all(&vec![0; 2 << 20]).map(|()| client));
+        while socket.received() < 2 << 20 {
+            socket.presume_readable();
+            socket.read(&mut vec![0; 64 << 10]).unwrap();
+        }
+        assert!(socket.inflow().window <= first);
+        sender.join().unwrap().unwrap();
     }
 }

@@ -11,8 +11,9 @@ use tallyport_model::{
 };
 use tallyport_node::{Counters, Latency, Report, ShardCounters, Worker};
 
-use crate::lifecycle::LEADER_SEARCH_TIMEOUT;
-
+/// A restarted node refuses clients until it has heard from its shards' leaders, since they are better
+/// served by another node meanwhile. It waits for no longer than this.
+pub const LEADER_SEARCH_TIMEOUT: Duration = Duration::from_millis(600);
 const PUBLISH_INTERVAL: Duration = Duration::from_millis(250);
 const RATE_INTERVAL: Duration = Duration::from_secs(1);
 /// How many of the hottest keys are shown, and how much of each.

@@ -14,9 +14,14 @@ use std::{
     time::Duration,
 };
 
-use tallyport_storage::{Disk, Usage};
+use tallyport_storage::Disk;
 
-use crate::{config::Config, mail::Mail, shared::Shared, system};
+use crate::{
+    config::Config,
+    mail::Mail,
+    shared::{Readings, Shared},
+    system,
+};
 
 const INTERVAL: Duration = Duration::from_millis(250);
 /// Counting takes time by the number of open files, so it is done only once in so many intervals
@@ -29,22 +34,12 @@ const MIN_CLIENTS: usize = 16;
 const MEMORY_PER_TLS_CLIENT: usize = 32 << 10;
 const MEMORY_PER_CLIENT: usize = 8 << 10;
 
-/// What was last measured.
-#[derive(Clone, Copy)]
-pub struct Readings {
-    pub disk: Usage,
-    /// Further clients are turned away.
-    pub max_clients: usize,
-}
-
-impl Readings {
-    /// The readings of a node that has no clients yet.
-    pub fn first(disk: &Disk, config: &Config) -> Readings {
-        let limit = system::file_limit();
-        let files = FileBudget { limit, others: system::open_files().unwrap_or(0) };
-        let max_clients = files.max_clients_within(config.memory, config.security.is_some());
-        Readings { disk: disk.usage(), max_clients }
-    }
+/// The readings of a node that has no clients yet.
+pub fn first_readings(disk: &Disk, config: &Config) -> Readings {
+    let limit = system::file_limit();
+    let files = FileBudget { limit, others: system::open_files().unwrap_or(0) };
+    let max_clients = files.max_clients_within(config.memory, config.security.is_some());
+    Readings { disk: disk.usage(), max_clients }
 }
 
 /// Measures until `stop` is disconnected.

@@ -13,20 +13,22 @@ use std::{
 };
 
 use mio::Events;
+use tallyport_connections::{Clients, Host, NewConnection, Origin, Route, tickets};
 use tallyport_model::{
     ClusterId, Envelope, HashMap, Instant, NodeId,
     disk::{DiskRequest, Stop},
     placement::ShardMap,
     request::{Request, Ticket},
 };
-use tallyport_node::{Effect, Input, IntakeBudget, Worker};
-use tallyport_redis::{Call, LoadShedder, Location, Moment, Response};
+use tallyport_node::{Effect, Input, IntakeBudget, Worker, standstill::MAX_SLEEP};
+use tallyport_redis::{Call, Location, Moment, Response};
 
 use crate::{
     auth,
-    clients::{self, Clients, console_requests::ConsoleResponse},
-    mail::{Forwarded, Mail, Notice},
+    clients::{console_requests::ConsoleResponse, timing::RequestTimes},
+    mail::{Forwarded, Mail, NewClient, Notice},
     mailbox::{MAIL, MailboxReceiver},
+    net::socket::Socket,
     observe::metrics::MetricsPublisher,
     peers::{self, CopyThrottle, Lane, Peers, Target},
     resources::memory::Shares,
@@ -43,15 +45,14 @@ const EVENTS_PER_TURN: usize = 1024;
 /// envelope is. All other mail is bounded by its senders.
 const BUSY_MAILBOX: usize = 1 << 16;
 const FULL_MAILBOX: usize = 1 << 18;
-/// The clock is read, and the turn's budget for new requests checked, after this many.
-const CALLS_PER_CHECK: usize = 16;
-const MAX_SLEEP: Duration = Duration::from_secs(1);
 
 /// One worker, with the sockets and the mailbox that feed it.
 pub struct Driver {
     worker: Worker,
     receiver: MailboxReceiver<Mail>,
-    clients: Clients,
+    clients: Clients<Socket>,
+    /// How many of them had been closed for want of memory when that was last logged.
+    logged_evictions: u64,
     dispatcher: Dispatcher,
     scratch: Vec<u8>,
     mail: Vec<Mail>,
@@ -66,6 +67,7 @@ pub struct Driver {
 struct Dispatcher {
     node: Arc<Shared>,
     index: u16,
+    times: RequestTimes,
     peers: Peers,
     copy_throttle: CopyThrottle,
     /// A copy of the address book's ranks, which can be read without its lock.
@@ -86,22 +88,15 @@ impl Driver {
     ) -> io::Result<Driver> {
         let mailbox = receiver.mailbox();
         let on_resolved = move |resolved| mailbox.send(Mail::Resolved(Box::new(resolved)));
-        let mailbox = receiver.mailbox();
-        let on_progress = move |progress| mailbox.send(Mail::Spooled(Box::new(progress)));
-        let mut clients = Clients::new(
-            receiver.registry().try_clone()?,
-            node.clients.clone(),
-            index,
-            node.authenticator.policy(),
-            node.slow_log.clone(),
-            Arc::new(on_progress),
-        );
-        clients.max_requests = Shares::of(node.config.memory).small_requests(node.config.threads);
+        let max_requests = Shares::of(node.config.memory).small_requests(node.config.threads);
+        let policy = node.authenticator.policy();
         Ok(Driver {
             worker,
             pacer: Pacer::new(node.activity.clone()),
-            clients,
+            clients: Clients::new(node.clients.clone(), index, policy, max_requests),
+            logged_evictions: 0,
             dispatcher: Dispatcher {
+                times: RequestTimes::new(node.slow_log.clone(), index.into()),
                 peers: Peers::new(
                     node.address_book.clone(),
                     receiver.registry().try_clone()?,
@@ -147,7 +142,10 @@ impl Driver {
             self.pacer.count(events.iter().count());
             for event in events.iter().filter(|event| event.token() != MAIL) {
                 if event.token().0 < peers::FIRST_TOKEN {
-                    self.clients.handle_event(event);
+                    self.clients.note_event(event.token().0, |socket| {
+                        socket.handle_event(event);
+                        event.is_error() || event.is_write_closed()
+                    });
                 } else {
                     self.dispatcher.peers.handle_event(event);
                 }
@@ -228,6 +226,13 @@ impl Driver {
         let refusing =
             flush_began.map_or(Duration::ZERO, |began| self.dispatcher.node.now() - began);
 
+        if self.clients.evicted() > 2 * self.logged_evictions {
+            self.logged_evictions = self.clients.evicted();
+            tracing::warn!(
+                so_far = self.logged_evictions,
+                "closed a client: buffers are full; raise --memory"
+            );
+        }
         if self.closing_clients && self.clients.close_gracefully() {
             self.closing_clients = false;
             self.dispatcher.node.acceptor.send(Notice::ClientsClosed);
@@ -298,12 +303,20 @@ impl Driver {
                 Mail::Outgoing(lane, envelope) => self.dispatcher.for_peers.push((lane, envelope)),
                 Mail::Response(ticket, response) => {
                     if let Response::Answer(answer) = &*response {
-                        self.clients.times.finish(ticket, answer, now);
+                        self.dispatcher.times.finish(ticket, answer, now);
                     }
                     self.clients.respond(ticket, *response);
                 }
-                Mail::Client(client) => self.clients.accept(client),
-                Mail::Spooled(progress) => self.clients.note_spooled(*progress),
+                Mail::Client(client) => {
+                    accept(client, &mut self.clients, &self.receiver, &self.dispatcher)
+                }
+                Mail::Spooled(progress) => {
+                    if let Err(error) = self.clients.note_spooled(*progress) {
+                        tracing::warn!(
+                            "closed a client, whose bytes the disk did not give back: {error}"
+                        );
+                    }
+                }
                 Mail::PolicyChanged => {
                     let policy = self.dispatcher.node.authenticator.policy();
                     let edition = policy.users.edition;
@@ -328,114 +341,100 @@ impl Driver {
     /// Reads clients and starts their requests, while the turn's budget lasts. Says whether the
     /// worker was given anything.
     fn take_calls(&mut self, now: Instant) -> bool {
-        if let Some(slots) = self.worker.slots().filter(|it| !it.is_clone_of(&self.clients.slots)) {
-            self.clients.slots = slots.clone();
-        }
-        let mut given = false;
-        while self.clients.may_have_calls() && !self.intake.is_spent() {
-            let began = self.dispatcher.node.now();
-            self.clients.note_time(began);
-            self.worker.catch_up_clock(began);
-            given |= self.take_call_batch(now);
-            let ended = self.dispatcher.node.now();
-            self.worker.catch_up_clock(ended);
-            self.intake.spend(ended - began);
-        }
-        given
+        let Driver { clients, worker, intake, dispatcher, scratch, .. } = self;
+        clients.take_calls((worker, intake), dispatcher, scratch, now)
+    }
+}
+
+fn accept(
+    NewClient { mut socket, id, is_cluster_mode, not_before }: NewClient,
+    clients: &mut Clients<Socket>,
+    receiver: &MailboxReceiver<Mail>,
+    dispatcher: &Dispatcher,
+) {
+    if socket.register(receiver.registry(), mio::Token(clients.next_key())).is_err() {
+        dispatcher.node.clients.connections[usize::from(dispatcher.index)].fetch_sub(1, Relaxed);
+        return;
+    }
+    let (address, waited) = (socket.peer_address(), not_before.elapsed());
+    clients.accept(NewConnection { socket, address, id, is_cluster_mode, waited });
+}
+
+impl Host for Dispatcher {
+    fn now(&self) -> Instant {
+        self.node.now()
     }
 
-    fn take_call_batch(&mut self, now: Instant) -> bool {
-        let mut given = false;
-        for _ in 0..CALLS_PER_CHECK {
-            let is_shedding = self.worker.is_shedding();
-            let mut refuses = |keys: &[&[u8]], is_read| {
-                self.worker.refuses(keys, is_read, !self.intake.is_behind(), now)
-            };
-            let shedder = is_shedding.then_some(&mut refuses as &mut LoadShedder);
-            let Some((ticket, call)) = self.clients.next_call(&mut self.scratch, shedder, now)
-            else {
-                continue;
-            };
-            let response = match call {
-                Call::Request(request) => {
-                    let Dispatcher { node, index, .. } = &self.dispatcher;
-                    let coordinator = coordinator_of(&request, *index, node.config.memory);
-                    if coordinator != *index {
-                        let users_edition = self.clients.users_edition();
-                        let mail = Mail::Forwarded(Forwarded { ticket, request, users_edition });
-                        self.dispatcher.send_to_worker(coordinator, mail);
-                        continue;
+    fn start(&mut self, call: Call, origin: Origin, worker: &Worker, now: Instant) -> Route {
+        let Origin { ticket, users_edition, address, .. } = origin;
+        let read_at = || std::time::Instant::now() - origin.waited(now);
+        Route::Answered(match call {
+            Call::Request(request) => {
+                if let Some(session) = origin.session() {
+                    self.times.start((ticket, &request), (session, address), now);
+                }
+                let coordinator = coordinator_of(&request, self.index, self.node.config.memory);
+                if coordinator == self.index {
+                    return Route::Worker(Input::Request(ticket, request));
+                }
+                let mail = Mail::Forwarded(Forwarded { ticket, request, users_edition });
+                self.send_to_worker(coordinator, mail);
+                return Route::Elsewhere;
+            }
+            Call::Admin { verb, arguments } => {
+                match admin_commands::parse(&verb, &arguments, users_edition) {
+                    Ok(request) => {
+                        self.send_to_worker(0, Mail::Input(Input::Admin(ticket, request)));
+                        return Route::Elsewhere;
                     }
-                    self.worker.handle(now, Input::Request(ticket, request));
-                    given = true;
-                    continue;
+                    Err(error) => Response::Admin(Err(error)),
                 }
-                Call::Admin { verb, arguments } => {
-                    match admin_commands::parse(&verb, &arguments, self.clients.users_edition()) {
-                        Ok(request) => {
-                            self.dispatcher.for_siblings[0]
-                                .push(Mail::Input(Input::Admin(ticket, request)));
-                            continue;
-                        }
-                        Err(error) => Response::Admin(Err(error)),
-                    }
-                }
-                Call::Locate(key) => {
-                    self.worker.handle(now, Input::Locate(ticket, key));
-                    given = true;
-                    continue;
-                }
-                Call::Verify { password, hashes } => {
-                    self.dispatcher.node.authenticator.verify(
-                        self.clients.address_of(ticket),
-                        password,
-                        hashes,
-                        std::time::Instant::now() - self.clients.waited(ticket, now),
-                        self.dispatcher.answer_later(ticket),
-                    );
-                    continue;
-                }
-                Call::EditUsers(edit, sender) => {
-                    let answer = self.dispatcher.answer_later(ticket);
-                    let since = std::time::Instant::now() - self.clients.waited(ticket, now);
-                    self.dispatcher.node.authenticator.edit(ticket, edit, sender, since, answer);
-                    continue;
-                }
-                Call::Moment => {
-                    let agreed = self.worker.agreed_wall(self.dispatcher.node.now()).if_agreed();
-                    let wall = system::wall_time();
-                    Response::Moment(Moment { now, wall, agreed, serial: ticket.0 })
-                }
-                Call::Topology => Response::Topology(self.worker.topology(now).map(Box::new)),
-                Call::SlowLog(call) => Response::SlowLog(self.dispatcher.node.slow_log.serve(call)),
-                Call::InfoFields => Response::InfoFields(web::info_fields(&self.dispatcher.node)),
-            };
-            self.clients.respond(ticket, response);
-        }
-        given
+            }
+            Call::Locate(key) => return Route::Worker(Input::Locate(ticket, key)),
+            Call::Verify { password, hashes } => {
+                // All the clients whose addresses are unknown count as one.
+                let from = address.map_or([0; 4].into(), |address| address.ip());
+                let answer = self.answer_later(ticket);
+                self.node.authenticator.verify(from, password, hashes, read_at(), answer);
+                return Route::Elsewhere;
+            }
+            Call::EditUsers(edit, sender) => {
+                let answer = self.answer_later(ticket);
+                self.node.authenticator.edit(ticket, edit, sender, read_at(), answer);
+                return Route::Elsewhere;
+            }
+            Call::Moment => {
+                let agreed = worker.agreed_wall(self.node.now()).if_agreed();
+                let wall = system::wall_time();
+                Response::Moment(Moment { now, wall, agreed, serial: ticket.0 })
+            }
+            Call::Topology => Response::Topology(worker.topology(now).map(Box::new)),
+            Call::SlowLog(call) => Response::SlowLog(self.node.slow_log.serve(call)),
+            Call::InfoFields => Response::InfoFields(web::info_fields(&self.node)),
+        })
     }
 }
 
 impl Dispatcher {
-    fn dispatch(&mut self, effect: Effect, clients: &mut Clients, now: Instant) {
+    fn dispatch(&mut self, effect: Effect, clients: &mut Clients<Socket>, now: Instant) {
         match effect {
-            Effect::Answer(ticket, answer) if clients::is_console_ticket(ticket) => {
+            Effect::Answer(ticket, answer) if tickets::is_console_ticket(ticket) => {
                 self.node.console_requests.answer(ticket, ConsoleResponse::Answer(answer));
             }
-            Effect::Admin(ticket, answer) if clients::is_console_ticket(ticket) => {
+            Effect::Admin(ticket, answer) if tickets::is_console_ticket(ticket) => {
                 self.node.console_requests.answer(ticket, ConsoleResponse::Admin(answer));
             }
             Effect::Answer(ticket, answer)
-                if ticket != clients::NOBODY && clients::worker_of(ticket) != self.index =>
+                if ticket != tickets::NOBODY && tickets::worker_of(ticket) != self.index =>
             {
                 let response = Box::new(Response::Answer(answer));
-                self.send_to_worker(clients::worker_of(ticket), Mail::Response(ticket, response));
+                self.send_to_worker(tickets::worker_of(ticket), Mail::Response(ticket, response));
             }
             Effect::Answer(ticket, answer) => {
-                clients.times.finish(ticket, &answer, now);
+                self.times.finish(ticket, &answer, now);
                 clients.respond(ticket, Response::Answer(answer));
             }
-            Effect::Slow(ticket, stages) => clients.times.note_stages(ticket, stages),
+            Effect::Slow(ticket, stages) => self.times.note_stages(ticket, stages),
             Effect::Located(ticket, found) => {
                 let location = found.map(|found| Location {
                     shard: found.shard.0,
@@ -447,7 +446,7 @@ impl Dispatcher {
             Effect::Admin(ticket, answer) if self.node.authenticator.confirm(ticket, &answer) => {}
             Effect::Admin(ticket, answer) => {
                 let response = Box::new(Response::Admin(Ok(admin_commands::render(&answer))));
-                self.send_to_worker(clients::worker_of(ticket), Mail::Response(ticket, response));
+                self.send_to_worker(tickets::worker_of(ticket), Mail::Response(ticket, response));
             }
             Effect::Send(envelope) => {
                 if let Some(envelope) = self.copy_throttle.admit(envelope, &self.node.copying, now)

@@ -81,7 +81,7 @@ impl Replay<'_> {
             )))
         };
         let has_committed = self.right_replies.contains_key(&number) && !statement.is_read();
-        if !are_preliminaries(statement, earlier) {
+        if !are_preliminaries(statement, earlier, reply) {
             return wrong(Promise::Answered, "which is not how a block begins");
         }
         if reply.error_code() == Some("UNKNOWN") {
@@ -233,17 +233,21 @@ fn keys_that_decide(commands: &[Command]) -> BTreeSet<&Blob> {
     keys
 }
 
-/// Whether these are the replies to a block's `WATCH`, `MULTI` and queued commands.
-fn are_preliminaries(statement: &Statement, mut replies: &[Reply]) -> bool {
+/// Whether these are the replies to a block's `WATCH`, `MULTI` and queued commands. Any may be refused
+/// for want of memory, if the `last` is too.
+fn are_preliminaries(statement: &Statement, mut replies: &[Reply], last: &Reply) -> bool {
     if !statement.watched().is_empty() {
         if replies[0] != Reply::ok() && !replies[0].is_transient() {
             return false;
         }
         replies = &replies[1..];
     }
-    replies.split_first().is_none_or(|(multi, queued)| {
-        *multi == Reply::ok() && queued.iter().all(|it| *it == Reply::Status("QUEUED".into()))
-    })
+    let is_refused = |reply: &Reply| reply.error_code() == Some("OVERLOADED");
+    let is = |reply: &Reply, status: &str| {
+        *reply == Reply::Status(status.into()) || is_refused(reply) && is_refused(last)
+    };
+    let first = replies.split_first();
+    first.is_none_or(|(multi, queued)| is(multi, "OK") && queued.iter().all(|it| is(it, "QUEUED")))
 }
 
 fn blame_in(reply: &Reply) -> Option<Blame> {

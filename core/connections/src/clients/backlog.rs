@@ -20,12 +20,12 @@ use tallyport_redis::{
     limits::{BUFFER_BYTES, MAX_IN_FLIGHT_BYTES, MAX_REQUEST_BYTES},
 };
 
-use crate::net::socket::Inflow;
+use crate::Inflow;
 
 /// How often a socket that has a backlog is looked at, to see whether it is still empty.
 pub(super) const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 /// So many looks span a second. They are counted, and not timed, since the node may stand still again.
-pub(super) const QUIET_LOOKS: u8 = 5;
+const QUIET_LOOKS: u8 = 5;
 /// All replies may be withheld for so many looks after a standstill, which leaves them in time.
 const WITHHOLDING_LOOKS: u8 = 8;
 /// A backlog expires after so many, which is nine seconds. A megabyte takes eight on a link of 1 Mbit/s.

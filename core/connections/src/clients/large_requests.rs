@@ -9,9 +9,10 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use tallyport_model::{HashMap, Instant, request::Ticket};
+use tallyport_model::{HashMap, Instant, coverage, request::Ticket};
 
 use super::{BUFFER_BYTES, Clients};
+use crate::Stream;
 
 /// With the coordinator's deadline, this leaves a reply within the promised 3 seconds.
 const WAIT_TIMEOUT: Duration = Duration::from_millis(700);
@@ -70,7 +71,7 @@ impl LargeRequests {
     }
 }
 
-impl Clients {
+impl<S: Stream> Clients<S> {
     /// Decides which large commands the next turn may read.
     pub(super) fn admit_large_requests(&mut self, now: Instant) {
         let large = &mut self.large_requests;
@@ -95,6 +96,7 @@ impl Clients {
                 taken += received + if is_active { missing.max(BUFFER_BYTES) } else { 0 };
                 (arriving.waiting_since, any_active) = (now, any_active || is_active);
             } else if has_timed_out && connection.session.shed_large_command() {
+                coverage::reached("connections: a large command waits too long");
                 (connection.arriving, stays) = (None, false);
             } else {
                 large.recheck_at = Some(now + SENDER_TIMEOUT / 4);

@@ -4,7 +4,7 @@ use super::*;
 
 struct CutOff {
     node: Node,
-    client: TcpStream,
+    client: Rc<Client>,
     now: Instant,
     sent: u64,
     /// How many requests [`CutOff::send`] has answered.
@@ -15,14 +15,13 @@ impl CutOff {
     fn new(is_cluster_mode: bool) -> CutOff {
         let mut node = Node::new(usize::MAX);
         let client = node.connect_after(Duration::ZERO, is_cluster_mode);
-        client.set_nodelay(true).unwrap();
         node.clients.load.set_cut_off(true);
         CutOff { node, client, now: Instant(0), sent: 0, requests: 0 }
     }
 
     /// Sends commands, and then lets the node run for so many milliseconds. It refuses every request.
     fn send(&mut self, commands: &str, millis: u64) {
-        self.client.write_all(commands.as_bytes()).unwrap();
+        self.client.peer.send(commands);
         self.sent += commands.len() as u64;
         let end = self.now + Duration::from_millis(millis);
         loop {
@@ -48,14 +47,14 @@ impl CutOff {
     }
 
     fn replies(self) -> String {
-        std::io::read_to_string(self.client).unwrap()
+        self.client.replies()
     }
 }
 
 #[test]
 fn a_caller_is_answered_in_full_and_nothing_that_it_sends_later_is_run() {
     let mut cut_off = CutOff::new(true);
-    cut_off.send("DEL a\r\n", 1000);
+    cut_off.send("DEL a\r\n", 750);
     assert_eq!(cut_off.node.clients.connections[0].session.output().len(), 1);
     cut_off.send("", 500);
     assert!(cut_off.has_ended());
@@ -67,6 +66,19 @@ fn a_caller_is_answered_in_full_and_nothing_that_it_sends_later_is_run() {
             && replies.ends_with("\r\n")
             && replies.lines().count() == 1
     );
+}
+
+#[test]
+fn a_reply_that_has_taken_long_is_not_withheld_besides() {
+    let mut cut_off = CutOff::new(true);
+    cut_off.node.clients.load.set_cut_off(false);
+    cut_off.client.peer.send("DEL a\r\n");
+    let ticket = cut_off.node.await_call(cut_off.now);
+    cut_off.send("", 2500);
+    cut_off.node.clients.load.set_cut_off(true);
+    cut_off.node.clients.respond(ticket, Response::Answer(Answer::Unknown));
+    cut_off.send("", 0);
+    assert!(cut_off.replies().ends_with("\r\n"));
 }
 
 #[test]
@@ -96,7 +108,7 @@ fn many_callers_that_never_fall_quiet_are_sent_away_once_all_that_was_read_is_an
     let (mut cut_off, mut tickets, mut sent) = (CutOff::new(true), Vec::new(), 0);
     while !cut_off.has_ended() {
         assert!(sent < 100, "they are never sent away");
-        cut_off.client.write_all(format!("TXN {sent} DEL {sent}\r\n").as_bytes()).unwrap();
+        cut_off.client.peer.send(format!("TXN {sent} DEL {sent}\r\n"));
         (cut_off.now, sent) = (cut_off.now + Duration::from_millis(20), sent + 1);
         cut_off.node.clients.note_time(cut_off.now);
         tickets.push(cut_off.node.await_call(cut_off.now));
@@ -116,8 +128,8 @@ fn nobody_is_sent_away_from_the_ordinary_port_or_once_the_cut_has_ended() {
     mended.send("PING\r\n", 500);
     mended.node.clients.load.set_cut_off(false);
     mended.send("", 10_000);
-    for mut cut_off in [ordinary, mended] {
+    for cut_off in [ordinary, mended] {
         assert!(!cut_off.has_ended());
-        cut_off.client.read_exact(&mut [0; b"+PONG\r\n".len()]).unwrap();
+        assert_eq!(cut_off.replies(), "+PONG\r\n");
     }
 }

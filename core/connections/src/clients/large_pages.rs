@@ -10,6 +10,7 @@ use tallyport_model::{Instant, request::Answer};
 use tallyport_redis::Response;
 
 use super::Clients;
+use crate::Stream;
 
 /// A page is large if the clients would hold more than this fraction of their memory with it.
 const LARGE_PAGE_DIVISOR: usize = 4;
@@ -18,7 +19,7 @@ const SMALL_PAGE_BYTES: usize = 1 << 20;
 /// A client that has taken nothing for this long is charged after all, so that others can go on.
 pub(super) const READER_TIMEOUT: Duration = Duration::from_secs(5);
 
-impl Clients {
+impl<S: Stream> Clients<S> {
     /// Returns the response that a connection is to get, which is a refusal if it has no room.
     pub(super) fn admit_page(&mut self, key: usize, response: Response) -> Response {
         let Response::Answer(Answer::History(page)) = &response else { return response };

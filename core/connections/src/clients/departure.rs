@@ -9,33 +9,30 @@
 //! The node then sends the end of its output, and discards what still arrives. Closing a socket that has
 //! input would reset it, and the client might lose replies.
 
+use std::time::Duration;
+
 use tallyport_redis::Session;
 
-use super::backlog::QUIET_LOOKS;
-
+/// No pipeline pauses for this long between two commands, unless the network has failed it.
+const QUIET: Duration = Duration::from_secs(1);
 /// A client that has been sent the end has so many looks in which to close its own side.
 const DRAINING_LOOKS: u8 = 8;
 
 #[derive(Default)]
 pub(super) struct Departure {
-    /// How many bytes the socket had received at the last look, and for how many that has not changed.
-    received: u64,
-    quiet_looks: u8,
     /// How many looks there have been since the end of the output was sent, if it has been.
     draining_looks: Option<u8>,
 }
 
 impl Departure {
-    /// Takes a look at the socket, which has received so many bytes in all.
-    pub fn note_look(&mut self, received: u64, has_input: bool) {
-        let is_quiet = std::mem::replace(&mut self.received, received) == received && !has_input;
-        self.quiet_looks = if is_quiet { self.quiet_looks.saturating_add(1) } else { 0 };
+    pub fn note_look(&mut self) {
         self.draining_looks = self.draining_looks.map(|looks| looks.saturating_add(1));
     }
 
-    /// Whether the node may stop reading here.
-    pub fn may_end(&self, received: u64, session: &Session) -> bool {
-        let is_quiet = self.quiet_looks >= QUIET_LOOKS && received == self.received;
+    /// Whether the node may stop reading here, when nothing has arrived for so long. That may have begun
+    /// before the node was cut off, so no reply is withheld for longer after its command was read.
+    pub fn may_end(&self, silence: Duration, session: &Session) -> bool {
+        let is_quiet = silence >= QUIET;
         session.can_be_left() && (is_quiet || session.is_shared())
     }
 

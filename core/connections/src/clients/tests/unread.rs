@@ -3,14 +3,13 @@
 use tallyport_model::request::Outcome;
 
 use super::*;
+use crate::clients::connection::{IDLE_TIME, STALL};
 
 /// Sends it all, and only then collects the replies.
-fn send_then_read(mut client: TcpStream, requests: String) -> JoinHandle<String> {
-    spawn(move || {
-        client.write_all(requests.as_bytes()).unwrap();
-        client.shutdown(Shutdown::Write).unwrap();
-        std::io::read_to_string(client).unwrap()
-    })
+fn send_then_read(client: Rc<Client>, requests: String) -> Rc<Client> {
+    let client = converse(client, requests);
+    client.reads.set(Reads::AfterSending);
+    client
 }
 
 impl Node {
@@ -66,7 +65,7 @@ fn pipelines_far_larger_than_the_memory_are_run_once_and_answered_in_full() {
     let (written, most) = node.serve_values(4000);
     let reply = format!("$4000\r\n{}\r\n", "v".repeat(4000));
     for client in clients {
-        assert!(client.join().unwrap() == reply.repeat(12_000));
+        assert!(client.replies() == reply.repeat(12_000));
     }
     assert!(written.is_multiple_of(36_000) && most <= 4 << 20, "{written} steps in {most} bytes");
 }
@@ -74,10 +73,10 @@ fn pipelines_far_larger_than_the_memory_are_run_once_and_answered_in_full() {
 #[test]
 fn the_rest_of_a_pipeline_is_refused_if_the_disk_has_no_room_for_it() {
     let mut node = Node::new(4 << 20);
-    node.clients.load.spooler.set_room(2 << 20);
+    node.disk.room = 2 << 20;
     let client = send_then_read(node.connect(), swaps(12_000));
     let (written, most) = node.serve_values(4000);
-    let replies = client.join().unwrap();
+    let replies = client.replies();
     let (served, refused) =
         (replies.matches("$4000").count(), replies.matches("-OVERLOADED").count());
     assert!(served > 0 && refused > 0 && served + refused == 12_000, "{served} and {refused}");
@@ -87,10 +86,10 @@ fn the_rest_of_a_pipeline_is_refused_if_the_disk_has_no_room_for_it() {
 #[test]
 fn replies_that_outgrow_the_memory_wait_on_the_disk_and_nobody_is_closed() {
     let mut node = Node::new(4 << 20);
-    let mut clients = [(); 4].map(|()| node.connect());
-    for client in &mut clients {
-        client.write_all(b"GETDEL k\r\nPING\r\n").unwrap();
-        client.shutdown(Shutdown::Write).unwrap();
+    let clients = [(); 4].map(|()| node.connect());
+    for client in &clients {
+        client.peer.send("GETDEL k\r\nPING\r\n");
+        client.peer.end_input();
         let ticket = node.await_call(Instant(0));
         let outputs = vec![Output::String("v".repeat(7 << 20)[..].into())];
         let outcome = Outcome::Committed { outputs, memo: Default::default() };
@@ -110,8 +109,8 @@ fn replies_that_outgrow_the_memory_wait_on_the_disk_and_nobody_is_closed() {
 #[test]
 fn a_client_in_the_middle_of_a_pipeline_is_not_closed_to_free_a_descriptor() {
     let mut node = Node::new(1 << 20);
-    let mut client = node.connect();
-    client.write_all(b"DEL a\r\n").unwrap();
+    let client = node.connect();
+    client.peer.send("DEL a\r\n");
     let ticket = node.await_call(Instant(0));
     node.clients.respond(ticket, Response::Answer(Answer::Unknown));
     node.turn(Instant(0));

@@ -2,14 +2,16 @@
 
 use std::io::{self, ErrorKind};
 
-use super::{
-    socket::Socket,
-    spool::{OnProgress, Progress, Spool, Spooler},
+use tallyport_model::coverage;
+
+use crate::{
+    Stream,
+    spool::{Progress, Spool, Spooler},
 };
 
 /// A socket, the input that has been taken from it early, and the output that it has yet to take.
-pub struct Wire {
-    pub socket: Socket,
+pub struct Wire<S> {
+    pub socket: S,
     input: Option<Box<Spool>>,
     output: Option<Box<Spool>>,
     /// The socket's input has ended, behind what has been taken from it.
@@ -18,21 +20,20 @@ pub struct Wire {
 }
 
 /// What a wire needs in order to open a spool.
-#[derive(Clone)]
 pub struct Spools {
     pub spooler: Spooler,
-    pub on_progress: OnProgress,
+    pub worker: u16,
     pub key: usize,
 }
 
 impl Spools {
     fn open(&self) -> Box<Spool> {
-        Box::new(self.spooler.open(self.key, self.on_progress.clone()))
+        Box::new(self.spooler.open(self.worker, self.key))
     }
 }
 
-impl Wire {
-    pub fn new(socket: Socket, spools: Spools) -> Wire {
+impl<S: Stream> Wire<S> {
+    pub fn new(socket: S, spools: Spools) -> Wire<S> {
         Wire { socket, input: None, output: None, has_ended: false, spools }
     }
 
@@ -84,6 +85,7 @@ impl Wire {
 
     /// Reads the socket at most once, for a later [`Wire::read`] to give.
     pub fn spool_input(&mut self, scratch: &mut [u8]) -> io::Result<()> {
+        coverage::reached("connections: input is spooled");
         match self.socket.read(scratch) {
             Ok([]) => {}
             Ok(bytes) => self.input.get_or_insert_with(|| self.spools.open()).push(bytes.to_vec()),
@@ -103,6 +105,7 @@ impl Wire {
 
     /// Takes output that the socket has not, for [`Wire::send_spooled`] to send.
     pub fn spool_output(&mut self, bytes: Vec<u8>) {
+        coverage::reached("connections: output is spooled");
         self.output.get_or_insert_with(|| self.spools.open()).push(bytes);
     }
 

@@ -8,10 +8,11 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use tallyport_model::{request::Answer, step::Output};
+use tallyport_model::{Threshold, coverage, request::Answer, step::Output};
 use tallyport_redis::{Response, limits::BUFFER_BYTES};
 
-use super::{ClientLoad, Clients, Connection};
+use super::{Clients, connection::Connection};
+use crate::{ClientLoad, Stream};
 
 /// Blocks leave this fraction of the memory free, so that they are refused before anything else is.
 const HEADROOM_DIVISOR: usize = 8;
@@ -20,9 +21,9 @@ const UNAUTHENTICATED_DIVISOR: usize = 16;
 /// No more than this many times the budget is held, not even in the middle of a turn.
 const HARD_FACTOR: usize = 2;
 /// The smallest unit in which a connection is read and written.
-const LEAST_UNIT_BYTES: usize = 4 << 10;
+const LEAST_UNIT_BYTES: Threshold = Threshold::new(4 << 10, 100);
 /// No smaller output is moved to the disk.
-const LEAST_SPOOLED_BYTES: usize = 16 << 10;
+const LEAST_SPOOLED_BYTES: Threshold = Threshold::new(16 << 10, 50);
 
 impl ClientLoad {
     /// What the clients hold, with the replies that are on their way to the disk.
@@ -39,7 +40,7 @@ impl ClientLoad {
     }
 }
 
-impl Clients {
+impl<S: Stream> Clients<S> {
     pub(super) fn room_for_blocks(&self) -> usize {
         let ClientLoad { max_buffered, buffered, .. } = &*self.load;
         (max_buffered - max_buffered / HEADROOM_DIVISOR).saturating_sub(buffered.load(Relaxed))
@@ -52,7 +53,7 @@ impl Clients {
         if free >= 4 * BUFFER_BYTES * sharers {
             return BUFFER_BYTES;
         }
-        (free / 4 / sharers).max(LEAST_UNIT_BYTES)
+        (free / 4 / sharers).max(LEAST_UNIT_BYTES.get())
     }
 
     /// Returns the response that a connection is to get. A read has no effect, so it can still be refused.
@@ -60,7 +61,7 @@ impl Clients {
         let Response::Answer(Answer::Snapshot { outputs, .. }) = &response else { return response };
         let max = self.load.max_buffered;
         if self.load.held() > max.saturating_add(max / 2)
-            && outputs.iter().map(Output::size).sum::<usize>() > LEAST_SPOOLED_BYTES
+            && outputs.iter().map(Output::size).sum::<usize>() > LEAST_SPOOLED_BYTES.get()
         {
             return Response::Answer(Answer::Overloaded);
         }
@@ -73,12 +74,17 @@ impl Clients {
         if !self.load.is_over_budget() {
             return;
         }
+        coverage::reached("connections: the clients are over their budget");
         self.close_strangers();
-        let steps: [fn(&mut Clients, usize); 3] =
-            [Clients::spool_replies, Clients::shed_unfinished, Clients::close_hoarder];
-        for step in steps {
-            let share = self.load.max_buffered / self.load.total_connections().max(1);
-            for (_, key) in self.holdings(true).into_iter().take_while(|it| it.0 > share) {
+        let share = self.load.max_buffered / self.load.total_connections().max(1);
+        // The first step costs its client nothing, so it is taken with all who hold much.
+        let steps = [
+            (share.min(BUFFER_BYTES), Self::spool_replies as fn(&mut Self, usize)),
+            (share, Self::shed_unfinished),
+            (share, Self::close_hoarder),
+        ];
+        for (spared, step) in steps {
+            for (_, key) in self.holdings(true).into_iter().take_while(|it| it.0 > spared) {
                 if !self.load.is_over_budget() {
                     return;
                 }
@@ -96,7 +102,7 @@ impl Clients {
         let chosen =
             self.connections.iter().filter(|it| it.1.session.is_logged_in() == is_logged_in);
         // What is withheld is no fault of a user's, and its buffer may be twice as large.
-        let excused = |it: &Connection| if is_logged_in { 2 * it.withheld } else { 0 };
+        let excused = |it: &Connection<S>| if is_logged_in { 2 * it.withheld } else { 0 };
         let mut holdings: Vec<_> =
             chosen.map(|(key, it)| (it.buffered.saturating_sub(excused(it)), key)).collect();
         holdings.sort_unstable_by(|a, b| b.cmp(a));
@@ -120,7 +126,7 @@ impl Clients {
 
     fn spool_replies(&mut self, key: usize) {
         let Connection { wire, session, withheld, .. } = &mut self.connections[key];
-        if session.output().len() >= LEAST_SPOOLED_BYTES
+        if session.output().len() >= LEAST_SPOOLED_BYTES.get()
             && *withheld == 0
             && wire.can_spool_output()
             && self.load.spooler.unwritten_bytes() < self.load.max_buffered
@@ -129,7 +135,11 @@ impl Clients {
             session.limit_output(0);
             self.schedule_flush(key);
         }
-        self.connections[key].session.shrink();
+        // A large command that is being read is about to need its room.
+        let Connection { session, arriving, .. } = &mut self.connections[key];
+        if arriving.as_ref().is_none_or(|arriving| !arriving.may_read) {
+            session.shrink();
+        }
     }
 
     fn shed_unfinished(&mut self, key: usize) {
@@ -150,10 +160,6 @@ impl Clients {
 
     fn evict(&mut self, key: usize) {
         self.evicted += 1;
-        if self.evicted.is_power_of_two() {
-            let (bytes, so_far) = (self.connections[key].buffered, self.evicted);
-            tracing::warn!(bytes, so_far, "closed a client: buffers are full; raise --memory");
-        }
         self.close(key);
         self.report_buffered();
     }

@@ -1,0 +1,399 @@
+//! One worker's client connections.
+//!
+//! A connection gets at most one read and one write in a turn, however much it has pipelined.
+//! Connections are served in rotation, so no client delays another even when a turn has no time for all.
+//! What has been read must be answered in time, so reads are small while much is waiting; see [`rotation`].
+//! Large commands wait in their sockets until there is memory for them; see [`large_requests`].
+//! The connections share a budget of [`memory`], which one page of history may exceed; see [`large_pages`].
+//!
+//! No command runs while a client leaves its replies untaken. Many clients take none until they have sent
+//! their whole pipeline, so the input of one that has stalled is moved to the disk, where it waits as if
+//! it were in the socket. If the disk has no room, the rest of that pipeline is refused.
+//!
+//! A connection with many requests in flight is written only now and then, so that its replies share
+//! packets. How its commands are ordered, batched and timed is up to its [`Session`].
+//!
+//! After a [standstill](tallyport_node::standstill), nobody knows how long the bytes in a socket have waited. They
+//! are given to the session as stale, and so is all that follows until the [`backlog`] has ended.
+//! A node that is cut off sends its cluster-mode clients away; see [`departure`].
+
+mod backlog;
+mod connection;
+mod departure;
+mod large_pages;
+mod large_requests;
+mod memory;
+mod rotation;
+pub mod turn;
+
+use std::{
+    cmp::Reverse,
+    collections::BinaryHeap,
+    io,
+    net::SocketAddr,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use slab::Slab;
+use tallyport_model::{
+    HashSet, Instant, Slot, SlotMap,
+    request::{Answer, Request, Ticket},
+};
+use tallyport_node::standstill::{MAX_SLEEP, has_stood_still};
+use tallyport_redis::{Policy, Response, Session, limits::BUFFER_BYTES};
+
+use self::{
+    backlog::{Backlog, LOOK_INTERVAL},
+    connection::Connection,
+    large_requests::LargeRequests,
+    rotation::Rotation,
+};
+use crate::{
+    ClientLoad, Stream,
+    spool::Progress,
+    tickets::key_of,
+    wire::{Spools, Wire},
+};
+
+/// A connection goes to the back of the rotation after this many calls. While it has this many in
+/// flight, more replies will soon be ready, and are worth waiting for.
+const BURST: usize = 32;
+/// Large requests that are arriving or unanswered may take this fraction of the clients' memory.
+const LARGE_REQUESTS_DIVISOR: usize = 4;
+/// The connections that are pipelining share this fraction of it for the commands that they have
+/// compiled ahead. It is small because each keeps what it has compiled while its share shrinks.
+const PIPELINES_DIVISOR: usize = 16;
+/// Output of no more than this is not counted until the turn ends.
+const UNCOUNTED_BYTES: usize = 4 << 10;
+
+/// A connection that the node has admitted.
+pub struct NewConnection<S> {
+    /// Its socket.
+    pub socket: S,
+    /// The client's end of it, if that is known.
+    pub address: Option<SocketAddr>,
+    /// What `CLIENT ID` answers.
+    pub id: u64,
+    /// Whether it came to the cluster-mode port.
+    pub is_cluster_mode: bool,
+    /// How long its first command may have been waiting.
+    pub waited: Duration,
+}
+
+/// A worker's connections, and the round-robin order in which they are served.
+pub struct Clients<S> {
+    /// Which shard owns which slots. Until that is known, each slot may be a shard.
+    slots: SlotMap,
+    /// How many requests this worker has room for.
+    max_requests: usize,
+    load: Arc<ClientLoad>,
+    worker: u16,
+    policy: Arc<Policy>,
+    connections: Slab<Connection<S>>,
+    /// Connections to flush at the end of this turn.
+    to_flush: Vec<usize>,
+    /// Connections that may have input to read or a call to make.
+    rotation: Rotation,
+    /// When to flush the connections whose replies are being coalesced, or which are about to stall.
+    timers: BinaryHeap<Reverse<(Instant, usize)>>,
+    /// Releases of the snapshots of clients that have gone. There is at most one for each pin.
+    pending_unpins: Vec<Request>,
+    large_requests: LargeRequests,
+    /// The connection that holds the node's one large page, if it is here, and since which turn.
+    large_page: Option<(usize, Option<Instant>)>,
+    /// The memory for commands that are compiled ahead, and how many connections are sharing it.
+    pipeline_budget: usize,
+    pipelining: usize,
+    /// When the worker last showed that it was running.
+    awake_at: Option<Instant>,
+    /// How many connections have backlogs.
+    backlogs: usize,
+    /// When next to look at the connections that have backlogs or are being sent away, if there may be any.
+    look_at: Option<Instant>,
+    calls: u64,
+    evicted: u64,
+    buffered: usize,
+    /// The value of `buffered` that `load` includes.
+    reported: usize,
+    /// The node is stopping, and takes no further connections.
+    closing: bool,
+}
+
+impl<S: Stream> Clients<S> {
+    /// Makes the table of a worker that has room for `max_requests`.
+    pub fn new(
+        load: Arc<ClientLoad>,
+        worker: u16,
+        policy: Arc<Policy>,
+        max_requests: usize,
+    ) -> Clients<S> {
+        let large_budget = load.max_buffered / LARGE_REQUESTS_DIVISOR / load.connections.len();
+        Clients {
+            large_requests: LargeRequests::new(large_budget),
+            large_page: None,
+            pipeline_budget: load.max_buffered / PIPELINES_DIVISOR / load.connections.len(),
+            pipelining: 0,
+            slots: SlotMap::even(Slot::COUNT),
+            max_requests,
+            load,
+            worker,
+            policy,
+            connections: Slab::new(),
+            to_flush: Vec::new(),
+            rotation: Rotation::default(),
+            timers: BinaryHeap::new(),
+            pending_unpins: Vec::new(),
+            awake_at: None,
+            backlogs: 0,
+            look_at: None,
+            calls: 0,
+            evicted: 0,
+            buffered: 0,
+            reported: 0,
+            closing: false,
+        }
+    }
+
+    /// The key that the next connection will have.
+    pub fn next_key(&self) -> usize {
+        self.connections.vacant_key()
+    }
+
+    /// Takes a connection, which already counts in the [`ClientLoad`].
+    pub fn accept(&mut self, new: NewConnection<S>) {
+        let NewConnection { mut socket, address, id, is_cluster_mode, waited } = new;
+        socket.inflow();
+        let key = self.next_key();
+        let spools = Spools { spooler: self.load.spooler.clone(), worker: self.worker, key };
+        let session = Session::new(id).under(self.policy.clone()).in_cluster_mode(is_cluster_mode);
+        self.connections.insert(Connection::new(Wire::new(socket, spools), session, address));
+        if self.closing {
+            self.close(key);
+        } else if has_stood_still(waited, MAX_SLEEP) {
+            self.begin_backlog(key, 0);
+        }
+    }
+
+    /// Takes the time, which must be read afresh before any connection is served.
+    pub fn note_time(&mut self, now: Instant) {
+        let before = self.awake_at.replace(now);
+        if before.is_some_and(|before| has_stood_still(now - before, MAX_SLEEP)) {
+            for key in 0..self.connections.capacity() {
+                let Some(connection) = self.connections.get_mut(key) else { continue };
+                connection.session.mark_input_stale(now);
+                // A read since the time was last taken may have come after the standstill.
+                let (awake_at, earlier) = connection.last_read;
+                let received = connection.wire.socket.received();
+                self.begin_backlog(key, if awake_at == before { earlier } else { received });
+            }
+        }
+        if self.load.is_cut_off() {
+            self.look_at.get_or_insert(now);
+        }
+        if self.look_at.take_if(|at| *at <= now).is_some() {
+            self.look(now);
+        }
+    }
+
+    /// `received` is what the socket had received before the standstill.
+    fn begin_backlog(&mut self, key: usize, received: u64) {
+        let connection = &mut self.connections[key];
+        self.backlogs += usize::from(connection.backlog.is_none());
+        connection.backlog = Some(Backlog::new(received, connection.backlog.is_none()));
+        // The event that says so may not have been collected yet.
+        connection.wire.socket.presume_readable();
+        self.look_at.get_or_insert(Instant(0));
+        self.add_to_rotation(key);
+    }
+
+    fn look(&mut self, now: Instant) {
+        let is_cut_off = self.load.is_cut_off();
+        self.look_at = is_cut_off.then(|| now + LOOK_INTERVAL);
+        for key in 0..self.connections.capacity() {
+            let Some(connection) = self.connections.get_mut(key) else { continue };
+            let Connection { wire, session, backlog, departure, ended, .. } = connection;
+            if is_cut_off && session.is_cluster_mode() {
+                departure.get_or_insert_default();
+            } else if backlog.is_none() && departure.is_none() {
+                continue;
+            } else if !*ended {
+                *departure = None;
+            }
+            let received = wire.socket.received();
+            let has_input = wire.has_spooled_input() || wire.socket.has_input();
+            backlog.iter_mut().for_each(|backlog| backlog.note_look(received, has_input));
+            departure.iter_mut().for_each(|departure| departure.note_look());
+            self.schedule_flush(key);
+            self.look_at = Some(now + LOOK_INTERVAL);
+        }
+    }
+
+    /// The edition of the users to which the connections are held.
+    pub fn users_edition(&self) -> u64 {
+        self.policy.users.edition
+    }
+
+    /// Applies a policy to every connection, and closes those whose users have been revoked.
+    /// Returns the calls in flight that may go on, unless the policy is not new.
+    pub fn enforce(&mut self, policy: Arc<Policy>) -> Option<HashSet<Ticket>> {
+        if Arc::ptr_eq(&self.policy, &policy) {
+            return None;
+        }
+        let mut allowed = HashSet::default();
+        for key in 0..self.connections.capacity() {
+            let Some(connection) = self.connections.get_mut(key) else { continue };
+            if connection.session.change_policy(policy.clone()) {
+                allowed.extend(connection.calls.keys());
+            }
+            self.schedule_flush(key);
+        }
+        self.policy = policy;
+        Some(allowed)
+    }
+
+    /// Lets a connection's socket take an event. `take` says whether the connection is broken.
+    ///
+    /// The end of the input does not show that a client has gone, since it may still be reading.
+    /// One that has gone resets the connection at the first reply, and nothing more is run for it.
+    pub fn note_event(&mut self, key: usize, take: impl FnOnce(&mut S) -> bool) {
+        let Some(connection) = self.connections.get_mut(key) else { return };
+        if take(&mut connection.wire.socket) {
+            self.close(key);
+        } else {
+            self.add_to_rotation(key);
+        }
+    }
+
+    /// Takes the answer to a spool's job. If the disk has lost bytes, their connection is closed.
+    pub fn note_spooled(&mut self, progress: Progress) -> io::Result<()> {
+        let key = progress.spool.key;
+        let Some(connection) = self.connections.get_mut(key) else { return Ok(()) };
+        connection.wire.note_progress(progress).inspect_err(|_| self.close(key))?;
+        self.add_to_rotation(key);
+        Ok(())
+    }
+
+    /// Whether any connection is left to try for a call.
+    fn may_have_calls(&self) -> bool {
+        !self.rotation.is_empty() || !self.pending_unpins.is_empty()
+    }
+
+    fn report_buffered(&mut self) {
+        if self.buffered != self.reported {
+            self.load.buffered.fetch_add(self.buffered.wrapping_sub(self.reported), Relaxed);
+            self.reported = self.buffered;
+        }
+    }
+
+    /// Gives a response to its session. If the client has gone, releases any snapshot pinned for it.
+    pub fn respond(&mut self, ticket: Ticket, response: Response) {
+        self.large_requests.release(ticket);
+        let key = key_of(ticket);
+        let call = self.connections.get_mut(key).and_then(|it| it.calls.remove(&ticket));
+        let Some(id) = call else {
+            if let Response::Answer(Answer::Pinned(pin)) = response {
+                self.pending_unpins.push(Request::Unpin(pin));
+            }
+            return;
+        };
+        let response = self.admit_page(key, self.admit_read(response));
+        // One answer can let a block work out megabytes of steps, or end and free them.
+        let room =
+            self.connections[key].session.is_working_out_steps().then(|| self.room_for_blocks());
+        let connection = &mut self.connections[key];
+        room.into_iter().for_each(|room| connection.session.limit_block_growth(room));
+        connection.session.respond(id, response);
+        let is_counted = room.is_some() || connection.session.output().len() > UNCOUNTED_BYTES;
+        if is_counted {
+            connection.update_buffered(&mut self.buffered);
+            self.report_buffered();
+        }
+        self.add_to_rotation(key);
+        self.schedule_flush(key);
+        // One turn can answer thousands of requests, each with far more than was expected.
+        if is_counted && self.load.is_far_over_budget() {
+            self.keep_within_budget();
+        }
+    }
+
+    /// The session of an open connection.
+    pub fn session(&self, key: usize) -> Option<&Session> {
+        self.connections.get(key).map(|connection| &connection.session)
+    }
+
+    /// How many connections have ever been closed for want of memory.
+    pub fn evicted(&self) -> u64 {
+        self.evicted
+    }
+
+    /// How many connections are open.
+    pub fn connection_count(&self) -> usize {
+        self.connections.len()
+    }
+
+    /// Whether some connection has more to do without any further event.
+    pub fn is_busy(&self) -> bool {
+        !self.to_flush.is_empty() || self.may_have_calls()
+    }
+
+    /// When some replies or a large command will have waited for long enough, or a look is due.
+    pub fn deadline(&self) -> Option<Instant> {
+        let others = [self.large_requests.recheck_at, self.look_at].into_iter().flatten();
+        self.timers.peek().map(|it| it.0.0).into_iter().chain(others).min()
+    }
+
+    /// Reads no more, and closes each connection once the commands that were read from it have been
+    /// answered. Says whether all of them are closed.
+    pub fn close_gracefully(&mut self) -> bool {
+        if !std::mem::replace(&mut self.closing, true) {
+            let keys: Vec<_> = self.connections.iter().map(|(key, _)| key).collect();
+            for key in keys {
+                self.connections[key].ended = true;
+                self.schedule_flush(key);
+            }
+        }
+        self.connections.is_empty()
+    }
+
+    /// Closes up to `count` connections that are idle. Those that have not logged in go first, and then
+    /// those that have gone longest without a reply.
+    pub fn close_idle(&mut self, count: usize, now: Instant) {
+        let idle =
+            self.connections.iter().filter(|(_, it)| !it.session.is_logged_in() || it.is_idle(now));
+        let mut idle: Vec<_> =
+            idle.map(|(key, it)| (it.session.is_logged_in(), it.written_at, key)).collect();
+        idle.sort_unstable();
+        idle.into_iter().take(count).for_each(|(.., key)| self.close(key));
+    }
+
+    fn add_to_rotation(&mut self, key: usize) {
+        let connection = &mut self.connections[key];
+        if !std::mem::replace(&mut connection.in_rotation, true) {
+            self.rotation.push(key, connection.session.has_input_to_run());
+        }
+    }
+
+    fn schedule_flush(&mut self, key: usize) {
+        if !std::mem::replace(&mut self.connections[key].to_flush, true) {
+            self.to_flush.push(key);
+        }
+    }
+
+    fn close(&mut self, key: usize) {
+        self.large_requests.dequeue(key, &mut self.connections[key].arriving);
+        if self.connections[key].has_large_page {
+            self.release_large_page();
+        }
+        let Connection { session, buffered, is_pipelining, backlog, .. } =
+            self.connections.remove(key);
+        self.backlogs -= usize::from(backlog.is_some());
+        self.pipelining -= usize::from(is_pipelining);
+        self.pending_unpins.extend(session.close());
+        self.buffered -= buffered;
+        self.load.connections[usize::from(self.worker)].fetch_sub(1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests;

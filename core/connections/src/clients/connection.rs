@@ -1,0 +1,212 @@
+//! One client's socket and session, and what is decided about that client alone.
+
+use std::{io, net::SocketAddr, time::Duration};
+
+use tallyport_model::{HashMap, Instant, coverage, request::Ticket};
+use tallyport_redis::{CallId, Session};
+
+use super::{backlog::Backlog, departure::Departure, large_requests::Arriving};
+use crate::{Stream, wire::Wire};
+
+/// A client that has taken none of its replies for this long has stalled, and its input is spooled.
+pub(super) const STALL: Duration = Duration::from_millis(50);
+/// If the spool is full, its input is refused after this long.
+const LONG_STALL: Duration = Duration::from_millis(500);
+/// A client that was sent a reply more lately than this may be in the middle of a pipeline.
+pub(super) const IDLE_TIME: Duration = Duration::from_secs(1);
+
+/// What becomes of the input for which a session has no room.
+#[derive(Clone, Copy, PartialEq)]
+enum Excess {
+    Left,
+    Spooled,
+    Refused,
+}
+
+/// One client: its socket, its session, and its places in the lists of the table.
+pub(super) struct Connection<S> {
+    pub wire: Wire<S>,
+    pub session: Session,
+    pub address: Option<SocketAddr>,
+    /// The calls in flight.
+    pub calls: HashMap<Ticket, CallId>,
+    /// When it was last found to have input.
+    pub read_at: Instant,
+    /// When the client last took any output, if it ever has.
+    pub written_at: Option<Instant>,
+    /// Its earliest place in `Clients::timers`.
+    pub timer: Option<Instant>,
+    excess: Excess,
+    /// Whether it is in `Clients::to_flush`, and in `Clients::rotation`.
+    pub to_flush: bool,
+    pub in_rotation: bool,
+    /// Whether it has been read in this turn.
+    pub was_read: bool,
+    /// The value of `Clients::awake_at` at its last read, and what its socket had received before that.
+    pub last_read: (Option<Instant>, u64),
+    /// Set while its input may have waited during a standstill.
+    pub backlog: Option<Backlog>,
+    /// Set while it is being sent away.
+    pub departure: Option<Departure>,
+    /// How much of its output is being kept from the client because of either.
+    pub withheld: usize,
+    /// Whether its socket has left some output untaken, all of which must be offered again.
+    pub is_backed_up: bool,
+    /// No more will be read, but the client may still be waiting for replies.
+    pub ended: bool,
+    /// Its part of the table's sum of memory.
+    pub buffered: usize,
+    /// Whether it holds the node's one large page, which is no part of that.
+    pub has_large_page: bool,
+    /// Set while a large command is arriving.
+    pub arriving: Option<Arriving>,
+    /// Whether it is counted in the table's count of those that are pipelining.
+    pub is_pipelining: bool,
+}
+
+impl<S: Stream> Connection<S> {
+    pub fn new(wire: Wire<S>, session: Session, address: Option<SocketAddr>) -> Connection<S> {
+        Connection {
+            calls: HashMap::default(),
+            read_at: Instant(0),
+            written_at: None,
+            timer: None,
+            excess: Excess::Left,
+            to_flush: false,
+            in_rotation: false,
+            was_read: false,
+            last_read: (None, 0),
+            backlog: None,
+            departure: None,
+            withheld: 0,
+            is_backed_up: false,
+            ended: false,
+            buffered: 0,
+            has_large_page: false,
+            arriving: None,
+            is_pipelining: false,
+            wire,
+            session,
+            address,
+        }
+    }
+
+    pub fn may_read(&self) -> bool {
+        self.session.wants_input()
+            && !self.ended
+            && self.arriving.as_ref().is_none_or(|arriving| arriving.may_read)
+    }
+
+    pub fn may_spool(&self) -> bool {
+        self.excess == Excess::Spooled && !self.ended && self.wire.can_spool_input()
+    }
+
+    /// The end of so long a time in which the client has taken nothing.
+    pub fn after_last_write(&self, time: Duration) -> Instant {
+        self.written_at.map_or(Instant(0), |at| at + time)
+    }
+
+    /// Decides what becomes of excess input. Returns when to decide again, if no event will say so.
+    pub fn review_stall(&mut self, now: Instant) -> Option<Instant> {
+        let is_stuck = self.is_backed_up && self.session.is_logged_in() && !self.ended;
+        if !is_stuck || now < self.after_last_write(STALL) {
+            self.excess = Excess::Left;
+            return (is_stuck && self.wire.is_sending()).then(|| self.after_last_write(STALL));
+        }
+        let must_refuse = self.wire.is_input_full() && self.wire.is_sending();
+        if self.excess == Excess::Refused || must_refuse && now >= self.after_last_write(LONG_STALL)
+        {
+            self.excess = Excess::Refused;
+            coverage::reached("connections: input is refused for want of room");
+            self.session.refuse_input();
+            return None;
+        }
+        self.excess = Excess::Spooled;
+        must_refuse.then(|| self.after_last_write(LONG_STALL))
+    }
+
+    /// Writes once, and says whether more could be written at once.
+    pub fn write(&mut self, now: Instant) -> io::Result<bool> {
+        let Connection { wire, session, withheld, .. } = self;
+        let offered = &session.output()[..session.output().len().saturating_sub(*withheld)];
+        let written = wire.write(offered)?;
+        self.is_backed_up = written < offered.len() || wire.has_spooled_output();
+        session.written(written);
+        if written > 0 {
+            self.written_at = Some(now);
+        }
+        // If the socket takes all of a stream that is ready, no event will ask for the rest.
+        Ok(!self.is_backed_up && session.output().len() > *withheld)
+    }
+
+    /// Whether it may be closed without cutting a pipeline short, as far as the node can tell.
+    pub fn is_idle(&self, now: Instant) -> bool {
+        let Connection { wire, session, .. } = self;
+        !session.is_waiting()
+            && session.output().is_empty()
+            && session.is_between_commands()
+            && !wire.has_spooled_output()
+            && !wire.has_spooled_input()
+            && !wire.is_sending()
+            && now >= self.after_last_write(IDLE_TIME)
+    }
+
+    /// Ends the backlog if there is evidence for that. Otherwise says how much of the output to withhold.
+    pub fn review_backlog(&mut self, unit: usize, spare: usize) -> usize {
+        let Connection { wire, session, backlog, .. } = self;
+        backlog.take_if(|backlog| {
+            let received = wire.socket.received();
+            !wire.has_spooled_input()
+                && (backlog.has_expired(received, || wire.socket.has_input())
+                    || !wire.socket.is_readable()
+                        && backlog.has_ended(received, session, || wire.socket.inflow()))
+        });
+        let backlog = backlog.as_ref().filter(|_| !self.ended && !self.is_backed_up);
+        let limit = backlog.map_or(unit, |it| it.output_limit(session, spare));
+        session.limit_output(if wire.has_spooled_output() { 0 } else { limit });
+        backlog.map_or(0, |it| it.withheld_bytes(session, limit))
+    }
+
+    /// Stops reading if it is being sent away and that is safe. Otherwise says how much to withhold.
+    pub fn review_departure(&mut self, now: Instant) -> usize {
+        let Some(departure) = self.departure.as_ref().filter(|_| !self.ended) else { return 0 };
+        let silence =
+            if self.wire.socket.has_input() { Duration::ZERO } else { now - self.read_at };
+        self.ended = !self.wire.has_spooled_input() && departure.may_end(silence, &self.session);
+        if self.ended || self.is_backed_up { 0 } else { departure.withheld_bytes(&self.session) }
+    }
+
+    /// Ends a connection that is owed nothing more. Says whether it can be closed yet.
+    pub fn finish(&mut self) -> bool {
+        let Some(departure) = &mut self.departure else { return true };
+        if !departure.is_draining() {
+            self.ended = true;
+            coverage::reached("connections: a client is sent away");
+            departure.begin_draining();
+            self.wire.socket.end_output();
+        }
+        departure.has_drained()
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.departure.as_ref().is_some_and(Departure::is_draining)
+    }
+
+    /// Keeps a sum of the connections' memory true for this one. A user's connection does not count
+    /// for merely being open, since it would then be closed for what it cannot give back.
+    pub fn update_buffered(&mut self, sum: &mut usize) {
+        let own = match self.session.is_logged_in() {
+            true => 0,
+            false => size_of::<Self>() + self.wire.socket.idle_bytes(),
+        };
+        let spared = if self.has_large_page { self.session.stream_bytes() } else { 0 };
+        let bytes = own + self.session.buffered_bytes() + self.wire.buffered_bytes() - spared;
+        *sum = *sum + bytes - std::mem::replace(&mut self.buffered, bytes);
+    }
+
+    /// Keeps a count of the connections that are pipelining true for this one.
+    pub fn update_count(&mut self, pipelining: &mut usize) {
+        let was = std::mem::replace(&mut self.is_pipelining, self.session.is_pipelining());
+        *pipelining = *pipelining + usize::from(self.is_pipelining) - usize::from(was);
+    }
+}

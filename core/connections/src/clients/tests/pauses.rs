@@ -1,0 +1,218 @@
+//! Input that may have waited while the node stood still.
+
+use super::*;
+use crate::pipe::WINDOW_BYTES;
+
+#[test]
+fn writes_that_waited_in_a_socket_or_a_listen_queue_during_a_standstill_are_refused() {
+    for was_accepted in [true, false] {
+        let mut node = Node::new(usize::MAX);
+        node.clients.note_time(Instant(0));
+        let client =
+            node.connect_after(if was_accepted { Duration::ZERO } else { STANDSTILL }, false);
+        let send = |node: &mut Node, command: &[u8], now| {
+            client.peer.send(command);
+            node.clients.note_time(now);
+            node.collect_events();
+            let call = node.next_call(now);
+            node.clients.flush(now);
+            call
+        };
+        let woken = Instant(0) + if was_accepted { STANDSTILL } else { Duration::ZERO };
+        assert_eq!(send(&mut node, b"SET owner ann\r\n", woken), None);
+        assert!(send(&mut node, b"SET owner bob\r\n", woken + COALESCE_DELAY).is_some());
+    }
+}
+
+/// A connection whose node has just stood still.
+struct Resumed {
+    node: Node,
+    client: Rc<Client>,
+    now: Instant,
+    sent: u64,
+}
+
+impl Resumed {
+    /// The client has sent enough to fill the window, and the node has refused that.
+    fn with_backlog() -> Resumed {
+        Resumed::with_backlog_on(Node::new(usize::MAX))
+    }
+
+    fn with_backlog_on(mut node: Node) -> Resumed {
+        node.clients.note_time(Instant(0));
+        let client = node.connect();
+        let mut resumed = Resumed { node, client, now: Instant(0) + STANDSTILL, sent: 0 };
+        let write = format!("SET other {}\r\n", "v".repeat(1000));
+        while resumed.sent < WINDOW_BYTES / 3 {
+            resumed.client.peer.send(&write);
+            resumed.sent += write.len() as u64;
+        }
+        assert!(!resumed.runs(""));
+        resumed
+    }
+
+    /// Sends commands, and says whether the node runs any. It reads only once all have arrived.
+    fn runs(&mut self, commands: &str) -> bool {
+        self.client.peer.send(commands);
+        self.sent += commands.len() as u64;
+        self.node.clients.note_time(self.now);
+        let mut is_run = false;
+        while self.node.clients.connections[0].wire.socket.received() < self.sent
+            || self.node.clients.is_busy()
+        {
+            is_run |= !self.node.turn(self.now).is_empty();
+        }
+        is_run
+    }
+
+    /// Callers send so many thousand writes, and wait. Says whether all their replies are withheld.
+    fn withholds(&mut self, thousands: usize) -> bool {
+        (1..=thousands).all(|sent| {
+            assert!(!self.runs(&"SET owner ann\r\n".repeat(1000)));
+            self.node.clients.connections[0].withheld > sent * 1000 * 100
+        })
+    }
+
+    /// The node runs for so many steps of so many milliseconds.
+    fn wait(&mut self, steps: usize, millis: u64) {
+        for _ in 0..steps {
+            self.now = self.now + Duration::from_millis(millis);
+            self.node.clients.note_time(self.now);
+            self.node.clients.flush(self.now);
+        }
+    }
+}
+
+#[test]
+fn writes_that_a_closed_window_held_back_during_a_standstill_are_refused() {
+    let mut resumed = Resumed::with_backlog();
+    for _ in 0..6 {
+        resumed.wait(9, 100);
+        assert!(!resumed.runs("SET owner ann\r\n"));
+    }
+    resumed.wait(15, 100);
+    assert!(resumed.runs("SET owner bob\r\n"));
+}
+
+#[test]
+fn so_are_those_whose_connection_waits_long_for_its_turn() {
+    for (steps, has_expired) in [(80, false), (200, true)] {
+        let mut resumed = Resumed::with_backlog();
+        resumed.client.peer.send("SET owner ann\r\n");
+        // Not even its event is collected.
+        resumed.wait(steps, 100);
+        resumed.sent += 15;
+        assert!(!resumed.runs(""));
+        resumed.wait(1, 1);
+        assert_eq!(resumed.runs("SET owner ann\r\n"), has_expired);
+    }
+}
+
+#[test]
+fn a_second_in_which_the_node_stood_still_again_is_not_a_quiet_one() {
+    for millis in [1500, 5000] {
+        let mut resumed = Resumed::with_backlog();
+        resumed.wait(1, millis);
+        assert!(!resumed.runs(""));
+        assert!(!resumed.runs("SET owner ann\r\n"), "after {millis} ms");
+    }
+}
+
+#[test]
+fn callers_that_wait_for_their_replies_get_them_when_their_backlog_has_ended() {
+    for writes in [0, 3] {
+        let mut resumed = Resumed::with_backlog();
+        let unsent = |resumed: &Resumed| resumed.node.clients.connections[0].session.output().len();
+        for _ in 0..writes {
+            resumed.wait(9, 100);
+            assert!(!resumed.runs("SET owner ann\r\n"));
+        }
+        resumed.wait(9, 100);
+        assert!(if writes == 0 { unsent(&resumed) > 1000 } else { unsent(&resumed) == 1 });
+        assert!(resumed.node.clients.deadline().is_some());
+        resumed.wait(6, 100);
+        assert_eq!(unsent(&resumed), 0);
+        assert!(resumed.runs("SET owner bob\r\n"));
+    }
+}
+
+#[test]
+fn so_do_callers_whose_refusals_fill_many_buffers() {
+    let mut resumed = Resumed::with_backlog();
+    for _ in 0..4 {
+        assert!(!resumed.runs(&"SET owner ann\r\n".repeat(1000)));
+    }
+    resumed.wait(9, 100);
+    assert!(resumed.node.clients.connections[0].session.output().len() > 4000 * 100);
+    resumed.wait(6, 100);
+    assert!(resumed.node.clients.connections[0].backlog.is_none());
+}
+
+#[test]
+fn connections_without_a_backlog_take_no_share_of_the_memory_for_that() {
+    let mut resumed = Resumed::with_backlog_on(Node::new(8 << 20));
+    let _idle: Vec<_> = (0..100).map(|_| resumed.node.connect()).collect();
+    resumed.now = resumed.now + STANDSTILL;
+    assert!(!resumed.runs(""));
+    assert!(resumed.withholds(4));
+    resumed.wait(15, 100);
+    assert_eq!(resumed.node.clients.backlogs, 0);
+}
+
+#[test]
+fn a_connection_is_not_closed_for_what_is_withheld_from_it() {
+    let mut resumed = Resumed::with_backlog_on(Node::new(8 << 20));
+    let _idle: Vec<_> = (0..30).map(|_| resumed.node.connect()).collect();
+    assert!(resumed.withholds(4));
+    resumed.node.clients.load.buffered.fetch_add(8 << 20, Relaxed);
+    resumed.node.clients.keep_within_budget();
+    assert_eq!(resumed.node.clients.evicted, 0);
+}
+
+#[test]
+fn callers_that_never_fall_quiet_are_refused_only_until_the_backlog_expires() {
+    let mut resumed = Resumed::with_backlog();
+    for _ in 0..17 {
+        resumed.wait(2, 250);
+        assert!(!resumed.runs(&"SET owner ann\r\n".repeat(100)));
+    }
+    resumed.wait(2, 250);
+    assert!(resumed.runs("SET owner bob\r\n"));
+}
+
+#[test]
+fn nothing_is_withheld_from_a_client_that_has_quit() {
+    let mut resumed = Resumed::with_backlog();
+    resumed.client.peer.send("QUIT\r\n");
+    resumed.client.peer.end_input();
+    // No time passes, so the backlog does not end.
+    resumed.node.collect_events();
+    assert_eq!(resumed.node.next_call(resumed.now), None);
+    resumed.node.clients.flush(resumed.now);
+    assert_eq!(resumed.node.clients.connection_count(), 0);
+}
+
+#[test]
+fn a_backlog_that_arrives_in_whole_commands_is_refused_for_nine_seconds_and_never_hung_up_on() {
+    for bytes in [3, 800, 2000] {
+        let mut resumed = Resumed::with_backlog();
+        let write = format!("SET owner {}\r\n", "a".repeat(bytes));
+        for _ in 0..17 {
+            resumed.wait(2, 250);
+            assert!(!resumed.runs(&write), "{bytes}");
+        }
+        resumed.wait(2, 250);
+        assert!(resumed.runs(&write), "{bytes}");
+    }
+}
+
+#[test]
+fn stale_input_is_read_no_faster_than_any_other_in_a_crowd() {
+    let mut resumed = Resumed::with_backlog();
+    let (node, commands) = (&mut resumed.node, "PING\r\n".repeat(1000));
+    resumed.client.peer.send(&commands);
+    node.clients.note_time(resumed.now + STANDSTILL);
+    (100..3000).for_each(|key| node.clients.rotation.push(key, true));
+    node.clients.read(0, &mut node.scratch, resumed.now + STANDSTILL);
+    assert!(node.clients.connections[0].wire.socket.received() - resumed.sent < 1000);
+}

@@ -1,0 +1,301 @@
+//! The two halves of a worker's turn that serve its clients: reading and starting calls, and writing.
+
+use std::{cmp::Reverse, io::ErrorKind, net::SocketAddr, time::Duration};
+
+use tallyport_model::{HashMap, Instant, request::Ticket};
+use tallyport_node::{Input, IntakeBudget, Worker};
+use tallyport_redis::{Call, CallId, LoadShedder, Response, Session, limits::BUFFER_BYTES};
+
+use super::{BURST, Clients, connection::Connection, rotation::Visit};
+use crate::{
+    Stream,
+    tickets::{self, NOBODY},
+};
+
+/// The clock is read, and the turn's budget for new requests checked, after this many.
+const CALLS_PER_CHECK: usize = 16;
+/// The replies of a connection with a whole burst in flight are coalesced for this long after a write, or until they fill a buffer.
+pub(super) const COALESCE_DELAY: Duration = Duration::from_micros(500);
+
+/// What starts the calls that clients make.
+pub trait Host {
+    /// Reads the clock afresh.
+    fn now(&self) -> Instant;
+
+    /// Starts a call in the turn that began at `now`.
+    fn start(&mut self, call: Call, origin: Origin, worker: &Worker, now: Instant) -> Route;
+}
+
+/// What has become of a call.
+pub enum Route {
+    /// It is to be given to this worker.
+    Worker(Input),
+    /// It has gone elsewhere, and will get a [`Clients::respond`].
+    Elsewhere,
+    /// It needed no waiting.
+    Answered(Response),
+}
+
+/// Where a call has come from.
+pub struct Origin<'a> {
+    /// What its response must come with.
+    pub ticket: Ticket,
+    /// The edition of the users against which its rights were checked.
+    pub users_edition: u64,
+    /// The client's address, if that is known.
+    pub address: Option<SocketAddr>,
+    /// There is none if the call only releases the snapshot of a client that has gone.
+    client: Option<(&'a Session, &'a HashMap<Ticket, CallId>)>,
+}
+
+impl Origin<'_> {
+    /// The session that has just made the call.
+    pub fn session(&self) -> Option<&Session> {
+        self.client.map(|(session, _)| session)
+    }
+
+    /// How much of its time the command has used.
+    pub fn waited(&self, now: Instant) -> Duration {
+        self.session().map_or(Duration::ZERO, |session| session.waited(now))
+    }
+
+    /// The connection's key, and the offsets in its input at which the call's commands end.
+    pub fn commands(&self) -> Option<(usize, Vec<u64>)> {
+        let (session, calls) = self.client?;
+        Some((tickets::key_of(self.ticket), session.commands_of(calls[&self.ticket])))
+    }
+}
+
+impl<S: Stream> Clients<S> {
+    /// Reads clients and starts their calls, while the turn's budget lasts. Says whether the worker
+    /// was given anything. `scratch` must hold a whole buffer.
+    pub fn take_calls(
+        &mut self,
+        (worker, intake): (&mut Worker, &mut IntakeBudget),
+        host: &mut impl Host,
+        scratch: &mut [u8],
+        now: Instant,
+    ) -> bool {
+        if let Some(slots) = worker.slots().filter(|it| !it.is_clone_of(&self.slots)) {
+            self.slots = slots.clone();
+        }
+        let mut given = false;
+        while self.may_have_calls() && !intake.is_spent() {
+            let began = host.now();
+            self.note_time(began);
+            worker.catch_up_clock(began);
+            for _ in 0..CALLS_PER_CHECK {
+                let is_shedding = worker.is_shedding();
+                let mut refuses = |keys: &[&[u8]], is_read| {
+                    worker.refuses(keys, is_read, !intake.is_behind(), now)
+                };
+                let shedder = is_shedding.then_some(&mut refuses as &mut LoadShedder);
+                let Some((ticket, call)) = self.next_call(scratch, shedder, now) else { continue };
+                match host.start(call, self.origin(ticket), worker, now) {
+                    Route::Worker(input) => {
+                        worker.handle(now, input);
+                        given = true;
+                    }
+                    Route::Elsewhere => {}
+                    Route::Answered(response) => self.respond(ticket, response),
+                }
+            }
+            let ended = host.now();
+            worker.catch_up_clock(ended);
+            intake.spend(ended - began);
+        }
+        given
+    }
+
+    fn origin(&self, ticket: Ticket) -> Origin<'_> {
+        let connection = self.connections.get(tickets::key_of(ticket)).filter(|_| ticket != NOBODY);
+        Origin {
+            ticket,
+            users_edition: self.users_edition(),
+            address: connection.and_then(|it| it.address),
+            client: connection.map(|it| (&it.session, &it.calls)),
+        }
+    }
+
+    /// Gives the next connection its turn, and returns its call if it makes one. The call must be
+    /// given one [`Clients::respond`].
+    pub(super) fn next_call(
+        &mut self,
+        scratch: &mut [u8],
+        shedder: Option<&mut LoadShedder>,
+        now: Instant,
+    ) -> Option<(Ticket, Call)> {
+        if let Some(request) = self.pending_unpins.pop() {
+            return Some((NOBODY, Call::Request(request)));
+        }
+        let visit = self.rotation.next_visit()?;
+        let key = visit.key;
+        self.connections.get_mut(key)?.in_rotation = false;
+        self.schedule_flush(key);
+        self.read(key, scratch, now)?;
+        let room = self.room_for_blocks();
+        let connection = &mut self.connections[key];
+        connection.session.set_slots(&self.slots);
+        connection.session.limit_async(self.max_requests);
+        connection.session.limit_block_growth(room);
+        connection.session.limit_pipeline(self.pipeline_budget / (self.pipelining + 1));
+        if let Some(refuses) = shedder
+            && connection.session.shed_async(BURST, refuses) == BURST
+        {
+            self.go_on(visit, BURST);
+            return None;
+        }
+        let polled = connection.session.poll(now);
+        connection.update_count(&mut self.pipelining);
+        // Steps can take forty times the bytes that were read, so they count before the turn ends.
+        if connection.session.has_open_block() {
+            connection.update_buffered(&mut self.buffered);
+            self.report_buffered();
+        }
+        let (id, call) = polled?;
+        self.calls += 1;
+        let ticket = tickets::ticket(self.calls, self.worker, key);
+        let connection = &mut self.connections[key];
+        connection.calls.insert(ticket, id);
+        if matches!(call, Call::Request(_) | Call::EditUsers(..) | Call::Admin { .. }) {
+            self.charge_if_large(key, ticket);
+        }
+        if self.connections[key].session.needs_poll() {
+            self.go_on(visit, 1);
+        }
+        Some((ticket, call))
+    }
+
+    /// Keeps a connection in the rotation after a visit in which it dealt with so many commands.
+    fn go_on(&mut self, visit: Visit, commands: usize) {
+        let connection = &mut self.connections[visit.key];
+        connection.in_rotation = true;
+        self.rotation.put_back(visit, commands, connection.session.has_input_to_run());
+    }
+
+    fn charge_if_large(&mut self, key: usize, ticket: Ticket) {
+        let connection = &mut self.connections[key];
+        if let bytes @ 1.. = connection.session.take_large_bytes() {
+            self.large_requests.charge(ticket, bytes);
+            self.large_requests.dequeue(key, &mut connection.arriving);
+        }
+    }
+
+    /// Reads a connection, if it has room for input and has not been read in this turn. Returns
+    /// nothing if it had to be closed.
+    pub(super) fn read(&mut self, key: usize, scratch: &mut [u8], now: Instant) -> Option<()> {
+        let unit = self.unit();
+        let connection = &mut self.connections[key];
+        if connection.is_draining() {
+            let is_new = !std::mem::replace(&mut connection.was_read, true);
+            if is_new && connection.wire.read(&mut scratch[..BUFFER_BYTES]).is_err() {
+                self.close(key);
+            }
+            return None;
+        }
+        connection.session.limit_input(unit);
+        let most = match self.rotation.reduced_read() {
+            Some(_) if connection.session.has_input_to_run() => return Some(()),
+            _ if connection.arriving.is_some() => BUFFER_BYTES,
+            bytes => bytes.unwrap_or(BUFFER_BYTES).min(unit),
+        };
+        let may_read = connection.may_read();
+        if !(may_read || connection.may_spool())
+            || std::mem::replace(&mut connection.was_read, true)
+        {
+            return Some(());
+        }
+        let Connection { wire, session, .. } = connection;
+        connection.last_read = (self.awake_at, wire.socket.received());
+        if wire.is_readable() {
+            connection.read_at = now;
+        }
+        let read = match may_read {
+            true => wire.read(&mut scratch[..most]).map(|bytes| session.receive(bytes, now)),
+            false => wire.spool_input(&mut scratch[..BUFFER_BYTES]),
+        };
+        match read {
+            Ok(()) if connection.backlog.is_some() => session.mark_input_stale(now),
+            Ok(()) => {}
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => connection.ended = true,
+            Err(_) => {
+                self.close(key);
+                return None;
+            }
+        }
+        Some(())
+    }
+
+    /// Ends the turn: writes once to each connection that has something.
+    pub fn flush(&mut self, now: Instant) {
+        while let Some(&Reverse((at, key))) = self.timers.peek().filter(|it| it.0.0 <= now) {
+            self.timers.pop();
+            if let Some(connection) = self.connections.get_mut(key) {
+                connection.timer.take_if(|timer| *timer == at);
+                self.schedule_flush(key);
+            }
+        }
+        let mut to_flush = std::mem::take(&mut self.to_flush);
+        to_flush.drain(..).for_each(|key| self.flush_one(key, now));
+        self.to_flush = to_flush;
+        self.check_large_page(now);
+        self.keep_within_budget();
+        self.admit_large_requests(now);
+    }
+
+    fn flush_one(&mut self, key: usize, now: Instant) {
+        let has_backlog = self.connections.get(key).is_some_and(|it| it.backlog.is_some());
+        let (unit, spare) = (self.unit(), if has_backlog { self.spare_share() } else { 0 });
+        let Some(connection) = self.connections.get_mut(key) else { return };
+        match connection.wire.send_spooled(unit) {
+            Ok(0) => {}
+            Ok(_) => connection.written_at = Some(now),
+            Err(_) => return self.close(key),
+        }
+        connection.withheld =
+            connection.review_departure(now).max(connection.review_backlog(unit, spare));
+        self.backlogs -= usize::from(has_backlog && connection.backlog.is_none());
+        let write_at = connection.after_last_write(COALESCE_DELAY);
+        let coalesces = connection.calls.len() >= BURST
+            && now < write_at
+            && (1..unit).contains(&connection.session.output().len());
+        let Ok(may_write) = (if coalesces { Ok(false) } else { connection.write(now) }) else {
+            return self.close(key);
+        };
+        if let Some(at) = if coalesces { Some(write_at) } else { connection.review_stall(now) }
+            && connection.timer.is_none_or(|timer| at < timer)
+        {
+            connection.timer = Some(at);
+            self.timers.push(Reverse((at, key)));
+        }
+
+        // The session may have stopped for want of room, and no event will say so.
+        let has_more = connection.session.needs_poll();
+        match connection.session.large_command() {
+            None => self.large_requests.dequeue(key, &mut connection.arriving),
+            Some(_) if connection.arriving.is_some() => {}
+            Some(_) => connection.arriving = Some(self.large_requests.enqueue(key, now)),
+        }
+        connection.update_count(&mut self.pipelining);
+        let session = &connection.session;
+        let idle = !has_more && !session.is_waiting() && session.output().is_empty();
+        let is_over = session.is_finished() || connection.ended && idle;
+        if is_over && !connection.wire.has_spooled_output() && connection.finish() {
+            return self.close(key);
+        }
+        let may_read = match connection.may_read() || connection.is_draining() {
+            true => connection.wire.is_readable(),
+            false => connection.may_spool(),
+        };
+        connection.update_buffered(&mut self.buffered);
+        (connection.to_flush, connection.was_read) = (false, false);
+        if has_more || may_read || may_write {
+            self.add_to_rotation(key);
+        }
+    }
+
+    /// What each connection with a backlog may add to its output, although a buffer may double as it grows.
+    fn spare_share(&self) -> usize {
+        self.room_for_blocks() / self.load.connections.len() / self.backlogs.max(1) / 4
+    }
+}

@@ -1,0 +1,218 @@
+//! The thread that keeps the clients' [spools](tallyport_connections::spool) on the disk.
+//!
+//! They share one file that has no name, so they take one descriptor and leave nothing behind after a crash.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    fs::File,
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+        mpsc::Receiver,
+    },
+};
+
+use tallyport_connections::spool::{BLOCK_BYTES, Done, Job, Progress, SpoolId};
+use tallyport_model::HashMap;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// How much of the disk the file takes, and how much it may.
+#[derive(Default)]
+pub struct SpoolSpace {
+    used: AtomicU64,
+    allowed: AtomicU64,
+}
+
+impl SpoolSpace {
+    /// Says how much more the disk can take before it is near to being full. The spools leave half.
+    pub fn set_room(&self, room: u64) {
+        self.allowed.store(room.midpoint(self.used.load(Relaxed)), Relaxed);
+    }
+}
+
+/// Starts the thread, which ends with its jobs. It makes the file in `directory` when that is first needed.
+pub fn start(
+    directory: &Path,
+    jobs: Receiver<Job>,
+    deliver: impl Fn(Progress) + Send + 'static,
+) -> io::Result<Arc<SpoolSpace>> {
+    let space = Arc::<SpoolSpace>::default();
+    let mut store = Store::new(directory, space.clone());
+    std::thread::Builder::new()
+        .name("spooler".into())
+        .spawn(move || jobs.into_iter().filter_map(|job| store.run(job)).for_each(deliver))?;
+    Ok(space)
+}
+
+struct Store {
+    queues: HashMap<SpoolId, Queue>,
+    blocks: Blocks,
+}
+
+#[derive(Default)]
+struct Queue {
+    pieces: VecDeque<Piece>,
+    kept: usize,
+}
+
+enum Piece {
+    Written { block: u64, length: usize, checksum: u64 },
+    Kept(Vec<u8>),
+}
+
+impl Store {
+    fn new(directory: &Path, space: Arc<SpoolSpace>) -> Store {
+        let (file, count, free) = Default::default();
+        let blocks = Blocks { directory: directory.into(), space, file, count, free };
+        Store { queues: HashMap::default(), blocks }
+    }
+
+    fn run(&mut self, job: Job) -> Option<Progress> {
+        let Store { queues, blocks } = self;
+        let (spool, done) = match job {
+            Job::Close(spool) => {
+                for piece in queues.remove(&spool)?.pieces {
+                    if let Piece::Written { block, .. } = piece {
+                        blocks.free.insert(block);
+                    }
+                }
+                blocks.trim();
+                return None;
+            }
+            Job::Store(spool, bytes) => {
+                let queue = queues.entry(spool).or_default();
+                bytes.chunks(BLOCK_BYTES).for_each(|chunk| queue.push(chunk, blocks));
+                (spool, Done::Stored)
+            }
+            Job::Fetch(spool, most) => {
+                (spool, Done::Fetched(queues.entry(spool).or_default().pop(most, blocks)))
+            }
+        };
+        blocks.trim();
+        Some(Progress { spool, done, kept: queues[&spool].kept })
+    }
+}
+
+impl Queue {
+    fn push(&mut self, bytes: &[u8], blocks: &mut Blocks) {
+        self.pieces.push_back(match blocks.write(bytes) {
+            Ok(block) => Piece::Written { block, length: bytes.len(), checksum: xxh3_64(bytes) },
+            Err(_) => {
+                self.kept += bytes.len();
+                Piece::Kept(bytes.to_vec())
+            }
+        });
+    }
+
+    fn pop(&mut self, most: usize, blocks: &mut Blocks) -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::with_capacity(most.max(BLOCK_BYTES));
+        while bytes.len() + BLOCK_BYTES <= bytes.capacity()
+            && let Some(piece) = self.pieces.pop_front()
+        {
+            match piece {
+                Piece::Kept(kept) => {
+                    self.kept -= kept.len();
+                    bytes.extend(kept);
+                }
+                Piece::Written { block, length, checksum } => {
+                    let start = bytes.len();
+                    bytes.resize(start + length, 0);
+                    blocks.take(block, &mut bytes[start..])?;
+                    if xxh3_64(&bytes[start..]) != checksum {
+                        return Err(io::Error::other("the disk has changed the bytes"));
+                    }
+                }
+            }
+        }
+        Ok(bytes)
+    }
+}
+
+/// The file. Its first free block is used first, so that it can shrink.
+struct Blocks {
+    directory: PathBuf,
+    space: Arc<SpoolSpace>,
+    file: Option<File>,
+    count: u64,
+    free: BTreeSet<u64>,
+}
+
+impl Blocks {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<u64> {
+        let block = self.free.first().copied().unwrap_or(self.count);
+        if offset_of(block + 1) > self.space.allowed.load(Relaxed) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let file = match &self.file {
+            Some(file) => file,
+            None => self.file.insert(tempfile::tempfile_in(&self.directory)?),
+        };
+        file.write_all_at(bytes, offset_of(block))?;
+        self.free.remove(&block);
+        self.count = self.count.max(block + 1);
+        Ok(block)
+    }
+
+    fn take(&mut self, block: u64, bytes: &mut [u8]) -> io::Result<()> {
+        self.free.insert(block);
+        self.file.as_ref().expect("the block was written").read_exact_at(bytes, offset_of(block))
+    }
+
+    /// Gives the free blocks at its end back to the disk.
+    fn trim(&mut self) {
+        let before = self.count;
+        while self.free.last().is_some_and(|last| last + 1 == self.count) {
+            self.count = self.free.pop_last().expect("there is one");
+        }
+        if let Some(file) = self.file.as_ref().filter(|_| self.count < before) {
+            // A file that stays longer only takes more room.
+            _ = file.set_len(offset_of(self.count));
+        }
+        self.space.used.store(offset_of(self.count), Relaxed);
+    }
+}
+
+fn offset_of(block: u64) -> u64 {
+    block * BLOCK_BYTES as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn blocks(room: u64) -> Blocks {
+        let store = Store::new(&std::env::temp_dir(), Arc::default());
+        store.blocks.space.set_room(room);
+        store.blocks
+    }
+
+    #[test]
+    fn queues_give_their_bytes_back_in_order_whether_or_not_the_disk_took_them() {
+        let (mut blocks, mut queues) =
+            (blocks(offset_of(20)), [Queue::default(), Queue::default()]);
+        let piece =
+            |queue: usize, number: usize| vec![(2 * number + queue) as u8; BLOCK_BYTES - number];
+        for (number, queue) in (0..8).flat_map(|number| [(number, 0), (number, 1)]) {
+            queues[queue].push(&piece(queue, number), &mut blocks);
+        }
+        assert!(blocks.count == 10 && queues.iter().all(|queue| queue.kept > 0));
+        for (place, queue) in queues.iter_mut().enumerate() {
+            let bytes = (0..8).flat_map(|_| queue.pop(2 * BLOCK_BYTES, &mut blocks).unwrap());
+            assert!(bytes.eq((0..8).flat_map(|number| piece(place, number))));
+            assert_eq!(queue.kept, 0);
+        }
+        blocks.trim();
+        assert_eq!(blocks.file.unwrap().metadata().unwrap().len(), 0);
+    }
+
+    #[test]
+    fn bytes_that_the_disk_has_changed_are_not_given_back() {
+        let (mut blocks, mut queue) = (blocks(1 << 20), Queue::default());
+        queue.push(b"INCRBY wallet 100", &mut blocks);
+        blocks.file.as_ref().unwrap().write_all_at(b"9", 14).unwrap();
+        assert!(queue.pop(BLOCK_BYTES, &mut blocks).is_err());
+    }
+}

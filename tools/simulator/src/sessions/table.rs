@@ -1,0 +1,259 @@
+//! One worker's table of connections, driven as a server's turn drives it.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use tallyport_connections::{
+    ClientLoad, Clients, Host, NewConnection, Origin, Route,
+    pipe::{self, Pipe},
+    spool::MemoryDisk,
+};
+use tallyport_model::{
+    Instant, Timestamp,
+    request::{Request, Ticket},
+};
+use tallyport_node::{Worker, standstill::MAX_SLEEP};
+use tallyport_redis::{Call, Moment, Response, limits::BUFFER_BYTES};
+
+use super::client::Client;
+use crate::{
+    cluster::Cluster,
+    history::History,
+    machine::{Process, Thread},
+    promise::{Promise, Verdict, Violation, ensure},
+    rng::{SeededRng, Time},
+};
+
+/// A table that still has something to do after so many turns in one instant is spinning.
+const MAX_TURNS: usize = 1_000_000;
+
+pub struct Table {
+    pub machine: usize,
+    pub worker: usize,
+    /// This differs once the node has restarted or been suspended, which ends its connections.
+    clock_origin: u64,
+    pub clients: Clients<Pipe>,
+    load: Arc<ClientLoad>,
+    disk: MemoryDisk,
+    scratch: Vec<u8>,
+    pub open: BTreeMap<usize, Client>,
+    /// The connections that have yet to be accepted, and when each was made.
+    listen_queue: Vec<(usize, Pipe, Time)>,
+    pub due: Time,
+    /// When it last ran, and the wall time then.
+    told: Option<(Instant, Option<[i64; 2]>)>,
+}
+
+impl Table {
+    /// Its limits are often so small that a few commands reach them.
+    pub fn new(machine: usize, worker: usize, process: &Process, rng: &mut SeededRng) -> Table {
+        let (load, jobs) = ClientLoad::new(1, rng.pick(&[32 << 20, 32 << 20, 64 << 10, 8 << 10]));
+        let (load, mut disk) = (Arc::new(load), MemoryDisk::new(jobs));
+        disk.room = rng.pick(&[usize::MAX / 2, 0]);
+        Table {
+            machine,
+            worker,
+            clock_origin: process.clock.origin,
+            clients: Clients::new(load.clone(), 0, Arc::default(), rng.pick(&[3, 2048])),
+            load,
+            disk,
+            scratch: vec![0; BUFFER_BYTES],
+            open: BTreeMap::new(),
+            listen_queue: Vec::new(),
+            due: Time::NEVER,
+            told: None,
+        }
+    }
+
+    pub fn process<'a>(&self, cluster: &'a Cluster) -> Option<&'a Process> {
+        let process = cluster.machines[self.machine].process.as_ref();
+        process.filter(|process| process.clock.origin == self.clock_origin)
+    }
+
+    pub fn connect(&mut self, number: usize, now: Time, rng: &mut SeededRng) {
+        let (socket, peer) = pipe::open(rng.pick(&[1 << 20, 1 << 20, 300]));
+        self.open.insert(number, Client::new(number, self.machine, peer, rng));
+        self.listen_queue.push((number, socket, now));
+    }
+
+    /// Ends those of the chosen connections that wait for nothing.
+    pub fn hang_up_idle(&mut self, is_chosen: impl Fn(usize) -> bool) {
+        self.open.retain(|&number, client| {
+            let is_kept = client.first_unanswered().is_some() || !is_chosen(number);
+            if let Some(key) = client.key().filter(|_| !is_kept) {
+                self.clients.note_event(key, |_| true);
+            }
+            is_kept
+        });
+    }
+
+    /// Takes turns until there is nothing more to do at this instant. Returns the calls that were made.
+    pub fn drive(
+        &mut self,
+        cluster: &mut Cluster,
+        rng: &mut SeededRng,
+    ) -> Result<Vec<(usize, Ticket)>, Violation> {
+        let mut calls = Vec::new();
+        let Some(process) = self.process(cluster) else { return Ok(calls) };
+        let (clock, paused_until) = (process.clock, process.paused_until);
+        if paused_until > cluster.now {
+            self.due = paused_until;
+            return Ok(calls);
+        }
+        let now = clock.read(cluster.now);
+        self.load.set_cut_off(process.threads[0].worker.is_cut_off());
+        self.clients.note_time(now);
+        for (number, socket, made) in self.listen_queue.drain(..) {
+            self.open
+                .get_mut(&number)
+                .expect("it waits for replies")
+                .accept(self.clients.next_key());
+            self.load.connections[0].fetch_add(1, Relaxed);
+            // Every other connection goes to the cluster-mode port.
+            let (id, is_cluster_mode, waited) =
+                (number as u64, number % 2 == 1, now - clock.read(made));
+            self.clients.accept(NewConnection {
+                socket,
+                address: None,
+                id,
+                is_cluster_mode,
+                waited,
+            });
+        }
+        for turns in 0.. {
+            ensure!(turns < MAX_TURNS, Recovers, "the connections of m{} spin", self.machine);
+            if !self.collect_events(rng) && turns > 0 {
+                break;
+            }
+            for Started { ticket, request, exchanges } in self.take_calls(cluster, now, rng)? {
+                calls.push((
+                    cluster.request_for(self.machine, self.worker, request, exchanges),
+                    ticket,
+                ));
+            }
+            self.clients.flush(now);
+            self.serve_clients(cluster, now, clock.read(paused_until))?;
+        }
+        let due = self.clients.deadline().into_iter().fold(now + MAX_SLEEP, Instant::min);
+        let reads =
+            self.open.values().map(|client| client.reads_from).filter(|&it| it > cluster.now);
+        self.due = reads.fold(clock.when(due), Time::min).max(Time(cluster.now.0 + 1));
+        Ok(calls)
+    }
+
+    /// Says whether there is anything to do. A read may end in the middle of a command.
+    fn collect_events(&mut self, rng: &mut SeededRng) -> bool {
+        for client in self.open.values() {
+            if client.peer.unread() > 0 && rng.chance(0.2) {
+                client.peer.cut_next_read(1 + rng.below(client.peer.unread()));
+            }
+            if let Some(key) = client.key().filter(|_| client.peer.has_event()) {
+                self.clients.note_event(key, Pipe::collect_event);
+            }
+        }
+        while let Some(progress) = self.disk.work() {
+            self.clients.note_spooled(progress).expect("this disk loses nothing");
+        }
+        self.clients.is_busy()
+    }
+
+    fn take_calls(
+        &mut self,
+        cluster: &mut Cluster,
+        now: Instant,
+        rng: &mut SeededRng,
+    ) -> Result<Vec<Started>, Violation> {
+        let process = cluster.machines[self.machine].process.as_mut().expect("it is running");
+        let wall = process.wall(cluster.now);
+        let Thread { worker, intake, .. } = &mut process.threads[self.worker];
+        // A session asks the time only once in an instant.
+        let told = self.told.filter(|&(then, _)| then == now);
+        let agreed = told.map_or_else(|| worker.agreed_wall(now).if_agreed(), |(_, it)| it);
+        self.told = Some((now, agreed));
+        let (open, history, started) = (&self.open, &mut cluster.history, Vec::new());
+        let mut host = Recorder { open, history, rng, now, wall, agreed, started, verdict: Ok(()) };
+        self.clients.take_calls((worker, intake), &mut host, &mut self.scratch, now);
+        host.verdict.map(|()| host.started)
+    }
+
+    /// Lets the clients read, and forgets those whose connections have ended.
+    fn serve_clients(&mut self, cluster: &mut Cluster, now: Instant, resumed: Instant) -> Verdict {
+        for (number, client) in &mut self.open {
+            let session = client.key().and_then(|key| self.clients.session(key));
+            if let Some(session) = session.filter(|_| client.first_unanswered().is_some()) {
+                let broken = |it| Promise::Consistent.broken(format!("connection {number}: {it}"));
+                session.verify().map_err(broken)?;
+                client.note_read(session.received(), now);
+            }
+            client.take_replies(cluster, now, resumed)?;
+        }
+        for (_, client) in self.open.extract_if(.., |_, client| client.peer.has_output_ended()) {
+            if let Some(key) = client.key() {
+                client.check_departure(&cluster.history)?;
+                self.clients.note_event(key, |_| true);
+            }
+        }
+        Ok(())
+    }
+}
+
+struct Started {
+    ticket: Ticket,
+    request: Request,
+    exchanges: Vec<usize>,
+}
+
+/// Notes in the history what each call is for, and gathers the requests.
+struct Recorder<'a> {
+    open: &'a BTreeMap<usize, Client>,
+    history: &'a mut History,
+    rng: &'a mut SeededRng,
+    now: Instant,
+    wall: Timestamp,
+    agreed: Option<[i64; 2]>,
+    started: Vec<Started>,
+    verdict: Verdict,
+}
+
+impl Host for Recorder<'_> {
+    fn now(&self) -> Instant {
+        self.now
+    }
+
+    fn start(&mut self, call: Call, origin: Origin, _: &Worker, now: Instant) -> Route {
+        let (key, ends) = origin.commands().expect("no simulated client takes a snapshot");
+        let client = self.open.values().find(|it| it.key() == Some(key)).expect("it is open");
+        let (exchanges, latest) =
+            (client.exchanges_at(ends.iter().copied()), self.agreed.map(|it| it[1]));
+        match call {
+            Call::Moment => {
+                exchanges.iter().for_each(|&it| self.history.exchanges[it].note_time(latest));
+                let (wall, agreed, serial) = (self.wall, self.agreed, self.rng.bits());
+                Route::Answered(Response::Moment(Moment { now, wall, agreed, serial }))
+            }
+            Call::Request(request) => {
+                let inner = match &request {
+                    Request::Continuation { request, .. } => request,
+                    request => request,
+                };
+                // A question about outages carries no statement, so it starts no lifetime.
+                for &exchange in exchanges.iter().filter(|_| *inner != Request::Outages) {
+                    self.history.note_start(exchange, latest);
+                }
+                if let Request::Write { idempotency_key: None, .. } | Request::MergedWrite { .. } =
+                    inner
+                    && let Some(stale) = client.first_abandoned(&exchanges)
+                {
+                    let detail =
+                        format!("exchange {stale} writes without an ID after a long pause");
+                    self.verdict = Err(Promise::PipelineOrder.broken(detail));
+                }
+                self.started.push(Started { ticket: origin.ticket, request, exchanges });
+                Route::Elsewhere
+            }
+            call => panic!("no simulated command makes {call:?}"),
+        }
+    }
+}
