@@ -14,6 +14,8 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [performance-runs](decisions/performance-runs.md) | Later runs on three nodes, and what the fixes for correctness cost. |
 | [stored-formats](decisions/stored-formats.md) | Fixtures, golden bytes, and migrations that may be killed at any point. |
 | [slot-map](decisions/slot-map.md) | One table of who owns which slots, and shards that know their ranges. |
+| [collection-kinds](decisions/collection-kinds.md) | Rows that carry their place, so that a new kind of collection is one file. |
+| [leader-parts](decisions/leader-parts.md) | Dividing a shard's leader into parts that cannot run a request, and checking that nothing changed. |
 | [first-measurements](decisions/first-measurements.md) | The runs at the end of the first round of work, and other databases. |
 | [twice-the-trades](decisions/twice-the-trades.md) | Pinning, polling, huge pages and a profile for the compiler: what each gave, and what is left. |
 | [engine-lag](decisions/engine-lag.md) | Why a sustained `drop` collapsed, and what a node's return and an idle node cost. |
@@ -70,6 +72,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [leader transfer](decisions/hand-over.md) | What a change of leader cost, and a transferee that rehearses. |
 | [endurance](decisions/endurance.md) | Half an hour of `peak`, losing a node under load, and doubling the threads. |
 | [memory-bound](decisions/memory-bound.md) | Where memory went in a bulk load, and the back-pressure that bounds it. |
+| [blob-collection](decisions/blob-collection.md) | Collecting large values with no change of RocksDB's options, which had lost data three times. |
 | [full-disks](decisions/full-disks.md) | Curing full disks by deleting keys or adding nodes, and what ate the reserve. |
 | [old-disks](decisions/old-disks.md) | Evidence that a disk is current, incarnations, and why a short wait and a seal were not enough. |
 | [witnessed-runs](decisions/witnessed-runs.md) | The shard map's record of each node's runs, which refuses two old disks from five nodes up. |
@@ -88,6 +91,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | clusters | |
 |---|---|
 | [lost-majority](decisions/lost-majority.md) | Rebuilding shards from one survivor, naming the transactions that this breaks, and keeping the lost nodes out. |
+| [fencing](decisions/fencing.md) | Why `trust-disk` fences the absent nodes first, and why two histories have names and never merge. |
 | [placement](decisions/placement.md) | Forming, repairing and balancing up to 1,000 nodes, off the data path. |
 | [messages-and-packets](decisions/messages-and-packets.md) | What a trade sends on 400 nodes, and what the pacing of links costs and saves. |
 | [fleet](decisions/fleet.md) | Packets between machines, `ASYNC`, copysets against spreading, a choked network, and idle nodes. |

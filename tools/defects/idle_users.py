@@ -1,7 +1,7 @@
 """A user with no rights opens 14,000 connections to a secure node, and leaves them idle. The node must
 stay within its --memory, and may turn connections away. It has only 160 MiB so that 20,000 open files
 are enough, and the control shows that it needs no more. A user's open connection is not counted
-(shell/server/src/clients.rs:171), so only the limit on open files bounds them
+(core/connections/src/clients.rs), so only the limit on open files bounds them
 (shell/server/src/resources/meter.rs:81), which deploy/tallyport.service sets to a million."""
 
 from bystander import peak_mib

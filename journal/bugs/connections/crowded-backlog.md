@@ -8,7 +8,7 @@ The sizes, times and hang-ups of this entry, and their tests, have since been re
 
 **The cause.** The rest of [a backlog](late-backlog.md) was stale only if it was read within a second. A connection in a crowd waits longer than that for its turn, and its window stays closed meanwhile.
 
-**The fix.** Input is [judged](../../../shell/server/src/clients.rs) when it is reported, and not only when it is read. While there is a crowd, no pause ends a large backlog, since the event that follows it may itself be late.
+**The fix.** Input is [judged](../../../core/connections/src/clients.rs) when it is reported, and not only when it is read. While there is a crowd, no pause ends a large backlog, since the event that follows it may itself be late.
 
 **The test** is `so_are_those_whose_connection_waits_long_for_its_turn`.
 

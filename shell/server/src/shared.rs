@@ -14,7 +14,7 @@ use tallyport_node::Input;
 use tallyport_storage::{Disk, Usage};
 
 use crate::{
-    auth::Authenticator,
+    auth::{Authenticator, RecoveryKey},
     clients::{console_requests::ConsoleRequests, spooler::SpoolSpace},
     config::Config,
     mail::{Mail, Notice, PendingClient},
@@ -49,6 +49,7 @@ pub struct Shared {
     pub acceptor: Arc<Mailbox<Notice>>,
     pub tls_handshaker: Arc<Mailbox<Option<PendingClient>>>,
     pub authenticator: Arc<Authenticator>,
+    pub recovery_key: RecoveryKey,
     pub activity: Arc<WorkerActivity>,
     pub disposer: Disposer,
     pub console_requests: ConsoleRequests,

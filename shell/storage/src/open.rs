@@ -82,11 +82,12 @@ pub(crate) fn recover(
         quarantined: quarantine::list(&config.dir)?.into_iter().map(|set| set.0).collect(),
         ..Recovered::default()
     };
+    let kept = set_aside::list(&config.dir)?;
     Ok((
         Shared {
             untaken_history: Default::default(),
-            set_aside_files: set_aside::list(&config.dir)?.len().into(),
-            owed_copies: 0.into(),
+            set_aside_files: kept.len().into(),
+            holds_lost_writes: set_aside::is_any_diverged(&kept).into(),
             config: config.clone(),
             log,
             engine,

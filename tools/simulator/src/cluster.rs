@@ -96,6 +96,8 @@ pub struct Cluster {
     pub furthest_rows: BTreeMap<(usize, GroupId), Blob>,
     /// A scenario has marked a replica as diverged, which no fault of a seed may bring about.
     pub expects_divergence: bool,
+    /// One copy of a disk has been trusted twice, so maps from two histories may meet.
+    pub has_two_histories: bool,
     worst_wall_error: Duration,
     /// When each process ended, on which machine, and what its wall clock showed then. Others go by that
     /// for a while.
@@ -148,6 +150,7 @@ impl Cluster {
             last_small_piece: Time::default(),
             furthest_rows: BTreeMap::new(),
             expects_divergence: false,
+            has_two_histories: false,
             worst_wall_error: Duration::ZERO,
             stopped_clocks: Vec::new(),
             next_wall_fault: 0,
@@ -693,9 +696,9 @@ impl Cluster {
                 self.events.push((self.now, index, event));
             }
             Effect::Dispose(_) | Effect::Slow(..) | Effect::Users(_) => {}
-            Effect::CompareQuarantined(..) => {}
-            Effect::DeleteQuarantined(cluster, _) => {
-                machine.disk.contents.quarantined.retain(|&other| other != cluster);
+            Effect::CompareQuarantined(_, cuts) => machine.disk.contents.compare_quarantined(&cuts),
+            Effect::DeleteQuarantined(cluster, cuts) => {
+                machine.disk.contents.delete_quarantined(cluster, &cuts);
             }
             Effect::Stop(stop) => return self.stop(index, stop),
         }
@@ -713,11 +716,9 @@ impl Cluster {
         ensure!(!gives_up || is_spoiled, Durable, "m{index}, with a good disk: {stop:?}");
         // No fault makes bytes that are intact and senseless, or moves a whole cluster.
         let is_impossible = matches!(stop, Stop::Foreign(_) | Stop::Separated | Stop::Diverged(_))
+            || stop == Stop::OtherHistory && !self.has_two_histories
             || matches!(stop, Stop::Relocated | Stop::Duplicate) && !is_spoiled;
         ensure!(!is_impossible, Recovers, "m{index} exits: {stop:?}");
-        if matches!(stop, Stop::OldDisk(_) | Stop::Replaceable(_)) {
-            machine.disk.finish_setting_aside();
-        }
         self.crash(index);
         let machine = &mut self.machines[index];
         match stop {
@@ -727,11 +728,10 @@ impl Cluster {
             }
             Stop::Damaged(_) => (machine.condition, machine.is_proved_old) = (worse, false),
             // Nothing is ever taken out of quarantine here, so a node that goes too soon loses data.
-            Stop::Replaceable(cluster) => {
-                let kept = machine.disk.contents.outlasting_quarantine();
+            Stop::Replaceable(cluster) | Stop::Fenced(cluster) => {
+                let kept = machine.disk.contents.quarantine(cluster);
                 self.erase(index);
                 self.machines[index].disk.contents = kept;
-                self.machines[index].disk.contents.quarantined.push(cluster);
             }
             _ => {}
         }
@@ -741,9 +741,25 @@ impl Cluster {
 
     fn compare_map(&mut self, index: usize, map: Arc<ShardMap>) -> Verdict {
         say!(self, "m{index} has map {}", map.version);
+        if self.has_two_histories && self.map.as_ref().is_some_and(|it| it.lineage != map.lineage) {
+            return Ok(());
+        }
         if let Some(newest) = &self.map {
-            let agrees =
-                map.cluster == newest.cluster && (map.version != newest.version || map == *newest);
+            // A node fences others in its own copy, under the version that it has.
+            let is_fenced = |node| {
+                [&map, newest]
+                    .iter()
+                    .any(|it| it.with_role(Role::Fenced).any(|other| other == node))
+            };
+            let unfenced = |map: &ShardMap| {
+                let mut map = map.clone();
+                map.members.retain(|&node, _| !is_fenced(node));
+                map
+            };
+            let agrees = map.cluster == newest.cluster
+                && (map.version != newest.version
+                    || map == *newest
+                    || unfenced(&map) == unfenced(newest));
             ensure!(agrees, Recovers, "there are two maps: {map:?} and {newest:?}");
         }
         if self.map.as_ref().is_none_or(|newest| newest.version < map.version) {

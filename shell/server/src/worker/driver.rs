@@ -381,8 +381,9 @@ impl Host for Dispatcher {
                 self.send_to_worker(coordinator, mail);
                 return Route::Elsewhere;
             }
-            Call::Admin { verb, arguments } => {
-                match admin_commands::parse(&verb, &arguments, users_edition) {
+            Call::Admin { verb, arguments, user } => {
+                let sender = admin_commands::Sender::new(&self.node, &user, users_edition);
+                match admin_commands::parse(&verb, &arguments, sender) {
                     Ok(request) => {
                         self.send_to_worker(0, Mail::Input(Input::Admin(ticket, request)));
                         return Route::Elsewhere;
@@ -469,11 +470,11 @@ impl Dispatcher {
             Effect::Users(users) => self.node.authenticator.update(&users),
             Effect::Dispose(garbage) => self.node.disposer.dispose(garbage),
             Effect::Event(event) => self.node.acceptor.send(Notice::Event(event)),
-            Effect::CompareQuarantined(id, forks) => {
-                self.node.acceptor.send(Notice::CompareQuarantined(id, forks))
+            Effect::CompareQuarantined(id, cuts) => {
+                self.node.acceptor.send(Notice::CompareQuarantined(id, cuts))
             }
-            Effect::DeleteQuarantined(id, forks) => {
-                self.node.acceptor.send(Notice::DeleteQuarantined(id, forks))
+            Effect::DeleteQuarantined(id, cuts) => {
+                self.node.acceptor.send(Notice::DeleteQuarantined(id, cuts))
             }
             Effect::Delivered(_) => unreachable!("no echo was asked for"),
             Effect::Stop(stop) => self.node.acceptor.send(Notice::Stop(stop)),
