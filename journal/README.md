@@ -83,6 +83,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [copies-and-moves](decisions/copies-and-moves.md) | Telling a moved node from a copy, and a copied cluster from its original. |
 | [worker](decisions/worker.md) | What is pure, and what a turn costs. |
 | [threads-and-sockets](decisions/threads-and-sockets.md) | Who owns a connection, and how few wake-ups will do. |
+| [connection-table](decisions/connection-table.md) | Why the policy for connections is in the core, and what the simulator found when it first ran it. |
 | [closing-when-cut-off](decisions/closing-when-cut-off.md) | Why no node answers `MOVED`, how one that is cut off sends its clients away, and why most do not come back by themselves. |
 | [unread-pipelines](decisions/unread-pipelines.md) | Why the input of a client that is not reading goes to the disk, and every place where a node closes a connection. |
 | [time-at-the-head](decisions/time-at-the-head.md) | When the deadline of a command in a long pipeline begins. |

@@ -226,7 +226,8 @@ impl Session {
         self.client.replies.mark_sent(count);
         self.run_bytes = 0;
         self.is_client_stalled |= self.is_output_full();
-        self.needs_poll &= !self.is_output_full() || self.client.call.is_some();
+        let has_call = self.client.call.is_some() && self.pipeline.is_empty();
+        self.needs_poll &= !self.is_output_full() || has_call;
     }
 
     /// Gives up all of [`Session::output`], for the caller to send.

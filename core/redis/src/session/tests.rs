@@ -433,3 +433,20 @@ fn a_late_batch_is_not_split_for_want_of_time_to_ask_about_outages() {
     session.respond(slow, Response::Answer(Answer::Overloaded));
     assert_eq!(serve(&mut session, after(3000)), 3);
 }
+
+#[test]
+fn a_command_that_waits_behind_untaken_replies_does_not_keep_its_worker_busy() {
+    let mut session = Session::new(1);
+    session.receive(b"GET a\r\nGET b\r\nRENAME a b\r\n", NOW);
+    let (now, wall, agreed, serial) = Default::default();
+    let (clock, _) = session.poll(NOW).unwrap();
+    session.respond(clock, Response::Moment(crate::Moment { now, wall, agreed, serial }));
+    let (read, _) = session.poll(NOW).unwrap();
+    let outputs = vec![tallyport_model::step::Output::String("v".repeat(1 << 20)[..].into())];
+    session.respond(read, Response::Answer(Answer::Snapshot { at: Default::default(), outputs }));
+    assert_eq!(session.poll(NOW), None);
+    session.written(0);
+    assert!(!session.needs_poll());
+    session.written(session.output().len());
+    assert!(session.needs_poll() && session.poll(NOW).is_some());
+}
