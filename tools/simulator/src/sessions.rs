@@ -1,4 +1,4 @@
-//! Clients that speak Redis to the same [table of connections](Clients) that a server drives, and may pipeline.
+//! Clients that speak Redis to the same [table of connections](tallyport_connections) that a server drives, and may pipeline.
 //!
 //! Each request that a session makes is a call in the history like any other. What the client sent
 //! and read is recorded too, as an [`Exchange`](crate::history::Exchange) for each statement.

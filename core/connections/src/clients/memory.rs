@@ -4,7 +4,7 @@
 //! have committed. So as memory runs short, connections read and write in smaller units. Over the budget,
 //! those that hold most have their replies moved to the disk, and then their unfinished blocks and large
 //! commands refused. Further over it, large answers to reads are refused too. A user's connection is closed
-//! only at twice the budget, which takes a disk that has no room for its replies.
+//! only at twice the budget, which takes a disk that has no room, or very many connections that have stalled.
 
 use std::sync::atomic::Ordering::Relaxed;
 

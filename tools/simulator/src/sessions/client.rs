@@ -30,9 +30,11 @@ pub struct Client {
     /// The beginning of a reply.
     partial_reply: Vec<u8>,
     unanswered: VecDeque<Unanswered>,
+    /// Whether it has last asked to be unordered, and whether the node has last agreed that it is.
     is_unordered: bool,
-    /// Whether a change to its order was refused, so that it cannot rely on any.
-    has_lost_order: bool,
+    was_unordered: bool,
+    /// Whether it is on the cluster-mode port of a node that has been cut off since it connected.
+    pub may_be_sent_away: bool,
     sends_async: bool,
     /// Whether it reads no reply until it has sent everything, and sometimes none for a while after that.
     reads_late: bool,
@@ -64,13 +66,19 @@ impl Client {
             partial_reply: Vec::new(),
             unanswered: VecDeque::new(),
             is_unordered: false,
-            has_lost_order: false,
+            was_unordered: false,
+            may_be_sent_away: false,
             sends_async: rng.chance(0.2),
             reads_late: rng.chance(0.2),
             reads_from: Time(0),
             is_stalled: false,
             stalled_until: Instant(0),
         }
+    }
+
+    /// Every other connection goes to the cluster-mode port.
+    pub fn is_cluster_mode(&self) -> bool {
+        self.number % 2 == 1
     }
 
     pub fn accept(&mut self, key: usize) {
@@ -116,7 +124,7 @@ impl Client {
                 is_async,
                 is_abandoned,
             });
-            let is_unordered = self.is_unordered || self.has_lost_order || is_async;
+            let is_unordered = self.is_unordered || is_async;
             cluster.history.exchanges.push(Exchange::new(number, statement, is_unordered));
         }
     }
@@ -146,8 +154,9 @@ impl Client {
         abandoned.map(|it| it.exchange).find(|exchange| exchanges.contains(exchange))
     }
 
-    /// A node that sends a client away must have answered all that it has begun.
+    /// A node that sends a client away must have been cut off, and have answered all that it has begun.
     pub fn check_departure(&self, history: &History) -> Verdict {
+        ensure!(self.may_be_sent_away, Answered, "connection {} was sent away", self.number);
         let is_begun = |it: &&Unanswered| {
             it.read_at.is_some() || !history.exchanges[it.exchange].replies.is_empty()
         };
@@ -197,9 +206,20 @@ impl Client {
         say!(cluster, "m{} replies in exchange {number} {reply:?}", self.machine);
         cluster.trace.absorb((number, place));
         let exchanges = &mut cluster.history.exchanges;
-        if matches!(exchanges[number].statement, Statement::Unordered(_)) && reply.is_transient() {
-            self.has_lost_order = true;
-            self.unanswered.iter().for_each(|it| exchanges[it.exchange].is_unordered = true);
+        if matches!(exchanges[number].statement, Statement::Unordered(false))
+            && reply.is_transient()
+        {
+            // The connection stays as it was, until the next such statement.
+            let is_switch =
+                |exchange: &Exchange| matches!(exchange.statement, Statement::Unordered(_));
+            let later = self.unanswered.iter().skip(1).map(|it| it.exchange);
+            let affected = Vec::from_iter(later.take_while(|&it| !is_switch(&exchanges[it])));
+            self.is_unordered |= self.was_unordered && affected.len() + 1 == self.unanswered.len();
+            affected.into_iter().for_each(|it| exchanges[it].is_unordered |= self.was_unordered);
+        } else if let Statement::Unordered(is_on) = exchanges[number].statement
+            && !reply.is_transient()
+        {
+            self.was_unordered = is_on;
         }
         let exchange = &mut exchanges[number];
         exchange.replies.push(reply.clone());

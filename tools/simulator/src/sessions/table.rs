@@ -11,7 +11,8 @@ use tallyport_connections::{
     spool::MemoryDisk,
 };
 use tallyport_model::{
-    Instant, Timestamp,
+    Instant, ReplicaId, Timestamp, coverage,
+    placement::Topology,
     request::{Request, Ticket},
 };
 use tallyport_node::{Worker, standstill::MAX_SLEEP};
@@ -41,6 +42,10 @@ pub struct Table {
     pub open: BTreeMap<usize, Client>,
     /// The connections that have yet to be accepted, and when each was made.
     listen_queue: Vec<(usize, Pipe, Time)>,
+    /// Whether its budget is so small that a few commands can exceed what no disk would relieve.
+    may_evict: bool,
+    /// How many of its evictions have been matched with a connection that has ended.
+    evictions_seen: u64,
     pub due: Time,
     /// When it last ran, and the wall time then.
     told: Option<(Instant, Option<[i64; 2]>)>,
@@ -49,7 +54,8 @@ pub struct Table {
 impl Table {
     /// Its limits are often so small that a few commands reach them.
     pub fn new(machine: usize, worker: usize, process: &Process, rng: &mut SeededRng) -> Table {
-        let (load, jobs) = ClientLoad::new(1, rng.pick(&[32 << 20, 32 << 20, 64 << 10, 8 << 10]));
+        let budget = rng.pick(&[32 << 20, 32 << 20, 64 << 10, 8 << 10]);
+        let (load, jobs) = ClientLoad::new(1, budget);
         let (load, mut disk) = (Arc::new(load), MemoryDisk::new(jobs));
         disk.room = rng.pick(&[usize::MAX / 2, 0]);
         Table {
@@ -62,6 +68,8 @@ impl Table {
             scratch: vec![0; BUFFER_BYTES],
             open: BTreeMap::new(),
             listen_queue: Vec::new(),
+            may_evict: budget < 1 << 20,
+            evictions_seen: 0,
             due: Time::NEVER,
             told: None,
         }
@@ -104,16 +112,16 @@ impl Table {
         }
         let now = clock.read(cluster.now);
         self.load.set_cut_off(process.threads[0].worker.is_cut_off());
+        self.open.values_mut().for_each(|client| {
+            client.may_be_sent_away |= self.load.is_cut_off() && client.is_cluster_mode()
+        });
         self.clients.note_time(now);
         for (number, socket, made) in self.listen_queue.drain(..) {
-            self.open
-                .get_mut(&number)
-                .expect("it waits for replies")
-                .accept(self.clients.next_key());
+            let client = self.open.get_mut(&number).expect("it waits for replies");
+            client.accept(self.clients.next_key());
             self.load.connections[0].fetch_add(1, Relaxed);
-            // Every other connection goes to the cluster-mode port.
             let (id, is_cluster_mode, waited) =
-                (number as u64, number % 2 == 1, now - clock.read(made));
+                (number as u64, client.is_cluster_mode(), now - clock.read(made));
             self.clients.accept(NewConnection {
                 socket,
                 address: None,
@@ -189,10 +197,15 @@ impl Table {
             }
             client.take_replies(cluster, now, resumed)?;
         }
-        for (_, client) in self.open.extract_if(.., |_, client| client.peer.has_output_ended()) {
+        for (number, client) in self.open.extract_if(.., |_, it| it.peer.has_output_ended()) {
             if let Some(key) = client.key() {
                 client.check_departure(&cluster.history)?;
                 self.clients.note_event(key, |_| true);
+            } else {
+                coverage::reached("connections: a client is closed for want of memory");
+                self.evictions_seen += 1;
+                let is_evicted = self.may_evict && self.evictions_seen <= self.clients.evicted();
+                ensure!(is_evicted, Answered, "m{} hung up on connection {number}", self.machine);
             }
         }
         Ok(())
@@ -222,7 +235,7 @@ impl Host for Recorder<'_> {
         self.now
     }
 
-    fn start(&mut self, call: Call, origin: Origin, _: &Worker, now: Instant) -> Route {
+    fn start(&mut self, call: Call, origin: Origin, worker: &Worker, now: Instant) -> Route {
         let (key, ends) = origin.commands().expect("no simulated client takes a snapshot");
         let client = self.open.values().find(|it| it.key() == Some(key)).expect("it is open");
         let (exchanges, latest) =
@@ -253,7 +266,20 @@ impl Host for Recorder<'_> {
                 self.started.push(Started { ticket: origin.ticket, request, exchanges });
                 Route::Elsewhere
             }
+            Call::Topology => {
+                Route::Answered(Response::Topology(worker.topology(now).map(as_lister)))
+            }
             call => panic!("no simulated command makes {call:?}"),
         }
     }
+}
+
+/// Has a node answer for all keys on its cluster-mode port, so that the model can check every reply.
+fn as_lister(mut topology: Topology) -> Box<Topology> {
+    let (shard, me) = (Topology::LISTING_SHARD, topology.me.id);
+    let assignment =
+        Arc::make_mut(&mut topology.map).groups.get_mut(&shard).expect("it is a shard");
+    Arc::make_mut(assignment).target[0] = ReplicaId::new(me, 0);
+    topology.leaders[usize::from(shard.0)] = me;
+    Box::new(topology)
 }

@@ -201,6 +201,8 @@ fn a_backlog_that_arrives_in_whole_commands_is_refused_for_nine_seconds_and_neve
             resumed.wait(2, 250);
             assert!(!resumed.runs(&write), "{bytes}");
         }
+        assert_eq!(resumed.node.clients.connection_count(), 1);
+        assert!(resumed.runs("TXN id SET other bob\r\n"));
         resumed.wait(2, 250);
         assert!(resumed.runs(&write), "{bytes}");
     }
