@@ -11,9 +11,10 @@
 | When the simulator drives a table | Within a worker's turn, or between turns | Between turns, when a client or an answer comes or the table asks. Requests then enter the worker as all simulated calls do, which keeps the checks unchanged. The cost is that parsing takes no simulated time, and that each table has its own budget of memory. |
 | A pause | One threshold for everything, or one rule | One rule, in `standstill.rs`: a second longer than the worker meant to sleep. That is 1 s within a turn and 2 s between looks at the sockets, as before. |
 
-**What the simulator found** in its first 600 seeds.
+**What the simulator found** in its first 1,800 runs.
 
 - A reply that had taken 2.6 seconds was [withheld for 1.2 more](closing-when-cut-off.md) by a node that was cut off.
+- A burst of refusals filled a socket for an instant, which gave every command behind it two seconds again. Behind a failure, only a stall of 0.1 s does so.
 - A worker spun while a client left its replies untaken and a command that runs alone waited behind its pipeline. The session said that it had a call to make, and could not make it. That was as old as pipelines, and cost only a core.
 
 With reads of a fixed size, a unit test also showed a large command being refused for the spare room in other connections' buffers. That room is now given back first.

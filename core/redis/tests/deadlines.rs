@@ -653,3 +653,17 @@ fn refusals_of_unread_input_keep_their_place_and_leave_no_part_of_a_block_to_run
         assert_eq!(replies_around_refusals(before, refused, after), expected);
     }
 }
+
+#[test]
+fn replies_that_are_untaken_for_only_a_moment_give_no_time_to_those_behind_a_failure() {
+    for (stall, begun) in [(5, 0), (500, 2000)] {
+        let mut harness = Harness::new("WATCH a|WATCH b|");
+        harness.session.limit_output(10);
+        harness.answer(1500, |_| Answer::Unavailable);
+        assert!(harness.poll().is_none());
+        harness.session.written(0);
+        harness.now += stall;
+        harness.take_replies();
+        assert_eq!(harness.answer(0, success), Some(begun));
+    }
+}

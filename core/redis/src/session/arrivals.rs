@@ -49,6 +49,8 @@ pub struct Arrivals {
     /// How many times in a row the oldest command has been served, and when that run began.
     run: usize,
     run_began: Instant,
+    /// When it was last polled with no replies left untaken.
+    unstalled_at: Instant,
     depth: Depth,
     /// How many times it has been served since the last failure, or since the node last caught up.
     successes: usize,
@@ -133,9 +135,19 @@ impl Arrivals {
         read_at.max(self.floor)
     }
 
-    /// The client has left its replies untaken until now, which is no fault of its commands.
-    pub fn restart(&mut self, now: Instant) {
-        self.floor = now;
+    /// Takes the time of a poll, and whether the client has left its replies untaken since the last.
+    /// That is no fault of its commands. But a burst of refusals fills any socket for a moment, and the
+    /// waits behind a failure would add up if that gave them their time again.
+    pub fn note_poll(&mut self, is_client_stalled: bool, now: Instant) {
+        if !is_client_stalled {
+            self.unstalled_at = now;
+            return;
+        }
+        let (stall, is_failing) =
+            (now - self.unstalled_at, self.has_failed && self.successes < PROMPT_RUN);
+        if stall >= MOMENT || !stall.is_zero() && !is_failing {
+            self.floor = now;
+        }
     }
 
     pub fn note_depth(&mut self, depth: Depth) {

@@ -85,11 +85,14 @@ impl Session {
             let is_all_seen = self.needs_input() && self.client.awaited.is_none();
             self.arrivals.note_served(count, is_far_ahead, is_all_seen, now);
         }
+        self.arrivals.note_poll(self.is_client_stalled, now);
         if self.is_client_stalled {
-            self.arrivals.restart(now);
             self.overload.excuse();
             self.is_time_fresh = false;
             self.is_client_stalled = self.is_output_full();
+            if !self.is_client_stalled {
+                self.arrivals.note_poll(false, now);
+            }
         }
     }
 
