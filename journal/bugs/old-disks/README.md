@@ -12,7 +12,6 @@
 | [crossed-sole-voters](crossed-sole-voters.md) | After a power cut in a growing cluster, the simulator's operator left two sole voters waiting for good, and `status` blamed a missing replica although none was missing. |
 | [damaged-witness](damaged-witness.md) | A replica that had stopped as damaged was deleted with the commits that a fork had left out, and those are now set aside, and the replica is kept as diverged. |
 | [demoted-witness](demoted-witness.md) | A witness that was demoted stopped counting although its successor had not answered as a voter, so an old disk could elect an old log, and a witness now counts for any disk that has missed its change of voters. |
-| [failed-reclaim](failed-reclaim.md) | If the compaction that followed a deletion on a full disk found no space, it was not tried again, and it now stays owed until it succeeds. |
 | [forgotten-fork](forgotten-fork.md) | A group forgot all but its last 32 forks, so a witness that stayed away for longer kept nothing, and the oldest fork that is remembered now stands for the earlier ones too. |
 | [fork-from-older-copy](fork-from-older-copy.md) | Forks were ordered by their places in the log, so a lost map that knew of an earlier `trust-disk` could still delete writes that were acknowledged after a later one, and they are now ordered by term. |
 | [joint-change-ends-unaware](joint-change-ends-unaware.md) | A voter that had witnessed no claim could end a joint change without recording the clone's number, and then elect an old log with the original, so the numbers now go with all news of a commit, and are recorded first. |
@@ -32,7 +31,7 @@
 | [originals-return](originals-return.md) | Two nodes that had moved to new directories missed acknowledged keys when they were started on the old ones, so a directory that runs as a node now marks that node's other directories on the machine as rolled back. |
 | [outrun-claim](outrun-claim.md) | Each of two rebooted replicas heard of the other's claim from the third before the claim arrived, and refused it as taken, so their shard never served, and the news now says whose claim it was. |
 | [paused-original](paused-original.md) | An original that was only paused wrote over the file that said it was rolled back, so its copy now replaces that file with a new one. |
-| [planned-reboot](planned-reboot.md) | This bug is open: the shard waits for `trust-disk`, because every way to end the wait either admits an old disk that is refused today or makes an ordinary restart wait instead. |
+| [planned-reboot](planned-reboot.md) | A planned reboot beside a dead node serves on [a seal](../../decisions/seals.md), from five nodes up or after SIGUSR1, and the bug stays open only for a bare SIGTERM in a smaller cluster. |
 | [power-cut-bad-disk](power-cut-bad-disk.md) | This bug is open: the two sound nodes wait for `trust-disk`, because they cannot be told from a pair in which one disk is old. |
 | [power-cut-new-address](power-cut-new-address.md) | This bug is open, and is the price of a worse one's fix: if every node reboots and one comes back at a new peer address, its shards wait for `trust-disk`. |
 | [power-cut-new-fingerprint](power-cut-new-fingerprint.md) | This bug is open, and is the price of a worse one's fix: if machines draw a new ID at each boot, or their file system numbers its inodes anew at each mount and has no times of birth, every reboot counts as a move. |
@@ -47,13 +46,14 @@
 | [snapshot-hides-witness](snapshot-hides-witness.md) | An old disk that had taken a snapshot's membership but not yet its rows stopped counting a demoted witness and could elect an old log, so it now compares witnesses with the voters that its own log has reached. |
 | [sole-heir-crashes](sole-heir-crashes.md) | This bug is open: if a shard's only replica is being moved, and the new node's process crashes after it has caught up and before it has recorded its evidence, the shard waits for `trust-disk` although both nodes run and both disks are sound. |
 | [sole-voter-in-change](sole-voter-in-change.md) | An old disk of a voter that could commit alone was believed during a joint change, and lost commits, so it now waits as any only voter does. |
+| [staggered-volumes](staggered-volumes.md) | Volumes that were copied at different moments started as a healthy cluster with parts of transactions, so a copied cluster now starts by itself only if its disks show that they form one cut. |
 | [trusted-after-move](trusted-after-move.md) | If a shard had moved in the history that its trusted disks lacked, that history could go on, and the trusted disks were then deleted as leftovers, so a replica whose fork its group never saw now stops as diverged. |
 | [trusted-newcomer](trusted-newcomer.md) | With `--prefer-availability`, or after `trust-disk`, a new replica that had waited half a second to be added deposed its shard's leader, and requests got `UNKNOWN` with no fault. |
 | [trusted-twice](trusted-twice.md) | One copy that was trusted twice could give two histories the same term, so each now has a random name, and a node from the other stops and keeps its files. |
 | [two-majorities](two-majorities.md) | After `trust-disk` on old copies, the shard's present replicas could serve it again without the later writes, so the command now fences them first, and nodes that nobody can tell are another cluster. |
 | [two-of-five-wait](two-of-five-wait.md) | Among five voters, one that had moved and one that had rebooted each waited for ever for a credible answer from the other, so beyond a leader's majority any grant now counts. |
 | [two-old-disks-of-nine](two-old-disks-of-nine.md) | Two disks that went back to snapshots and rebooted vouched for each other in a cluster of any size, so from five nodes up a replica now waits until the shard map has recorded its node's run. |
-| [two-voters-leftovers](two-voters-leftovers.md) | In a group of two voters, the leftovers of two moves vouched for each other, so a superseded disk now waits there, but two clones that each meet the other's original are still open. |
+| [two-voters-leftovers](two-voters-leftovers.md) | In a group of two voters, the leftovers of two moves vouched for each other, and so did each of two clones and the other's original, so a disk that is superseded or has moved now waits there. |
 | [unaware-witness](unaware-witness.md) | A rebooted disk from an earlier incarnation was believed until it had asked its own questions, so a second old disk could take part on its word, and a request now tells the witness its latest incarnation. |
 | [unrecorded-trust](unrecorded-trust.md) | A trusted replica spoke under its new incarnation before it had recorded it, so after a crash it took that number for another copy's, and its messages now wait for the record. |
 | [unusable-witness](unusable-witness.md) | If the only node with writes that a trusted disk lacked returned with unusable files, they were deleted from the quarantine, so files are now compared with the forks first, and are set aside unless that clears them. |

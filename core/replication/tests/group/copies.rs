@@ -174,6 +174,22 @@ fn two_rebooted_replicas_take_part_although_the_link_between_them_is_slow() {
 }
 
 #[test]
+fn a_member_that_witnessed_no_claim_is_told_the_incarnation() {
+    let mut harness = Harness::new();
+    harness.isolate(3);
+    harness.set_target(&[0, 1, 2, 3], None);
+    harness.write(5);
+    harness.reboot(2);
+    harness.within(5000, |harness| harness.report(2).verified);
+    harness.run(500);
+    harness.cuts.retain(|&link| link != (2, 3) && link != (3, 2));
+    harness.within(2000, |harness| {
+        let record = harness.nodes[3].disk.record.as_ref();
+        record.is_some_and(|it| it.verification.known.0.contains_key(&replica(2)))
+    });
+}
+
+#[test]
 fn a_crash_just_after_a_trust_does_not_make_a_sound_disk_look_old() {
     let mut harness = Harness::new();
     harness.write(5);
@@ -1271,14 +1287,12 @@ fn the_originals_of_the_only_two_voters_make_no_majority_after_both_have_moved_i
         let mut harness = with_two_voters();
         let originals = [0, 1].map(|node| {
             let left_behind = original(&mut harness, node);
-            start_elsewhere(&mut harness, node);
-            harness.within(3000, |harness| harness.report(node).verified);
+            move_node(&mut harness, node);
             (node, left_behind)
         });
         harness.write(5);
         harness.lose_messages();
         for (node, left_behind) in originals {
-            harness.sites[node] = harness.sites[2];
             start_original(&mut harness, node, left_behind);
         }
         if has_rebooted {
@@ -1303,27 +1317,25 @@ fn one_of_two_voters_that_was_only_rolled_back_still_catches_up_by_itself() {
     harness.within(5000, |harness| harness.is_settled() && harness.report(1).verified);
 }
 
-/// An expected failure: journal/bugs/old-disks/two-voters-leftovers.md says why.
 #[test]
-#[should_panic(expected = "a stale leader")]
 fn clones_of_the_only_two_voters_make_no_second_majority_with_each_others_originals() {
     let mut harness = with_two_voters();
     harness.write(5);
     harness.run(200);
     let first = clone_elsewhere(&mut harness, 0);
     let copy = harness.nodes[1].disk.clone();
-    harness.within(3000, |harness| harness.report(0).verified);
-    harness.write(5);
+    harness.run(3000);
+    assert_eq!(harness.group(0).participation(), Participation::Waiting);
 
     harness.lose_messages();
     harness.nodes[0] = first;
     harness.nodes[1].disk = copy;
     start_elsewhere(&mut harness, 1);
-    harness.confirm(0);
-    harness.run(1000);
+    harness.run(3000);
+    assert_eq!(harness.group(1).participation(), Participation::Waiting);
 }
 
-/// An expected failure, for the same reason.
+/// An expected failure: journal/bugs/old-disks/two-voters-leftovers.md says why.
 #[test]
 #[should_panic(expected = "not within 5000 ms")]
 fn one_of_two_voters_catches_up_by_itself_on_a_disk_from_before_its_last_reboot() {
@@ -1670,4 +1682,26 @@ fn a_voter_that_is_about_to_be_the_only_one_serves_again_after_a_reboot() {
     harness.reboot(0);
     harness.cuts.clear();
     harness.within(5000, |harness| harness.is_settled());
+}
+
+#[test]
+fn a_ticket_ends_the_wait_of_a_replica_that_has_rebooted_but_not_of_one_that_has_moved() {
+    for has_moved in [false, true] {
+        let mut harness = Harness::new();
+        harness.write(5);
+        harness.run(200);
+        harness.kill(0);
+        let evidence = harness.group(1).evidence().id;
+        if has_moved {
+            start_elsewhere(&mut harness, 1)
+        } else {
+            harness.reboot(1)
+        }
+        harness.group(1).honour_ticket(evidence ^ 1);
+        harness.run(2000);
+        assert!(harness.report(1).silent);
+        harness.group(1).honour_ticket(evidence);
+        harness.run(2000);
+        assert_eq!(harness.report(1).silent, has_moved);
+    }
 }
