@@ -25,7 +25,7 @@ redis-py and go-redis send a whole pipeline again if its connection ends. ioredi
 | Some seconds after the last write that may have committed | Argued. A pipeline of 256 MB takes 20 seconds to arrive at 100 Mbit/s. |
 | After a second in which nothing has arrived | **Chosen.** A caller that retries every 50 ms is never that quiet, so the last byte of its reply is withheld. A shared connection ends after any command instead. |
 
-That second was at first counted from when the node found itself cut off. The simulator then showed a reply that had taken 2.6 seconds being withheld for 1.2 more, so it is counted from the last input.
+That second was at first counted from when the node found itself cut off. The simulator then showed a reply that had taken 2.6 seconds being withheld for 1.2 more, so it is counted from the last input. That alone ended idle connections at once, and `block_behind_moved` failed, since its block then went to a frozen node. So no quiet connection ends in the first second either.
 
 A pipeline that the network interrupts for over a second, at the end of a command and just then, cannot be told from two. Its client's resend is a second write, as after any lost connection.
 

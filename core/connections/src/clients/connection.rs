@@ -173,7 +173,11 @@ impl<S: Stream> Connection<S> {
         let silence =
             if self.wire.socket.has_input() { Duration::ZERO } else { now - self.read_at };
         self.ended = !self.wire.has_spooled_input() && departure.may_end(silence, &self.session);
-        if self.ended || self.is_backed_up { 0 } else { departure.withheld_bytes(&self.session) }
+        if self.ended || self.is_backed_up {
+            0
+        } else {
+            departure.withheld_bytes(silence, &self.session)
+        }
     }
 
     /// Ends a connection that is owed nothing more. Says whether it can be closed yet.

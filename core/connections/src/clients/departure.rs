@@ -15,30 +15,35 @@ use tallyport_redis::Session;
 
 /// No pipeline pauses for this long between two commands, unless the network has failed it.
 const QUIET: Duration = Duration::from_secs(1);
+/// Nor does a quiet connection end before so many looks, which span a second, so a short cut ends none.
+const GRACE_LOOKS: u8 = 5;
 /// A client that has been sent the end has so many looks in which to close its own side.
 const DRAINING_LOOKS: u8 = 8;
 
 #[derive(Default)]
 pub(super) struct Departure {
+    looks: u8,
     /// How many looks there have been since the end of the output was sent, if it has been.
     draining_looks: Option<u8>,
 }
 
 impl Departure {
     pub fn note_look(&mut self) {
+        self.looks = self.looks.saturating_add(1);
         self.draining_looks = self.draining_looks.map(|looks| looks.saturating_add(1));
     }
 
-    /// Whether the node may stop reading here, when nothing has arrived for so long. That may have begun
-    /// before the node was cut off, so no reply is withheld for longer after its command was read.
+    /// Whether the node may stop reading here, when nothing has arrived for so long.
     pub fn may_end(&self, silence: Duration, session: &Session) -> bool {
-        let is_quiet = silence >= QUIET;
+        let is_quiet = silence >= QUIET && self.looks >= GRACE_LOOKS;
         session.can_be_left() && (is_quiet || session.is_shared())
     }
 
-    /// How much of its output to keep from the client, so that it falls quiet.
-    pub fn withheld_bytes(&self, session: &Session) -> usize {
-        usize::from(session.can_be_left() && !session.is_waiting() && !session.is_closing())
+    /// How much of its output to keep from the client, so that it falls quiet. The silence may have begun
+    /// before the node was cut off, so a reply that has taken long is not withheld besides.
+    pub fn withheld_bytes(&self, silence: Duration, session: &Session) -> usize {
+        let is_answered = !session.is_waiting() && !session.is_closing();
+        usize::from(silence < QUIET && is_answered && session.can_be_left())
     }
 
     pub fn begin_draining(&mut self) {
