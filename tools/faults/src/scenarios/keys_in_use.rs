@@ -1,4 +1,4 @@
-//! Two nodes die in the middle of many transactions, and take the majority from some shards. The keys
+//! Some nodes die in the middle of many transactions, and take the majority from some shards. The keys
 //! that those transactions were using on the other shards must be free again in time.
 //!
 //! Each transaction has keys of its own, so a key that stays locked names its culprit. The network is
@@ -24,9 +24,9 @@ const DELAY: Duration = Duration::from_millis(20);
 const SENDING: Duration = Duration::from_millis(600);
 const PROBING: Duration = Duration::from_secs(1);
 
-pub fn execute(testbed: &mut Testbed) -> Result<()> {
+pub fn execute(testbed: &mut Testbed, deaths: usize) -> Result<()> {
     testbed.leaders()?;
-    let (victims, lost) = choose(testbed)?;
+    let (victims, lost) = choose(testbed, deaths)?;
     let guilds = (testbed.fresh_guilds(TRANSACTIONS)..).take(TRANSACTIONS);
     let payments = guilds.map(|guild| {
         let mut lanes = all_lanes();

@@ -1,8 +1,8 @@
-//! Two nodes die, which takes the majority from some shards.
+//! Some nodes die, which takes the majority from some shards. Three take it from the shard map's group too.
 
 use std::{thread::sleep, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 
 use crate::{
@@ -16,9 +16,12 @@ const DOOMED: usize = 3000;
 const MEDDLING: Duration = Duration::from_secs(3);
 const PROBES: usize = 50;
 
-pub fn execute(testbed: &mut Testbed) -> Result<()> {
+/// So many nodes are a majority of the shard map's group.
+pub const MOST_OF_MAP: usize = 3;
+
+pub fn execute(testbed: &mut Testbed, deaths: usize) -> Result<()> {
     testbed.start_load();
-    let (victims, lost) = choose(testbed)?;
+    let (victims, lost) = choose(testbed, deaths)?;
     let healthy: Vec<_> = all_lanes().into_iter().filter(|lane| !lost.contains(lane)).collect();
     let killed = testbed.note(format!("kill -9 nodes {victims:?}: shards {lost:?} are lost"));
     testbed.cluster.stop(&victims, Signal::KILL)?;
@@ -67,28 +70,33 @@ pub fn execute(testbed: &mut Testbed) -> Result<()> {
         testbed.verdict.expect(Promise::MinorityRefuses, refused, || format!("{it:?}"));
     }
 
-    let restarted = testbed.note(format!("restart node {}", victims[0]));
-    testbed.cluster.start(victims[0])?;
+    let (last, others) = (victims[deaths - 1], &victims[..deaths - 1]);
+    let restarted = testbed.note(format!("restart nodes {others:?}"));
+    others.iter().try_for_each(|&node| testbed.cluster.start(node))?;
     testbed.expect_service(&all_lanes(), &up, restarted);
-    testbed.cluster.start(victims[1])
+    testbed.cluster.start(last)
 }
 
 fn longest(tries: &[Try]) -> Duration {
     tries.iter().map(|it| it.ended - it.sent).max().unwrap_or_default()
 }
 
-/// Two of the map's replicas that also share shards, and those shards.
-pub fn choose(testbed: &Testbed) -> Result<([usize; 2], Vec<u32>)> {
+/// So many of the map's replicas, and the shards whose majority they hold.
+pub fn choose(testbed: &Testbed, count: usize) -> Result<(Vec<usize>, Vec<u32>)> {
     let cluster = &testbed.cluster;
     let map = cluster.numbers(&cluster.status(0).context("no status")?.map.replicas);
+    ensure!(map.len() / 2 + 1 == MOST_OF_MAP, "the shard map's group is {map:?}");
     let homes: Vec<_> =
         all_lanes().into_iter().map(|lane| Ok(cluster.locate(lane)?.1)).collect::<Result<_>>()?;
-    let pairs = (0..map.len()).map(|at| [map[at], map[(at + 1) % map.len()]]);
-    let mut losses = pairs.map(|pair| {
-        let is_lost = |lane: &u32| pair.iter().all(|node| homes[*lane as usize].contains(node));
-        (pair, all_lanes().into_iter().filter(is_lost).collect::<Vec<_>>())
+    let mut losses = (0..map.len()).map(|at| {
+        let victims = Vec::from_iter(map.iter().copied().cycle().skip(at).take(count));
+        let is_lost = |lane: &u32| {
+            victims.iter().filter(|node| homes[*lane as usize].contains(node)).count() >= 2
+        };
+        let lost = Vec::from_iter(all_lanes().into_iter().filter(is_lost));
+        (victims, lost)
     });
     losses
         .find(|(_, lost)| (1..homes.len() - 1).contains(&lost.len()))
-        .context("no pair of nodes will do")
+        .context("no set of nodes will do")
 }
