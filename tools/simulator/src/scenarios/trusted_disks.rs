@@ -1,6 +1,6 @@
 //! `tallyport trust-disk`, and what becomes of the nodes and the disks that took no part in it.
 
-use std::{slice, sync::Arc};
+use std::{slice, sync::Arc, time::Duration};
 
 use tallyport_model::{
     Blob, GroupId, NodeId,
@@ -13,7 +13,7 @@ use tallyport_model::{
 
 use super::{cluster, cluster_with};
 use crate::{
-    disk::Contents,
+    disk::{Contents, Lane},
     fault_kinds::Fault,
     faults::{
         disk_copies::trust_request,
@@ -132,12 +132,25 @@ fn is_present(run: &mut Run, machine: usize, key: &Blob) -> Option<bool> {
     }
 }
 
+/// Looks more often than a message travels. [`Run::pass_until`] may not look for many seconds.
+fn stop_as_soon_as(run: &mut Run, has_come: impl Fn(&Run) -> bool) {
+    let end = run.cluster.now + seconds(10);
+    while !has_come(run) {
+        assert!(run.cluster.now < end, "the moment never came");
+        run.pass(Duration::from_micros(20)).unwrap();
+    }
+}
+
 /// Of three machines, 0 is down and 1 has rebooted, so that it waits.
 fn waiting_beside_a_dead_node() -> Run {
+    waiting_beside(0, 1)
+}
+
+fn waiting_beside(absent: usize, rebooted: usize) -> Run {
     let mut run = cluster(3);
     run.pass(seconds(5)).unwrap();
-    run.cluster.crash(0);
-    reboot(&mut run, 1);
+    run.cluster.crash(absent);
+    reboot(&mut run, rebooted);
     run.pass(seconds(3)).unwrap();
     run
 }
@@ -146,6 +159,20 @@ fn waiting_beside_a_dead_node() -> Run {
 fn a_lost_write_is_set_aside_by_the_fenced_node_which_then_rejoins() {
     for trims in [false, true] {
         trust_a_disk(3, true, trims).check_kept();
+    }
+}
+
+#[test]
+fn a_lost_write_is_set_aside_although_the_fenced_node_has_a_slow_log_and_crashes() {
+    for tenths in (5..60).step_by(5) {
+        let mut loss = trust_a_disk(3, true, true);
+        let Loss { run, witness, .. } = &mut loss;
+        run.cluster.start(*witness);
+        let until = run.cluster.now + millis(100 * tenths);
+        run.cluster.machines[*witness].disk.slow_down(Lane::Log, seconds(1), until);
+        run.pass(millis(100 * tenths - 1)).unwrap();
+        run.cluster.crash(*witness);
+        loss.check_kept();
     }
 }
 
@@ -186,29 +213,42 @@ fn the_right_disk_of_a_node_that_was_trusted_on_an_old_one_keeps_the_lost_write(
     }
 }
 
+/// From now on the third node hears only the one that was absent. No write may be lost for that.
+fn check_return_of_absent_node(mut run: Run, [absent, trusted, third]: [usize; 3], moment: &str) {
+    run.cut(seconds(12), |from, to| (from == trusted) != (to == trusted));
+    run.cluster.start(absent);
+    run.pass(seconds(3)).unwrap();
+    let keys = [trusted, third].map(|machine| (machine, run.unused_key(SHARD)));
+    let written: Vec<_> =
+        keys.iter().filter(|(via, key)| is_committed(&mut run, *via, key)).collect();
+    run.pass(seconds(12)).unwrap();
+    run.has_lost_disk = true;
+    run.recover().unwrap();
+    for (_, key) in written {
+        assert_eq!(is_present(&mut run, third, key), Some(true), "{moment}");
+    }
+}
+
 #[test]
 fn an_absent_node_that_returns_at_any_moment_makes_no_majority_beside_the_trusted_disk() {
-    for tenths in 15..45 {
+    for tenths in 0..45 {
         let mut run = waiting_beside_a_dead_node();
         run.ask(1, trust_request()).unwrap();
         run.pass(millis(100 * tenths)).unwrap();
-        // From now on the third node hears only the one that was absent.
-        run.cut(seconds(12), |from, to| (from == 1) != (to == 1));
-        run.cluster.start(0);
-        run.pass(seconds(3)).unwrap();
-        let keys = [1, 2].map(|machine| (machine, run.unused_key(SHARD)));
-        let written: Vec<_> =
-            keys.iter().filter(|(via, key)| is_committed(&mut run, *via, key)).collect();
-        run.pass(seconds(12)).unwrap();
-        run.has_lost_disk = true;
-        run.recover().unwrap();
-        for (_, key) in written {
-            assert_eq!(
-                is_present(&mut run, 2, key),
-                Some(true),
-                "after {tenths} tenths of a second"
-            );
-        }
+        check_return_of_absent_node(run, [0, 1, 2], &format!("after {tenths} tenths of a second"));
+    }
+}
+
+#[test]
+fn nor_does_one_that_returns_when_only_the_founder_has_the_new_map() {
+    // Either survivor may be the founder, by its name.
+    for roles @ [absent, trusted, _] in [[0, 1, 2], [0, 2, 1]] {
+        let mut run = waiting_beside(absent, trusted);
+        run.ask(trusted, trust_request()).unwrap();
+        stop_as_soon_as(&mut run, |run| {
+            run.cluster.map.as_ref().unwrap().groups[&SHARD].rebuild.is_some()
+        });
+        check_return_of_absent_node(run, roles, &format!("with m{trusted} trusted"));
     }
 }
 
@@ -220,7 +260,7 @@ fn a_fence_outlasts_a_restart_though_the_command_got_no_further() {
         let map = run.cluster.machines[2].process.as_ref().and_then(|it| it.map.as_ref());
         map.is_some_and(|map| map.with_role(Role::Fenced).count() == 1)
     };
-    run.pass_until(seconds(10), has_fenced).unwrap();
+    stop_as_soon_as(&mut run, has_fenced);
     [1, 2].into_iter().for_each(|machine| run.cluster.crash(machine));
     [0, 2].into_iter().for_each(|machine| run.cluster.start(machine));
     run.pass(seconds(3)).unwrap();
