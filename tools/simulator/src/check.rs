@@ -66,6 +66,7 @@ pub fn check(history: &History) -> Verdict {
             replay.events.push(Event { at, is_snapshot: true, call: number, answered, accesses });
         }
     }
+    replay.check_later_expiries()?;
     replay.check_pipeline_order()?;
     replay.check_feed()?;
     history.restored_states.iter().try_for_each(|state| replay.check_restored(state))?;
@@ -257,14 +258,7 @@ impl<'a> Replay<'a> {
         match (answer, &call.request) {
             _ if is_refused_as_large(call) => Ok(()),
             (Answer::Snapshot { at, outputs }, Request::Read(steps)) => {
-                let keys = self.keys_of(call);
-                let verdicts = self.moments(&keys, *at).into_iter().map(|moment| {
-                    self.check_snapshot(number, steps, moment, outputs)?;
-                    self.check_expire_together(number, &keys, moment)
-                });
-                verdicts
-                    .reduce(|first, next| first.or_else(|broken| next.or(Err(broken))))
-                    .expect("there is a moment")?;
+                self.moment_of_read(number, steps, *at, outputs)?;
                 self.check_keyspace_recency(number, *at)?;
                 self.check_recency(number, steps.iter(), *at)
             }

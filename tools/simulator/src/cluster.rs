@@ -98,6 +98,8 @@ pub struct Cluster {
     pub expects_divergence: bool,
     /// One copy of a disk has been trusted twice, so maps from two histories may meet.
     pub has_two_histories: bool,
+    /// An operator has run `trust-disk`. Unless nodes prefer availability, none may be fenced before that.
+    has_been_trusted: bool,
     worst_wall_error: Duration,
     /// When each process ended, on which machine, and what its wall clock showed then. Others go by that
     /// for a while.
@@ -151,6 +153,7 @@ impl Cluster {
             furthest_rows: BTreeMap::new(),
             expects_divergence: false,
             has_two_histories: false,
+            has_been_trusted: false,
             worst_wall_error: Duration::ZERO,
             stopped_clocks: Vec::new(),
             next_wall_fault: 0,
@@ -425,6 +428,7 @@ impl Cluster {
 
     pub fn admin(&mut self, index: usize, request: AdminRequest) -> Ticket {
         say!(self, "m{index} admin {request:?}");
+        self.has_been_trusted |= matches!(request, AdminRequest::TrustDisk { .. });
         self.serial += 1;
         let ticket = Ticket(u64::MAX - self.serial);
         self.post(index, 0, Input::Admin(ticket, request));
@@ -714,6 +718,9 @@ impl Cluster {
         let is_spoiled = machine.disk_spoiled;
         let gives_up = matches!(stop, Stop::OldDisk(_) | Stop::Damaged(_) | Stop::Replaceable(_));
         ensure!(!gives_up || is_spoiled, Durable, "m{index}, with a good disk: {stop:?}");
+        let may_fence = self.has_been_trusted || self.setup.tuning.placement.prefer_availability;
+        let is_fenced = matches!(stop, Stop::Fenced(_));
+        ensure!(!is_fenced || may_fence, Durable, "m{index} is fenced on nobody's word");
         // No fault makes bytes that are intact and senseless, or moves a whole cluster.
         let is_impossible = matches!(stop, Stop::Foreign(_) | Stop::Separated | Stop::Diverged(_))
             || stop == Stop::OtherHistory && !self.has_two_histories

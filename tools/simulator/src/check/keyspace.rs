@@ -6,15 +6,16 @@
 use std::collections::BTreeSet;
 
 use tallyport_model::{
-    Blob, Timestamp,
-    step::{KeyspaceOp, Op, Step, UnixMillis},
+    Blob, HashMap, Timestamp,
+    request::{Answer, Request},
+    step::{KeyspaceOp, Op, Output, Step, UnixMillis},
 };
 
-use super::{Replay, sequential::Value, timeline::Version};
+use super::{Replay, is_refused_as_large, sequential::Value, timeline::Version};
 use crate::{
     history::Call,
-    promise::{Verdict, ensure},
-    rng::{millis_of, wall_time},
+    promise::{Verdict, Violation, ensure},
+    rng::{Time, millis_of, wall_time},
     statement::Statement,
 };
 
@@ -54,7 +55,7 @@ impl<'a> Replay<'a> {
     pub(super) fn seen(&self, key: &Blob, moment: Moment) -> (&Value, Option<UnixMillis>) {
         let Some(timeline) = self.keys.get(key) else { return (&Value::Missing, None) };
         let (all, later) = (timeline.later_than(Timestamp(0)), timeline.later_than(moment.at));
-        let is_expiry = |version: &Version| self.calls[version.call].expiry.is_some();
+        let is_expiry = |version| self.is_expiry(version);
         let value = timeline.value_at(moment.at);
         match &all[..all.len() - later.len()] {
             [.., before, last] if is_expiry(last) => (value, before.value.expires()),
@@ -75,6 +76,81 @@ impl<'a> Replay<'a> {
         let times = times.filter(|_| !is_lone).map(|key| self.seen(key, latest).1);
         let times: BTreeSet<_> = times.chain([None]).collect();
         times.into_iter().map(|expired_through| Moment { at, expired_through }).collect()
+    }
+
+    /// The earliest of those snapshots that explains what a read returned.
+    pub(super) fn moment_of_read(
+        &self,
+        number: usize,
+        steps: &[Step],
+        at: Timestamp,
+        outputs: &[Output],
+    ) -> Result<Moment, Violation> {
+        let keys = self.keys_of(&self.calls[number]);
+        let verdicts = self.moments(&keys, at).into_iter().map(|moment| {
+            self.check_snapshot(number, steps, moment, outputs)?;
+            self.check_expire_together(number, &keys, moment).map(|()| moment)
+        });
+        verdicts
+            .reduce(|first, next| first.or_else(|broken| next.or(Err(broken))))
+            .expect("there is a moment")
+    }
+
+    /// An expiry that a read has seen ahead of its timestamp has begun by the time of the answer, and no read
+    /// that is sent after that misses it.
+    pub(super) fn check_later_expiries(&self) -> Verdict {
+        let calls = self.calls.iter().enumerate().skip(self.history.judged);
+        let reads = calls.filter_map(|(number, call)| match (&call.request, &call.heard) {
+            (Request::Read(steps), Some((heard, Answer::Snapshot { at, outputs }))) => {
+                (!is_refused_as_large(call)).then_some((number, steps, *heard, *at, outputs))
+            }
+            _ => None,
+        });
+        let mut seen: HashMap<&Blob, Vec<(Time, Timestamp)>> = HashMap::default();
+        for (number, steps, heard, at, outputs) in reads.clone() {
+            crate::campaign::heartbeat();
+            if steps.iter().all(|step| self.next_expiry(&step.key, at).is_none()) {
+                continue;
+            }
+            let moment = self.moment_of_read(number, steps, at, outputs)?;
+            for Step { key, .. } in steps {
+                if let Some(expiry) = self.check_expiry_has_begun(number, key, moment)? {
+                    seen.entry(key).or_default().push((heard, expiry));
+                }
+            }
+        }
+        for (number, steps, _, at, _) in reads {
+            let is_missed = |&(heard, expiry): &_| heard < self.calls[number].sent && at < expiry;
+            let back = steps
+                .iter()
+                .find(|it| seen.get(&it.key).is_some_and(|it| it.iter().any(is_missed)));
+            ensure!(back.is_none(), FreshReads, "call {number} missed the expiry for {back:?}");
+        }
+        Ok(())
+    }
+
+    /// If a snapshot includes a later expiry of this key, that had begun when the call was answered. Returns
+    /// its timestamp.
+    pub(super) fn check_expiry_has_begun(
+        &self,
+        number: usize,
+        key: &Blob,
+        moment: Moment,
+    ) -> Result<Option<Timestamp>, Violation> {
+        let heard = self.calls[number].heard.as_ref().map_or(Time::NEVER, |(heard, _)| *heard);
+        let is_gone = *self.seen(key, moment).0 == Value::Missing;
+        let expiry = self.next_expiry(key, moment.at).filter(|_| is_gone);
+        let has_begun = expiry.is_none_or(|it| it.sent <= heard);
+        ensure!(has_begun, Durable, "call {number} saw {key:?} expire too soon");
+        Ok(expiry.map(|it| it.at))
+    }
+
+    fn next_expiry(&self, key: &Blob, at: Timestamp) -> Option<&Version> {
+        self.keys[key].later_than(at).first().filter(|it| self.is_expiry(it))
+    }
+
+    fn is_expiry(&self, version: &Version) -> bool {
+        self.calls[version.call].expiry.is_some()
     }
 
     /// None of these keys may be there if another with the same time has gone. If most clocks were fast for a

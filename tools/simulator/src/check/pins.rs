@@ -63,6 +63,9 @@ impl Replay<'_> {
             let missed = timeline.missed(None, pin.at, self.calls[number].sent);
             ensure!(missed.is_none(), FreshReads, "call {number} got {pin:?}, below {missed:?}");
         }
+        for key in self.keys.keys() {
+            self.check_expiry_has_begun(number, key, moment_of(pin))?;
+        }
         self.check_expire_together(number, &self.keys.keys().copied().collect(), moment_of(pin))
     }
 

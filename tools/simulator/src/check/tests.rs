@@ -4,7 +4,7 @@ use tallyport_model::{
     GroupId, Slot,
     protocol::{Attempt, Decide, ToShard, TxnMeta},
     request::IdempotencyKey,
-    step::Test,
+    step::{Lifetime, Test},
 };
 
 use super::*;
@@ -156,6 +156,36 @@ fn a_dropped_part_that_was_read_or_acknowledged() {
         story.tell(Request::MergedWrite { steps, tied: Default::default() }, Some(20), answer);
         story.history.saw_drop(Attempt { start_ts: Timestamp(20), incarnation: 1 }, GroupId(0));
         assert_eq!(story.tell(look(), None, saw(30, stock)).breaks(), broken);
+    }
+}
+
+/// A key whose time is 5 expires at timestamp 40, and that begins at `began`. One read at timestamp 30 finds it
+/// gone, beside the stock, and a later one may find it there.
+#[test]
+fn an_expiry_that_is_read_too_soon_or_is_then_missed() {
+    for (began, is_back, broken) in [
+        (4, false, None),
+        (50, false, Some(Promise::Durable)),
+        (4, true, Some(Promise::FreshReads)),
+    ] {
+        let (mut story, key) = (Story::new(), Blob::from("lease"));
+        let edit =
+            WriteOp::Store { value: 1.into(), if_exists: None, lifetime: Lifetime::Until(5) };
+        let steps = vec![step(&key, Op::WriteOp { field: None, edit: edit.into() })];
+        story.tell(Request::Write { steps, idempotency_key: None }, Some(20), committed(None));
+        let attempt = story.history.saw_expiry(&key, Timestamp(40), 6, Time(began));
+        story.history.saw_commit(attempt, Timestamp(40), Time(60));
+        for lease in [Output::Nil].into_iter().chain(is_back.then(|| Output::String(1.into()))) {
+            let steps =
+                [key.clone(), "stock".into()].map(|it| answered(&it, Op::Get { field: None }));
+            let outputs = vec![lease, Output::String(1.into())];
+            story.tell(
+                Request::Read(steps.into()),
+                None,
+                Answer::Snapshot { at: Timestamp(30), outputs },
+            );
+        }
+        assert_eq!(story.breaks(), broken);
     }
 }
 
