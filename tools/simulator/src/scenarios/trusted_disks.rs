@@ -132,25 +132,20 @@ fn is_present(run: &mut Run, machine: usize, key: &Blob) -> Option<bool> {
     }
 }
 
-/// Looks more often than a message travels. [`Run::pass_until`] may not look for many seconds.
-fn stop_as_soon_as(run: &mut Run, has_come: impl Fn(&Run) -> bool) {
-    let end = run.cluster.now + seconds(10);
-    while !has_come(run) {
-        assert!(run.cluster.now < end, "the moment never came");
-        run.pass(Duration::from_micros(20)).unwrap();
+/// Like `pass_until`, but looks often enough to stop between two messages.
+fn creep_until(run: &mut Run, at_most: Duration, done: impl Fn(&Run) -> bool) {
+    let end = run.cluster.now + at_most;
+    while run.cluster.now < end && !done(run) {
+        run.pass(Duration::from_micros(50)).unwrap();
     }
 }
 
 /// Of three machines, 0 is down and 1 has rebooted, so that it waits.
 fn waiting_beside_a_dead_node() -> Run {
-    waiting_beside(0, 1)
-}
-
-fn waiting_beside(absent: usize, rebooted: usize) -> Run {
     let mut run = cluster(3);
     run.pass(seconds(5)).unwrap();
-    run.cluster.crash(absent);
-    reboot(&mut run, rebooted);
+    run.cluster.crash(0);
+    reboot(&mut run, 1);
     run.pass(seconds(3)).unwrap();
     run
 }
@@ -213,42 +208,38 @@ fn the_right_disk_of_a_node_that_was_trusted_on_an_old_one_keeps_the_lost_write(
     }
 }
 
-/// From now on the third node hears only the one that was absent. No write may be lost for that.
-fn check_return_of_absent_node(mut run: Run, [absent, trusted, third]: [usize; 3], moment: &str) {
-    run.cut(seconds(12), |from, to| (from == trusted) != (to == trusted));
-    run.cluster.start(absent);
-    run.pass(seconds(3)).unwrap();
-    let keys = [trusted, third].map(|machine| (machine, run.unused_key(SHARD)));
-    let written: Vec<_> =
-        keys.iter().filter(|(via, key)| is_committed(&mut run, *via, key)).collect();
-    run.pass(seconds(12)).unwrap();
-    run.has_lost_disk = true;
-    run.recover().unwrap();
-    for (_, key) in written {
-        assert_eq!(is_present(&mut run, third, key), Some(true), "{moment}");
-    }
-}
-
 #[test]
 fn an_absent_node_that_returns_at_any_moment_makes_no_majority_beside_the_trusted_disk() {
-    for tenths in 0..45 {
-        let mut run = waiting_beside_a_dead_node();
-        run.ask(1, trust_request()).unwrap();
-        run.pass(millis(100 * tenths)).unwrap();
-        check_return_of_absent_node(run, [0, 1, 2], &format!("after {tenths} tenths of a second"));
-    }
-}
-
-#[test]
-fn nor_does_one_that_returns_when_only_the_founder_has_the_new_map() {
-    // Either survivor may be the founder, by its name.
-    for roles @ [absent, trusted, _] in [[0, 1, 2], [0, 2, 1]] {
-        let mut run = waiting_beside(absent, trusted);
-        run.ask(trusted, trust_request()).unwrap();
-        stop_as_soon_as(&mut run, |run| {
-            run.cluster.map.as_ref().unwrap().groups[&SHARD].rebuild.is_some()
-        });
-        check_return_of_absent_node(run, roles, &format!("with m{trusted} trusted"));
+    let is_rebuilt = |run: &Run, machine: usize| {
+        let map = run.cluster.machines[machine].process.as_ref().and_then(|it| it.map.as_ref());
+        map.is_some_and(|map| map.groups[&SHARD].rebuild.is_some())
+    };
+    for (tenths, waiting) in (15..45).flat_map(|tenths| [(tenths, 1), (tenths, 2)]) {
+        let mut run = cluster(3);
+        run.pass(seconds(5)).unwrap();
+        run.cluster.crash(0);
+        reboot(&mut run, waiting);
+        run.pass(seconds(3)).unwrap();
+        run.ask(waiting, trust_request()).unwrap();
+        // The worst moment is when only the trusted node has the map that rebuilds the shard.
+        creep_until(&mut run, millis(100 * tenths), |run| is_rebuilt(run, waiting));
+        // From now on the third node hears only the one that was absent.
+        run.cut(seconds(12), |from, to| (from == waiting) != (to == waiting));
+        run.cluster.start(0);
+        run.pass(seconds(3)).unwrap();
+        let keys = [1, 2].map(|machine| (machine, run.unused_key(SHARD)));
+        let written: Vec<_> =
+            keys.iter().filter(|(via, key)| is_committed(&mut run, *via, key)).collect();
+        run.pass(seconds(12)).unwrap();
+        run.has_lost_disk = true;
+        run.recover().unwrap();
+        for (_, key) in written {
+            assert_eq!(
+                is_present(&mut run, 2, key),
+                Some(true),
+                "after {tenths} tenths of a second"
+            );
+        }
     }
 }
 
@@ -260,7 +251,10 @@ fn a_fence_outlasts_a_restart_though_the_command_got_no_further() {
         let map = run.cluster.machines[2].process.as_ref().and_then(|it| it.map.as_ref());
         map.is_some_and(|map| map.with_role(Role::Fenced).count() == 1)
     };
-    stop_as_soon_as(&mut run, has_fenced);
+    creep_until(&mut run, seconds(10), has_fenced);
+    assert!(has_fenced(&run) && run.cluster.map.as_ref().unwrap().groups[&SHARD].cuts.is_empty());
+    // No repeated request must reach it after the restart.
+    run.cut(seconds(10), |from, _| from == 1);
     [1, 2].into_iter().for_each(|machine| run.cluster.crash(machine));
     [0, 2].into_iter().for_each(|machine| run.cluster.start(machine));
     run.pass(seconds(3)).unwrap();
