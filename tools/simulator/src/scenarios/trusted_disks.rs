@@ -13,7 +13,7 @@ use tallyport_model::{
 
 use super::{cluster, cluster_with};
 use crate::{
-    disk::Contents,
+    disk::{Contents, Lane},
     fault_kinds::Fault,
     faults::{
         disk_copies::trust_request,
@@ -154,6 +154,20 @@ fn waiting_beside_a_dead_node() -> Run {
 fn a_lost_write_is_set_aside_by_the_fenced_node_which_then_rejoins() {
     for trims in [false, true] {
         trust_a_disk(3, true, trims).check_kept();
+    }
+}
+
+#[test]
+fn a_lost_write_is_set_aside_although_the_fenced_node_has_a_slow_log_and_crashes() {
+    for tenths in (5..60).step_by(5) {
+        let mut loss = trust_a_disk(3, true, true);
+        let Loss { run, witness, .. } = &mut loss;
+        run.cluster.start(*witness);
+        let until = run.cluster.now + millis(100 * tenths);
+        run.cluster.machines[*witness].disk.slow_down(Lane::Log, seconds(1), until);
+        run.pass(millis(100 * tenths - 1)).unwrap();
+        run.cluster.crash(*witness);
+        loss.check_kept();
     }
 }
 
