@@ -1,6 +1,6 @@
 # Pipelines whose replies are not being read
 
-**Conclusion.** A node runs nothing for a client that is not taking its replies, and moves that client's further input to the disk. If the disk has no room, it refuses the rest and keeps only a count. When the clients hold too much memory, their replies move to the disk too. A user's connection is closed for memory only if the disk is full and the clients hold twice their budget.
+**Conclusion.** A node runs nothing for a client that is not taking its replies, and moves that client's further input to the disk. If the disk has no room, it refuses the rest and keeps only a count. When the clients hold too much memory, their replies move to the disk too. A user's connection is closed for memory only if the clients hold twice their budget after that.
 
 **The problem.** Stock clients send a whole pipeline before they read, and send all of it again if the node hangs up or stops reading. [Both happened on a healthy node](../bugs/connections/pipelines-paid-twice.md). Redis holds every reply in memory, which `--memory` forbids.
 
@@ -28,7 +28,7 @@ Three details were found by asking how a client could still be left waiting.
 | Unread replies overran it, or the replies of one turn. | Removed. They move to the disk, and at one and a half times the budget large reads are refused. |
 | An unfinished large command, an open block or idle buffers overran it. | Removed. The first two are refused, and the buffers are given back. |
 | A reader stalled on a large page of history. | Removed for pages of up to twice the budget. Such a reader repeats no write. |
-| The clients hold twice the budget after all that. | Kept, since the bound on memory must hold. It takes a full disk. |
+| The clients hold twice the budget after all that. | Kept, since the bound on memory must hold. It takes a full disk, or very many stalled connections. By estimate, each with TLS keeps about 128 KiB that is already encrypted, so 500 would do it on the smallest node. |
 | Descriptors ran short, and a connection was owed no reply at that instant. | Narrowed to connections that hold no input and have had no reply for a second. |
 | The disk does not give a spool's bytes back unchanged. | New. Nothing else can be done without them. |
 | A protocol error, `QUIT`, three failed logins, a revoked user, or a stranger that holds too much. | Kept. Redis does the same for the first two, and the others cannot log in to send anything again. |

@@ -2,7 +2,7 @@
 again if its connection breaks. But its link is fast, and it writes its commands as it makes them, fifty at a
 time. The node is paused for three seconds. Writes may be refused, but no key may be counted twice.
 A node takes a connection whose reads end lines for a shared one, and hangs up on it 3 seconds after a standstill
-(shell/server/src/clients.rs). The control leaves out the pause."""
+(core/connections/src/clients.rs). The control leaves out the pause."""
 
 import signal
 import socket

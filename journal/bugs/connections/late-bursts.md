@@ -6,7 +6,7 @@ When 3,000 connections each sent a burst, the node read them all at once, and an
 
 **The cause.** A worker read 64 KiB from a connection at its first visit, but ran only 32 commands at each. Nothing bounded what all the connections together had had read.
 
-**The fix.** Connections that hold input which has yet to run have [a queue of their own](../../../shell/server/src/clients/rotation.rs), which gets every other call.
+**The fix.** Connections that hold input which has yet to run have [a queue of their own](../../../core/connections/src/clients/rotation.rs), which gets every other call.
 While it holds 32 or more, reads are small, and each connection in it runs all that it holds before the next begins. The rest waits in the sockets.
 
 **The test** is `what_is_read_is_soon_run_however_many_connections_send_bursts`. Its clock counts calls.
