@@ -171,14 +171,19 @@ impl Agent {
         }
     }
 
-    fn accept_declared_lost(&mut self, fenced_in: Option<&Lineage>, now: Instant) {
-        match self.local_map_store.record() {
-            Record { declared_lost: true, .. } => {}
-            Record { map: Some(map), .. }
-                if fenced_in.is_some_and(|it| it.includes(map.lineage.current())) =>
-            {
+    fn accept_declared_lost(
+        &mut self,
+        cluster: ClusterId,
+        fenced_in: Option<&Lineage>,
+        now: Instant,
+    ) {
+        let record = self.local_map_store.record();
+        let history = record.map.as_ref().map(|map| map.lineage.current());
+        match fenced_in {
+            _ if record.declared_lost => {}
+            Some(lineage) if history.is_none_or(|it| lineage.includes(it)) => {
                 coverage::reached("placement: a node learns that it was fenced");
-                self.stop(Stop::Fenced(map.cluster));
+                self.stop(Stop::Fenced(cluster));
             }
             _ => {
                 coverage::reached("placement: a node learns that it was declared lost");
@@ -689,8 +694,9 @@ impl Agent {
             Message::Fenced { run, nodes } => self.recoveries.trust.note_fenced(run, from, &nodes),
             Message::DeclaredLost { cluster, node, fenced_in } => {
                 let held = self.local_map_store.record().map.as_ref();
-                if node == self.out.me.id && held.is_some_and(|map| map.cluster == cluster) {
-                    self.accept_declared_lost(fenced_in.as_ref(), now);
+                // A newcomer is a member before it has the map, and is never sent one once it is lost.
+                if node == self.out.me.id && held.is_none_or(|map| map.cluster == cluster) {
+                    self.accept_declared_lost(cluster, fenced_in.as_ref(), now);
                 }
             }
             Message::Started
@@ -801,7 +807,7 @@ impl Agent {
         self.conclude_init(Some(Outcome::Refused(bootstrap::ALREADY_FORMED.into())), now);
         let role = map.members.get(&self.out.me.id).map(|me| me.role);
         if role == Some(Role::Lost) || self.local_map_store.record().declared_lost {
-            self.accept_declared_lost(None, now);
+            self.accept_declared_lost(map.cluster, None, now);
         } else if role == Some(Role::Fenced) {
             self.stop(Stop::Fenced(map.cluster));
         } else if role.is_some() {

@@ -4,6 +4,7 @@ mod bad_disks;
 mod client_routes;
 mod clocks;
 mod expiries;
+mod fenced_nodes;
 mod full_disks;
 mod links;
 mod loose_keys;

@@ -1,0 +1,34 @@
+//! What a node that `tallyport trust-disk` has fenced is told when it returns.
+
+use tallyport_model::placement::Role;
+
+use super::cluster;
+use crate::{fault_kinds::Fault, rng::seconds, run::Run};
+
+/// Stops machine 0, reboots machine 1, and trusts its disk.
+fn trust_beside_a_dead_node(run: &mut Run) {
+    (0..2).for_each(|machine| run.cluster.crash(machine));
+    run.cluster.machines[1].disk.last_marks.clear();
+    run.cluster.start(1);
+    run.pass(seconds(3)).unwrap();
+    assert!(run.trust_disk(1).unwrap());
+}
+
+#[test]
+fn a_newcomer_that_is_fenced_before_it_has_a_map_joins_as_a_new_node() {
+    let mut run = cluster(3);
+    run.pass(seconds(5)).unwrap();
+    run.cut(seconds(2), |_, to| to == 3);
+    run.inject(Fault::Join, 0);
+    run.pass(seconds(1)).unwrap();
+    let newcomer = &run.cluster.machines[3];
+    let node = newcomer.node;
+    assert!(newcomer.process.as_ref().unwrap().map.is_none());
+    run.cluster.crash(3);
+
+    trust_beside_a_dead_node(&mut run);
+    assert_eq!(run.cluster.map.as_ref().unwrap().members[&node].role, Role::Fenced);
+    [0, 3].into_iter().for_each(|machine| run.cluster.start(machine));
+    run.recover().unwrap();
+    assert_ne!(run.cluster.machines[3].node, node);
+}
