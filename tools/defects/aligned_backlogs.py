@@ -1,7 +1,7 @@
 """As in late_backlog.py, clients abandon pipelines to a paused node, and set their last keys to newer values through
 another node. But their commands divide TCP's segments or its window, so that every part of a backlog may end with a
 command, and the node's windows are small at first and then grow. The acknowledged values must stay.
-A node must not take commands that keep arriving whole for new ones (shell/server/src/clients/backlog.rs). Loopback
+A node must not take commands that keep arriving whole for new ones (core/connections/src/clients/backlog.rs). Loopback
 delivers bursts of 60 KB at any rate, so all is done again with one segment at a time. The control sends the last
 writes by themselves."""
 

@@ -1,7 +1,7 @@
 """A client with no timeout sends a whole pipeline of INCRs before it reads any reply, and sends it again if its
 connection breaks, as redis-py does. Its link is slow, so that takes ten seconds. The node is paused for three of
 them. Writes may be refused, but no key may be counted twice: pausing a node "may cost time" (README.md).
-A node hangs up on a client that is still sending 3 seconds after a standstill (shell/server/src/clients.rs). The
+A node hangs up on a client that is still sending 3 seconds after a standstill (core/connections/src/clients.rs). The
 client's send then fails, so it never reads the replies to the writes that committed before the pause.
 The control leaves out the pause."""
 
