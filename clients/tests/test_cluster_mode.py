@@ -110,10 +110,8 @@ def test_clients_leave_a_node_that_is_cut_off_and_come_back_to_it(all_refresh, m
         cut_off(traders, 0)
         await_routing_to_leaders(traders, ROUTE_TRADES if all_refresh else REFRESH_BY_DEFAULT)
         if not all_refresh:
-            # The others fetch a map only when a node fails them.
+            # The others go on with maps that lack the first node, and must leave the second all the same.
             cut_off(traders, 1)
-            on_first = {(program, cluster.hosts[0]) for program in ROUTE_TRADES}
-            eventually(lambda: on_first <= {(program, host) for program, _, host in routes(traders, ROUTE_TRADES)})
         with Client(cluster.hosts) as client:
             for program in set(PROGRAMS) - set(PACKAGES):
                 for log in client.insist("MGET", *[f"{program}:{it}:payer:{{p{it}}}:log" for it in CALLERS]):

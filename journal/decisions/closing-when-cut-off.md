@@ -43,7 +43,9 @@ A returned node is in the map again within seconds, but a client must fetch that
 
 So a healthy node could prompt the last three only by an error that makes clients resend, or by hanging up and refusing connections. Both have made clients pay twice. It was no different before, since a stale map earned no `MOVED`.
 `SMIGRATED` would serve redis-py alone, and was not built. redis-py fetches the map while it is reading another command's reply, so a frozen node would delay or fail a write that has committed.
-A stale map costs a hop and nothing else. The test shows that the four come back at the next failure of any node, or at once with a periodic refresh.
+A stale map costs a hop and nothing else. The test shows that the four come back with a periodic refresh.
+
+**A claim that was withdrawn.** The test also demanded that they come back at the next failure of any node. That held in three runs, and failed in one on four busy cores, whose log does not say for which client. Such a client fetches a map once, and nothing makes that map name the returned node, which may have handed its shards on for seeming slow. That cause is a guess: three runs at once, to reproduce it, did not finish.
 
 **What went wrong.** With Jedis added, the test of a rolling restart hung in two of four runs. A thread dump showed one caller parked in commons-pool's `takeFirst`, on the pool of the node that had stopped. There were 24 callers for its 8 connections, and nothing wakes a waiter once those are destroyed. The program keeps to 8 commands at a time.
 
