@@ -25,6 +25,8 @@ redis-py and go-redis send a whole pipeline again if its connection ends. ioredi
 | Some seconds after the last write that may have committed | Argued. A pipeline of 256 MB takes 20 seconds to arrive at 100 Mbit/s. |
 | After a second in which nothing has arrived | **Chosen.** A caller that retries every 50 ms is never that quiet, so the last byte of its reply is withheld. A shared connection ends after any command instead. |
 
+That second was at first counted from when the node found itself cut off. The simulator then showed a reply that had taken 2.6 seconds being withheld for 1.2 more, so it is counted from the last input. That alone ended idle connections at once, and `block_behind_moved` failed, since its block then went to a frozen node. So no quiet connection ends in the first second either.
+
 A pipeline that the network interrupts for over a second, at the end of a command and just then, cannot be told from two. Its client's resend is a second write, as after any lost connection.
 
 ## Coming back
@@ -41,6 +43,13 @@ A returned node is in the map again within seconds, but a client must fetch that
 
 So a healthy node could prompt the last three only by an error that makes clients resend, or by hanging up and refusing connections. Both have made clients pay twice. It was no different before, since a stale map earned no `MOVED`.
 `SMIGRATED` would serve redis-py alone, and was not built. redis-py fetches the map while it is reading another command's reply, so a frozen node would delay or fail a write that has committed.
-A stale map costs a hop and nothing else. The test shows that the four come back at the next failure of any node, or at once with a periodic refresh.
+A stale map costs a hop and nothing else. The test shows that the four come back with a periodic refresh.
+
+**A claim that was withdrawn.** The test also demanded that they come back at the next failure of any node. That held in three runs, and failed in one on four busy cores, whose log does not say for which client. Such a client fetches a map once, and nothing makes that map name the returned node, which may have handed its shards on for seeming slow. That cause is a guess: three runs at once, to reproduce it, did not finish.
 
 **What went wrong.** With Jedis added, the test of a rolling restart hung in two of four runs. A thread dump showed one caller parked in commons-pool's `takeFirst`, on the pool of the node that had stopped. There were 24 callers for its 8 connections, and nothing wakes a waiter once those are destroyed. The program keeps to 8 commands at a time.
+
+**Sending a client away from a healthy node,** once and between pipelines, was considered as a way to make it fetch a map. It was argued and not built.
+
+- It would not work for most. Lettuce fetches a map only after five failures to connect, and would reconnect at once. redis-py's pool finds an idle connection closed as it takes it out, and reconnects in silence. Jedis tries the same node again first.
+- It would cost right answers. "Between pipelines" is a judgement, from a second's silence or from the size of writes. On a node that is cut off, a wrong one needs a second fault, and nearly all that was just sent has been refused. On a healthy node every write has committed, so each wrong one pays twice.

@@ -25,7 +25,7 @@ which makes three copies of it. **Keeping less cost more.** The limits were also
 
 ## The changes
 
-1. **Large commands wait in their sockets** ([`large_requests.rs`](../../shell/server/src/clients/large_requests.rs)). They used to be read by all connections at once, and then refused by the coordinator or their connections closed.
+1. **Large commands wait in their sockets** ([`large_requests.rs`](../../core/connections/src/clients/large_requests.rs)). They used to be read by all connections at once, and then refused by the coordinator or their connections closed.
    Now a command of 32 KiB or more is charged from its first bytes to its reply, and read in the order of arrival.
 2. **A worker's replicas share one budget for entries** ([`memory.rs`](../../core/replication/src/memory.rs)). While it lasts they keep entries until those are applied. When it is spent they keep even shares, and take no large append.
    A follower also stops taking entries when its log is ahead of its engine by more than its backlog.

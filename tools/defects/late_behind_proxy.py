@@ -2,7 +2,7 @@
 to a newer value through another node. But its TLS ends at HAProxy, which passes on the plain text. When the node is
 resumed, the acknowledged value must stay.
 The proxy decrypts whole records, so the backlog reaches the node in short pieces that end with commands, just as new
-writes do, and eight of those ended it (shell/server/src/clients/backlog.rs).
+writes do, and eight of those ended it (core/connections/src/clients/backlog.rs).
 The control's proxy passes on plain TCP."""
 
 import signal

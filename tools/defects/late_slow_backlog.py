@@ -1,7 +1,7 @@
 """As in late_backlog.py, a client sends a pipeline to a paused node, gives up without hanging up, and sets its
 last key to a newer value through another node. But its link carries only 1 Mbit/s, so the 300 KB that the closed
 window kept back take over two seconds to arrive. When the node is resumed, the acknowledged value must stay.
-The node took only the first second of that backlog for stale (shell/server/src/clients.rs). The control's link
+The node took only the first second of that backlog for stale (core/connections/src/clients.rs). The control's link
 is fast."""
 
 import signal

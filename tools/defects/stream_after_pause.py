@@ -2,7 +2,7 @@
 which a client sends it a write, two requests for that transaction's history, and more commands. The
 node must answer them in order and stay up. A long line of history is streamed, and no command may
 run meanwhile (core/redis/src/resp/replies.rs:48). The session relies on the stream to fill its output,
-but the output may be 4 MiB while stale writes are refused (shell/server/src/clients/backlog.rs:57)."""
+but the output may be 4 MiB while stale writes are refused (core/connections/src/clients/backlog.rs:57)."""
 
 import signal
 import time

@@ -7,7 +7,7 @@ A long line is now written only as fast as its client reads it, and each node ma
 **The cause.** A line was built whole in its connection's buffer, and a connection that holds more than the clients' memory is closed. [Old values can be left out](feed-long-line.md), but new ones are needed to reproduce the data.
 
 **The fix.** A page of more than 2 MiB is [streamed](../../../core/redis/src/resp/replies.rs): its connection holds the transactions, and writes half a megabyte of text at a time.
-The transactions alone can exceed the clients' memory, so [one connection of a node](../../../shell/server/src/clients/large_pages.rs) is not charged for its page, and the caches give way meanwhile. Another that needs such room gets `OVERLOADED`.
+The transactions alone can exceed the clients' memory, so [one connection of a node](../../../core/connections/src/clients/large_pages.rs) is not charged for its page, and the caches give way meanwhile. Another that needs such room gets `OVERLOADED`.
 A client that takes nothing for 5 seconds is charged after all, so it cannot keep the others out.
 
 **The tests** are `a_line_of_the_feed_is_sent_whole_although_it_exceeds_the_memory_for_clients` and `a_node_holds_one_large_page_at_a_time_and_not_for_a_client_that_has_stalled`.
