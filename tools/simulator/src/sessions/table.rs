@@ -11,8 +11,7 @@ use tallyport_connections::{
     spool::MemoryDisk,
 };
 use tallyport_model::{
-    Instant, ReplicaId, Timestamp, coverage,
-    placement::Topology,
+    Instant, Timestamp, coverage,
     request::{Request, Ticket},
 };
 use tallyport_node::{Worker, standstill::MAX_SLEEP};
@@ -235,7 +234,7 @@ impl Host for Recorder<'_> {
         self.now
     }
 
-    fn start(&mut self, call: Call, origin: Origin, worker: &Worker, now: Instant) -> Route {
+    fn start(&mut self, call: Call, origin: Origin, _worker: &Worker, now: Instant) -> Route {
         let (key, ends) = origin.commands().expect("no simulated client takes a snapshot");
         let client = self.open.values().find(|it| it.key() == Some(key)).expect("it is open");
         let (exchanges, latest) =
