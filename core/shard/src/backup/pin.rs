@@ -176,7 +176,8 @@ impl Pins {
             if ctx.cache.expiry_index.has_reported_all(held.opened_in, opened_by) {
                 held.opener = None;
                 // A deposed leader's clock may be below its successor's commits.
-                let time = clocks::latest_passed(clock);
+                let expired = ctx.cache.census.expired_through(None).unwrap_or_default();
+                let time = clocks::latest_passed(clock).max(clocks::if_credible(expired, clock));
                 let reply = opener.reply(ControlResponse::Clock(clock.reading(), time));
                 ctx.outbox.send_confirmed(BatchId::NONE, reply);
             } else {

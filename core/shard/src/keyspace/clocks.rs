@@ -205,10 +205,17 @@ impl AwaitingClocks {
     }
 }
 
-/// The latest time with which a key can have expired so far, under any leader. While the clocks are in
-/// dispute it goes by the faster, since a key may have gone before the dispute began.
+/// The latest time with which a key can have expired so far, under any leader. While the clocks differ
+/// too widely to say, it is the latest that has surely passed.
 pub fn latest_passed(clock: &Clock) -> UnixMillis {
-    clock.wall().max(clock.wall_reached()) - 1
+    let now = if clock.is_time_sure() { clock.wall() } else { clock.wall_earliest() };
+    now.max(clock.wall_reached()) - 1
+}
+
+/// A time with which a key has expired, unless no clock that counts has reached it. In a dispute the
+/// faster one counts, since the key may have gone before that began.
+pub fn if_credible(expired: UnixMillis, clock: &Clock) -> UnixMillis {
+    expired.min(clock.wall().max(clock.wall_reached()) - 1)
 }
 
 /// Whether this time cannot come while a request lives. Another leader takes it to have passed only if

@@ -51,6 +51,6 @@ pub fn seen_by(
     }
     seen.soonest = seen.soonest.filter(|&time| !clocks::is_far_off(time, clock));
     // Clocks that were fast must not have every later request wait for the time that they showed.
-    seen.expired = seen.expired.map(|time| time.min(clocks::latest_passed(clock)));
+    seen.expired = seen.expired.map(|time| clocks::if_credible(time, clock));
     seen
 }

@@ -123,8 +123,10 @@ impl Run {
         }
         self.pass(SETTLE_WITHIN)?;
 
-        self.check_keys_of(under_way, &serving, &near)?;
-        self.check_loose_keys(loose, &serving, &near)?;
+        if !self.are_all_keys_in_doubt(began, &serving, &near) {
+            self.check_keys_of(under_way, &serving, &near)?;
+            self.check_loose_keys(loose, &serving, &near)?;
+        }
         self.check_keys_in_use(began, &serving, &near)?;
         let mut doomed = Vec::new();
         for &shard in &refusing {
@@ -132,6 +134,7 @@ impl Run {
             doomed.push(self.cluster.request(self.rng.pick(&near), read(&key)));
             doomed.push(self.cluster.request(self.rng.pick(&near), write(&key)));
         }
+        let is_held = self.are_all_keys_in_doubt(began, &serving, &near);
         for shard in serving {
             let key = self.unused_key(shard);
             // A transaction that needs a dead shard must not lock up its other keys.
@@ -141,7 +144,9 @@ impl Run {
                 doomed.push(self.cluster.request(self.rng.pick(&near), request));
                 self.pass(millis(20))?;
             }
-            self.check_served(key, &near)?;
+            if !is_held {
+                self.check_served(key, &near)?;
+            }
         }
         for call in doomed {
             let answer = self.await_answer(call)?;
@@ -334,6 +339,23 @@ impl Run {
         }
     }
 
+    /// Whether a transaction on all keys needs a shard that does not serve, and its end is not
+    /// [known](Run::is_known). It holds every key of the other shards, even those that do not yet exist.
+    fn are_all_keys_in_doubt(&self, began: Time, serving: &[GroupId], machines: &[usize]) -> bool {
+        let holds_all = |call: &Call| {
+            matches!(call.request, Request::Write { .. })
+                && call.steps().iter().any(|step| matches!(step.op, Op::Keyspace(_)))
+                && call.sent + SETTLE_WITHIN * 2 >= began
+                && !self.is_known(call, serving, machines)
+        };
+        let is_in_doubt = serving.len() < self.cluster.setup.shards.into()
+            && self.cluster.history.calls.iter().any(holds_all);
+        if is_in_doubt {
+            coverage::reached("a transaction on all keys is in doubt after a fault");
+        }
+        is_in_doubt
+    }
+
     /// A transaction whose end is known may block no key of a shard that has a majority. Other clients
     /// may have sent it again, or named its keys, and the same must then be true of their writes.
     fn check_keys_of(
@@ -370,6 +392,9 @@ impl Run {
     ) -> Verdict {
         // Clients that still have commands in their pipelines could crowd the probes out.
         self.pass_until(seconds(60), |run| run.connections.unanswered(&run.cluster).is_none())?;
+        if self.are_all_keys_in_doubt(began, serving, machines) {
+            return Ok(());
+        }
         let (calls, shards) = (&self.cluster.history.calls, self.cluster.setup.shards);
         let serves = |key: &Blob| serving.contains(&Slot::of(key).shard(shards));
         let keys_of = |call: &Call| Vec::from_iter(call.steps().iter().map(|it| it.key.clone()));
