@@ -4,20 +4,10 @@
 //! and read is recorded too, as an [`Exchange`](crate::history::Exchange) for each statement.
 //! A table is driven between its worker's turns: when a client or an answer comes, and when it asks to be.
 
-<<<<<<< HEAD
 mod client;
 mod table;
 
 use std::collections::BTreeMap;
-=======
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
-
-use tallyport_model::{Instant, SlotMap, coverage, request::Request};
-use tallyport_redis::{Call, CallId, Moment, Response, Session};
->>>>>>> ff60077565660241b4dbbfca104ee51606bcd091
 
 use tallyport_model::request::Ticket;
 use tallyport_redis::Response;
@@ -118,78 +108,12 @@ impl Connections {
     }
 
     fn drive(&mut self, number: usize, cluster: &mut Cluster, rng: &mut SeededRng) -> Verdict {
-<<<<<<< HEAD
         let table = self.tables.get_mut(&number).expect("it is open");
         for (call, ticket) in table.drive(cluster, rng)? {
             self.awaited.insert(call, (number, ticket));
         }
         if table.process(cluster).is_none() || table.open.is_empty() {
             self.tables.remove(&number);
-=======
-        let Connections { open, awaited } = self;
-        let connection = open.get_mut(&number).expect("it is open");
-        let Some(process) = connection.process(cluster) else { return Ok(()) };
-        connection.session.set_slots(&SlotMap::even(cluster.setup.shards));
-        let (now, wall) = (process.clock.read(cluster.now), process.wall(cluster.now));
-        let worker = &process.threads[connection.worker % process.threads.len()].worker;
-        // A session asks the time only once in an instant.
-        let told = connection.told.filter(|&(then, _)| then == now);
-        let agreed = told.map_or_else(|| worker.agreed_wall(now).if_agreed(), |(_, it)| it);
-        connection.told = Some((now, agreed));
-        let latest = agreed.map(|[_, latest]| latest);
-        let resumed = process.clock.read(process.paused_until);
-        loop {
-            let has_read = connection.read(now, rng);
-            while let Some((id, call)) = connection.session.poll(now) {
-                match call {
-                    Call::Moment => {
-                        for exchange in connection.exchanges_of(id) {
-                            cluster.history.exchanges[exchange].note_time(latest);
-                        }
-                        let moment = Moment { now, wall, agreed, serial: rng.bits() };
-                        connection.session.respond(id, Response::Moment(moment));
-                    }
-                    Call::Request(request) => {
-                        let exchanges = connection.exchanges_of(id);
-                        // A question about outages carries no statement, so it starts no lifetime.
-                        let is_question = matches!(&request,
-                            Request::Continuation { request, .. } if **request == Request::Outages);
-                        for &exchange in exchanges.iter().filter(|_| !is_question) {
-                            cluster.history.note_start(exchange, latest);
-                        }
-                        let call = cluster.request_for(
-                            connection.machine,
-                            connection.worker,
-                            request,
-                            exchanges,
-                        );
-                        awaited.insert(call, (number, id));
-                    }
-                    call => panic!("no simulated command makes {call:?}"),
-                }
-            }
-            let broken =
-                |detail| Promise::Consistent.broken(format!("connection {number}: {detail}"));
-            connection.session.verify().map_err(broken)?;
-            if !has_read && connection.session.output().is_empty() {
-                return Ok(());
-            }
-            connection.take_replies(cluster, now, resumed)?;
-        }
-    }
-}
-
-impl Connection {
-    fn process<'a>(&self, cluster: &'a Cluster) -> Option<&'a Process> {
-        let process = cluster.machines[self.machine].process.as_ref();
-        process.filter(|process| process.clock.origin == self.clock_origin)
-    }
-
-    /// Gives the session some of the input, which may end in the middle of a command.
-    fn read(&mut self, now: Instant, rng: &mut SeededRng) -> bool {
-        if self.unread.is_empty() || !self.session.wants_input() {
-            return false;
->>>>>>> ff60077565660241b4dbbfca104ee51606bcd091
         }
         Ok(())
     }

@@ -11,8 +11,7 @@ use tallyport_connections::{
     spool::MemoryDisk,
 };
 use tallyport_model::{
-    Instant, ReplicaId, Timestamp, coverage,
-    placement::Topology,
+    Instant, Timestamp, coverage,
     request::{Request, Ticket},
 };
 use tallyport_node::{Worker, standstill::MAX_SLEEP};
@@ -235,7 +234,7 @@ impl Host for Recorder<'_> {
         self.now
     }
 
-    fn start(&mut self, call: Call, origin: Origin, worker: &Worker, now: Instant) -> Route {
+    fn start(&mut self, call: Call, origin: Origin, _worker: &Worker, now: Instant) -> Route {
         let (key, ends) = origin.commands().expect("no simulated client takes a snapshot");
         let client = self.open.values().find(|it| it.key() == Some(key)).expect("it is open");
         let (exchanges, latest) =
@@ -266,20 +265,7 @@ impl Host for Recorder<'_> {
                 self.started.push(Started { ticket: origin.ticket, request, exchanges });
                 Route::Elsewhere
             }
-            Call::Topology => {
-                Route::Answered(Response::Topology(worker.topology(now).map(as_lister)))
-            }
             call => panic!("no simulated command makes {call:?}"),
         }
     }
-}
-
-/// Has a node answer for all keys on its cluster-mode port, so that the model can check every reply.
-fn as_lister(mut topology: Topology) -> Box<Topology> {
-    let (shard, me) = (Topology::LISTING_SHARD, topology.me.id);
-    let assignment =
-        Arc::make_mut(&mut topology.map).groups.get_mut(&shard).expect("it is a shard");
-    Arc::make_mut(assignment).target[0] = ReplicaId::new(me, 0);
-    topology.leaders[usize::from(shard.0)] = me;
-    Box::new(topology)
 }
