@@ -42,7 +42,7 @@ impl Expirer {
         }
         let came_by = self.clocks.await_arrival(request, clock, ctx.outbox)?;
         let time = expired_through.map_or(came_by, |time| time.saturating_add(1));
-        if self.sweep_until(time, jobs, clock, ctx) {
+        if is_far_off(time, clock) || self.sweep_until(time, jobs, clock, ctx) {
             return Ok(Some(time));
         }
         coverage::reached("a count waits for overdue keys to be deleted");
@@ -50,7 +50,7 @@ impl Expirer {
         Err(Wait::Expiry)
     }
 
-    /// Whether every key whose time is before this has been deleted, or it is too far off to wait for. If not, that is hurried.
+    /// Whether every key whose time is before this has been deleted. If not, that is hurried.
     pub fn sweep_until(
         &mut self,
         time: UnixMillis,
@@ -58,9 +58,6 @@ impl Expirer {
         clock: &Clock,
         ctx: &mut Context,
     ) -> bool {
-        if is_far_off(time, clock) {
-            return true;
-        }
         let index = &mut ctx.cache.expiry_index;
         let batch = index.last_to_add_before(time);
         if index.has_reported_all(batch, time) {

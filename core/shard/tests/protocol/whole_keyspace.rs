@@ -297,7 +297,7 @@ fn a_read_sees_no_key_that_a_prepared_count_keeps_from_expiring() {
 }
 
 #[test]
-fn nothing_waits_for_a_time_that_only_another_leader_takes_to_have_passed() {
+fn no_read_or_write_waits_for_a_time_that_only_another_leader_takes_to_have_passed() {
     let mut harness = Harness::new();
     let wall = harness.shard('d').clock.wall();
     let (sooner, later) = (wall + 600_000, wall + 1_200_000);
@@ -314,8 +314,8 @@ fn nothing_waits_for_a_time_that_only_another_leader_takes_to_have_passed() {
     assert_eq!(harness.run("GET d, GET e"), "1 nil");
     assert_eq!(count(&mut harness), 4);
     assert_eq!(harness.run("SET a1 1, IF d GE 1, GET e"), "ok");
-    assert_eq!([harness.run("PIN"), harness.run("PINNED GET d, GET e")], ["pinned", "1 nil"]);
-    harness.run("UNPIN");
+    // A pin names the time through which keys have gone, so it cannot be made.
+    assert_ne!(harness.run("PIN"), "pinned");
     set_ahead(&mut harness, 'd');
     harness.pass(2000);
     assert_eq!(harness.run("GET d"), "nil");
