@@ -68,6 +68,6 @@ faults:
 	$(STAGE) $(call share,0-47) scripts/test-faults --prepared
 # Most of these scripts sleep, so there are more jobs than cores.
 defects:
-	$(STAGE) $(call share,47-88) sh -c 'DEFECTS_JOBS=$$(($$(nproc) * 3 / 2)) DEFECTS_PORT=10000 scripts/defects --prepared gate'
+	$(STAGE) $(call share,47-82) sh -c 'DEFECTS_JOBS=$$(($$(nproc) * 3 / 2)) DEFECTS_PORT=10000 scripts/defects --prepared gate'
 clients:
-	$(STAGE) $(call share,88-100) env FIRST_PORT=23400 scripts/test-clients --prepared
+	$(STAGE) $(call share,82-100) env FIRST_PORT=23400 scripts/test-clients --prepared
