@@ -13,13 +13,13 @@ Add a row for each run. `kept` means only that the run did not break a promise, 
 | 2027-01-02 | `97ea94b` | 115026565270592 and 238759266756763 | Each kept 67 and broke P9, P34, P35 and P37, in 295 faults and 4.26 million requests together. The last three broke only beside giant writes, while other work took 60% of the cores. |
 | 2027-01-02 | `7eb4f3c` | 270737009637038 | It kept 70 and broke P9. |
 | 2027-01-02 | `33276b2` | 228206335293820 and 91931459135560 | Each kept 70 and broke P9, in 285 faults and 4.65 million requests together. |
-| 2027-01-08 | `26f69926` | 179181401360026 | Kept 66 and broke four, in 133 faults and 2,196,463 requests, on 7 cores of a busy machine. No rule about data broke. **P9:** 10 of 32 shards took no write after a planned reboot beside a dead node, since this commit has no seals. **P65:** two `SCAN`s on another node's cluster-mode port got `UNAVAILABLE slot 0 is changing its leader`, 0.2 and 0.4 s after a SIGTERM. That was a new bug, from having one node answer for all keys. **P35:** in the surge, 28 commands on one ordered connection waited up to 3.9 s, behind others that took from 1.5 to 3.4 s. **P36:** five requests in that surge and one in the drop got `UNKNOWN` or `UNAVAILABLE` after over 2.3 s. The cores were not reserved, so the run cannot say whether the node or the machine caused those two. P55 was not exercised: no `MOVED` came, but the rule was judged only when it broke, which has been mended. |
 | 2027-01-02 | `0ac5575` | 66086125664119 | It kept 69 and broke P9, and [P8 in one probe of 63](../bugs/load/shared-overload.md), in 154 faults and 2,462,118 requests. |
 | 2027-01-02 | `778b2ee` | 231851351685270 | It kept 70 and broke P9, in 140 faults and 2,879,112 requests. |
 | 2027-01-02 | `a9385fc` | 199477670061648 | It kept 70 and broke P9, in 141 faults and 2,491,318 requests. |
 | 2027-01-02 | `a57780a` | 12520350593398 | It kept 69 and broke P9, in 141 faults and 2,816,976 requests. No `MOVED` was sent, so P55 was not exercised. |
 | 2027-01-02 | `35293c0` | 152299411524629 | It kept 68, and broke P9 and P37, in 144 faults and 2,756,413 requests. P55 was not exercised. One write got `UNKNOWN` [beside giant writes](../bugs/load/unavailable-beside-giants.md), while other work shared the cores. |
 | 2027-01-02 | `82919f8` | 59849435291385, 147311044539581 and 44673418496040 | Each kept 69 and broke P9, in 434 faults and 8,169,721 requests together. None exercised P55. |
+| 2027-01-08 | `26f69926` | 179181401360026 | Kept 66 and broke four, in 133 faults and 2,196,463 requests, on 7 cores of a busy machine. No rule about data broke. **P9:** 10 of 32 shards took no write after a planned reboot beside a dead node, since this commit has no seals. **P65:** two `SCAN`s on another node's cluster-mode port got `UNAVAILABLE slot 0 is changing its leader`, 0.2 and 0.4 s after a SIGTERM. That was a new bug, from having one node answer for all keys. **P35:** in the surge, 28 commands on one ordered connection waited up to 3.84 s. **P36:** five requests in that surge and one in the drop got `UNKNOWN` or `UNAVAILABLE` after over 2.3 s. The cores were not reserved, so the run cannot say whether the node or the machine caused those two. P55 was not exercised: no `MOVED` came, but the rule was judged only when it broke, which has been mended. |
 
 ## What the first runs found
 
