@@ -47,7 +47,7 @@ An envelope carries one, which is one byte in a cluster that has never been reco
 
 We considered a new cluster ID. Links refuse another ID, so a lost node could never be told to stop, and every survivor would have to restart. Cursors, backups and a disk's record of where it ran are bound to the ID too.
 
-A rebuild's term also has 47 random bits, so that two rebuilds from one copy give no two entries the same position. A cursor of the change feed relies on that. Its lowest bit says whether the rebuild was vouched for, since the stored instruction has no field to spare.
+A rebuild's term also has 46 random bits, so that two rebuilds from one copy give no two entries the same position. A cursor of the change feed relies on that. Its lowest bit says whether the rebuild was vouched for, and the next whether [a copy was trusted](../bugs/old-disks/killed-and-rebooted.md#after-fencing), since the stored instruction has no field to spare.
 
 ## Users
 

@@ -76,7 +76,7 @@ def check(reboots=False, is_snapshot=False):
         time.sleep(8)
         reply, verdict = cluster.client(B)("GET", "last"), cluster.status(B).get("verdict", "")
         is_kept = failed(reply) or reply is not None or "DIVERGED" in verdict
-        if reboots and not is_kept:
+        if is_snapshot and not is_kept:
             return check_set_aside(cluster, verdict)
         require(is_kept, f"the last acknowledged key is gone, and status says {verdict!r}")
 

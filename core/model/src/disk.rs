@@ -170,6 +170,15 @@ pub struct Cut {
 }
 
 impl Cut {
+    /// The bit that is set in the term of a rebuild that [rests on a copy](Cut::rests_on_copy).
+    pub const TRUSTED_COPY: u64 = 2;
+
+    /// Whether a disk that was trusted for the rebuild was a copy of a node's files. It may have been
+    /// current, but a write that it lacks is taken to show that it was not.
+    pub fn rests_on_copy(&self) -> bool {
+        self.term & Cut::TRUSTED_COPY != 0
+    }
+
     /// See [`Rebuild::is_vouched_for`](crate::quorum_recovery::Rebuild::is_vouched_for).
     pub fn is_vouched_for(&self) -> bool {
         self.term % 2 == 1

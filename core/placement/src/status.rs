@@ -268,7 +268,8 @@ fn note_disks(map: &ShardMap, responses: &Responses, status: &mut Status) {
         status.verdict += &match doubt(report) {
             // This node may have moved too, and have kept its address.
             None | Some(DiskDoubt::Unrecorded)
-                if doubts.any(|doubt| doubt == Some(DiskDoubt::Moved)) =>
+                if doubts
+                    .any(|doubt| matches!(doubt, Some(DiskDoubt::Moved | DiskDoubt::Copied))) =>
             {
                 format!(
                     "; {waiting_replicas} replicas on {addr} wait{others}, some of which have moved or \
@@ -280,7 +281,7 @@ fn note_disks(map: &ShardMap, responses: &Responses, status: &mut Status) {
                 "; {waiting_replicas} replicas on {addr} wait for {awaited} to confirm that their \
                  disk is current{others}: {remedy} {command}, which {risk}"
             ),
-            Some(DiskDoubt::Moved) => format!(
+            Some(DiskDoubt::Moved | DiskDoubt::Copied) => format!(
                 "; {waiting_replicas} replicas on {addr} have moved or been copied, and wait for \
                  replicas that have not{others}: bring back any node that is down, or erase the files \
                  that the move left behind and then {command}, which {risk}"

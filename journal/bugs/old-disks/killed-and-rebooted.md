@@ -46,3 +46,15 @@ The script used to accept only the key or the word `DIVERGED`. It now also accep
 **The cost.** After a disk was rightly trusted, the node that was missing may report writes that were never acknowledged. That stops nothing, and `healthy` stays true. Its log waits for three more syncs for each such shard, and for room if the disk has none. The format between nodes is 15, since a node's report counts its files.
 
 **Its limits.** The writes are kept for an operator, and are not put back, since the cluster has gone on from another state. A transaction's part on another shard is in no file if it was prepared before that shard's fork and never applied. A node whose files are unusable writes no text, and [keeps those files whole](unusable-witness.md) instead.
+
+## After fencing
+
+[Fencing](../../decisions/fencing.md) lost the first fix. A plan told only disks that are known to be old from the rest, so after a trusted copy the witness said `SET ASIDE` and the cluster was healthy. The script was relaxed to accept that, which was wrong, and it is as strict again as it was.
+
+**The fix.** A replica reports that its files are a copy, and a bit in the rebuild's term carries that into the cut. A fenced node whose log is beyond such a cut, and holds a write that it leaves out, makes `status` say `DIVERGED`. Entries with only bookkeeping do not.
+
+**The other option**, which was only argued, was to count a copy as not vouched for. That takes one line, but most moves are made by copying, and each would then stop the change feed though nothing was lost.
+
+**The cost** is the first fix's: after a current copy was trusted, a write that was never acknowledged can raise the alarm.
+
+**The tests** are `a_rebuild_on_a_trusted_copy_is_vouched_for_but_its_cut_says_that_it_was_a_copy` and `a_loss_is_certain_if_a_trusted_copy_lacked_a_write_and_not_only_bookkeeping`. The mutants are `copy_marks_cut` and `copy_lacks_write`. The simulator's copies are all snapshots of volumes, so it never takes this path.

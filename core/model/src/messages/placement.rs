@@ -431,8 +431,10 @@ pub struct ReplicaReport {
 pub enum DiskDoubt {
     /// The shard map has yet to record its node's run.
     Unrecorded,
-    /// It has come from another address or machine, or is a copy, and has yet to take part here.
+    /// It has come from another address or machine, and has yet to take part here.
     Moved,
+    /// Its files are a copy, which may be of any age, and it has yet to take part with them.
+    Copied,
     /// Its disk has lost synced writes, and it has yet to make up for them.
     RolledBack,
 }

@@ -243,9 +243,9 @@ pub struct Rebuild {
 impl Rebuild {
     /// A term for a rebuild in this generation. Part of it is random, so that two rebuilds from copies of
     /// one disk never give different entries the same position. It is odd if the rebuild [is vouched
-    /// for](Rebuild::is_vouched_for).
+    /// for](Rebuild::is_vouched_for), and leaves room for [`TRUSTED_COPY`](crate::disk::Cut::TRUSTED_COPY).
     pub fn term(generation: u16, random: u64, is_vouched_for: bool) -> u64 {
-        let offset = random % (TERMS_PER_GENERATION / 4) * 2 + u64::from(is_vouched_for);
+        let offset = random % (TERMS_PER_GENERATION / 8) * 4 + u64::from(is_vouched_for);
         u64::from(generation) * TERMS_PER_GENERATION + offset
     }
 

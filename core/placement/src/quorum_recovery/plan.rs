@@ -97,15 +97,19 @@ pub(super) fn choose(
             // Every node's copy of the map is as good as the rows of the map's group.
             let survivor = most_up_to_date(&survivors).filter(|_| group != GroupId::MAP);
             let source = survivor.unwrap_or(ReplicaId::new(founder, generation));
+            let trusts = |disk| {
+                survivors
+                    .iter()
+                    .any(|it| is_trusted(it, poll) && doubt(it, group, poll) == Some(disk))
+            };
             // The source of an earlier rebuild may have yet to record that commits were lost.
             let is_vouched_for = takes_trust
                 && assignment.rebuild.as_ref().is_none_or(Rebuild::is_vouched_for)
-                && !survivors.iter().any(|it| {
-                    is_trusted(it, poll) && doubt(it, group, poll) == Some(DiskDoubt::RolledBack)
-                });
+                && !trusts(DiskDoubt::RolledBack);
+            let copy_mark = if trusts(DiskDoubt::Copied) { Cut::TRUSTED_COPY } else { 0 };
             Rebuild {
                 source,
-                term: Rebuild::term(generation, random, is_vouched_for),
+                term: Rebuild::term(generation, random, is_vouched_for) | copy_mark,
                 // An earlier recovery's source may never have applied these.
                 commits: assignment.rebuild.iter().flat_map(|it| it.commits.clone()).collect(),
                 evidence: poll.evidence(source.node()).expect("a source is on a node that answers"),

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use tallyport_model::{
     ClusterId, Endpoint, ReplicaId, Slot, Timestamp,
-    disk::{Membership, Position},
-    placement::{LeaderStatus, Participation, Profile, ReplicaReport},
+    disk::{Cut, Membership, Position},
+    placement::{DiskDoubt, LeaderStatus, Participation, Profile, ReplicaReport},
     protocol::Commit,
     quorum_recovery::Survivor,
     quorum_recovery::{Finding, PartState, TxnOutcome, TxnSummary},
@@ -392,5 +392,37 @@ fn a_survivors_intent_is_applied_and_listed_so_if_only_its_coordinator_remembers
         let plan = script.proposed.expect("it was accepted");
         let rebuild = plan.groups[&GroupId(0)].rebuild.as_ref().expect("it has lost its majority");
         assert_eq!(rebuild.commits.len(), usize::from(state == PartState::Pending));
+    }
+}
+
+#[test]
+fn a_rebuild_on_a_trusted_copy_is_vouched_for_but_its_cut_says_that_it_was_a_copy() {
+    use DiskDoubt::{Copied, Moved, RolledBack};
+    for (doubt, expected) in [
+        (None, (true, false)),
+        (Some(Moved), (true, false)),
+        (Some(Copied), (true, true)),
+        (Some(RolledBack), (false, false)),
+    ] {
+        let (mut script, mut poll) = (Script::without(&[4, 5]), Poll::default());
+        script.verifying.insert(1);
+        poll.ask(1, &script.map, script.now, &mut script.out);
+        let mut survivors = Survivors::new();
+        for node in 1..=3 {
+            let mut report = script.report(node);
+            report.is_trusted = node == 1;
+            for it in &mut report.replicas {
+                it.doubt = doubt.filter(|_| node == 1);
+                let result = script.inspect(node, &Inspection::Summarize);
+                let InspectionResult::Survivor(survivor) = result else { unreachable!() };
+                survivors.insert((it.group, it.replica), survivor);
+            }
+            poll.record_report(&report);
+        }
+        let groups = poll.groups(&script.map);
+        let plan =
+            plan::choose(&script.map, Vec::new(), &groups, &survivors, &poll, true, u64::MAX);
+        let cut: Cut = amend(&script.map, &plan).unwrap().groups[&GroupId(0)].cuts[0];
+        assert_eq!((cut.is_vouched_for(), cut.rests_on_copy()), expected, "{doubt:?}");
     }
 }

@@ -74,7 +74,7 @@ impl Trust {
         // A flag was given before anyone knew of a rollback, but whoever salvages a log is told its loss.
         let is_salvaged = disk.replicas.iter().any(|it| it.record.verification.is_salvaged);
         let covers_old = tuning.is_separating || is_salvaged;
-        let despite = Some(if covers_old { DiskDoubt::RolledBack } else { DiskDoubt::Moved });
+        let despite = Some(if covers_old { DiskDoubt::RolledBack } else { DiskDoubt::Copied });
         let word = (tuning.prefer_availability || tuning.is_separating)
             .then_some(Word { despite, user: None });
         Trust { word, attempt: None, next_attempt: now, command: None, started: now, rng }

@@ -48,8 +48,11 @@ impl Group {
     pub fn doubt(&self) -> Option<DiskDoubt> {
         let is_unrecorded =
             self.ctx.tuning.is_run_unrecorded && self.disk_status.recovery().is_some();
+        let sites = self.ctx.tuning.site.zip(self.site);
+        let is_copy = self.has_moved() && sites.is_some_and(|(now, then)| now.files != then.files);
         self.is_rolled_back
             .then_some(DiskDoubt::RolledBack)
+            .or(is_copy.then_some(DiskDoubt::Copied))
             .or(self.has_moved().then_some(DiskDoubt::Moved))
             .or(is_unrecorded.then_some(DiskDoubt::Unrecorded))
     }

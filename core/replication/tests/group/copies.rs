@@ -727,7 +727,7 @@ fn two_replicas_that_move_together_wait_for_an_operator_even_if_one_keeps_its_ad
 
 #[test]
 fn so_do_two_that_keep_their_addresses_if_they_are_copies_or_are_on_other_machines() {
-    for (machine, files) in [(1, 0), (0, 1)] {
+    for (machine, files, doubt) in [(1, 0, DiskDoubt::Moved), (0, 1, DiskDoubt::Copied)] {
         let mut harness = Harness::new();
         harness.write(5);
         harness.run(200);
@@ -738,7 +738,7 @@ fn so_do_two_that_keep_their_addresses_if_they_are_copies_or_are_on_other_machin
         harness.run(5000);
         for node in [1, 2] {
             assert!(harness.report(node).silent);
-            assert_eq!(harness.group(node).doubt(), Some(DiskDoubt::Moved));
+            assert_eq!(harness.group(node).doubt(), Some(doubt));
         }
         harness.rebuild_from(&[0, 1, 2]);
         harness.within(5000, |harness| {

@@ -1,6 +1,7 @@
 //! Decides which sets in the quarantine may be deleted, by comparing their logs with the shards' cuts.
 
 use std::{
+    collections::BTreeSet,
     fs,
     io::{self, Write},
     path::PathBuf,
@@ -77,12 +78,15 @@ fn may_hold_lost_writes(config: &Config, cuts: &ShardCuts) -> Result<bool, OpenE
     let files = log::Files::new(config, space.clone(), notifier, Access::ReadOnly);
     let (log, writer, _) = log::recover(config, &directory, files)?;
     // Nothing else can read this log if the engine does not open. The files are kept if this fails.
-    let has_writes = write_out(config, &log, cuts)?;
+    let cuts_of_writes = write_out(config, &log, cuts)?;
     // Entries were probably acknowledged if they are known to be committed, or the source to be old.
+    // So were writes that a trusted copy lacked.
     let is_loss_certain = writer.headers().iter().any(|(group, header)| {
         let is_certain = |cut: &Cut| {
+            let seems_old = !cut.is_vouched_for()
+                || cut.rests_on_copy() && cuts_of_writes.contains(&(*group, cut.term));
             cut.leaves_out(header.record.committed())
-                || !cut.is_vouched_for() && found(*group, header, None).has_diverged_at(&[*cut])
+                || seems_old && found(*group, header, None).has_diverged_at(&[*cut])
         };
         cuts.get(group).into_iter().flatten().any(is_certain)
     });
@@ -110,7 +114,7 @@ fn may_hold_lost_writes(config: &Config, cuts: &ShardCuts) -> Result<bool, OpenE
             return Ok(true);
         }
     }
-    Ok(has_writes)
+    Ok(!cuts_of_writes.is_empty())
 }
 
 fn found(group: GroupId, header: &log::Header, applied: Option<Applied>) -> RecoveredReplica {
@@ -118,9 +122,14 @@ fn found(group: GroupId, header: &log::Header, applied: Option<Applied>) -> Reco
     RecoveredReplica { group, record: header.record.clone(), last_index, applied }
 }
 
-/// Writes the entries that the cuts leave out as text, in the set, and returns whether they hold any writes.
-fn write_out(config: &Config, log: &log::Log, cuts: &ShardCuts) -> Result<bool, OpenError> {
-    let mut file = None;
+/// Writes the entries that the cuts leave out as text, in the set. Returns the group and term of each cut
+/// that leaves out a write.
+fn write_out(
+    config: &Config,
+    log: &log::Log,
+    cuts: &ShardCuts,
+) -> Result<BTreeSet<(GroupId, u64)>, OpenError> {
+    let (mut file, mut cuts_of_writes) = (None, BTreeSet::new());
     for (&group, cuts) in cuts {
         for index in log.indexes_after(group, 0) {
             let entry = log.fetch(group, index..=index, 0)?.pop();
@@ -136,10 +145,13 @@ fn write_out(config: &Config, log: &log::Log, cuts: &ShardCuts) -> Result<bool, 
                     none => none.insert(fs::File::create(config.dir.join(LOST_WRITES))?),
                 };
                 write!(file, "# entry {index} of shard {}\n{text}", group.0)?;
+                let passed = cuts.iter().filter(|cut| cut.leaves_out(entry.position));
+                cuts_of_writes.extend(passed.map(|cut| (group, cut.term)));
             }
         }
     }
-    Ok(file.map(|file| file.sync_all()).transpose()?.is_some())
+    file.map(|file| file.sync_all()).transpose()?;
+    Ok(cuts_of_writes)
 }
 
 #[cfg(test)]

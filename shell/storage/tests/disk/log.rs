@@ -103,24 +103,34 @@ fn a_loss_is_certain_if_the_entries_were_committed_or_nobody_vouched_for_the_reb
     for (commit, term, is_certain) in
         [(4, vouched, false), (5, vouched, true), (4, unvouched, true)]
     {
-        let (dir, cluster) = (scratch(), ClusterId(7));
-        let mut harness = Harness::open(dir.path());
-        let terms = vec![Position { term: 1, index: 0 }];
-        let record = Some(ReplicaRecord { commit, terms, ..record(1) });
-        let entries = (1..=5).map(|index| entry(1, index, 5)).collect();
-        harness.ask(
-            1,
-            DiskOp::Append(Append { write: 1, discard: Discard::Nothing, record, entries }),
-        );
-        drop(harness);
-        quarantine::set_aside(dir.path(), cluster).unwrap();
-        let mut config = Config::new(dir.path(), 64 << 20, 1);
-        config.describe = |_, add| add(format_args!("a write"));
-        let cuts = [(GroupId(1), vec![Cut { term, last: Position { term: 1, index: 4 } }])].into();
-        quarantine::review::delete(&config, cluster, &cuts).unwrap();
-        let usage = Harness::open(dir.path()).disk.space_usage();
-        assert_eq!((usage.set_aside_files, usage.holds_lost_writes), (1, is_certain));
+        assert_eq!(review_beyond_a_cut(commit, term, true), (1, is_certain));
     }
+}
+
+#[test]
+fn a_loss_is_certain_if_a_trusted_copy_lacked_a_write_and_not_only_bookkeeping() {
+    let term = ((1 << 48) + 1) | Cut::TRUSTED_COPY;
+    assert_eq!(review_beyond_a_cut(4, term, true), (1, true));
+    assert!(!review_beyond_a_cut(4, term, false).1);
+}
+
+/// Reviews a log of five entries that was cut after four. Returns how many files are set aside, and
+/// whether they are known to hold lost writes.
+fn review_beyond_a_cut(commit: u64, term: u64, has_writes: bool) -> (usize, bool) {
+    let (dir, cluster) = (scratch(), ClusterId(7));
+    let mut harness = Harness::open(dir.path());
+    let terms = vec![Position { term: 1, index: 0 }];
+    let record = Some(ReplicaRecord { commit, terms, ..record(1) });
+    let entries = (1..=5).map(|index| entry(1, index, 5)).collect();
+    harness.ask(1, DiskOp::Append(Append { write: 1, discard: Discard::Nothing, record, entries }));
+    drop(harness);
+    quarantine::set_aside(dir.path(), cluster).unwrap();
+    let mut config = Config::new(dir.path(), 64 << 20, 1);
+    config.describe = if has_writes { |_, add| add(format_args!("a write")) } else { |_, _| {} };
+    let cuts = [(GroupId(1), vec![Cut { term, last: Position { term: 1, index: 4 } }])].into();
+    quarantine::review::delete(&config, cluster, &cuts).unwrap();
+    let usage = Harness::open(dir.path()).disk.space_usage();
+    (usage.set_aside_files, usage.holds_lost_writes)
 }
 
 #[test]
