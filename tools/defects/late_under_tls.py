@@ -1,7 +1,7 @@
 """As in late_slow_backlog.py, a client on a link of 1 Mbit/s abandons its writes to a paused node, and sets the last
 key to a newer value through another node. But it uses TLS, writes each command by itself, and goes through a load
 balancer that passes on whatever arrives. When the node is resumed, the acknowledged value must stay.
-A node takes input that keeps ending with a whole command for new (shell/server/src/clients/backlog.rs). It did not
+A node takes input that keeps ending with a whole command for new (core/connections/src/clients/backlog.rs). It did not
 see the part of a record that TLS held back, so such input ended with one wherever TCP had cut it. The control has no TLS."""
 
 import signal

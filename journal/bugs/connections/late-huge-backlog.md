@@ -6,7 +6,7 @@ A paused node judged by counts of bytes and seconds where a backlog ended, and n
 
 **The cause.** Five patches had left four thresholds and a hang-up. A backlog ended after a second if its reads were small, and after 16 MiB in any case. But it can have any size, and come at any speed.
 
-**The fix** replaces them all with [one rule](../../../shell/server/src/clients/backlog.rs). After a standstill, a connection's input is stale until one of two things shows that its client's kernel has had nothing left to send.
+**The fix** replaces them all with [one rule](../../../core/connections/src/clients/backlog.rs). After a standstill, a connection's input is stale until one of two things shows that its client's kernel has had nothing left to send.
 
 - What had gathered in the socket was less than a quarter of the window that the kernel gave the connection at first. Then nothing was held back.
 - The input ends with a whole command, and five looks in a row, a quarter of a second apart, find the socket empty. Once it has refused a write, the node withholds all replies for the first 2 seconds, and after that the last byte of the last. So a client whose callers wait for their replies is quiet whether it meant to be or not.

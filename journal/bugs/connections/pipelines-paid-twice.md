@@ -6,4 +6,4 @@ A node hung up on long pipelines, or stopped reading them, and stock clients sen
 
 **The cause.** Most clients read no reply until they have sent everything. A session whose output was stuck read 32 MiB ahead, in memory, and then stopped. Several such sessions overran the clients' budget, and the node closed those that held most.
 
-**The tests** are in `shell/server/src/clients/tests/unread.rs`, with those two scripts and `huge_pipelines.py`. The mutant is `refused_block_runs_in_part`.
+**The tests** are in `core/connections/src/clients/tests/unread.rs`, with those two scripts and `huge_pipelines.py`. The mutant is `refused_block_runs_in_part`.
