@@ -38,9 +38,10 @@ The map's own replicas never go by the map's word, and a map that had no record 
 
 A node that crashes forgets whom it heard in that run, so the last runs must also be linked by greetings. Disks whose machines all remember them as the latest need no seal, and one node is a cut by itself.
 
-The word that overrides the check is `--new-cluster`. `recover` was the plan, but no shard lacks a majority, so it has nothing to rebuild and cannot list what is torn.
+The word that overrides the check is `--accept-partial-transactions`. At first it was `--new-cluster`, but the last release's runbook advised that for every restore of volumes, and an independent check made 12,098 of 12,000 coins by following it.
+That flag now checks the nodes that are present. One that starts seconds after the others is only required to be sealed. `recover` was the plan, but no shard lacks a majority, so it has nothing to rebuild and cannot list what is torn.
 
-**The cost** is that a cluster which was killed, or lost power, and comes back on other machines or after a reboot with every address changed, needs `--new-cluster` once. Nothing tells it from snapshots of running nodes.
+**The cost** is that a cluster which was killed, or lost power, and comes back on other machines or after a reboot with every address changed, needs the flag once. `tallyport dev` always gives it. Nothing tells it from snapshots of running nodes.
 Directories of the last release have no record of runs, and are taken as they are, since its users were told that they could copy a stopped cluster.
 
 ## How it was checked

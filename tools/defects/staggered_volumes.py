@@ -1,6 +1,7 @@
 """Each node's files are copied at another moment while transfers run, and the copies are started at new addresses as
 the runbook says. First each node is frozen for its copy, as for a snapshot of its volume, and then each is stopped and
 started again. If the copies serve, the coins must add up. Otherwise `status` and the log must say why they do not.
+--new-cluster changes none of that.
 Copies that are made once every node has stopped must serve, and the control makes only those."""
 
 import itertools
@@ -52,7 +53,7 @@ def stopped_together(cluster, trade):
     trade()
 
 
-def restore(copy_all):
+def restore(copy_all, *flags):
     with Copied(size=len(NODES), shards=12, memory_mib=256) as cluster:
         cluster.settle()
         wallets, ids = [tag + "w" for tag in cluster.tags], itertools.count()
@@ -65,12 +66,13 @@ def restore(copy_all):
                 client.insist("TXN", f"t{next(ids)}", "ADD", payer, -amount, "ADD", payee, amount)
 
         copy_all(cluster, trade)
-        cluster.switch_off(*NODES)
+        # The flag was once advised for machines that have not rebooted.
+        (cluster.stop if flags else cluster.switch_off)(*NODES)
         for node in NODES:
             shutil.rmtree(cluster.dir(node))
             (cluster.root / f"copy{node}").rename(cluster.dir(node))
         cluster.shift = 10
-        cluster.start(*NODES)
+        cluster.start(*NODES, extra=flags)
 
         def is_refused():
             return copy_all != stopped_together and REFUSAL in cluster.status().get("verdict", "")
@@ -85,4 +87,11 @@ def restore(copy_all):
             require(total == 12000, f"{copy_all.__name__}: the wallets hold {total} of 12000 coins")
 
 
-judge(lambda: [restore(it) for it in (frozen_in_turn, stopped_in_turn, stopped_together)[2 if CONTROL else 0 :]])
+def check():
+    for copy_all in () if CONTROL else (frozen_in_turn, stopped_in_turn):
+        restore(copy_all)
+        restore(copy_all, "--new-cluster", "restored")
+    restore(stopped_together)
+
+
+judge(check)

@@ -27,6 +27,8 @@ pub struct Identity {
     /// If the node has moved and finds no member that has not, it and the other nodes that were
     /// given this name become a cluster of their own, without waiting for the rest.
     pub new_cluster: Option<String>,
+    /// Nodes that have all moved may begin a cluster although their files may be from different moments.
+    pub accepts_partial_transactions: bool,
 }
 
 impl Identity {

@@ -102,6 +102,10 @@ pub struct Args {
     /// of their own. Give each the same NAME
     #[arg(long, value_name = "NAME", value_parser = values::optional_name)]
     new_cluster: Option<String>,
+    /// Start a cluster at new addresses even if its files may have been copied at different moments.
+    /// If they were, it holds parts of transactions, so coins can have been made or lost
+    #[arg(long)]
+    accept_partial_transactions: bool,
     /// How log lines are written, on standard error
     #[arg(long, value_enum, default_value_t = LogFormat::Text)]
     log_format: LogFormat,
@@ -164,6 +168,7 @@ pub fn run(args: Args) -> Result<()> {
         packet_rate: args.packet_rate,
         run_dir: args.run_dir,
         prefer_availability: args.prefer_availability,
+        accepts_partial_transactions: args.accept_partial_transactions,
         new_cluster: args.new_cluster.filter(|name| !name.is_empty()),
         security,
         insecure: args.insecure,

@@ -53,6 +53,8 @@ pub struct Config {
     pub prefer_availability: bool,
     /// The name under which nodes that have moved become a cluster without waiting for the rest.
     pub new_cluster: Option<String>,
+    /// Whether copies that may be from different moments may begin a cluster.
+    pub accepts_partial_transactions: bool,
     /// The certificates and the first password. Without them, nothing is encrypted.
     pub security: Option<Security>,
     /// Whether to listen beyond loopback even without `security`.

@@ -352,6 +352,7 @@ fn worker_config(shared: &Shared, index: u16, memory: usize, is_separating: bool
             zone: config.zone.clone(),
             join: config.join.clone(),
             new_cluster: config.new_cluster.clone(),
+            accepts_partial_transactions: config.accepts_partial_transactions,
         },
         index,
         workers: config.threads,

@@ -256,6 +256,7 @@ impl Cluster {
             zone: self.setup.zone(index),
             join: join.iter().copied().map(peer_address).collect(),
             new_cluster: None,
+            accepts_partial_transactions: false,
         };
         let (rng, setup, machine) = (&mut self.rng, &self.setup, &mut self.machines[index]);
         let rate = (1000 + rng.between(-setup.drift, setup.drift)) as u64;

@@ -48,7 +48,13 @@ pub(super) fn provenance(disk: &Recovered) -> Provenance {
     }
 }
 
-/// Checks the copies of every member. Those of an earlier release can show nothing, and pass.
+/// Checks what can be checked of a copy that comes after the others have begun their cluster.
+pub(super) fn check_latecomer(node: NodeId, copy: &Provenance) -> Result<(), Doubt> {
+    let is_unsealed = copy.last_run.as_ref().is_some_and(|run| run.seal.is_none());
+    if is_unsealed && !copy.is_latest { Err(Doubt::NotStopped(node)) } else { Ok(()) }
+}
+
+/// Checks the copies of the members that are present. Those of an earlier release can show nothing, and pass.
 pub(super) fn check(copies: &BTreeMap<NodeId, &Provenance>) -> Result<(), Doubt> {
     if copies.len() == 1 || copies.values().all(|copy| copy.last_run.is_none()) {
         return Ok(());
@@ -131,6 +137,8 @@ mod tests {
     fn files_that_were_not_sealed_form_a_cut_only_if_all_are_the_latest() {
         assert_eq!(verdict(&[running(true), running(true)]), Ok(()));
         assert_eq!(verdict(&[running(false)]), Ok(()));
+        let late = [running(false), running(true), stopped(&[])];
+        assert_eq!(late.map(|it| check_latecomer(NodeId(0), &it).is_ok()), [false, true, true]);
         assert_eq!(
             verdict(&[stopped(&[(1, 0)]), running(true)]),
             Err(Doubt::NotStopped(NodeId(1)))

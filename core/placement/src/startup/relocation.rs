@@ -28,15 +28,16 @@ use tallyport_model::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::cut;
+use super::cut::{self, Doubt};
 use crate::{Effect, Identity, Stop, Tuning, local_map_store::Record, outbox::Outbox};
 
 /// Members that greet this node are asked too, up to this many addresses in all.
 const MAX_CONTACTS: usize = 64;
 const STAGGERED: &str = "the nodes' files may be COPIES FROM DIFFERENT MOMENTS, which would hold \
     parts of transactions";
-const REMEDY: &str = "restore a backup, or stop every node of the original before you copy any; to \
-    take the files as they are, start each node with --new-cluster NAME";
+const REMEDY: &str = "restore a backup, or stop every node of the original before you copy any; if \
+    these are the nodes' own latest files, or you accept that coins may have been made or lost, start \
+    each node with --accept-partial-transactions";
 
 /// Whether a node with this record must establish who it is before it runs at `peer`. If so, its
 /// [`Agent`](crate::Agent) must be given a temporary name, and not the one that belongs to the disk.
@@ -65,8 +66,9 @@ pub(crate) struct Relocation {
     /// The nodes of this cluster that have moved.
     moved: BTreeMap<NodeId, MovedNode>,
     provenance: Arc<Provenance>,
-    /// What `status` says, if all the members have moved but may be copies from different moments.
+    /// What `status` says, if the members that have moved may be copies from different moments.
     refusal: Option<String>,
+    accepts_partial: bool,
     /// Set once the outcome is being saved.
     outcome: Option<Stop>,
 }
@@ -109,6 +111,7 @@ impl Relocation {
             moved: BTreeMap::new(),
             provenance: Arc::new(cut::provenance(disk)),
             refusal: None,
+            accepts_partial: identity.accepts_partial_transactions,
             outcome: None,
         };
         relocation.contacts.remove(&identity.peer);
@@ -137,6 +140,10 @@ impl Relocation {
             _ if self.outcome.is_some() => {}
             Message::Moved { cluster, node, address, version, provenance } if cluster == ours => {
                 if self.map.members.contains_key(&node) {
+                    // With `--new-cluster` it would otherwise go on alone, and compare its files with none.
+                    if self.requested.is_some() && self.contacts.len() < MAX_CONTACTS {
+                        self.contacts.insert(address.clone());
+                    }
                     self.moved.insert(
                         node,
                         MovedNode { address, map_version: version, provenance, heard_at: now },
@@ -167,8 +174,10 @@ impl Relocation {
                 self.conclude(Stop::Duplicate, now);
             }
             Message::Renamed { former, cluster, addresses } if former == ours => {
-                self.rename_cluster(cluster, addresses);
-                self.settle(now, out);
+                if self.may_serve(cut::check_latecomer(self.node, &self.provenance), out) {
+                    self.rename_cluster(cluster, addresses);
+                    self.settle(now, out);
+                }
             }
             _ => {}
         }
@@ -226,7 +235,8 @@ impl Relocation {
                 self.settle(now, out);
             }
         } else if now - self.began >= self.listen_timeout
-            && let Some(cluster) = self.requested.or_else(|| self.agreed_id(out))
+            && let Some(cluster) = self.requested.or_else(|| self.agreed_id())
+            && self.may_serve(cut::check(&self.copies()), out)
         {
             coverage::reached("placement: a cluster that has moved takes a new ID");
             let moved = self.moved.iter().map(|(&node, it)| (node, it.address.clone()));
@@ -235,24 +245,30 @@ impl Relocation {
         }
     }
 
-    /// If all the members have moved, hold this map and form one cut, an ID on which any node that sees
-    /// this agrees.
-    fn agreed_id(&mut self, out: &mut Outbox) -> Option<ClusterId> {
+    /// If all the members have moved and hold this map, an ID on which any node that sees this agrees.
+    fn agreed_id(&self) -> Option<ClusterId> {
         let members = self.map.members.iter();
         let present = members.filter(|(_, it)| matches!(it.role, Role::Active | Role::Leaving));
         let agreeing = |node| self.moved.get(node).filter(|it| it.map_version == self.map.version);
         let all: BTreeMap<_, _> =
             present.map(|(node, _)| Some((*node, agreeing(node)?))).collect::<Option<_>>()?;
-        let copies = all.iter().map(|(&node, moved)| (node, &*moved.provenance)).collect();
-        if let Err(doubt) = cut::check(&copies) {
-            let why = doubt.describe(|node| format!("the node at {}", all[&node].address));
-            let advice = format!("{STAGGERED}, since {why}; {REMEDY}");
-            if self.refusal.replace(format!("WAITING: {advice}")).is_none() {
-                out.effects.push(Effect::Event(Event::CopiesStaggered { advice }));
-            }
-            return None;
-        }
         Some(cluster_id(&codec::encode(&(self.map.cluster, &all.values().next()?.address))))
+    }
+
+    fn copies(&self) -> BTreeMap<NodeId, &Provenance> {
+        self.moved.iter().map(|(&node, moved)| (node, &*moved.provenance)).collect()
+    }
+
+    /// Whether these files may begin a cluster. A refusal stands, even if the copy that caused it stops.
+    fn may_serve(&mut self, cut: Result<(), Doubt>, out: &mut Outbox) -> bool {
+        if let Some(doubt) = cut.err().filter(|_| !self.accepts_partial && self.refusal.is_none()) {
+            let address = |node| self.moved.get(&node).map_or(&out.me.peer, |it| &it.address);
+            let why = doubt.describe(|node| format!("the node at {}", address(node)));
+            let advice = format!("{STAGGERED}, since {why}; {REMEDY}");
+            self.refusal = Some(format!("WAITING: {advice}"));
+            out.effects.push(Effect::Event(Event::CopiesStaggered { advice }));
+        }
+        self.refusal.is_none()
     }
 
     /// The map's own group still has the old addresses. The new ones let its replicas find each

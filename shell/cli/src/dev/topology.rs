@@ -192,6 +192,8 @@ impl Topology {
         for (option, value) in options {
             arguments.extend(value.into_iter().flat_map(|value| [option.into(), value.into()]));
         }
+        // The directories are its own, and only a change of `--port` moves them.
+        arguments.push("--accept-partial-transactions".into());
         if self.nodes == 1 {
             // It has nobody to ask after a reboot, and `dev` never grows a cluster.
             arguments.push("--prefer-availability".into());

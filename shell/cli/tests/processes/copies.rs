@@ -150,7 +150,7 @@ fn a_cluster_that_was_killed_moves_to_other_machines_only_on_an_operators_word()
     nodes.await_log(3, "had not been stopped cleanly");
 
     nodes.stop(&COPY, Signal::TERM);
-    nodes.flags = "--new-cluster moved".into();
+    nodes.flags = "--accept-partial-transactions".into();
     nodes.start(&COPY);
     nodes.expect(3, "before");
     assert_eq!(nodes.await_healthy(3, &COPY).0, members);

@@ -149,7 +149,8 @@ fn disks_that_were_declared_lost_can_be_read_together_or_alone() {
     nodes.start(&[3]);
     nodes.await_failure(3);
 
-    (nodes.join, nodes.flags) = (vec![3, 4], "--new-cluster rescue".into());
+    (nodes.join, nodes.flags) =
+        (vec![3, 4], "--new-cluster rescue --accept-partial-transactions".into());
     nodes.start(&[3, 4]);
     nodes.expect(3, "lost");
     let backup = format!("backup --host {} --to {}", nodes.host(3), nodes.path("backup").display());
@@ -180,7 +181,8 @@ fn copies_of_running_nodes_that_were_taken_seconds_apart_form_a_cluster() {
     }
     nodes.write(0, "after");
 
-    (nodes.join, nodes.flags) = (COPY.into(), "--new-cluster staging".into());
+    (nodes.join, nodes.flags) =
+        (COPY.into(), "--new-cluster staging --accept-partial-transactions".into());
     nodes.start(&COPY);
     nodes.expect(3, "before");
     assert_eq!(nodes.await_healthy(3, &COPY).0, members);
