@@ -174,7 +174,8 @@ impl Relocation {
                 self.conclude(Stop::Duplicate, now);
             }
             Message::Renamed { former, cluster, addresses } if former == ours => {
-                if self.may_serve(cut::check_latecomer(self.node, &self.provenance), out) {
+                let cut = cut::check_latecomer(self.node, &self.provenance);
+                if self.may_serve(cut, out) {
                     self.rename_cluster(cluster, addresses);
                     self.settle(now, out);
                 }
