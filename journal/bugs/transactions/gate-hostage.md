@@ -6,6 +6,6 @@ A block that counts the keys blocks every write on a healthy shard if it loses i
 
 **The cause.** A block with `DBSIZE` and some writes had closed shard 0's [gate](../../decisions/whole-keyspace.md). Other shards refused it as busy at 11.157 s, but shard 0 prepared it only at 11.747 s, and no `Release` ever reached it. Eleven milliseconds later the coordinator was lost, and so was the majority of the anchor, shard 6. The ID's shard had no outcome. So the intent was stuck, the gate stayed closed, and every write was refused.
 
-**What it means.** This is the guarantees' limit for a transaction that loses its coordinator and its anchor, where the transaction's keys are all of them. Shard 0 cannot know that the attempt aborted, and if it had committed, a write would falsify its count. The simulator's check excuses only the keys that such a transaction names, so other seeds can fail in this way.
+**What it means.** This is the guarantees' limit for a transaction that loses its coordinator and its anchor, where the transaction's keys are all of them. Shard 0 cannot know that the attempt aborted, and if it had committed, a write would falsify its count. The simulator's check excuses a shard's keys only while such a transaction has no known end and another shard does not serve.
 
-**What could be done.** Neither has been tried. Repeating a `Release` sooner might shorten the window, but not close it. The check could excuse the writes of a shard whose gate is held by a write with an unknown end, which is a change to a fault test and needs a review.
+**What could be done.** Repeating a `Release` sooner might shorten the window, but not close it. That has not been tried.
