@@ -53,12 +53,12 @@ pub(crate) fn redundancy(map: &ShardMap, responses: &Responses, status: &Status)
     let summary = StatusSummary::take(responses.values().flatten().map(|(report, _)| report));
     // No files may go while some hold writes that their group has lost.
     let has_diverged = status.nodes.iter().any(|node| node.diverged_replicas > 0);
-    // Files are judged by the map's forks, so the map must first have all that the leaders know.
-    let lacks_fork = map.groups.range(..GroupId::MAP).any(|(&group, assignment)| {
-        summary.leader(group).is_some_and(|(_, led)| led.forks.last() > assignment.forks.last())
+    // Files are judged by the map's cuts, so the map must first have every rebuild that a leader has.
+    let lacks_cut = map.groups.iter().any(|(&group, assignment)| {
+        summary.leader(group).is_some_and(|(_, led)| !assignment.knows_term(led.term))
     });
     if has_diverged
-        || lacks_fork
+        || lacks_cut
         || !map.groups.keys().all(|&group| summary.has_sound_majority(group))
     {
         Redundancy::Minority
@@ -88,7 +88,8 @@ fn slow_nodes(responses: &Responses) -> HashMap<NodeId, Slowness> {
 pub(crate) fn overview(map: &ShardMap, responses: &Responses) -> Overview {
     let summary = StatusSummary::take(responses.values().flatten().map(|(report, _)| report));
     let cluster = Some(format!("{:016x}", map.cluster.0));
-    let mut status = Status { cluster, tolerates: usize::MAX, ..Status::default() };
+    let history = Some(map.lineage.current().to_string());
+    let mut status = Status { cluster, history, tolerates: usize::MAX, ..Status::default() };
 
     // The nodes, in order of address.
     let slow = slow_nodes(responses);
@@ -239,7 +240,7 @@ fn note_disks(map: &ShardMap, responses: &Responses, status: &mut Status) {
             0 => String::new(),
             count => format!(", as do replicas on {count} other nodes"),
         };
-        let members = status.nodes.iter().filter(|node| node.role != Role::Lost);
+        let members = status.nodes.iter().filter(|node| !node.role.is_lost());
         // A shard's only voter waits for nobody, and its learners wait with it.
         let replicas = reports.iter().flat_map(|report| &report.replicas);
         let mut held = replicas.filter(|it| it.participation == Participation::Waiting);
@@ -261,7 +262,8 @@ fn note_disks(map: &ShardMap, responses: &Responses, status: &mut Status) {
             _ => ("a missing replica", "bring it back, or"),
         };
         let command = format!("run `tallyport trust-disk --host {addr}`");
-        let risk = "can lose acknowledged writes if that disk is an old copy, or if a copy of it ever runs";
+        let risk = "fences the nodes that are down, and can lose acknowledged writes if that disk is an old \
+            copy, or if a copy of it ever runs";
         let mut doubts = nodes_with(Participation::Waiting).map(|(report, _)| doubt(report));
         status.verdict += &match doubt(report) {
             // This node may have moved too, and have kept its address.
@@ -307,8 +309,12 @@ fn note_disks(map: &ShardMap, responses: &Responses, status: &mut Status) {
             keepers.join(", ")
         );
     }
-    let diverged = nodes_with(Participation::Diverged);
-    let diverged: Vec<_> = diverged.map(|(report, _)| report.profile.client.as_str()).collect();
+    let has_diverged = |report: &&&NodeReport| {
+        report.replicas.iter().any(|it| it.participation == Participation::Diverged)
+            || report.disk_usage.as_ref().is_some_and(|usage| usage.holds_lost_writes)
+    };
+    let diverged = reports.iter().filter(has_diverged);
+    let diverged: Vec<_> = diverged.map(|report| report.profile.client.as_str()).collect();
     if !diverged.is_empty() {
         let rest = status.verdict.split_once(": ").map_or("", |(_, rest)| rest);
         status.healthy = false;

@@ -82,6 +82,9 @@ pub struct Args {
     /// The most that the node sends, and receives, each second to move or rebuild replicas
     #[arg(long, default_value_t = ByteSize::mib(64), value_parser = values::rate)]
     copy_rate: ByteSize,
+    /// About how long the node takes to check all of its data for damage, again and again. 0s turns that off
+    #[arg(long, default_value = "7d", value_parser = values::duration)]
+    scrub_period: Duration,
     /// In a cluster of more than three, about how many packets a second to write to other nodes.
     /// A higher rate makes requests quicker, if packets are cheap on your network
     #[arg(long, default_value_t = DEFAULT_PACKET_RATE, value_parser = clap::value_parser!(u32).range(2000..))]
@@ -90,8 +93,8 @@ pub struct Args {
     /// when the process ends [default: /dev/shm/tallyport-UID]
     #[arg(long, value_name = "DIR", value_parser = values::directory())]
     run_dir: Option<PathBuf>,
-    /// After a reboot or a move, do not wait for a missing replica to confirm that this disk is
-    /// current. If it was restored or copied, acknowledged writes can be lost
+    /// After a reboot or a move, run `tallyport trust-disk` on this node if it has to wait, which
+    /// fences the absent nodes. If the disk was restored or copied, acknowledged writes can be lost
     #[arg(long)]
     prefer_availability: bool,
     /// If only some of a cluster's nodes were moved or copied to new addresses, make them a cluster
@@ -156,6 +159,7 @@ pub fn run(args: Args) -> Result<()> {
         zone: args.zone.unwrap_or_default(),
         dead_after: args.dead_after,
         copy_rate: args.copy_rate.as_u64(),
+        scrub_period: args.scrub_period,
         packet_rate: args.packet_rate,
         run_dir: args.run_dir,
         prefer_availability: args.prefer_availability,

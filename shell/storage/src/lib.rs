@@ -12,6 +12,7 @@
 //! | prefetcher | `reader` | loads rows that no request is waiting for |
 //! | maintenance | `maintenance` | flushes the engine, trims the log and watches free space |
 //! | reclaimer | `engine::reclaim` | compacts deleted rows away |
+//! | scrubber | `engine::scrub` | reads every row now and then, to find damage early |
 //! | delete scheduler | `delete_scheduler` | frees obsolete files in small steps |
 //!
 //! A disk that cannot prove that it still holds all that it acknowledged refuses to open, and is left
@@ -50,10 +51,9 @@ use std::{
     iter::repeat_n,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     thread::{self, JoinHandle},
-    time::Duration,
 };
 
 use crossbeam_channel::{Sender, unbounded};
@@ -77,12 +77,13 @@ use crate::{
 };
 
 /// The name prefixes of the threads that no request normally waits for.
-pub const BACKGROUND_THREADS: [&str; 8] = [
+pub const BACKGROUND_THREADS: [&str; 9] = [
     "rocksdb:",
     "disk-engine",
     "disk-copier",
     "disk-maint",
     "disk-reclaimer",
+    "disk-scrubber",
     "disk-deleter",
     "disk-fetcher",
     "disk-prefetch",
@@ -120,6 +121,12 @@ pub struct Usage {
     pub free_bytes: u64,
     /// How many times the log has been synced since the directory was made.
     pub syncs: u64,
+    /// How many bytes of rows the scrub has read since the disk was opened.
+    pub scrubbed_bytes: u64,
+    /// How often it has come to the last row.
+    pub scrub_passes: u64,
+    /// How often it could not read some rows.
+    pub scrub_errors: u64,
     /// How many files and directories are [set aside](set_aside::list) for an operator.
     pub set_aside_files: u64,
 }
@@ -135,8 +142,7 @@ struct Shared {
     untaken_history: history_reader::Untaken,
     /// How many files of entries were set aside, when the maintenance thread last looked.
     set_aside_files: AtomicUsize,
-    /// How many requests to set entries aside have yet to be carried out.
-    owed_copies: AtomicUsize,
+    holds_lost_writes: AtomicBool,
     /// An error says why there is none.
     evidence: std::io::Result<EvidenceFile>,
     /// This field is last, so that the lock is held until all else is closed.
@@ -222,6 +228,12 @@ impl Disk {
                 result.unwrap_or_else(|error| shared.fail(error));
             })?;
         }
+        if !config.is_damaged && !config.scrub_period.is_zero() {
+            let stop = stop.clone();
+            threads.spawn("scrubber", move |shared| {
+                engine::scrub::run(&shared.engine, &shared.config, &shared.notifier, &stop)
+            })?;
+        }
         let dir = config.dir.join(layout::ENGINE);
         threads
             .spawn("deleter", move |shared| delete_scheduler::run(&dir, &shared.space, &stop))?;
@@ -276,10 +288,6 @@ impl Disk {
         use engine::Job;
         let job = match work {
             DiskOp::Append(append) => return writes.push(log::Job::Append(requester, append)),
-            DiskOp::SetAside(forks) => {
-                self.shared.owed_copies.fetch_add(1, Relaxed);
-                return writes.push(log::Job::SetAside(requester.group, forks));
-            }
             DiskOp::Load { load, query } if history_reader::serves(&query) => {
                 return self.history_reads.push((requester, reader::Job::Load { load, query }));
             }
@@ -346,20 +354,6 @@ impl Disk {
         self.shared.evidence.as_ref().map_or(Ok(()), EvidenceFile::remove)
     }
 
-    /// Waits until all that was to be [set aside](DiskOp::SetAside) has been, or says why it cannot be.
-    /// It is for a disk that is about to close, since no write waits for room afterwards.
-    pub fn finish_setting_aside(&self) -> Result<(), String> {
-        self.shared.space.stop_waiting();
-        loop {
-            let health = self.shared.notifier.check();
-            if self.shared.owed_copies.load(Relaxed) == 0 {
-                return Ok(());
-            }
-            health.map_err(|error| error.to_string())?;
-            thread::sleep(Duration::from_millis(10));
-        }
-    }
-
     /// Measures the disk for placement. The log's budget counts as used, since it soon will be.
     pub fn space_usage(&self) -> DiskUsage {
         let Shared { config, log, engine, space, .. } = &*self.shared;
@@ -367,7 +361,14 @@ impl Disk {
         let sizes = engine.shard_sizes().into_iter().map(|(shard, size)| (shard, rounded(size)));
         let shortfall = space.shortfall().next_multiple_of(1 << 16);
         let set_aside_files = self.shared.set_aside_files.load(Relaxed);
-        DiskUsage { room: rounded(room), shortfall, sizes: sizes.collect(), set_aside_files }
+        let holds_lost_writes = self.shared.holds_lost_writes.load(Relaxed);
+        DiskUsage {
+            room: rounded(room),
+            shortfall,
+            sizes: sizes.collect(),
+            set_aside_files,
+            holds_lost_writes,
+        }
     }
 
     /// Measures the disk for the metrics.
@@ -379,6 +380,9 @@ impl Disk {
             memory_bytes: engine.memory(),
             free_bytes: space.free(),
             syncs: directory.sync_seq(),
+            scrubbed_bytes: engine.scrubbed.bytes.load(Relaxed),
+            scrub_passes: engine.scrubbed.passes.load(Relaxed),
+            scrub_errors: engine.scrubbed.errors.load(Relaxed),
             set_aside_files: self.shared.set_aside_files.load(Relaxed) as u64,
         }
     }

@@ -12,7 +12,7 @@ use tallyport_model::{
     coverage,
     cpu_cost::CpuCost,
     disk::{DiskCondition, DiskEvent, Recovered},
-    placement::{Role, ShardMap},
+    placement::ShardMap,
 };
 use tallyport_node::{Effect, Input, IntakeBudget, Worker};
 
@@ -80,7 +80,7 @@ impl Process {
     /// Whether its map has no other member, whose clock it could read.
     pub fn is_alone(&self) -> bool {
         let members = self.map.iter().flat_map(|map| map.members.values());
-        members.filter(|it| !matches!(it.role, Role::Left | Role::Lost)).count() == 1
+        members.filter(|it| !it.role.is_gone()).count() == 1
     }
 
     /// Makes its wall clock miss a sleep, to the nearest second.

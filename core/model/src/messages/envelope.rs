@@ -61,12 +61,15 @@ pub struct Envelope {
     pub relay: Option<Box<RelayPath>>,
     /// The edition of the users that the sending worker enforces.
     pub users_edition: u64,
+    /// The history that the sending worker is in.
+    pub history: placement::HistoryId,
 }
 
 impl Envelope {
     /// An envelope that takes the direct link.
     pub fn new(from: Address, to: Address, clock: Timestamp, message: Message) -> Envelope {
         let (wall, pressure, users_edition) = (0, Pressure(0), 0);
+        let history = placement::HistoryId::NONE;
         Envelope {
             from,
             to,
@@ -77,6 +80,7 @@ impl Envelope {
             message,
             relay: None,
             users_edition,
+            history,
         }
     }
 

@@ -136,7 +136,9 @@ fn the_last_node_of_three_keeps_its_users_and_is_joined_by_new_nodes_at_the_old_
         fs::rename(&dir, dir.with_extension("lost")).unwrap();
         cluster.restart(node);
     }
-    let report = succeeds(recover(&cluster, 0, &[1, 2], "--accept-data-loss --json"));
+    let key = cluster.path("node1").join("RECOVERY_KEY");
+    let flags = format!("--accept-data-loss --json --key-file {}", key.display());
+    let report = succeeds(recover(&cluster, 0, &[1, 2], &flags));
     assert_eq!(report["rebuilds_map"], true);
     cluster.await_status("three nodes again", |status| {
         status["healthy"] == true && status["tolerates"] == 1
