@@ -138,6 +138,24 @@ fn a_link_that_breaks_in_a_full_network_is_still_relayed() {
 
 #[test]
 #[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+fn a_node_that_dies_in_a_full_network_is_still_replaced() {
+    let mut fleet = fleet(Pattern::Cold, 0);
+    let capacity = fleet.cap_packets(CAP);
+    let load = Load::Open(2.0 * capacity);
+    fleet.offer(load, seconds(3)).unwrap();
+    let victim = fleet.run.cluster.leaders()[&GroupId(0)].0;
+    fleet.run.cluster.crash(victim);
+    fleet.offer(load, seconds(5)).unwrap();
+    let first_call = fleet.run.cluster.history.calls.len();
+    let goodput = fleet.goodput_under(load, seconds(3));
+    assert!(goodput >= capacity / 2.0, "{goodput} of {capacity}");
+    fleet.check_answers();
+    let mut answers = fleet.run.cluster.history.calls[first_call..].iter().map(|it| it.answer());
+    assert_eq!(answers.find(|it| matches!(it, Some(Answer::Unavailable | Answer::Unknown))), None);
+}
+
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
 fn a_lost_shard_paces_nothing() {
     let mut fleet = fleet(Pattern::Cold, 0);
     fleet.offer(Load::Resent(1000.0), seconds(2)).unwrap();
