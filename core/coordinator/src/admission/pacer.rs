@@ -157,9 +157,8 @@ impl Pacer {
         pace.tokens = burst.min(pace.tokens + rate * elapsed.as_secs_f32());
     }
 
-    /// Whether it is holding requests back, and could hold back more.
-    pub fn is_regulating(&self) -> bool {
-        self.waiting() > 0 && self.pace.as_ref().is_some_and(|pace| !pace.is_at_floor)
+    pub fn is_at_floor(&self) -> bool {
+        self.pace.as_ref().is_some_and(|pace| pace.is_at_floor)
     }
 
     pub fn waiting(&self) -> usize {

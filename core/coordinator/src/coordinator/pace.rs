@@ -15,9 +15,14 @@ impl Coordinator {
         self.context.routes.grace = grace;
     }
 
-    /// Whether pacing is what keeps the cluster's lateness where it is.
-    pub fn is_regulating(&self) -> bool {
-        self.pacer.is_regulating()
+    /// Whether any request is waiting for the pacer.
+    pub fn is_pacing(&self) -> bool {
+        self.pacer.waiting() > 0
+    }
+
+    /// Whether the pacer has slowed down as far as it will.
+    pub fn is_at_least_pace(&self) -> bool {
+        self.pacer.is_at_floor()
     }
 
     /// As [`Coordinator::admit`], for a new call. Only reads and writes are paced. The others settle

@@ -9,7 +9,7 @@
 //!
 //! - It is a median over peers, each of which counts once, however busy it is.
 //! - Only a probe that arrives by the direct link counts, so a dead node or a broken link adds nothing.
-//! - Three quarters of those peers must find their own round trips late too. Otherwise the fault is this
+//! - Nearly all of those peers must find their own round trips late too. Otherwise the fault is this
 //!   node's or its zone's, and less work would not mend it.
 
 use std::time::Duration;
@@ -55,8 +55,10 @@ pub(crate) struct LatenessMeter {
     peers: HashMap<NodeId, Peer>,
     /// Oldest first, and one for each peer.
     panel: Vec<Sample>,
-    /// The median of this worker's own round trips, the measure, and until when the two hold.
+    /// The median of this worker's own round trips, what nearly all peers find of theirs, the measure
+    /// that comes of the two, and until when these hold.
     own_ms: u16,
+    shared_ms: u16,
     lateness_ms: u16,
     expires: Instant,
     /// The latest peak of the grace, and when it was.
@@ -104,6 +106,11 @@ struct Sample {
 impl LatenessMeter {
     pub fn lateness(&self, now: Instant) -> Duration {
         Duration::from_millis(if now < self.expires { self.lateness_ms.into() } else { 0 })
+    }
+
+    /// Whether this worker's round trips are far later than its peers', as behind the fullest link.
+    pub fn is_worse_off(&self) -> bool {
+        self.own_ms / 2 > self.shared_ms
     }
 
     /// How much longer than usual a reply should be awaited.
@@ -161,7 +168,8 @@ impl LatenessMeter {
         let Some(spare) = self.panel.len().checked_sub(MIN_PANEL) else { return };
         self.expires = self.panel[spare].at + SAMPLE_TTL;
         self.own_ms = self.quantile(2, |it| it.lateness_ms);
-        let most = self.quantile(4, |it| it.reported_ms).saturating_mul(MAX_EXCESS_OVER_PEERS);
+        self.shared_ms = self.quantile(7, |it| it.reported_ms);
+        let most = self.shared_ms.saturating_mul(MAX_EXCESS_OVER_PEERS);
         self.lateness_ms = self.own_ms.min(most);
         let grace = self.lateness(now).saturating_sub(USUAL_LATENESS) * GRACE_FACTOR;
         if grace > self.grace(now) {

@@ -90,8 +90,13 @@ fn a_full_network_keeps_half_of_its_capacity_and_recovers_from_clients_that_neve
         let surge = [(); 4].map(|()| fleet.goodput_under(Load::Resent(4.0 * capacity), seconds(1)));
         println!("seed {seed}: capacity {capacity}, surge {surge:?}");
         assert!(surge.iter().all(|&it| it >= capacity / 2.0), "{surge:?} of {capacity}");
-        // The backlog is twelve seconds of capacity, and four fifths of that is spare.
-        fleet.await_recovery(Load::Resent(capacity / 5.0), seconds(25)).unwrap();
+        let (calm, surge_ended) = (Load::Resent(capacity / 5.0), fleet.run.cluster.now);
+        while fleet.clients.waiting as f64 > 2.0 * capacity {
+            let goodput = fleet.goodput_under(calm, seconds(1));
+            assert!(goodput >= capacity / 2.0, "{goodput} of {capacity}, with a backlog");
+        }
+        println!("most of the backlog took {:?}", fleet.run.cluster.now - surge_ended);
+        fleet.await_recovery(calm, seconds(10)).unwrap();
         assert_eq!(fleet.broken_links(), broken);
         assert_eq!(fleet.run.cluster.history.elections.len(), elections);
         fleet.check_answers();
@@ -176,6 +181,18 @@ fn a_flood_for_a_hot_key_paces_nothing() {
     let calls = &fleet.run.cluster.history.calls;
     assert!(calls.iter().any(|it| it.answer() == Some(&Answer::Overloaded)), "it was no flood");
     fleet.assert_never_paced();
+}
+
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+fn a_delay_of_every_link_is_soon_taken_for_distance() {
+    let mut fleet = fleet(Pattern::Cold, 0);
+    fleet.offer(Load::Open(500.0), seconds(10)).unwrap();
+    fleet.delay_links(|_, _| true, millis(50));
+    let goodput = [(); 10].map(|()| fleet.goodput_under(Load::Open(500.0), seconds(5)));
+    println!("after a delay of every link: {goodput:?}");
+    assert!(goodput[9] >= 450.0, "{goodput:?}");
+    fleet.check_answers();
 }
 
 #[test]
