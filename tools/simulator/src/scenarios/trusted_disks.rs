@@ -1,6 +1,6 @@
 //! `tallyport trust-disk`, and what becomes of the nodes and the disks that took no part in it.
 
-use std::{slice, sync::Arc};
+use std::{slice, sync::Arc, time::Duration};
 
 use tallyport_model::{
     Blob, GroupId, NodeId,
@@ -132,6 +132,14 @@ fn is_present(run: &mut Run, machine: usize, key: &Blob) -> Option<bool> {
     }
 }
 
+/// Like `pass_until`, but looks often enough to stop between two messages.
+fn creep_until(run: &mut Run, at_most: Duration, done: impl Fn(&Run) -> bool) {
+    let end = run.cluster.now + at_most;
+    while run.cluster.now < end && !done(run) {
+        run.pass(Duration::from_micros(50)).unwrap();
+    }
+}
+
 /// Of three machines, 0 is down and 1 has rebooted, so that it waits.
 fn waiting_beside_a_dead_node() -> Run {
     let mut run = cluster(3);
@@ -188,12 +196,21 @@ fn the_right_disk_of_a_node_that_was_trusted_on_an_old_one_keeps_the_lost_write(
 
 #[test]
 fn an_absent_node_that_returns_at_any_moment_makes_no_majority_beside_the_trusted_disk() {
-    for tenths in 15..45 {
-        let mut run = waiting_beside_a_dead_node();
-        run.ask(1, trust_request()).unwrap();
-        run.pass(millis(100 * tenths)).unwrap();
+    let is_rebuilt = |run: &Run, machine: usize| {
+        let map = run.cluster.machines[machine].process.as_ref().and_then(|it| it.map.as_ref());
+        map.is_some_and(|map| map.groups[&SHARD].rebuild.is_some())
+    };
+    for (tenths, waiting) in (15..45).flat_map(|tenths| [(tenths, 1), (tenths, 2)]) {
+        let mut run = cluster(3);
+        run.pass(seconds(5)).unwrap();
+        run.cluster.crash(0);
+        reboot(&mut run, waiting);
+        run.pass(seconds(3)).unwrap();
+        run.ask(waiting, trust_request()).unwrap();
+        // The worst moment is when only the trusted node has the map that rebuilds the shard.
+        creep_until(&mut run, millis(100 * tenths), |run| is_rebuilt(run, waiting));
         // From now on the third node hears only the one that was absent.
-        run.cut(seconds(12), |from, to| (from == 1) != (to == 1));
+        run.cut(seconds(12), |from, to| (from == waiting) != (to == waiting));
         run.cluster.start(0);
         run.pass(seconds(3)).unwrap();
         let keys = [1, 2].map(|machine| (machine, run.unused_key(SHARD)));
@@ -220,7 +237,10 @@ fn a_fence_outlasts_a_restart_though_the_command_got_no_further() {
         let map = run.cluster.machines[2].process.as_ref().and_then(|it| it.map.as_ref());
         map.is_some_and(|map| map.with_role(Role::Fenced).count() == 1)
     };
-    run.pass_until(seconds(10), has_fenced).unwrap();
+    creep_until(&mut run, seconds(10), has_fenced);
+    assert!(has_fenced(&run) && run.cluster.map.as_ref().unwrap().groups[&SHARD].cuts.is_empty());
+    // No repeated request must reach it after the restart.
+    run.cut(seconds(10), |from, _| from == 1);
     [1, 2].into_iter().for_each(|machine| run.cluster.crash(machine));
     [0, 2].into_iter().for_each(|machine| run.cluster.start(machine));
     run.pass(seconds(3)).unwrap();
