@@ -5,7 +5,6 @@
 //! and runs the timers, and the call's [`Task`] knows the protocol.
 
 mod admit;
-mod pace;
 mod races;
 mod timing;
 
@@ -32,7 +31,7 @@ use tallyport_model::{
 use self::admit::{CallAdmission, SheddingLog};
 use crate::{
     Counters, Directory, Effect, Tuning,
-    admission::{Admission, Pacer},
+    admission::Admission,
     context::TaskContext,
     deadline::Deadline,
     guard_check::Racers,
@@ -56,7 +55,6 @@ pub struct Coordinator {
     /// How many resent requests have joined calls.
     joined: usize,
     admission: Admission,
-    pacer: Pacer,
     /// The queued calls whose deadlines will come sooner than their queues suppose, by arrival.
     queued_late: BTreeSet<(Instant, usize)>,
     racers: Racers,
@@ -108,7 +106,6 @@ impl Coordinator {
     pub fn new(incarnation: u64, tuning: Tuning) -> Coordinator {
         Coordinator {
             admission: Admission::new(&tuning),
-            pacer: Pacer::default(),
             context: TaskContext::new(incarnation, tuning),
             calls: Slab::new(),
             current: HashMap::default(),
@@ -134,6 +131,11 @@ impl Coordinator {
         }
         self.awaiting_leader.resize(shards.into(), Vec::new());
         self.context.routes.set_directory(directory);
+    }
+
+    /// Tells how much longer than usual a shard's reply should be awaited, because the whole cluster is late.
+    pub fn set_grace(&mut self, grace: Duration) {
+        self.context.routes.grace = grace;
     }
 
     /// Which shard owns which slots, by the latest routes.
@@ -202,7 +204,7 @@ impl Coordinator {
         let task = Task::new(request, &self.context, clock.now());
         let call = self.new_call(ticket, submitted, task, clock.now());
         let index = self.calls.insert(Call { id, admission, bulk, ..call });
-        let progress = self.admit_new(index, clock);
+        let progress = self.admit(index, clock);
         self.proceed(index, progress, clock);
         self.start_admitted(clock);
     }
@@ -233,8 +235,7 @@ impl Coordinator {
     fn has_memory_for(&self, bulk: usize) -> bool {
         let tuning = &self.context.tuning;
         let too_large = bulk > 0 && self.bulk > 0 && self.bulk + bulk > tuning.max_request_bytes;
-        let queued = self.admission.queued() + self.pacer.waiting();
-        !too_large && self.calls.len() - queued < tuning.max_requests
+        !too_large && self.calls.len() - self.admission.queued() < tuning.max_requests
     }
 
     /// The requests with these tickets were let in under rights that may be gone. They ask no shard
@@ -420,7 +421,6 @@ impl Coordinator {
             self.drive(index, None, clock);
         }
         self.start_admitted(clock);
-        self.start_paced(clock);
         self.sweep_queues(clock);
         self.start_admitted(clock);
         self.check_racers_by_age(clock);

@@ -148,11 +148,7 @@ impl CoordinatorHost {
     }
 
     pub fn tick(&mut self, router: &mut Router) {
-        let (now, meter) = (router.now(), &mut router.lateness_meter);
-        self.coordinator.set_lateness(meter.lateness(now), meter.grace(now), now);
-        // If all are as late at the least pace, the delay does not come from load.
-        let is_in_vain = self.coordinator.is_at_least_pace() && !meter.is_worse_off();
-        meter.is_regulated = self.coordinator.is_pacing() && !is_in_vain;
+        self.coordinator.set_grace(router.grace());
         if let Some((map, slots)) = self.map.as_ref().zip(self.slots.as_ref()) {
             self.lifetime_check.tick(map, slots, router);
         }

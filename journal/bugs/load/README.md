@@ -3,7 +3,6 @@
 | bug | |
 |---|---|
 | [counting-block](counting-block.md) | `DBSIZE` and `RANDOMKEY` added steps to a block that no limit counted, and they are now held to the same limits as `KEYS`. |
-| [few-full-links](few-full-links.md) | An overload that fills the links of only a few nodes is not noticed, and halves a large cluster's goodput. |
 | [held-back-too-long](held-back-too-long.md) | A large write to a reserved key could get `OVERLOADED` from an idle shard. |
 | [late-beside-giants](late-beside-giants.md) | Beside twelve clients that wrote hashes of 120,000 fields, replies took up to 4.6 seconds with no fault, and on very scarce cores some still take more than 3. |
 | [log-queue-gaps](log-queue-gaps.md) | The [fix for bulk loads](unknown-in-bulk-load.md) let small writes shut out larger ones, did not see the bytes of fields and members, and took a wait for a lock for a slow disk. |

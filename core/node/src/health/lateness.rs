@@ -5,21 +5,21 @@
 //! their own. A round trip is *late* by what neither the distance to that peer explains, nor the turns
 //! of the two workers, which are reported as pressure.
 //!
-//! The measure stretches timeouts and paces new requests, so no fault of a few nodes may raise it:
+//! The measure stretches timeouts, so no fault of a few nodes may raise it:
 //!
 //! - It is a median over peers, each of which counts once, however busy it is.
 //! - Only a probe that arrives by the direct link counts, so a dead node or a broken link adds nothing.
 //! - Nearly all of those peers must find their own round trips late too. Otherwise the fault is this
-//!   node's or its zone's, and less work would not mend it.
+//!   node's or its zone's, and is to be found as quickly as ever.
 
 use std::time::Duration;
 
-use tallyport_model::{HashMap, Instant, NodeId, Probe};
+use tallyport_model::{HashMap, Instant, NodeId, Probe, coverage};
 
 /// The median is over the latest round trips of this many peers.
 const PANEL: usize = 15;
-/// With fewer peers than this there is no measure. A coordinator then has many requests in flight to
-/// each shard, and the shards' windows can limit them.
+/// With fewer peers than this there is no measure. A small cluster has too few links for their
+/// remedies to feed an overload.
 const MIN_PANEL: usize = 8;
 /// A round trip counts for this long, and a probe is echoed for this long.
 const SAMPLE_TTL: Duration = Duration::from_millis(1500);
@@ -31,7 +31,7 @@ const MAX_ROUND_TRIP_MS: u16 = 10_000;
 const MAX_EXCESS_OVER_PEERS: u16 = 4;
 /// A peer's distance is its least round trip in this period and the last. A period is longer than
 /// most surges, and has at least so many round trips.
-const PERIOD: (Duration, u32) = (Duration::from_secs(15), 8);
+const PERIOD: (Duration, u32) = (Duration::from_secs(15), 4);
 /// The peers that have been out of touch for this long are forgotten when another is met.
 const PEER_TTL: Duration = Duration::from_secs(3600);
 
@@ -49,16 +49,11 @@ const GRACE_MEMORY: Duration = Duration::from_secs(3);
 pub(crate) struct LatenessMeter {
     /// The wait for this worker's turns that it reports as pressure.
     pub turn_delay: Duration,
-    /// Whether pacing is what keeps round trips at their present length, which then says nothing of
-    /// distances. If it were taken for usual, the queues would grow for as long as the overload lasted.
-    pub is_regulated: bool,
     peers: HashMap<NodeId, Peer>,
     /// Oldest first, and one for each peer.
     panel: Vec<Sample>,
-    /// The median of this worker's own round trips, what nearly all peers find of theirs, the measure
-    /// that comes of the two, and until when these hold.
+    /// The median of this worker's own round trips, the measure, and until when the two hold.
     own_ms: u16,
-    shared_ms: u16,
     lateness_ms: u16,
     expires: Instant,
     /// The latest peak of the grace, and when it was.
@@ -82,10 +77,8 @@ struct Distance {
 
 impl Distance {
     /// Takes a round trip, and returns by how much it exceeds the distance.
-    fn excess_of(&mut self, round_trip: u16, may_forget: bool, now: Instant) -> u16 {
-        if !may_forget {
-            (self.period_began, self.round_trips) = (now, 0);
-        } else if now - self.period_began >= PERIOD.0 && self.round_trips >= PERIOD.1 {
+    fn excess_of(&mut self, round_trip: u16, now: Instant) -> u16 {
+        if now - self.period_began >= PERIOD.0 && self.round_trips >= PERIOD.1 {
             let least_ms = [self.least_ms[1], round_trip];
             *self = Distance { least_ms, period_began: now, round_trips: 0 };
         }
@@ -104,13 +97,8 @@ struct Sample {
 }
 
 impl LatenessMeter {
-    pub fn lateness(&self, now: Instant) -> Duration {
+    fn lateness(&self, now: Instant) -> Duration {
         Duration::from_millis(if now < self.expires { self.lateness_ms.into() } else { 0 })
-    }
-
-    /// Whether this worker's round trips are far later than its peers', as behind the fullest link.
-    pub fn is_worse_off(&self) -> bool {
-        self.own_ms / 2 > self.shared_ms
     }
 
     /// How much longer than usual a reply should be awaited.
@@ -140,7 +128,6 @@ impl LatenessMeter {
     pub fn receive(&mut self, from: NodeId, probe: Probe, now: Instant) {
         let turns_ms =
             whole_ms(self.turn_delay).saturating_add(probe.turn_delay_ms).saturating_mul(2);
-        let is_regulated = self.is_regulated;
         let peer = self.peer(from, now);
         peer.offset = Some((probe.sent.wrapping_sub(clock_ms(now)), now));
         // Both clocks are rounded down, so a short round trip may seem to end before it began.
@@ -153,7 +140,7 @@ impl LatenessMeter {
             peer.distance = Some(Distance { least_ms, period_began: now, round_trips: 1 });
             return;
         };
-        let excess = distance.excess_of(round_trip, !is_regulated, now);
+        let excess = distance.excess_of(round_trip, now);
 
         self.panel.retain(|it| it.peer != from && now - it.at < SAMPLE_TTL);
         if self.panel.len() == PANEL {
@@ -168,11 +155,11 @@ impl LatenessMeter {
         let Some(spare) = self.panel.len().checked_sub(MIN_PANEL) else { return };
         self.expires = self.panel[spare].at + SAMPLE_TTL;
         self.own_ms = self.quantile(2, |it| it.lateness_ms);
-        self.shared_ms = self.quantile(7, |it| it.reported_ms);
-        let most = self.shared_ms.saturating_mul(MAX_EXCESS_OVER_PEERS);
+        let most = self.quantile(7, |it| it.reported_ms).saturating_mul(MAX_EXCESS_OVER_PEERS);
         self.lateness_ms = self.own_ms.min(most);
         let grace = self.lateness(now).saturating_sub(USUAL_LATENESS) * GRACE_FACTOR;
         if grace > self.grace(now) {
+            coverage::reached("a late cluster's timeouts are stretched");
             self.grace = (grace.min(MAX_GRACE), now);
         }
     }
@@ -280,12 +267,10 @@ mod tests {
     }
 
     #[test]
-    fn a_lasting_delay_becomes_usual_unless_pacing_keeps_it() {
-        for (is_regulated, least, most) in [(false, 0, 0), (true, 100, 100)] {
-            let mut rig = Rig::new(1);
-            rig.0.is_regulated = is_regulated;
-            let lateness = (0..1600).map(|_| rig.hear(0..20, 101, 100)).fold(ms(0), |_, last| last);
-            assert!((ms(least)..=ms(most)).contains(&lateness), "{lateness:?}");
-        }
+    fn a_lasting_delay_becomes_usual_but_that_of_a_surge_does_not() {
+        let mut rig = Rig::new(1);
+        assert!((0..700).all(|round| rig.hear(0..20, 101, 100) == ms(100) || round == 0));
+        (0..900).for_each(|_| _ = rig.hear(0..20, 101, 100));
+        assert_eq!(rig.0.lateness(rig.1), ms(0));
     }
 }

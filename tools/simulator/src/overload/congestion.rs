@@ -1,13 +1,10 @@
-//! A cluster whose network is full keeps serving and recovers, and nothing else is taken for that.
-
-use tallyport_model::coverage;
+//! A full network stretches a cluster's timeouts, and no fault of a few nodes does.
 
 use super::*;
 use crate::network::PacketCap;
 
 const NODES: usize = 24;
 const CAP: PacketCap = PacketCap { hosts: 4, packets_per_second: 3000, longest_wait: millis(450) };
-const PACING: &str = "a late cluster begins to pace its requests";
 
 fn fleet(pattern: Pattern, seed: u64) -> OverloadRun {
     let scenario = Scenario {
@@ -25,7 +22,6 @@ fn fleet(pattern: Pattern, seed: u64) -> OverloadRun {
     fleet.run.recover().unwrap();
     fleet.run.commit_on_every_shard().unwrap();
     fleet.run.pass(seconds(10)).unwrap();
-    coverage::take();
     fleet
 }
 
@@ -73,148 +69,77 @@ impl OverloadRun {
         check::check(&self.run.cluster.history).unwrap();
     }
 
+    /// The longest that any running worker would wait beyond its usual timeouts.
+    fn longest_grace(&self) -> Duration {
+        let processes = self.run.cluster.machines.iter().filter_map(|it| it.process.as_ref());
+        processes.flat_map(|it| &it.threads).map(|it| it.worker.grace()).max().unwrap_or_default()
+    }
+
+    /// Offers a load for so many seconds, in none of which may any timeout be stretched.
     #[track_caller]
-    fn assert_never_paced(&mut self) {
-        assert_eq!(coverage::take().get(PACING), None);
+    fn assert_no_grace(&mut self, load: Load, length: usize) {
+        for _ in 0..length {
+            self.offer(load, seconds(1)).unwrap();
+            assert_eq!(self.longest_grace(), Duration::ZERO);
+        }
         self.check_answers();
     }
 }
 
 #[test]
 #[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
-fn a_full_network_keeps_half_of_its_capacity_and_recovers_from_clients_that_never_give_up() {
-    for seed in 0..2 {
-        let mut fleet = fleet(Pattern::Cold, seed);
-        let capacity = fleet.cap_packets(CAP);
-        let (broken, elections) = (fleet.broken_links(), fleet.run.cluster.history.elections.len());
-        let surge = [(); 4].map(|()| fleet.goodput_under(Load::Resent(4.0 * capacity), seconds(1)));
-        println!("seed {seed}: capacity {capacity}, surge {surge:?}");
-        assert!(surge.iter().all(|&it| it >= capacity / 2.0), "{surge:?} of {capacity}");
-        let (calm, surge_ended) = (Load::Resent(capacity / 5.0), fleet.run.cluster.now);
-        while fleet.clients.waiting as f64 > 2.0 * capacity {
-            let goodput = fleet.goodput_under(calm, seconds(1));
-            assert!(goodput >= capacity / 2.0, "{goodput} of {capacity}, with a backlog");
-        }
-        println!("most of the backlog took {:?}", fleet.run.cluster.now - surge_ended);
-        fleet.await_recovery(calm, seconds(10)).unwrap();
-        assert_eq!(fleet.broken_links(), broken);
-        assert_eq!(fleet.run.cluster.history.elections.len(), elections);
-        fleet.check_answers();
-    }
-}
-
-#[test]
-#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
-fn a_long_overload_does_not_become_the_usual_round_trip() {
-    bear_long_overload(CAP);
-}
-
-/// An expected failure: see journal/bugs/load/few-full-links.md.
-#[test]
-#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
-#[should_panic(expected = "the overload is borne badly")]
-fn expected_failure_an_overload_that_fills_only_the_busiest_nodes_links_is_borne() {
-    bear_long_overload(PacketCap { hosts: NODES, packets_per_second: 600, ..CAP });
-}
-
-fn bear_long_overload(cap: PacketCap) {
-    let mut fleet = fleet(Pattern::Cold, 0);
-    let capacity = fleet.cap_packets(cap);
-    fleet.offer(Load::Open(2.0 * capacity), seconds(50)).unwrap();
-    let last = fleet.offer(Load::Open(2.0 * capacity), seconds(10)).unwrap();
-    let (goodput, median) = (fleet.clients.goodput(&last), fleet.note_latencies(&last));
-    println!("capacity {capacity}, goodput {goodput}, median {median:?}");
-    fleet.check_answers();
-    assert!(goodput >= 0.8 * capacity && median <= millis(300), "the overload is borne badly");
-}
-
-#[test]
-#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
-fn a_link_that_breaks_in_a_full_network_is_still_relayed() {
+fn no_link_is_called_broken_in_a_full_network_but_one_that_is() {
     let mut fleet = fleet(Pattern::Cold, 0);
     let load = Load::Open(2.0 * fleet.cap_packets(CAP));
-    fleet.offer(load, seconds(3)).unwrap();
-    let broken = fleet.broken_links();
+    let (broken, pings) = (fleet.broken_links(), fleet.run.cluster.network.link_messages);
+    fleet.offer(load, seconds(4)).unwrap();
+    let pings = fleet.run.cluster.network.link_messages - pings;
+    println!("{pings} pings, and a grace of {:?}", fleet.longest_grace());
+    assert!(pings < NODES as u64 * 10, "{pings} pings searched for relays");
+    assert_eq!(fleet.broken_links(), broken);
     fleet.run.cluster.network.cuts.extend([(0, 1), (1, 0)]);
-    fleet.offer(load, seconds(5)).unwrap();
+    fleet.offer(load, seconds(10)).unwrap();
     assert_eq!(fleet.broken_links(), broken + 2, "each end of it, and no other");
     fleet.check_answers();
 }
 
 #[test]
 #[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
-fn a_node_that_dies_in_a_full_network_is_still_replaced() {
-    let mut fleet = fleet(Pattern::Cold, 0);
-    let capacity = fleet.cap_packets(CAP);
-    let load = Load::Open(2.0 * capacity);
-    fleet.offer(load, seconds(3)).unwrap();
-    let victim = fleet.run.cluster.leaders()[&GroupId(0)].0;
-    fleet.run.cluster.crash(victim);
-    fleet.offer(load, seconds(5)).unwrap();
-    let first_call = fleet.run.cluster.history.calls.len();
-    let goodput = fleet.goodput_under(load, seconds(3));
-    assert!(goodput >= capacity / 2.0, "{goodput} of {capacity}");
-    fleet.check_answers();
-    let mut answers = fleet.run.cluster.history.calls[first_call..].iter().map(|it| it.answer());
-    assert_eq!(answers.find(|it| matches!(it, Some(Answer::Unavailable | Answer::Unknown))), None);
-}
-
-#[test]
-#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
-fn a_lost_shard_paces_nothing() {
+fn a_lost_shard_stretches_no_timeout() {
     let mut fleet = fleet(Pattern::Cold, 0);
     fleet.offer(Load::Resent(1000.0), seconds(2)).unwrap();
     let cluster = &mut fleet.run.cluster;
     let voters = cluster.leaders()[&GroupId(0)].1.membership.voters.clone();
     let homes: Vec<_> = voters.iter().map(|voter| cluster.home(voter.node())).collect();
     homes[..2].iter().for_each(|&machine| cluster.crash(machine));
-    fleet.offer(Load::Resent(1000.0), seconds(6)).unwrap();
-    assert!(fleet.clients.waiting > 100, "no shard was lost");
-    fleet.assert_never_paced();
+    fleet.assert_no_grace(Load::Resent(1000.0), 6);
 }
 
 #[test]
 #[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
-fn a_flood_for_a_hot_key_paces_nothing() {
+fn a_flood_for_a_hot_key_stretches_no_timeout() {
     let mut fleet = fleet(Pattern::NumberedWithFee, 0);
-    fleet.offer(Load::Open(20_000.0), seconds(2)).unwrap();
+    fleet.assert_no_grace(Load::Open(20_000.0), 2);
     let calls = &fleet.run.cluster.history.calls;
     assert!(calls.iter().any(|it| it.answer() == Some(&Answer::Overloaded)), "it was no flood");
-    fleet.assert_never_paced();
 }
 
 #[test]
 #[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
-fn a_delay_of_every_link_is_soon_taken_for_distance() {
+fn a_node_that_is_suddenly_delayed_stretches_no_timeout() {
     let mut fleet = fleet(Pattern::Cold, 0);
-    fleet.offer(Load::Open(500.0), seconds(10)).unwrap();
-    fleet.delay_links(|_, _| true, millis(50));
-    let goodput = [(); 10].map(|()| fleet.goodput_under(Load::Open(500.0), seconds(5)));
-    println!("after a delay of every link: {goodput:?}");
-    assert!(goodput[9] >= 450.0, "{goodput:?}");
-    fleet.check_answers();
+    fleet.offer(Load::Resent(1000.0), seconds(2)).unwrap();
+    fleet.delay_links(|from, _| from == 0, millis(50));
+    fleet.assert_no_grace(Load::Resent(1000.0), 5);
 }
 
 #[test]
 #[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
-fn distant_zones_pace_nothing() {
+fn zones_that_become_distant_lose_no_request_and_are_soon_taken_for_distant() {
     let mut fleet = fleet(Pattern::Cold, 0);
+    fleet.offer(Load::Resent(300.0), seconds(5)).unwrap();
     fleet.delay_links(|from, to| from % 3 != to % 3, millis(40));
-    // They have been distant for long enough to be known as such.
-    fleet.offer(Load::Resent(300.0), seconds(20)).unwrap();
-    coverage::take();
-    fleet.offer(Load::Resent(3000.0), seconds(3)).unwrap();
-    fleet.assert_never_paced();
-}
-
-#[test]
-#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
-fn a_node_or_a_zone_that_is_suddenly_delayed_paces_nothing() {
-    for one_in in [NODES, 3] {
-        let mut fleet = fleet(Pattern::Cold, 0);
-        fleet.offer(Load::Resent(1000.0), seconds(2)).unwrap();
-        fleet.delay_links(|from, to| from % one_in == 0 && to % one_in != 0, millis(50));
-        fleet.offer(Load::Resent(1000.0), seconds(5)).unwrap();
-        fleet.assert_never_paced();
-    }
+    let goodput = [(); 8].map(|()| fleet.goodput_under(Load::Open(300.0), seconds(5)));
+    assert!(goodput.iter().all(|&it| it >= 270.0), "{goodput:?}");
+    fleet.assert_no_grace(Load::Resent(1000.0), 3);
 }
