@@ -1,7 +1,7 @@
 """As in late_backlog.py, clients abandon pipelines that are larger than a paused node's receive window, and
 set their last keys to newer values through another node. But three thousand other connections have each sent a
 burst of reads meanwhile. When the node is resumed, the acknowledged values must stay. The rest of a backlog
-was stale only if the node *read* it within a second (shell/server/src/clients.rs), and in such a crowd a
+was stale only if the node *read* it within a second (core/connections/src/clients.rs), and in such a crowd a
 connection waits longer than that for its turn. The control has no crowd."""
 
 import resource

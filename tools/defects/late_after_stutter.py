@@ -3,7 +3,7 @@ hanging up, and sets its last key to a newer value through another node. The nod
 later it stands still again for a second and a half. The acknowledged value must stay: a large backlog is stale
 until the connection "has been quiet for over a second" (docs/reference/commands.md), and this client never stops.
 The node took a second in which it had read nothing for one in which nothing was sent
-(shell/server/src/clients.rs). The control leaves out the second pause."""
+(core/connections/src/clients.rs). The control leaves out the second pause."""
 
 import signal
 import socket

@@ -2,7 +2,7 @@
 another node. But its write ends a pipeline that is larger than the node's receive window, and like a client
 that shares a connection among its callers, it does not hang up. When the node is resumed, the acknowledged
 value must stay. The node took its input for stale only until it first found the socket empty
-(shell/server/src/clients.rs), and what the closed window had kept in the client's kernel came just after that.
+(core/connections/src/clients.rs), and what the closed window had kept in the client's kernel came just after that.
 The control sends the write by itself."""
 
 import signal

@@ -167,6 +167,11 @@ impl Session {
         self.has_refused_stale_input
     }
 
+    /// How many bytes it has been given.
+    pub fn received(&self) -> u64 {
+        self.arrivals.received()
+    }
+
     /// Whether it has taken up all of its input, which ends with a whole command.
     pub fn is_between_commands(&self) -> bool {
         self.parser.backlog() == 0
@@ -221,7 +226,8 @@ impl Session {
         self.client.replies.mark_sent(count);
         self.run_bytes = 0;
         self.is_client_stalled |= self.is_output_full();
-        self.needs_poll &= !self.is_output_full() || self.client.call.is_some();
+        let has_call = self.client.call.is_some() && self.pipeline.is_empty();
+        self.needs_poll &= !self.is_output_full() || has_call;
     }
 
     /// Gives up all of [`Session::output`], for the caller to send.
