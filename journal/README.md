@@ -32,7 +32,7 @@ Each entry opens with its latest conclusion, which says what has been superseded
 | [shared-connection-overload](decisions/shared-connection-overload.md) | How a session tells too many callers from a bulk load, and refuses only the first. |
 | [overload-detection](decisions/overload-detection.md) | Where the time of failing overload seeds went, a quicker test of overload, and a delay target that suits real machines. |
 | [pressure](decisions/pressure.md) | One limiter, driven by the delay that each worker and lock reports. |
-| [lateness](decisions/lateness.md) | Seeing a full network, and why large clusters stayed down after a surge. |
+| [lateness](decisions/lateness.md) | Seeing a full network, stretching timeouts by it, and a pacer that was not safe enough. |
 | [lock-table](decisions/lock-table.md) | Locks whose cost does not grow with the queue, and the order in which to take them. |
 | [counter-delegation](decisions/counter-delegation.md) | Numbering two hot items in one transaction without taking turns. |
 | [numbered-bundles](decisions/numbered-bundles.md) | Why delegated counters slowed as the cluster grew, and how their turns were shortened. |
