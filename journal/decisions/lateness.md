@@ -58,6 +58,11 @@ Goodput in the four seconds of a fourfold surge on 24 simulated nodes, whose cap
 
 The first form of the pacer's simulated test allowed 25 s for the backlog, on the assumption that a paced network is fully used. It carries about four fifths of its capacity, some of which goes on clients' duplicates, and one of two seeds was late. The test asks for half of capacity in every second of the backlog instead.
 
+## A grace that remains
+
+Forty seconds after three simulated zones became 80 ms apart, some worker still had a grace of about 24 ms, where none was expected. No request was lost. The test is kept as an expected failure in [`congestion.rs`](../../tools/simulator/src/overload/congestion.rs).
+Halving the round trips that a period needs changed nothing. The likely cause, which was not confirmed, is that simulated clocks may run 8% fast or slow: a probe that a peer has held for a second then shortens the least round trip. A probe could say how long it was held, so that only prompt ones set the distance.
+
 ## Why the pacer was left out
 
 While lateness is over 30 ms, the pacer limits the rate at which a coordinator starts reads and writes. They wait for up to 1.5 s, the newest first, and hot keys take turns with the rest. Simulated tests showed that a lost shard, a hot key, a distant zone and a suddenly delayed node or zone pace nothing. Three things were wrong.

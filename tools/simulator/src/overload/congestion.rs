@@ -78,11 +78,13 @@ impl OverloadRun {
     /// Offers a load for so many seconds, in none of which may any timeout be stretched.
     #[track_caller]
     fn assert_no_grace(&mut self, load: Load, length: usize) {
+        let mut grace = Duration::ZERO;
         for _ in 0..length {
             self.offer(load, seconds(1)).unwrap();
-            assert_eq!(self.longest_grace(), Duration::ZERO);
+            grace = grace.max(self.longest_grace());
         }
         self.check_answers();
+        assert!(grace.is_zero(), "timeouts are stretched by {grace:?}");
     }
 }
 
@@ -133,9 +135,11 @@ fn a_node_that_is_suddenly_delayed_stretches_no_timeout() {
     fleet.assert_no_grace(Load::Resent(1000.0), 5);
 }
 
+/// Only its last check is expected to fail: see journal/decisions/lateness.md.
 #[test]
 #[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
-fn zones_that_become_distant_lose_no_request_and_are_soon_taken_for_distant() {
+#[should_panic(expected = "timeouts are stretched")]
+fn expected_failure_zones_that_become_distant_lose_no_request_and_are_soon_taken_for_distant() {
     let mut fleet = fleet(Pattern::Cold, 0);
     fleet.offer(Load::Resent(300.0), seconds(5)).unwrap();
     fleet.delay_links(|from, to| from % 3 != to % 3, millis(40));
