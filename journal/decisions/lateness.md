@@ -1,13 +1,15 @@
 # One measure of lateness, which stretches timeouts
 
-**Conclusion.** Each worker times the round trips of its ordinary messages, and takes a median over its peers. That stretches the timeouts which used to feed an overload. Large clusters keep far more of their commits in a surge, but **no case of `scripts/surges` is shown to hold**.
+**Conclusion.** Each worker times the round trips of its ordinary messages, and takes a median over its peers. That stretches the timeouts which used to feed an overload. In single, noisy runs, large clusters kept far more of their commits in a surge, but **no case of `scripts/surges` is shown to hold**.
 A pacer that is driven by the same measure was built (`02088674`) and [left out](#why-the-pacer-was-left-out). With it, 96 nodes on a full network recovered in time in three runs of three.
 
 **The problem.** `scripts/surges` shows two ways in which a large cluster stayed down. With a cap on packets, workers were idle and every window was empty, so nothing was limited. With too few cores, late replies were taken for broken links and slow nodes, and the remedies made more replies late.
 
 ## Measurements
 
-These are single runs on seven cores of a machine whose other cores were all busy, with the generator of `fd0a86f8`. The capacity that the script measured for 240 nodes varied from 230 to 760 a second between runs, so the shares are rough. Most runs were void as benchmarks, since the generator fell behind. All coins and a tenth of the IDs were checked and found, except in the last `cpu` run, which was ended before its check. The first measure read too low (see below). The final one was not run without the pacer on real processes, because the machine was by then too busy to start 240 nodes.
+These are single runs on seven cores of a machine whose other cores were all busy, with the generator of `fd0a86f8`. The capacity that the script measured for 240 nodes varied from 230 to 760 a second between runs, so the shares are rough. Most runs were void as benchmarks, since the generator fell behind. All coins and a tenth of the IDs were checked and found, except in the `cpu` run of `02088674`, which was ended before its check. The first measure read too low (see below). The script's capacity for 240 nodes was 590 and 232 before this change, and 262 to 426 with it, while the same clusters served over 1,200 in a surge. The noise hides whether the change lowers that figure.
+
+On 24 simulated nodes whose network is offered twice its capacity for 4 s, searches for relays sent 35,028 pings without the grace, and none with it.
 
 | case | build | capacity | worst second of the surge | recovery |
 |---|---|--:|--:|---|
@@ -22,6 +24,7 @@ These are single runs on seven cores of a machine whose other cores were all bus
 | cpu | first measure, with the pacer | 426 | 606 | 14 s |
 | cpu | the same, with a stricter test of agreement | 414; 318 | 246; 770 | none; 16 s |
 | cpu | `02088674`: final measure, with the pacer | 364 | 249 | normal after 10 s, but slow again later |
+| cpu | **final measure, timeouts alone** | 307 | 914 | 1 s, but the surge of 1,228 was all served, so it was no overload |
 | resends | `fd0a86f8` | 7,985 | 58% on average | none in 23 s |
 
 ## Where the measure comes from
