@@ -133,6 +133,11 @@ impl Coordinator {
         self.context.routes.set_directory(directory);
     }
 
+    /// Tells how much longer than usual a shard's reply should be awaited, because the whole cluster is late.
+    pub fn set_grace(&mut self, grace: Duration) {
+        self.context.routes.grace = grace;
+    }
+
     /// Which shard owns which slots, by the latest routes.
     pub fn slots(&self) -> &SlotMap {
         &self.context.routes.slots

@@ -148,6 +148,7 @@ impl CoordinatorHost {
     }
 
     pub fn tick(&mut self, router: &mut Router) {
+        self.coordinator.set_grace(router.grace());
         if let Some((map, slots)) = self.map.as_ref().zip(self.slots.as_ref()) {
             self.lifetime_check.tick(map, slots, router);
         }

@@ -1,0 +1,149 @@
+//! A full network stretches a cluster's timeouts, and no fault of a few nodes does.
+
+use super::*;
+use crate::network::PacketCap;
+
+const NODES: usize = 24;
+const CAP: PacketCap = PacketCap { hosts: 4, packets_per_second: 3000, longest_wait: millis(450) };
+
+fn fleet(pattern: Pattern, seed: u64) -> OverloadRun {
+    let scenario = Scenario {
+        pattern,
+        // Each test makes its own.
+        disturbance: Disturbance::Steady(0.0),
+        nodes: NODES,
+        workers: 1,
+        shards: 2 * NODES as u16,
+        slowdown: USUAL_SLOWDOWN,
+        latency: Duration::from_micros(500),
+    };
+    let mut fleet = OverloadRun::new(scenario, seed, Trace::new(None));
+    fleet.run.form().unwrap();
+    fleet.run.recover().unwrap();
+    fleet.run.commit_on_every_shard().unwrap();
+    fleet.run.pass(seconds(10)).unwrap();
+    fleet
+}
+
+impl OverloadRun {
+    fn goodput_under(&mut self, load: Load, length: Duration) -> f64 {
+        let span = self.offer(load, length).unwrap();
+        self.clients.goodput(&span)
+    }
+
+    /// Caps the network's packets, and returns the capacity that this leaves.
+    fn cap_packets(&mut self, cap: PacketCap) -> f64 {
+        self.run.cluster.network.packet_cap = Some(cap);
+        self.offer(Load::Closed(NODES), seconds(1)).unwrap();
+        let capacity = self.goodput_under(Load::Closed(NODES), seconds(2));
+        self.offer(Load::Resent(capacity / 5.0), seconds(5)).unwrap();
+        capacity
+    }
+
+    fn broken_links(&self) -> usize {
+        self.run.cluster.events.iter().filter(|it| matches!(it.2, Event::LinkBroken { .. })).count()
+    }
+
+    /// Delays all that is sent over these links, each way.
+    fn delay_links(&mut self, is_delayed: impl Fn(usize, usize) -> bool, delay: Duration) {
+        let links = (0..NODES).flat_map(|from| (0..NODES).map(move |to| (from, to)));
+        let delayed = links.filter(|&(from, to)| is_delayed(from, to) || is_delayed(to, from));
+        self.run
+            .cluster
+            .network
+            .impairments
+            .extend(delayed.map(|it| (it, Impairment::Delay(delay))));
+    }
+
+    /// Ends the load and every fault, and checks all of the answers.
+    fn check_answers(&mut self) {
+        self.clients.bystander_rate = 0.0;
+        let cluster = &mut self.run.cluster;
+        cluster.network.impairments.clear();
+        cluster.network.cuts.clear();
+        cluster.network.packet_cap = None;
+        cluster.in_service().into_iter().for_each(|it| cluster.start(it));
+        self.offer(Load::Closed(0), seconds(10)).unwrap();
+        self.run.recover().unwrap();
+        self.run.await_cleanup().unwrap();
+        check::check(&self.run.cluster.history).unwrap();
+    }
+
+    /// The longest that any running worker would wait beyond its usual timeouts.
+    fn longest_grace(&self) -> Duration {
+        let processes = self.run.cluster.machines.iter().filter_map(|it| it.process.as_ref());
+        processes.flat_map(|it| &it.threads).map(|it| it.worker.grace()).max().unwrap_or_default()
+    }
+
+    /// Offers a load for so many seconds, in none of which may any timeout be stretched.
+    #[track_caller]
+    fn assert_no_grace(&mut self, load: Load, length: usize) {
+        let mut grace = Duration::ZERO;
+        for _ in 0..length {
+            self.offer(load, seconds(1)).unwrap();
+            grace = grace.max(self.longest_grace());
+        }
+        self.check_answers();
+        assert!(grace.is_zero(), "timeouts are stretched by {grace:?}");
+    }
+}
+
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+fn no_link_is_called_broken_in_a_full_network_but_one_that_is() {
+    let mut fleet = fleet(Pattern::Cold, 0);
+    let load = Load::Open(2.0 * fleet.cap_packets(CAP));
+    let (broken, pings) = (fleet.broken_links(), fleet.run.cluster.network.link_messages);
+    fleet.offer(load, seconds(4)).unwrap();
+    let pings = fleet.run.cluster.network.link_messages - pings;
+    println!("{pings} pings, and a grace of {:?}", fleet.longest_grace());
+    assert!(pings < NODES as u64 * 10, "{pings} pings searched for relays");
+    assert_eq!(fleet.broken_links(), broken);
+    fleet.run.cluster.network.cuts.extend([(0, 1), (1, 0)]);
+    fleet.offer(load, seconds(10)).unwrap();
+    assert_eq!(fleet.broken_links(), broken + 2, "each end of it, and no other");
+    fleet.check_answers();
+}
+
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+fn a_lost_shard_stretches_no_timeout() {
+    let mut fleet = fleet(Pattern::Cold, 0);
+    fleet.offer(Load::Resent(1000.0), seconds(2)).unwrap();
+    let cluster = &mut fleet.run.cluster;
+    let voters = cluster.leaders()[&GroupId(0)].1.membership.voters.clone();
+    let homes: Vec<_> = voters.iter().map(|voter| cluster.home(voter.node())).collect();
+    homes[..2].iter().for_each(|&machine| cluster.crash(machine));
+    fleet.assert_no_grace(Load::Resent(1000.0), 6);
+}
+
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+fn a_flood_for_a_hot_key_stretches_no_timeout() {
+    let mut fleet = fleet(Pattern::NumberedWithFee, 0);
+    fleet.assert_no_grace(Load::Open(20_000.0), 2);
+    let calls = &fleet.run.cluster.history.calls;
+    assert!(calls.iter().any(|it| it.answer() == Some(&Answer::Overloaded)), "it was no flood");
+}
+
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+fn a_node_that_is_suddenly_delayed_stretches_no_timeout() {
+    let mut fleet = fleet(Pattern::Cold, 0);
+    fleet.offer(Load::Resent(1000.0), seconds(2)).unwrap();
+    fleet.delay_links(|from, _| from == 0, millis(50));
+    fleet.assert_no_grace(Load::Resent(1000.0), 5);
+}
+
+/// Only its last check is expected to fail: see journal/decisions/lateness.md.
+#[test]
+#[cfg_attr(debug_assertions, ignore = "it takes minutes unless it is optimised")]
+#[should_panic(expected = "timeouts are stretched")]
+fn expected_failure_zones_that_become_distant_lose_no_request_and_are_soon_taken_for_distant() {
+    let mut fleet = fleet(Pattern::Cold, 0);
+    fleet.offer(Load::Resent(300.0), seconds(5)).unwrap();
+    fleet.delay_links(|from, to| from % 3 != to % 3, millis(40));
+    let goodput = [(); 8].map(|()| fleet.goodput_under(Load::Open(300.0), seconds(5)));
+    assert!(goodput.iter().all(|&it| it >= 270.0), "{goodput:?}");
+    fleet.assert_no_grace(Load::Resent(1000.0), 3);
+}
