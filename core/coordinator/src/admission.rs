@@ -13,6 +13,7 @@
 //! A coordinator does not estimate any queue from its round trips. Each worker measures how long its
 //! inputs wait, and each lock how long its oldest waiter has, and they report that as a [`Pressure`].
 
+mod pacer;
 mod queue;
 mod window;
 
@@ -25,7 +26,7 @@ use tallyport_model::{
     consistency::Consistency, cpu_cost::CpuCost, verify,
 };
 
-pub use self::queue::QueuedRequest;
+pub use self::{pacer::{PacedRequest, Pacer}, queue::QueuedRequest};
 use self::{queue::AdmissionQueue, window::Window};
 use crate::Tuning;
 

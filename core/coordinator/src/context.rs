@@ -67,7 +67,7 @@ impl TaskContext {
 
     /// Whether the shard's leader was heard from a moment ago. If not, it is pinged.
     pub fn reach_recently_heard(&mut self, shard: GroupId, now: Instant) -> bool {
-        self.routes.reach(shard, self.tuning.leader_ttl, now, &mut self.effects)
+        self.routes.reach(shard, self.tuning.leader_ttl + self.routes.grace, now, &mut self.effects)
     }
 
     /// As [`TaskContext::reach`], but a shard that was never tried is presumed to have a leader.

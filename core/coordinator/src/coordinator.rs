@@ -5,6 +5,7 @@
 //! and runs the timers, and the call's [`Task`] knows the protocol.
 
 mod admit;
+mod pace;
 mod races;
 mod timing;
 
@@ -31,7 +32,7 @@ use tallyport_model::{
 use self::admit::{CallAdmission, SheddingLog};
 use crate::{
     Counters, Directory, Effect, Tuning,
-    admission::Admission,
+    admission::{Admission, Pacer},
     context::TaskContext,
     deadline::Deadline,
     guard_check::Racers,
@@ -55,6 +56,7 @@ pub struct Coordinator {
     /// How many resent requests have joined calls.
     joined: usize,
     admission: Admission,
+    pacer: Pacer,
     /// The queued calls whose deadlines will come sooner than their queues suppose, by arrival.
     queued_late: BTreeSet<(Instant, usize)>,
     racers: Racers,
@@ -106,6 +108,7 @@ impl Coordinator {
     pub fn new(incarnation: u64, tuning: Tuning) -> Coordinator {
         Coordinator {
             admission: Admission::new(&tuning),
+            pacer: Pacer::default(),
             context: TaskContext::new(incarnation, tuning),
             calls: Slab::new(),
             current: HashMap::default(),
@@ -199,7 +202,7 @@ impl Coordinator {
         let task = Task::new(request, &self.context, clock.now());
         let call = self.new_call(ticket, submitted, task, clock.now());
         let index = self.calls.insert(Call { id, admission, bulk, ..call });
-        let progress = self.admit(index, clock);
+        let progress = self.admit_new(index, clock);
         self.proceed(index, progress, clock);
         self.start_admitted(clock);
     }
@@ -230,7 +233,8 @@ impl Coordinator {
     fn has_memory_for(&self, bulk: usize) -> bool {
         let tuning = &self.context.tuning;
         let too_large = bulk > 0 && self.bulk > 0 && self.bulk + bulk > tuning.max_request_bytes;
-        !too_large && self.calls.len() - self.admission.queued() < tuning.max_requests
+        let queued = self.admission.queued() + self.pacer.waiting();
+        !too_large && self.calls.len() - queued < tuning.max_requests
     }
 
     /// The requests with these tickets were let in under rights that may be gone. They ask no shard
@@ -416,6 +420,7 @@ impl Coordinator {
             self.drive(index, None, clock);
         }
         self.start_admitted(clock);
+        self.start_paced(clock);
         self.sweep_queues(clock);
         self.start_admitted(clock);
         self.check_racers_by_age(clock);

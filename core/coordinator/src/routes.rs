@@ -37,6 +37,8 @@ pub struct Routes {
     pub directory: Option<Arc<dyn Directory>>,
     /// Which shard owns which slots. It means nothing until there is a directory.
     pub slots: SlotMap,
+    /// How much longer than usual any shard's reply is awaited, because the whole cluster is late.
+    pub grace: Duration,
     routes: Vec<Route>,
     /// The shards that owe an answer.
     watched: Vec<GroupId>,
@@ -146,7 +148,7 @@ impl Routes {
         effects: &mut Vec<Effect>,
     ) -> bool {
         let route = &self.routes[usize::from(shard.0)];
-        let is_silent = route.unanswered_since.is_some_and(|it| now - it >= tuning.ping_delay);
+        let is_silent = route.unanswered_since.is_some_and(|it| now - it >= tuning.ping_delay + self.grace);
         if is_silent || route.is_leaderless {
             let recently = if route.is_leaderless { Duration::ZERO } else { tuning.leader_ttl };
             return self.reach(shard, recently, now, effects);
@@ -194,7 +196,7 @@ impl Routes {
 
     /// Whether the message has waited longer than this shard's leader should need.
     pub fn is_overdue(&self, shard: GroupId, sent: Sent, timeout: Duration, now: Instant) -> bool {
-        now - sent.at >= self.routes[usize::from(shard.0)].scaled_timeout(timeout, now)
+        now - sent.at >= self.routes[usize::from(shard.0)].scaled_timeout(timeout, now) + self.grace
     }
 
     /// How long the shard has been pinged in vain.
@@ -331,10 +333,10 @@ impl Routes {
             };
             self.watched.push(shard);
             let due = match route.pinged {
-                None => now - unanswered_since >= tuning.ping_delay,
+                None => now - unanswered_since >= tuning.ping_delay + self.grace,
                 Some((first, _))
                     if route.leader.is_some()
-                        && now - first >= route.scaled_timeout(tuning.leader_timeout, now) =>
+                        && now - first >= route.scaled_timeout(tuning.leader_timeout, now) + self.grace =>
                 {
                     coverage::reached("a silent leader is given up");
                     route.suspect = route.leader;
@@ -349,12 +351,13 @@ impl Routes {
                     let is_urgent = route.leader.is_none()
                         && !route.is_untried()
                         && slowdown == 1
+                        && self.grace.is_zero()
                         && (now - first < tuning.ping_delay || about_to_refuse);
                     now - last
                         >= if is_urgent {
                             tuning.sweep_interval
                         } else {
-                            tuning.ping_delay * slowdown
+                            tuning.ping_delay * slowdown + self.grace / 2
                         }
                 }
             };

@@ -38,6 +38,7 @@ pub use types::{
     ids::{ClusterId, GroupId, NodeId, ReplicaId},
     overload::{OverloadDetector, TOLERABLE_WAIT},
     pressure::Pressure,
+    probe::Probe,
     slot::Slot,
     slot_map::{SlotMap, SlotRange},
     time::{Clock, Instant, Mark, TimeLeft, Timestamp},

@@ -5,6 +5,7 @@ pub mod hashing;
 pub mod ids;
 pub mod overload;
 pub mod pressure;
+pub mod probe;
 pub mod slot;
 pub mod slot_map;
 pub mod time;

@@ -148,6 +148,9 @@ impl CoordinatorHost {
     }
 
     pub fn tick(&mut self, router: &mut Router) {
+        let (now, meter) = (router.now(), &mut router.lateness_meter);
+        self.coordinator.set_lateness(meter.lateness(now), meter.grace(now), now);
+        meter.is_regulated = self.coordinator.is_regulating();
         if let Some((map, slots)) = self.map.as_ref().zip(self.slots.as_ref()) {
             self.lifetime_check.tick(map, slots, router);
         }

@@ -1,8 +1,10 @@
 //! Detection of the faults that Raft does not notice: a broken link between two live nodes, a slow
-//! node, and a leader that commits nothing. No promise about answers depends on any of it.
+//! node, a cluster that is late everywhere, and a leader that commits nothing.
+//! No promise about answers depends on any of it.
 //!
 //! Dead nodes are found elsewhere, by Raft's election timers and the planner's failure detector.
 
+pub mod lateness;
 pub mod links;
 pub mod metrics_sampler;
 pub mod watchdog;

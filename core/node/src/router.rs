@@ -3,7 +3,7 @@
 //! Each envelope is stamped with the worker's clock here. An envelope for the same worker is queued
 //! locally, and never reaches the driver.
 
-use std::{collections::VecDeque, vec::Drain};
+use std::{collections::VecDeque, time::Duration, vec::Drain};
 
 use tallyport_model::{
     Address, Clock, Endpoint, Envelope, Instant, Message, NodeId, Pressure, event::Event,
@@ -13,7 +13,7 @@ use tallyport_model::{
 use crate::{
     Config, Counters, Effect, Input, WorkerMessage,
     event_limiter::EventLimiter,
-    health::links::RelayTable,
+    health::{lateness::LatenessMeter, links::RelayTable},
     worker_message::{SupervisorCommand, WorkerMessageKind, WorkerReport},
 };
 
@@ -22,6 +22,7 @@ pub(crate) struct Router {
     pub clock: Clock,
     pub counters: Counters,
     pub relay_table: RelayTable,
+    pub lateness_meter: LatenessMeter,
     /// This worker's pressure in this turn, which is reported to coordinators.
     pub pressure: Pressure,
     /// The edition of the users to which this worker's clients are held.
@@ -45,6 +46,7 @@ impl Router {
             clock,
             counters: Counters::default(),
             relay_table: RelayTable::new(config.tuning.links.silence_timeout),
+            lateness_meter: LatenessMeter::default(),
             pressure: Pressure(0),
             users_edition: 0,
             index: config.index,
@@ -79,6 +81,9 @@ impl Router {
         }
         if to.node != self.node {
             self.relay_table.route(&mut envelope, self.clock.now());
+            if envelope.relay.is_none() && !envelope.message.is_deferrable() {
+                envelope.probe = self.lateness_meter.probe(to.node, self.clock.now());
+            }
         }
         if to.node != self.node || !self.owns(to.endpoint) {
             self.counters.sent += 1;
@@ -89,6 +94,19 @@ impl Router {
         }
         self.counters.delivered += 1;
         self.local.push_back(Input::Envelope(envelope));
+    }
+
+    /// An envelope has arrived for this node.
+    pub fn note_arrival(&mut self, envelope: &Envelope) {
+        self.relay_table.note_arrival(envelope);
+        if let Some(probe) = envelope.probe {
+            self.lateness_meter.receive(envelope.from.node, probe, self.clock.now());
+        }
+    }
+
+    /// How much longer than usual a reply should be awaited, because the whole cluster is late.
+    pub fn grace(&self) -> Duration {
+        self.lateness_meter.grace(self.clock.now())
     }
 
     /// Passes on an envelope for another node, if this node is its next relay. A ping is not passed
@@ -115,8 +133,16 @@ impl Router {
 
     /// Tells the link monitor of every peer that has left this worker's messages unanswered.
     pub fn report_silent_peers(&mut self) {
-        for peer in self.relay_table.take_silent(self.clock.now()) {
+        for peer in self.relay_table.take_silent(self.grace(), self.clock.now()) {
             self.tell_supervisor(WorkerReport::Silent(peer));
+        }
+    }
+
+    /// Tells the link monitor what the transport has found wrong with a link to `peer`, unless the
+    /// cluster's lateness may explain it.
+    pub fn report_link(&mut self, peer: NodeId, report: fn(NodeId) -> WorkerReport) {
+        if self.relay_table.is_lasting_trouble(peer, self.grace(), self.clock.now()) {
+            self.tell_supervisor(report(peer));
         }
     }
 

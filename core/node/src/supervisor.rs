@@ -181,10 +181,12 @@ impl Supervisor {
             self.agent().tick(now);
         }
         if self.links.deadline().is_some_and(|due| due <= now) {
+            self.links.grace = router.grace();
             self.links.tick(now);
             self.route_link_effects(router);
         }
         if self.detector.deadline().is_some_and(|due| due <= now) {
+            self.detector.grace = router.grace();
             self.detector.tick(self.samples.total(now), now);
         }
         self.wall_clocks.tick(router);

@@ -147,6 +147,7 @@ impl Worker {
     pub fn sample_metrics(&mut self, now: Instant, cpu_time: impl FnOnce() -> Duration) {
         let WorkerContext { metrics_sampler, router, .. } = &mut self.ctx;
         router.pressure = self.pressure_meter.pressure(now);
+        router.lateness_meter.turn_delay = self.pressure_meter.delay(now);
         let cpu_time = || {
             let used = cpu_time();
             self.pressure_meter.note_cpu_time(used);
@@ -267,6 +268,11 @@ impl Worker {
     /// not take this node for slow because that fills its link.
     pub fn note_bulk_transfer(&mut self) {
         self.ctx.metrics_sampler.note_bulk_transfer(self.ctx.router.now());
+    }
+
+    /// How much longer than usual a link may stay silent, because the whole cluster is late.
+    pub fn grace(&self) -> Duration {
+        self.ctx.router.grace()
     }
 
     /// Tells what TCP has sent to `peer` since the last call. Calling it is optional, but without it a
@@ -397,8 +403,8 @@ impl Worker {
             }
             Input::Admin(ticket, request) => ctx.agent().admin(ticket, request, now),
             Input::Envelope(envelope) => self.deliver(envelope),
-            Input::Unreachable(peer) => ctx.router.tell_supervisor(WorkerReport::Silent(peer)),
-            Input::Stalled(peer) => ctx.router.tell_supervisor(WorkerReport::Stalled(peer)),
+            Input::Unreachable(peer) => ctx.router.report_link(peer, WorkerReport::Silent),
+            Input::Stalled(peer) => ctx.router.report_link(peer, WorkerReport::Stalled),
             Input::PeerExited(peer) => {
                 self.replica_set.note_exit(peer, now);
                 self.client_routes.note_exit(peer, now);
@@ -455,7 +461,7 @@ impl Worker {
         if envelope.relay.is_some() && envelope.to.node != ctx.router.node {
             return ctx.router.forward(envelope);
         }
-        ctx.router.relay_table.note_arrival(&envelope);
+        ctx.router.note_arrival(&envelope);
         if self.users_fence.rejects(&envelope, &mut ctx.router) {
             ctx.router.counters.dropped += 1;
             return;

@@ -26,7 +26,7 @@ use fastrand::Rng;
 use tallyport_model::{
     Instant, NodeId,
     event::Event,
-    health::{Message, NodeMetrics, Ping, Pong, Slowness, SuspicionReport},
+    health::{Cause, Message, NodeMetrics, Ping, Pong, Slowness, SuspicionReport},
     placement::ShardMap,
 };
 
@@ -71,6 +71,8 @@ pub enum Effect {
 
 /// One node's detector, which judges its neighbours and learns what they think of it.
 pub struct SlowNodeDetector {
+    /// How much longer than usual an answer may take, because the whole cluster is late.
+    pub grace: Duration,
     me: NodeId,
     rng: Rng,
     bandwidth_test: BandwidthTest,
@@ -146,6 +148,7 @@ impl SlowNodeDetector {
     /// Makes a detector that has no neighbours until it is given a view.
     pub fn new(me: NodeId, seed: u64, tuning: &Tuning, now: Instant) -> SlowNodeDetector {
         SlowNodeDetector {
+            grace: Duration::ZERO,
             me,
             rng: Rng::with_seed(seed),
             bandwidth_test: BandwidthTest::new(tuning.bandwidth_test_bytes),
@@ -375,7 +378,12 @@ impl SlowNodeDetector {
         let judge = |&(node, sample): &(NodeId, Sample)| {
             let others = samples.iter().filter(|(other, _)| *other != node);
             let others: Vec<_> = others.map(|&(_, sample)| sample).collect();
-            (node, sample, lateness::lateness(sample, &others, own_metrics, self.padded))
+            let finding = lateness::lateness(sample, &others, own_metrics, self.padded);
+            // In a late cluster some neighbour is always far later than the rest, by chance.
+            let stands_out = |it: &Slowness| {
+                matches!(it.cause, Cause::Disk | Cause::Loss) || it.measured.get() > 2 * self.grace
+            };
+            (node, sample, finding.filter(stands_out))
         };
         samples.iter().map(judge).collect()
     }

@@ -155,6 +155,8 @@ impl DialBudget {
 
 /// A worker's links, and its back-off from the peers that it could not reach.
 pub struct Peers {
+    /// How much longer than usual a reply may take, because the whole cluster is late.
+    pub grace: Duration,
     address_book: Arc<AddressBook>,
     registry: Registry,
     tls: Option<NodeTls>,
@@ -188,6 +190,7 @@ impl Peers {
         on_resolved: impl Fn(Resolved) + Send + Sync + 'static,
     ) -> Peers {
         Peers {
+            grace: Duration::ZERO,
             address_book,
             registry,
             tls,
@@ -504,7 +507,7 @@ impl Peers {
             link.abandon_late_pages(&self.address_book, now);
             link.trim_if_quiet(now);
             link.acknowledge(now);
-            match link.check_timeouts(now) {
+            match link.check_timeouts(self.grace, now) {
                 Err(error) => self.close(key, error, now),
                 Ok(()) if link.has_backlog() => self.list_to_flush(key),
                 Ok(()) => {}

@@ -16,7 +16,7 @@ use tallyport_model::{
 use crate::{
     bandwidth::{Capacity, LinkQueue},
     measure::metered_network::MeteredNetwork,
-    rng::{SeededRng, Time, millis},
+    rng::{SeededRng, Time, millis, seconds},
 };
 
 /// What a message is about. A storm can single a kind out, and a fault can lie in wait for one.
@@ -143,6 +143,39 @@ pub enum Impairment {
 const TIMEOUT_SHARE: f64 = 0.25;
 const RETRANSMISSION_TIMEOUT: Duration = millis(200);
 
+/// What each host's way into the network can carry, however small the packets are.
+#[derive(Debug, Clone, Copy)]
+pub struct PacketCap {
+    /// The machines are dealt out to this many hosts. What stays within a host is not capped.
+    pub hosts: usize,
+    pub packets_per_second: u32,
+    /// A packet that would have to wait for longer than this is lost.
+    pub longest_wait: Duration,
+}
+
+/// The packets that one host has yet to send through its [`PacketCap`].
+#[derive(Clone, Default)]
+struct Uplink {
+    free_at: Time,
+    /// For each link, when its last packet was written, and when that leaves unless it is lost.
+    last_packets: BTreeMap<(usize, usize), (Time, Option<Time>)>,
+}
+
+impl Uplink {
+    /// When a message leaves. Those that are written to one link at once share a packet.
+    fn enqueue(&mut self, link: (usize, usize), cap: PacketCap, now: Time) -> Option<Time> {
+        if let Some(&(_, leaves)) = self.last_packets.get(&link).filter(|it| it.0 == now) {
+            return leaves;
+        }
+        let leaves = (self.free_at <= now + cap.longest_wait).then(|| {
+            self.free_at = self.free_at.max(now) + seconds(1) / cap.packets_per_second;
+            self.free_at
+        });
+        self.last_packets.insert(link, (now, leaves));
+        leaves
+    }
+}
+
 /// The largest packet of a switch that lacks jumbo frames.
 const SMALL_MTU: usize = 1500;
 
@@ -159,6 +192,7 @@ pub struct Network {
     pub blocked: Vec<(usize, Kind)>,
     /// Of every link, in each direction.
     pub capacity: Capacity,
+    pub packet_cap: Option<PacketCap>,
     /// The core must never produce a message of more bytes than this, and a run fails if it does.
     pub max_message: usize,
     /// All the bytes that links have accepted.
@@ -172,6 +206,7 @@ pub struct Network {
     /// While this is set, it carries every message in place of the rest of the network.
     pub metered: Option<MeteredNetwork>,
     queues: Vec<Vec<LinkQueue>>,
+    uplinks: Vec<Uplink>,
     /// When the last orderly message on each link arrives.
     busy_until: Vec<Vec<Time>>,
     /// When the last straggler arrives.
@@ -188,6 +223,8 @@ impl Network {
             small_mtus: BTreeSet::new(),
             blocked: Vec::new(),
             capacity: Capacity::FAST,
+            packet_cap: None,
+            uplinks: vec![Uplink::default(); machines],
             max_message: Capacity::FAST.limits.full_backlog,
             bytes_carried: 0,
             link_messages: 0,
@@ -235,6 +272,12 @@ impl Network {
             _ => congestion.unwrap_or(self.capacity),
         };
         let Some(leaves) = self.queues[from][to].enqueue(envelope, encoded, capacity, now) else {
+            return [None; 2];
+        };
+        let cap = self.packet_cap.filter(|cap| from % cap.hosts != to % cap.hosts);
+        let Some(leaves) = cap.map_or(Some(leaves), |cap| {
+            Some(self.uplinks[from % cap.hosts].enqueue((from, to), cap, now)?.max(leaves))
+        }) else {
             return [None; 2];
         };
         self.bytes_carried += encoded.len() as u64;

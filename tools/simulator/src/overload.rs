@@ -11,6 +11,8 @@
 //! has gone on to its end and has kept every other promise.
 
 mod clients;
+#[cfg(test)]
+mod congestion;
 mod scenario;
 mod traffic;
 mod usage;

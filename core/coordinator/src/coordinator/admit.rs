@@ -18,7 +18,7 @@ use tallyport_model::{
 use super::{Call, Coordinator};
 use crate::{
     Effect,
-    admission::{Admission, LimiterId, Limiters, Permit, QueuedRequest, Resource},
+    admission::{Admission, LimiterId, Limiters, PacedRequest, Permit, QueuedRequest, Resource},
     context::TaskContext,
     progress::Progress,
     routes::Routes,
@@ -36,6 +36,8 @@ pub(super) struct CallAdmission {
     permits: SmallVec<[Permit; 4]>,
     granted: Instant,
     queued: Option<(LimiterId, QueuedRequest)>,
+    /// Its place in the pacer's queue, which comes before any other.
+    pub paced: Option<PacedRequest>,
     first_queued: Option<Instant>,
     queues_passed: u8,
     pub is_pipelined: bool,
@@ -51,7 +53,7 @@ pub(super) struct CallAdmission {
 
 impl CallAdmission {
     pub fn is_queued(&self) -> bool {
-        self.queued.is_some()
+        self.queued.is_some() || self.paced.is_some()
     }
 
     pub fn has_large_permit(&self) -> bool {
@@ -211,7 +213,10 @@ impl Coordinator {
         self.check_for_winners(clock);
     }
 
-    fn leave_queue(&mut self, index: usize) {
+    pub(super) fn leave_queue(&mut self, index: usize) {
+        if let Some(request) = self.calls[index].admission.paced.take() {
+            self.pacer.withdraw(request);
+        }
         if let Some((id, request)) = self.calls[index].admission.queued.take() {
             self.admission.withdraw(id, request);
             self.queued_late.remove(&(self.calls[index].submitted, index));
@@ -396,7 +401,8 @@ impl Coordinator {
                 log.episode = Some((now, now, before));
                 let delay = self.admission.oldest().map_or(Duration::ZERO, |it| now - it);
                 let shard = self.admission.shard_with_longest_queue();
-                Event::SheddingBegan { queued: self.admission.queued(), delay, shard }
+                let queued = self.admission.queued() + self.pacer.waiting();
+                Event::SheddingBegan { queued, delay, shard }
             }
             Some((_, last, _)) if count > before => return *last = now,
             &mut Some((began, last, first)) if now - last >= self.context.tuning.deadline / 2 => {
@@ -421,12 +427,14 @@ impl Coordinator {
         CpuCost::EntryVisited.count_many(self.calls.len());
         let (mut bulk, mut joined) = (0, 0);
         for call in calls() {
-            let CallAdmission { queued, permits, .. } = &call.admission;
-            verify!(queued.is_none() || permits.is_empty(), "a queued call holds permits");
-            verify!(queued.is_some() || call.is_to_poll, "nothing will end a call at its deadline");
+            let (is_queued, permits) = (call.admission.is_queued(), &call.admission.permits);
+            verify!(!is_queued || permits.is_empty(), "a queued call holds permits");
+            verify!(is_queued || call.is_to_poll, "nothing will end a call at its deadline");
             (bulk, joined) = (bulk + call.bulk, joined + call.copies.len());
         }
         verify!((bulk, joined) == (self.bulk, self.joined), "the calls' totals are wrong");
+        let paced = calls().filter(|call| call.admission.paced.is_some()).count();
+        verify!(paced == self.pacer.waiting(), "the pacer has lost count");
         let is_queued = |&(_, index): &(Instant, usize)| self.calls[index].admission.is_queued();
         verify!(
             self.queued_late.iter().all(is_queued),

@@ -282,7 +282,7 @@ impl Write {
             let anchor = self.shard_batches.batches[self.anchor].shard;
             // After a long wait for a lock, the anchor is silent only because nobody has asked it.
             let may_yet_answer =
-                now - since < context.tuning.ping_delay && context.reach(anchor, now);
+                now - since < context.tuning.ping_delay + context.routes.grace && context.reach(anchor, now);
             if !may_yet_answer && !context.reach_recently_heard(anchor, now) {
                 coverage::reached("an anchor goes quiet before the Decide");
                 self.abandon(context, now);

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
+use crate::{Probe, 
     GroupId, NodeId, Pressure, Timestamp, health, leader_transfer,
     link::{self, RelayPath},
     placement,
@@ -51,6 +51,8 @@ pub struct Envelope {
     pub clock: Timestamp,
     /// The sender's own wall clock in milliseconds, which shows a receiver that it may have slept.
     pub wall: u64,
+    /// Times the round trip between the two nodes. A busy link's envelopes seldom have one.
+    pub probe: Option<Probe>,
     /// The pressure of the worker that sent it. It is set only on a message for a coordinator.
     pub pressure: Pressure,
     /// The contents.
@@ -65,7 +67,7 @@ impl Envelope {
     /// An envelope that takes the direct link.
     pub fn new(from: Address, to: Address, clock: Timestamp, message: Message) -> Envelope {
         let (wall, pressure, users_edition) = (0, Pressure(0), 0);
-        Envelope { from, to, clock, wall, pressure, message, relay: None, users_edition }
+        Envelope { from, to, clock, wall, probe: None, pressure, message, relay: None, users_edition }
     }
 
     /// The node that the envelope must be carried to next: a relay, or its receiver.

@@ -260,7 +260,7 @@ impl Envelope {
         if let Some(request_id) = self.history_query() {
             return xxh3_64_with_seed(&crate::codec::encode(&request_id), xxh3_64(&addresses));
         }
-        let clocks = crate::codec::encode(&(self.clock, self.wall));
+        let clocks = crate::codec::encode(&(self.clock, self.wall, self.probe));
         xxh3_64_with_seed(&encoded[addresses.len() + clocks.len()..], xxh3_64(&addresses))
     }
 }

@@ -72,6 +72,11 @@ impl PressureMeter {
         Pressure((100.0 * delay * utilization * utilization) as u16)
     }
 
+    /// The same, as a time.
+    pub fn delay(&self, now: Instant) -> Duration {
+        self.target.mul_f32(self.pressure(now).ratio())
+    }
+
     /// Takes the processor time that the thread has used so far, a few times a second.
     pub fn note_cpu_time(&mut self, cpu_time: Duration) {
         let used = cpu_time.saturating_sub(std::mem::replace(&mut self.cpu_time, cpu_time));

@@ -235,10 +235,10 @@ impl Link {
         self.peer.filter(|_| is_stalled && self.lane != Lane::PING)
     }
 
-    /// Fails if the link should close.
-    pub fn check_timeouts(&self, now: Instant) -> Result<(), LinkError> {
+    /// Fails if the link should close. In a late cluster, a new one would only add to the load.
+    pub fn check_timeouts(&self, grace: Duration, now: Instant) -> Result<(), LinkError> {
         match self.waiting_since {
-            Some(since) if now - since >= DEAD_TIMEOUT => Err(LinkError::Unresponsive),
+            Some(since) if now - since >= DEAD_TIMEOUT + 2 * grace => Err(LinkError::Unresponsive),
             None if now - self.last_heard >= IDLE_TIMEOUT => Err(LinkError::Idle),
             _ => Ok(()),
         }

@@ -278,7 +278,7 @@ fn a_peer_with_nothing_to_say_still_shows_that_it_listens() {
     run_until(&mut a, &mut b, |_, b| b.received == [0, 1]);
     b.now = b.now + CHECK_INTERVAL;
     let two_seconds = Instant(0) + Duration::from_secs(2);
-    run_until(&mut a, &mut b, |a, _| a.peers.links[0].check_timeouts(two_seconds).is_ok());
+    run_until(&mut a, &mut b, |a, _| a.peers.links[0].check_timeouts(Duration::ZERO, two_seconds).is_ok());
 }
 
 #[test]

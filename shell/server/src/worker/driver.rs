@@ -216,6 +216,7 @@ impl Driver {
         }
 
         // Send output: to the disk, the other workers and the peers, and last to the clients.
+        self.dispatcher.peers.grace = self.worker.grace();
         self.dispatcher.flush(now);
         if self.dispatcher.peers.take_sent_bulk() {
             self.worker.note_bulk_transfer();

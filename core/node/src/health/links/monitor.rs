@@ -71,6 +71,8 @@ pub(crate) enum LinkEffect {
 pub(crate) struct LinkMonitor {
     node: NodeId,
     tuning: LinkTuning,
+    /// How much longer than usual a pong is awaited, because the whole cluster is late.
+    pub grace: Duration,
     map: Option<Arc<ShardMap>>,
     /// The nodes that share a Raft group with each node. It is worked out when first needed.
     co_replicas: BTreeMap<NodeId, BTreeSet<NodeId>>,
@@ -184,6 +186,7 @@ impl LinkMonitor {
         LinkMonitor {
             node,
             tuning,
+            grace: Duration::ZERO,
             map: None,
             co_replicas: BTreeMap::new(),
             suspects: BTreeMap::new(),
@@ -416,7 +419,7 @@ impl LinkMonitor {
         is_urgent: bool,
         now: Instant,
     ) -> Option<Suspect> {
-        if now - search.wanted > self.tuning.search_ttl {
+        if now - search.wanted > self.tuning.search_ttl + 2 * self.grace {
             return None;
         }
         self.ping(peer, Vec::new(), Purpose::Trial, is_urgent, now);
@@ -442,7 +445,7 @@ impl LinkMonitor {
         search.rounds += 1;
         let LinkTuning { search_interval, retry_interval, .. } = self.tuning;
         let interval = if search.is_exhausted() { retry_interval } else { search_interval };
-        Some(Suspect { next_round: now + interval, state: State::Searching(search) })
+        Some(Suspect { next_round: now + interval + self.grace, state: State::Searching(search) })
     }
 
     /// Tries the next of the `rest` of the candidates, and more if there are routine pings to spare.
@@ -467,7 +470,7 @@ impl LinkMonitor {
         is_urgent: bool,
         now: Instant,
     ) -> Suspect {
-        if relayed.missed >= MISSED_PINGS && now - relayed.heard > self.tuning.relay_timeout {
+        if relayed.missed >= MISSED_PINGS && now - relayed.heard > self.tuning.relay_timeout + 2 * self.grace {
             coverage::reached("links: a relay stops working");
             self.effects.push(LinkEffect::Reroute { peer, relays: Vec::new() });
             let doubt =
@@ -565,7 +568,7 @@ impl LinkMonitor {
                 let grace =
                     if search.is_exhausted() { retry_interval } else { search_interval / 2 };
                 search.found = Some(relays);
-                suspect.next_round = now + grace;
+                suspect.next_round = now + grace + self.grace;
                 self.ping(peer, Vec::new(), Purpose::Trial, is_urgent, now);
             }
             _ => {}

@@ -10,6 +10,9 @@ use tallyport_model::{
     replication::Body,
 };
 
+/// The transport repeats a complaint about a link within this time, if the trouble lasts.
+const COMPLAINT_TTL: Duration = Duration::from_secs(4);
+
 pub(crate) struct RelayTable {
     silence_timeout: Duration,
     /// The relays for each peer whose direct link is broken. It is nearly always empty.
@@ -17,12 +20,14 @@ pub(crate) struct RelayTable {
     /// Since when each peer has owed this worker a message.
     awaited_since: HashMap<NodeId, Instant>,
     next_check: Option<Instant>,
+    /// When the transport first and last complained of each peer, while the cluster was late.
+    complaints: HashMap<NodeId, (Instant, Instant)>,
 }
 
 impl RelayTable {
     pub fn new(silence_timeout: Duration) -> RelayTable {
-        let (relays, awaited_since) = Default::default();
-        RelayTable { silence_timeout, relays, awaited_since, next_check: None }
+        let (relays, awaited_since, complaints) = Default::default();
+        RelayTable { silence_timeout, relays, awaited_since, next_check: None, complaints }
     }
 
     /// Gives an envelope for another node its relays, if it needs any.
@@ -65,15 +70,28 @@ impl RelayTable {
     }
 
     /// The peers that have been silent for too long. Each is named again if it ignores more.
-    pub fn take_silent(&mut self, now: Instant) -> Vec<NodeId> {
+    pub fn take_silent(&mut self, grace: Duration, now: Instant) -> Vec<NodeId> {
         if self.next_check.is_none_or(|due| now < due) {
             return Vec::new();
         }
-        let timeout = self.silence_timeout;
+        // A search adds to the load, so it is the last thing to be started in a late cluster.
+        let timeout = self.silence_timeout + 2 * grace;
         let silent = self.awaited_since.extract_if(|_, since| now - *since >= timeout);
         let silent = silent.map(|(peer, _)| peer).collect();
         self.next_check = self.awaited_since.values().min().map(|&since| since + timeout);
         silent
+    }
+
+    /// Takes the transport's complaint of a slow dial or a stalled link. Returns whether its
+    /// complaints of that peer have gone on for longer than the cluster's lateness explains.
+    pub fn is_lasting_trouble(&mut self, peer: NodeId, grace: Duration, now: Instant) -> bool {
+        self.complaints.retain(|_, (_, last)| now - *last < COMPLAINT_TTL);
+        if grace.is_zero() {
+            return true;
+        }
+        let (first, last) = self.complaints.entry(peer).or_insert((now, now));
+        *last = now;
+        now - *first >= 2 * grace
     }
 
     pub fn deadline(&self) -> Option<Instant> {

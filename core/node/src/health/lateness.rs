@@ -1,0 +1,276 @@
+//! How much longer than usual a round trip takes across the cluster.
+//!
+//! A full network, or hosts that have too few cores for their nodes, delay every message while each
+//! worker looks idle. So ordinary messages carry [`Probe`]s, which time round trips without a packet of
+//! their own. A round trip is *late* by what neither the distance to that peer explains, nor the turns
+//! of the two workers, which are reported as pressure.
+//!
+//! The measure stretches timeouts and paces new requests, so no fault of a few nodes may raise it:
+//!
+//! - It is a median over peers, each of which counts once, however busy it is.
+//! - Only a probe that arrives by the direct link counts, so a dead node or a broken link adds nothing.
+//! - Three quarters of those peers must find their own round trips late too. Otherwise the fault is this
+//!   node's or its zone's, and less work would not mend it.
+
+use std::time::Duration;
+
+use tallyport_model::{HashMap, Instant, NodeId, Probe};
+
+/// The median is over the latest round trips of this many peers.
+const PANEL: usize = 15;
+/// With fewer peers than this there is no measure. A coordinator then has many requests in flight to
+/// each shard, and the shards' windows can limit them.
+const MIN_PANEL: usize = 8;
+/// A round trip counts for this long, and a probe is echoed for this long.
+const SAMPLE_TTL: Duration = Duration::from_millis(1500);
+/// A peer is sent at most one probe in this time.
+const PROBE_INTERVAL: Duration = Duration::from_millis(10);
+/// A longer round trip is an echo of an earlier process's clock.
+const MAX_ROUND_TRIP_MS: u16 = 10_000;
+/// The measure is at most this many times what the peers find.
+const MAX_EXCESS_OVER_PEERS: u16 = 4;
+/// A peer's distance is its least round trip in this period and the last. A period is longer than
+/// most surges, and has at least so many round trips.
+const PERIOD: (Duration, u32) = (Duration::from_secs(15), 8);
+/// The peers that have been out of touch for this long are forgotten when another is met.
+const PEER_TTL: Duration = Duration::from_secs(3600);
+
+/// The timeouts allow for this much lateness already.
+const USUAL_LATENESS: Duration = Duration::from_millis(10);
+/// Beyond that they grow by this multiple, since the slowest replies are far later than the median.
+const GRACE_FACTOR: u32 = 8;
+/// A dead leader must still be replaced in time for its intents to be settled.
+const MAX_GRACE: Duration = Duration::from_secs(1);
+/// The grace falls to nothing over this time, since queues drain and fill again under overload.
+const GRACE_MEMORY: Duration = Duration::from_secs(3);
+
+/// One worker's measure of lateness.
+#[derive(Default)]
+pub(crate) struct LatenessMeter {
+    /// The wait for this worker's turns that it reports as pressure.
+    pub turn_delay: Duration,
+    /// Whether pacing is what keeps round trips at their present length, which then says nothing of
+    /// distances. If it were taken for usual, the queues would grow for as long as the overload lasted.
+    pub is_regulated: bool,
+    peers: HashMap<NodeId, Peer>,
+    /// Oldest first, and one for each peer.
+    panel: Vec<Sample>,
+    /// The median of this worker's own round trips, the measure, and until when the two hold.
+    own_ms: u16,
+    lateness_ms: u16,
+    expires: Instant,
+    /// The latest peak of the grace, and when it was.
+    grace: (Duration, Instant),
+}
+
+#[derive(Default)]
+struct Peer {
+    next_probe: Instant,
+    /// Its clock as its latest probe left, less ours as that arrived, and when that was.
+    offset: Option<(u16, Instant)>,
+    distance: Option<Distance>,
+}
+
+struct Distance {
+    /// The least round trips of the last period and of this one.
+    least_ms: [u16; 2],
+    period_began: Instant,
+    round_trips: u32,
+}
+
+impl Distance {
+    /// Takes a round trip, and returns by how much it exceeds the distance.
+    fn excess_of(&mut self, round_trip: u16, may_forget: bool, now: Instant) -> u16 {
+        if !may_forget {
+            (self.period_began, self.round_trips) = (now, 0);
+        } else if now - self.period_began >= PERIOD.0 && self.round_trips >= PERIOD.1 {
+            let least_ms = [self.least_ms[1], round_trip];
+            *self = Distance { least_ms, period_began: now, round_trips: 0 };
+        }
+        self.least_ms[1] = self.least_ms[1].min(round_trip);
+        self.round_trips += 1;
+        round_trip - self.least_ms[0].min(self.least_ms[1])
+    }
+}
+
+struct Sample {
+    peer: NodeId,
+    at: Instant,
+    lateness_ms: u16,
+    /// What that peer finds of its own round trips.
+    reported_ms: u16,
+}
+
+impl LatenessMeter {
+    pub fn lateness(&self, now: Instant) -> Duration {
+        Duration::from_millis(if now < self.expires { self.lateness_ms.into() } else { 0 })
+    }
+
+    /// How much longer than usual a reply should be awaited.
+    pub fn grace(&self, now: Instant) -> Duration {
+        let (peak, at) = self.grace;
+        match GRACE_MEMORY.checked_sub(now - at) {
+            Some(left) if !peak.is_zero() => peak.mul_f32(left.div_duration_f32(GRACE_MEMORY)),
+            _ => Duration::ZERO,
+        }
+    }
+
+    /// The probe for a message that is about to go straight to `peer`, if one is due.
+    pub fn probe(&mut self, peer: NodeId, now: Instant) -> Option<Probe> {
+        let lateness_ms = if now < self.expires { self.own_ms } else { 0 };
+        let turn_delay = self.turn_delay;
+        let peer = self.peer(peer, now);
+        if now < peer.next_probe {
+            return None;
+        }
+        peer.next_probe = now + PROBE_INTERVAL;
+        let (sent, offset) = (clock_ms(now), peer.offset.filter(|&(_, at)| now - at < SAMPLE_TTL));
+        let echo = offset.map(|(offset, _)| sent.wrapping_add(offset));
+        Some(Probe { sent, echo, turn_delay_ms: whole_ms(turn_delay), lateness_ms })
+    }
+
+    /// Takes a probe that has come straight from `from`.
+    pub fn receive(&mut self, from: NodeId, probe: Probe, now: Instant) {
+        let turns_ms = whole_ms(self.turn_delay).saturating_add(probe.turn_delay_ms).saturating_mul(2);
+        let is_regulated = self.is_regulated;
+        let peer = self.peer(from, now);
+        peer.offset = Some((probe.sent.wrapping_sub(clock_ms(now)), now));
+        // Both clocks are rounded down, so a short round trip may seem to end before it began.
+        let round_trip = probe.echo.map(|echo| clock_ms(now).wrapping_sub(echo).wrapping_add(1));
+        let Some(round_trip) = round_trip.filter(|&it| it <= MAX_ROUND_TRIP_MS)
+        else {
+            return;
+        };
+        let Some(distance) = &mut peer.distance else {
+            let least_ms = [round_trip; 2];
+            peer.distance = Some(Distance { least_ms, period_began: now, round_trips: 1 });
+            return;
+        };
+        let excess = distance.excess_of(round_trip, !is_regulated, now);
+
+        { static ON: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X_LOG").is_ok()); if *ON && now.0 / 1000 % 8 == 0 { let line = format!("S {} {} {} {} {} {} {} {}\n", now.0 / 1_000_000_000, round_trip, (round_trip - excess) as u16, turns_ms, probe.lateness_ms, self.panel.len(), self.own_ms, self.lateness(now).as_millis()); eprint!("{line}"); } } // TEMP
+        self.panel.retain(|it| it.peer != from && now - it.at < SAMPLE_TTL);
+        if self.panel.len() == PANEL {
+            self.panel.remove(0);
+        }
+        let (lateness_ms, reported_ms) = (excess.saturating_sub(turns_ms), probe.lateness_ms);
+        self.panel.push(Sample { peer: from, at: now, lateness_ms, reported_ms });
+        self.update(now);
+    }
+
+    fn update(&mut self, now: Instant) {
+        let Some(spare) = self.panel.len().checked_sub(MIN_PANEL) else { return };
+        self.expires = self.panel[spare].at + SAMPLE_TTL;
+        self.own_ms = self.quantile(2, |it| it.lateness_ms);
+        let most = self.quantile(4, |it| it.reported_ms).saturating_mul(MAX_EXCESS_OVER_PEERS);
+        static Q: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("X_Q").map_or(2, |it| it.parse().unwrap())); // TEMP
+        self.lateness_ms = if *Q == 9 { 0 } else if *Q == 0 { self.own_ms } else { u16::MAX - self.quantile(*Q, |it| u16::MAX - it.reported_ms) }.min(most);
+        let grace = self.lateness(now).saturating_sub(USUAL_LATENESS) * GRACE_FACTOR;
+        if grace > self.grace(now) {
+            self.grace = (grace.min(MAX_GRACE), now);
+        }
+    }
+
+    /// The figure that is below those of all but one in so many peers. Ties go to the lower.
+    fn quantile(&self, one_in: usize, figure: impl Fn(&Sample) -> u16) -> u16 {
+        let mut figures = [0; PANEL];
+        figures.iter_mut().zip(&self.panel).for_each(|(slot, sample)| *slot = figure(sample));
+        *figures[..self.panel.len()].select_nth_unstable((self.panel.len() - 1) / one_in).1
+    }
+
+    fn peer(&mut self, node: NodeId, now: Instant) -> &mut Peer {
+        if self.peers.len() == self.peers.capacity() && !self.peers.contains_key(&node) {
+            self.peers.retain(|_, peer| now - peer.next_probe < PEER_TTL);
+        }
+        self.peers.entry(node).or_default()
+    }
+}
+
+fn clock_ms(now: Instant) -> u16 {
+    (now.0 / 1_000_000) as u16
+}
+
+fn whole_ms(time: Duration) -> u16 {
+    time.as_millis().try_into().unwrap_or(u16::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const fn ms(millis: u64) -> Duration {
+        Duration::from_millis(millis)
+    }
+
+    /// A meter, and the time. Its peers are made up for each round trip.
+    #[derive(Default)]
+    struct Rig(LatenessMeter, Instant);
+
+    impl Rig {
+        /// With twenty peers, which have each answered in this time.
+        fn new(round_trip_ms: u16) -> Rig {
+            let mut rig = Rig(LatenessMeter::default(), Instant(0) + ms(65_000));
+            rig.hear(0..20, round_trip_ms, 0);
+            rig
+        }
+
+        fn hear(&mut self, peers: std::ops::Range<u64>, round_trip_ms: u16, lateness_ms: u16) -> Duration {
+            for peer in peers {
+                self.1 = self.1 + ms(1);
+                let echo = Some(clock_ms(self.1).wrapping_sub(round_trip_ms));
+                self.0.receive(NodeId(peer), Probe { sent: 0, echo, turn_delay_ms: 0, lateness_ms }, self.1);
+            }
+            self.0.lateness(self.1)
+        }
+    }
+
+    #[test]
+    fn a_round_trip_leaves_out_the_time_for_which_the_peer_held_the_probe() {
+        let (mut near, mut far) = (LatenessMeter::default(), LatenessMeter::default());
+        // The nearer clock wraps round meanwhile.
+        let (here, there) = (Instant(0) + ms(65_530), Instant(0) + ms(7));
+        far.receive(NodeId(1), near.probe(NodeId(2), here).unwrap(), there);
+        assert_eq!(near.probe(NodeId(2), here + ms(1)), None);
+        near.receive(NodeId(2), far.probe(NodeId(1), there + ms(300)).unwrap(), here + ms(320));
+        assert_eq!(near.peers[&NodeId(2)].distance.as_ref().unwrap().least_ms, [21; 2]);
+    }
+
+    #[test]
+    fn distance_is_not_lateness_and_neither_are_a_workers_own_turns() {
+        let mut rig = Rig::new(80);
+        assert_eq!(rig.hear(0..20, 80, 100), ms(0));
+        assert_eq!(rig.0.grace(rig.1), ms(0));
+        rig.0.turn_delay = ms(50);
+        assert_eq!(rig.hear(0..20, 180, 100), ms(0));
+        rig.0.turn_delay = ms(0);
+        assert!(rig.hear(0..20, 180, 100) > ms(95));
+        assert!(rig.0.grace(rig.1) > ms(680));
+        assert_eq!(rig.0.lateness(rig.1 + SAMPLE_TTL), ms(0));
+        assert_eq!(rig.0.grace(rig.1 + GRACE_MEMORY), ms(0));
+    }
+
+    #[test]
+    fn a_minority_of_peers_counts_for_nothing_however_often_it_is_heard() {
+        let mut rig = Rig::new(1);
+        rig.hear(0..20, 1, 500);
+        assert!((0..50).all(|_| rig.hear(0..7, 500, 500) == ms(0)));
+        assert!(rig.hear(0..8, 500, 500) > ms(400));
+    }
+
+    #[test]
+    fn lateness_that_the_peers_do_not_share_counts_for_nothing() {
+        let mut rig = Rig::new(1);
+        assert_eq!(rig.hear(0..20, 500, 0), ms(0));
+        assert!(rig.0.probe(NodeId(0), rig.1).unwrap().lateness_ms > 490);
+    }
+
+    #[test]
+    fn a_lasting_delay_becomes_usual_unless_pacing_keeps_it() {
+        for (is_regulated, least, most) in [(false, 0, 0), (true, 100, 100)] {
+            let mut rig = Rig::new(1);
+            rig.0.is_regulated = is_regulated;
+            let lateness = (0..1600).map(|_| rig.hear(0..20, 101, 100)).fold(ms(0), |_, last| last);
+            assert!((ms(least)..=ms(most)).contains(&lateness), "{lateness:?}");
+        }
+    }
+}
