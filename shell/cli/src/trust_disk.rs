@@ -12,6 +12,9 @@ use crate::{
     progress::Progress,
 };
 
+/// What a node says that is still starting, or has yet to act on the operator's word.
+const NOT_BEGUN: &str = "waiting to begin";
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -24,17 +27,22 @@ pub fn run(Args { host, key }: Args) -> Result<()> {
     let key = key.load()?;
     let (node, mut admin) = (&host.host, Admin::with_retries(host.client()?));
     let mut progress = Progress::new();
+    let mut has_begun = false;
     let (replicas, fenced, awaits, has_suspended_users) = loop {
         match admin.trust_disk(key.as_deref())? {
             AdminAnswer::DiskTrusted { replicas, fenced, awaits, has_suspended_users } => {
                 break (replicas, fenced, awaits, has_suspended_users);
             }
-            other => progress.show(reason_to_wait(other)?),
+            other => {
+                let reason = reason_to_wait(other)?;
+                has_begun |= reason != NOT_BEGUN;
+                progress.show(reason);
+            }
         }
         sleep(POLL_INTERVAL);
     };
     if replicas == 0 {
-        println!("no replica on {node} was waiting");
+        println!("{}", nothing_waits(node, has_begun));
         return Ok(());
     }
     match awaits {
@@ -62,4 +70,29 @@ pub fn run(Args { host, key }: Args) -> Result<()> {
         );
     }
     Ok(())
+}
+
+/// What to say if no replica waits. A node keeps a command only in memory, so if it gives this answer
+/// after it `has_begun`, it has forgotten what it did.
+fn nothing_waits(node: &str, has_begun: bool) -> String {
+    if !has_begun {
+        return format!("no replica on {node} was waiting");
+    }
+    format!(
+        "no replica on {node} waits any more, but the node restarted or lost track of this command, \
+         and cannot say what it did: it MAY HAVE FENCED the absent nodes, gone on without their \
+         writes, and switched off every other user; check `tallyport status` and `ACL LIST`"
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_command_that_the_node_has_forgotten_does_not_claim_to_have_done_nothing() {
+        assert_eq!(nothing_waits("a:1", false), "no replica on a:1 was waiting");
+        let forgotten = nothing_waits("a:1", true);
+        assert!(forgotten.contains("MAY HAVE FENCED") && !forgotten.contains("was waiting"));
+    }
 }
