@@ -8,3 +8,4 @@
 | [operator-asks-newcomers](operator-asks-newcomers.md) | This fault of the simulator is fixed: in seeds 810040452 and 810092748 its operator never ran `trust-disk`, because it asked for `status` only on nodes that had yet to learn that they had joined. |
 | [parallel-commits](parallel-commits.md) | A transaction that committed in one round could keep a healthy shard's keys blocked for a whole outage of another shard, so the protocol was removed. |
 | [simulator-checks](simulator-checks.md) | Seventeen seeds failed through faults of the simulator and not of the system, and two of its checks asked less than is promised. |
+| [operator-forgets-its-word](operator-forgets-its-word.md) | The simulated operator would not trust a moved disk again after its first trust had fenced a node. |

@@ -79,6 +79,9 @@ impl Run {
                     self.cluster.machines.get_disjoint_mut([original, copy]).expect("they differ");
                 (to.node, to.disk.contents) = (from.node, from.disk.contents.clone());
                 (to.disk_spoiled, wiped) = (true, copy);
+                if !self.old_disks.contains(&copy) {
+                    self.old_disks.retain(|&machine| machine != original);
+                }
                 self.cluster.start(original);
             }
             self.cluster.erase(wiped);
@@ -203,6 +206,8 @@ impl Run {
         self.pass(seconds(4))?;
         if self.trust_disk(machine)? {
             tallyport_model::coverage::reached("an operator trusts a disk that has moved");
+            // The fenced node is no witness any more, so this disk may need the operator's word again.
+            self.old_disks.retain(|&other| other != machine);
         }
         self.pass(seconds(2))
     }
