@@ -48,3 +48,9 @@ The overload tests still use picked seeds. Their 17 scenarios passed 49 of 50 ru
 *power-cuts* pauses its nodes, shuts their ext4 volumes down without flushing the journal, kills them, and mounts the volumes again. Each cut checks that an unsynced file is really lost.
 `fd0a86f8` kept every promise. With `fsync` and `fdatasync` replaced by empty functions, the cluster got over the loss of one node, and never recovered from that of three.
 Writes that reached the loop device without a flush survive, so this does not model a disk's own cache.
+
+## A power cut that did not end
+
+`power-cuts` failed once beside the defect scripts: a node got `EIO` from its volume after the power had come back. The kernel's log showed no unmount after that volume's shutdown.
+A script had unshared its mounts meanwhile, and so held a copy of the volume's. `umount` then released nothing, and `mount` found the same dead file system. Three commands reproduced that with no node.
+Each stage now has mounts of its own, and the scenario is unchanged.
