@@ -1,7 +1,7 @@
 # Tests that are quick and can fail
 
 **Conclusion.** `make test` runs its stages side by side, builds tests without LTO, and shares one RocksDB. About 190 scripts of fixed bugs gate it, and one scenario really drops unsynced writes.
-Every time below was taken while other work kept the 32 cores at a load of 25 to 100, so the CPU times mean more than the wall times. The old `make test` was not timed as a whole.
+Every time in the next table was taken while other work kept the 32 cores at a load of 25 to 100, so the CPU times mean more than the wall times. The old `make test` was not timed as a whole.
 
 ## The problem
 
@@ -19,6 +19,9 @@ The only defect scripts that ran were the 20 open ones, which were "open, as exp
 | All fault scenarios side by side | Ten ran alone, for about 8 of the 19 minutes that all take in turn. | Three run at once, so about 7 minutes are expected. Most average under three cores, and *sick-machines* and *bad-disks*, which already ran beside others, were among the busiest. |
 | Faults, defects and clients at once | In turn | The defects (230 s on six cores) and the clients (260 s) should end within the faults' time. |
 | `make check` | None | 132 s, including a first run of clippy and a rebuild of the tests. Its 1,573 tests take 41 s, and 200 seeds take 15. |
+
+On a quieter machine, `make check` took 46 s on 21 cores after a comment was added to the leader, and 61 s after a change to the simulator.
+In `make test`, the shell's tests then took 113 s. The faults (430 s), the clients (321 s) and the defects (308 s) followed side by side.
 
 Exporting `ROCKSDB_LIB_DIR` from the Makefile would have been simpler than writing a file that Cargo includes. But a plain `cargo build` after `make` would then compile RocksDB again.
 The price is that the file goes stale when RocksDB's version changes, until the next `make`.
