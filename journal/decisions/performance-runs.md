@@ -153,3 +153,13 @@ The first row had 1,024 callers for each worker, so its larger nodes also had mo
 - When [wallets and inventories do not fit in memory](heads-and-fields.md), a trade takes two or three reads from files and 15,000/s is sustained, but **the read budget is missed from about 9,000/s.**
 - [Receipts](receipt-order.md) whose IDs end in a UUIDv7 cost the engine about as much after 120 million as after 40. With other IDs they get dearer as they pile up.
 - [Endurance](endurance.md) has the runs of half an hour.
+
+## What the new seams and the snapshot answers cost
+
+`95f5c6ea` commits about 4 to 5% less than `fd0a86f8` in closed-loop `peak`. The two took turns four times on an otherwise idle 32-core AMD EPYC, and `95f5c6ea` lost every pair.
+Every run was over its latency budget, so these are ceilings and not sustained rates. The change that costs it has not been found; the simulator counts only 0.5% more instructions.
+
+| committed/s | `fd0a86f8` | `95f5c6ea` | medians |
+|---|---|---|---|
+| `ASYNC`, 3,072 callers | 62,655; 68,778; 65,144; 90,419 | 61,489; 63,938; 63,356; 72,244 | 66,961 and 63,647 |
+| multiplexed, 1,024 callers | 38,693; 38,646; 39,176; 43,617 | 36,633; 38,043; 37,034; 41,073 | 38,935 and 37,539 |
