@@ -41,7 +41,7 @@ use tallyport_model::{
     request::{Answer, Request, Ticket},
 };
 use tallyport_node::standstill::{MAX_SLEEP, has_stood_still};
-use tallyport_redis::{Policy, Response, Session, limits::BUFFER_BYTES};
+use tallyport_redis::{Policy, ResendDetector, Response, Session, limits::BUFFER_BYTES};
 
 use self::{
     backlog::{Backlog, LOOK_INTERVAL},
@@ -95,7 +95,8 @@ pub struct Clients<S> {
     to_flush: Vec<usize>,
     /// Connections that may have input to read or a call to make.
     rotation: Rotation,
-    /// When to flush the connections whose replies are being coalesced, or which are about to stall.
+    resends: ResendDetector,
+    /// When to flush the connections whose replies are being coalesced or held, or which are about to stall.
     timers: BinaryHeap<Reverse<(Instant, usize)>>,
     /// Releases of the snapshots of clients that have gone. There is at most one for each pin.
     pending_unpins: Vec<Request>,
@@ -136,6 +137,7 @@ impl<S: Stream> Clients<S> {
             pipelining: 0,
             slots: SlotMap::even(Slot::COUNT),
             max_requests,
+            resends: ResendDetector::new(load.refusal_marks.clone()),
             load,
             worker,
             policy,

@@ -1,9 +1,12 @@
 //! What the workers of one node know of each other's clients.
 
 use std::sync::{
+    Arc,
     atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     mpsc::Receiver,
 };
+
+use tallyport_redis::RefusalMarks;
 
 use crate::spool::{Job, Spooler};
 
@@ -16,6 +19,7 @@ pub struct ClientLoad {
     pub(crate) max_buffered: usize,
     pub(crate) has_large_page: AtomicBool,
     pub(crate) spooler: Spooler,
+    pub(crate) refusal_marks: Arc<RefusalMarks>,
     is_cut_off: AtomicBool,
 }
 
@@ -26,7 +30,15 @@ impl ClientLoad {
         let ((buffered, has_large_page, is_cut_off), (spooler, jobs)) =
             (Default::default(), Spooler::new());
         (
-            ClientLoad { connections, buffered, max_buffered, has_large_page, spooler, is_cut_off },
+            ClientLoad {
+                connections,
+                buffered,
+                max_buffered,
+                has_large_page,
+                spooler,
+                refusal_marks: Arc::new(RefusalMarks::new(workers)),
+                is_cut_off,
+            },
             jobs,
         )
     }

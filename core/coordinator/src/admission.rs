@@ -326,6 +326,12 @@ impl Admission {
         limiters.filter(|(_, limiter)| is_full(limiter)).max_by_key(rank).map(|(id, _)| id)
     }
 
+    /// Whether it could take a request and still have room for a burst of others.
+    pub fn has_spare_room(&self, id: LimiterId) -> bool {
+        let Limiter { window, queue, .. } = &self.limiters[id.0 as usize];
+        window.load() < 0.5 && queue.requests.is_empty()
+    }
+
     /// Whether a queue holds more than will start within a fraction of a round trip.
     fn is_long(&self, id: LimiterId) -> bool {
         let Limiter { window, queue, .. } = &self.limiters[id.0 as usize];

@@ -264,6 +264,11 @@ impl Worker {
         self.ctx.coordinator_host.coordinator.refuses(keys, is_read, has_time, now)
     }
 
+    /// The same for a request that was refused before, which gets only the room that others leave.
+    pub fn refuses_resent(&mut self, keys: &[&[u8]], is_read: bool, now: Instant) -> bool {
+        self.ctx.coordinator_host.coordinator.refuses_resent(keys, is_read, now)
+    }
+
     /// The driver has just written part of a [bulk](Envelope::is_bulk) message. Its neighbours will
     /// not take this node for slow because that fills its link.
     pub fn note_bulk_transfer(&mut self) {

@@ -132,8 +132,9 @@ pub struct InfoField {
     pub value: String,
 }
 
-/// Given a request's keys and whether it only reads, says whether the node has no room for it.
-pub type LoadShedder<'a> = dyn FnMut(&[&[u8]], bool) -> bool + 'a;
+/// Given a request's keys, whether it only reads and whether it is resent, says whether the node has no
+/// room for it.
+pub type LoadShedder<'a> = dyn FnMut(&[&[u8]], bool, bool) -> bool + 'a;
 
 /// What a session asks of the node's slow log.
 #[derive(Debug, Clone, PartialEq, Eq)]

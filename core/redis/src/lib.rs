@@ -32,6 +32,7 @@ mod glob;
 pub mod limits;
 mod plan;
 mod reply;
+mod resends;
 mod resp;
 mod session;
 
@@ -45,4 +46,5 @@ pub use api::{
 };
 pub use commands::history::json::line as transaction_json;
 pub use reply::outcome::explain;
+pub use resends::{RefusalMarks, ResendDetector};
 pub use session::Session;

@@ -15,6 +15,7 @@ mod overload;
 mod pipeline;
 mod refusals;
 mod resume;
+mod shedding;
 #[cfg(test)]
 mod tests;
 
@@ -33,6 +34,7 @@ use crate::{
         overload::Overload,
         pipeline::{Pipeline, Source},
         refusals::Refusals,
+        shedding::HeldRefusals,
     },
 };
 
@@ -66,6 +68,7 @@ pub struct Session {
     arrivals: Arrivals,
     overload: Overload,
     refusals: Refusals,
+    held: HeldRefusals,
     /// Whether something has happened since a poll last found nothing to do.
     needs_poll: bool,
     /// Whether the oldest command has been served since the last poll.
@@ -100,6 +103,7 @@ impl Session {
             arrivals: Arrivals::default(),
             overload: Overload::default(),
             refusals: Refusals::default(),
+            held: HeldRefusals::default(),
             has_served: false,
             served_at_poll: 0,
             needs_poll: false,
@@ -265,7 +269,7 @@ impl Session {
 
     /// Whether any command has been run or queued, and has yet to be answered.
     pub fn is_waiting(&self) -> bool {
-        self.has_commands_under_way() || !self.refusals.is_empty()
+        self.has_commands_under_way() || !self.refusals.is_empty() || self.holds_refusals()
     }
 
     fn has_commands_under_way(&self) -> bool {

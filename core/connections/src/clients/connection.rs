@@ -139,6 +139,10 @@ impl<S: Stream> Connection<S> {
         Ok(!self.is_backed_up && session.output().len() > *withheld)
     }
 
+    pub fn is_all_written(&self) -> bool {
+        self.session.output().is_empty() && !self.is_backed_up
+    }
+
     /// Whether it may be closed without cutting a pipeline short, as far as the node can tell.
     pub fn is_idle(&self, now: Instant) -> bool {
         let Connection { wire, session, .. } = self;
@@ -210,7 +214,8 @@ impl<S: Stream> Connection<S> {
 
     /// Keeps a count of the connections that are pipelining true for this one.
     pub fn update_count(&mut self, pipelining: &mut usize) {
-        let was = std::mem::replace(&mut self.is_pipelining, self.session.is_pipelining());
+        let is_pipelining = self.session.is_pipelining() || self.session.holds_refusals();
+        let was = std::mem::replace(&mut self.is_pipelining, is_pipelining);
         *pipelining = *pipelining + usize::from(self.is_pipelining) - usize::from(was);
     }
 }

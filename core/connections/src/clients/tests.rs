@@ -12,6 +12,7 @@ use crate::pipe::Pipe;
 mod departures;
 mod harness;
 mod pauses;
+mod resends;
 mod unread;
 
 #[test]

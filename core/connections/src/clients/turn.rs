@@ -84,10 +84,12 @@ impl<S: Stream> Clients<S> {
             let began = host.now();
             self.note_time(began);
             worker.catch_up_clock(began);
+            let expects_resends = self.resends.expects_resends(now);
             for _ in 0..CALLS_PER_CHECK {
-                let is_shedding = worker.is_shedding();
-                let mut refuses = |keys: &[&[u8]], is_read| {
-                    worker.refuses(keys, is_read, !intake.is_behind(), now)
+                let is_shedding = expects_resends || worker.is_shedding();
+                let mut refuses = |keys: &[&[u8]], is_read, is_resent| match is_resent {
+                    true => worker.refuses_resent(keys, is_read, now),
+                    false => worker.refuses(keys, is_read, !intake.is_behind(), now),
                 };
                 let shedder = is_shedding.then_some(&mut refuses as &mut LoadShedder);
                 let Some((ticket, call)) = self.next_call(scratch, shedder, now) else { continue };
@@ -140,7 +142,7 @@ impl<S: Stream> Clients<S> {
         connection.session.limit_block_growth(room);
         connection.session.limit_pipeline(self.pipeline_budget / (self.pipelining + 1));
         if let Some(refuses) = shedder
-            && connection.session.shed_async(BURST, refuses) == BURST
+            && connection.session.shed_async(BURST, refuses, &mut self.resends, now) == BURST
         {
             self.go_on(visit, BURST);
             return None;
@@ -255,6 +257,7 @@ impl<S: Stream> Clients<S> {
         connection.withheld =
             connection.review_departure(now).max(connection.review_backlog(unit, spare));
         self.backlogs -= usize::from(has_backlog && connection.backlog.is_none());
+        let refusals_due = connection.session.release_refusals(&mut self.resends, now);
         let write_at = connection.after_last_write(COALESCE_DELAY);
         let coalesces = connection.calls.len() >= BURST
             && now < write_at
@@ -262,7 +265,10 @@ impl<S: Stream> Clients<S> {
         let Ok(may_write) = (if coalesces { Ok(false) } else { connection.write(now) }) else {
             return self.close(key);
         };
-        if let Some(at) = if coalesces { Some(write_at) } else { connection.review_stall(now) }
+        let review_at = if coalesces { Some(write_at) } else { connection.review_stall(now) };
+        // Output that is left over brings another flush, and until then refusals may find no room.
+        let refusals_due = refusals_due.filter(|&due| due > now || connection.is_all_written());
+        if let Some(at) = review_at.into_iter().chain(refusals_due).min()
             && connection.timer.is_none_or(|timer| at < timer)
         {
             connection.timer = Some(at);

@@ -109,6 +109,16 @@ impl Coordinator {
         is_refused
     }
 
+    /// As [`Coordinator::refuses`], for a request that was refused before. It gets only spare room.
+    pub fn refuses_resent(&mut self, keys: &[&[u8]], is_read: bool, now: Instant) -> bool {
+        let shards = keys.iter().map(|key| self.context.routes.slots.owner_of_key(key));
+        let limiters = self.admission.limiters_for(shards, keys.iter().copied(), is_read);
+        let busy = limiters.iter().find(|&&id| !self.admission.has_spare_room(id));
+        let is_refused = busy.is_some_and(|&id| self.refusal(id, now) == Answer::Overloaded);
+        self.context.counters.overloaded += u64::from(is_refused);
+        is_refused
+    }
+
     /// Starts a call, queues it or refuses it. Returns its progress, unless it is to be polled.
     pub(super) fn admit(&mut self, index: usize, clock: &mut Clock) -> Option<Progress> {
         let now = clock.now();

@@ -17,7 +17,7 @@ use crate::{
     error::{Error, Result},
     plan::Plan,
     reply::outcome::OVERLOADED,
-    resp::{Arguments, integer},
+    resp::{Arguments, integer, is},
 };
 
 /// Of the commands that cannot be part of a block, those that leave the connection as it was.
@@ -43,28 +43,29 @@ pub fn refuse(client: &mut Client, number: i64, error: Error) {
     client.replies.error(error);
 }
 
-/// Answers `OVERLOADED` if the node would, without the cost of compiling the command. `arguments`
-/// are those of `ASYNC`. Returns whether it did; if not, the command must be run as usual.
-pub fn refuse_if_overloaded(
-    table: &CommandTable,
-    client: &mut Client,
-    arguments: Arguments,
-    refuses: &mut LoadShedder,
-) -> bool {
-    let is_refused = arguments.len() > 2 && would_be_refused(table, arguments.skip(1), refuses);
-    let Some(number) = is_refused.then(|| integer(&arguments[0]).ok()).flatten() else {
-        return false;
-    };
+/// Answers it `OVERLOADED`.
+pub fn refuse_as_overloaded(client: &mut Client, number: i64) {
     head_reply(client, number);
     client.replies.fixed_error(OVERLOADED);
-    true
 }
 
-fn would_be_refused(table: &CommandTable, words: Arguments, refuses: &mut LoadShedder) -> bool {
+/// If these words are `ASYNC`, a number and a command that has arguments, returns the last two.
+pub fn split(words: Arguments) -> Option<(i64, Arguments)> {
+    let is_async = words.len() > 3 && is(&words[0], "async");
+    Some((is_async.then(|| integer(&words[1]))?.ok()?, words.skip(2)))
+}
+
+/// Whether the node would refuse a command, which is found without the cost of compiling it.
+pub fn would_be_refused(
+    table: &CommandTable,
+    words: Arguments,
+    is_resent: bool,
+    refuses: &mut LoadShedder,
+) -> bool {
     let (Ok(command), arguments) = (table.resolve(words), words.skip(1)) else { return false };
     let is_read = matches!(command.run, Run::Read(_));
     if command.keys == Keys::First {
-        return refuses(&[&arguments[0]], is_read);
+        return refuses(&[&arguments[0]], is_read, is_resent);
     }
     let mut keys = Vec::with_capacity(8);
     match command.keys {
@@ -73,7 +74,7 @@ fn would_be_refused(table: &CommandTable, words: Arguments, refuses: &mut LoadSh
         Keys::Clauses if txn_clauses::find_keys(arguments, &mut keys).is_some() => {}
         _ => return false,
     }
-    refuses(&keys, is_read)
+    refuses(&keys, is_read, is_resent)
 }
 
 pub fn finish(client: &mut Client, place: usize, response: Response) {

@@ -208,7 +208,10 @@ impl Session {
             Caller::Current => self.finish_current(response),
             Caller::Batch => self.pipeline.finish_batch(client, response),
             Caller::Queued(sequence) => self.pipeline.finish_single(client, sequence, response),
-            Caller::Async(place) => async_requests::finish(client, place, response),
+            Caller::Async(place) => {
+                self.held.served += 1;
+                async_requests::finish(client, place, response)
+            }
         }
         if let count @ 1.. = unqueued_failures + std::mem::take(&mut self.pipeline.unavailable) {
             self.overload.note_unavailable(count);

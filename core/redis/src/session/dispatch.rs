@@ -37,7 +37,7 @@ impl Session {
             Frame::Oversized { name, number: Some(_), limit: Limit::Memory } => is(name, "async"),
             _ => false,
         };
-        if client.async_requests.holds_back(is_async) {
+        if client.async_requests.holds_back(is_async) || !is_async && !self.held.is_empty() {
             return None;
         }
         let mut bytes = client.block.memory();

@@ -1,16 +1,11 @@
-//! Bounds the memory of one connection: when to stop reading, when to stop running commands, and
-//! which commands may be refused before they are compiled.
-
-use tallyport_model::coverage;
+//! Bounds the memory of one connection: when to stop reading, and when to stop running commands.
 
 use super::Session;
 use crate::{
-    api::LoadShedder,
     client::{Awaited, Client, multi::Block},
-    commands::{async_requests, table::TABLE},
     error::Limit,
     limits::{BUFFER_BYTES, MAX_UNAUTHENTICATED_BYTES},
-    resp::{Frame, is},
+    resp::is,
 };
 
 impl Session {
@@ -117,7 +112,8 @@ impl Session {
             + self.block_bytes()
             + self.exec_bytes()
             + async_requests.memory()
-            + self.refusals.memory();
+            + self.refusals.memory()
+            + self.held.memory();
         self.parser.memory() + self.arrivals.memory() + replies.memory() + commands
     }
 
@@ -173,33 +169,5 @@ impl Session {
     /// Whether the open block has lost a command to [`Session::shed_large_command`].
     pub fn is_block_refused(&self) -> bool {
         self.client.block.lacked_memory
-    }
-
-    /// Answers `OVERLOADED` to up to `most` of the next `ASYNC` commands, for as long as `refuses`
-    /// says so, and returns how many. Calling it is optional, and only makes those answers cheaper.
-    pub fn shed_async(&mut self, most: usize, refuses: &mut LoadShedder) -> usize {
-        let client = &self.client;
-        let is_busy =
-            client.awaited.is_some() || !self.pipeline.is_empty() || !self.refusals.is_empty();
-        if is_busy || client.closing || client.block.open || client.access.user_name().is_none() {
-            return 0;
-        }
-        let mut refused = 0;
-        while refused < most
-            && !self.is_output_full()
-            && let Some(Frame::Command(words)) = self.parser.peek()
-            && is(&words[0], "async")
-            && async_requests::refuse_if_overloaded(
-                &TABLE,
-                &mut self.client,
-                words.skip(1),
-                refuses,
-            )
-        {
-            coverage::reached("connections: an ASYNC command is shed");
-            self.parser.consume();
-            refused += 1;
-        }
-        refused
     }
 }

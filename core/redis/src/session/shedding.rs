@@ -1,0 +1,152 @@
+//! Refusing `ASYNC` commands before they are compiled, and slowing down those that are resent.
+//!
+//! Clients that resend every refusal could keep a node busy with refusing them. So a command is refused
+//! at once only the first time. When it comes back it runs only if it need not queue, and otherwise its
+//! refusal is *held*: the session keeps its number, and answers later. The more refusals a connection is
+//! owed, the longer they are held, so they come back about as fast as its other commands are served.
+
+use std::{collections::VecDeque, time::Duration};
+
+use tallyport_model::{Instant, coverage};
+
+use super::Session;
+use crate::{
+    api::LoadShedder,
+    commands::{async_requests, table::TABLE},
+    limits::{MAX_IN_FLIGHT_BYTES, REQUEST_TIME},
+    resends::{Fingerprint, ResendDetector},
+    resp::{Frame, is},
+};
+
+/// The rate at which commands are served is measured over about this long.
+const RATE_MEMORY: Duration = Duration::from_secs(1);
+/// So many refusals are let go for each command that is served, so that the rate can grow.
+const REFUSALS_PER_SERVED: u32 = 2;
+/// A refusal may go this fraction of its time early, to share a packet with those before it.
+const EARLINESS_DIVISOR: u32 = 16;
+
+/// The refusals that are being held, in the order in which they are due.
+#[derive(Default)]
+pub struct HeldRefusals {
+    queue: VecDeque<Held>,
+    /// How many `ASYNC` commands have been answered by the node since that time.
+    pub served: u64,
+    counted_from: Instant,
+}
+
+struct Held {
+    due: Instant,
+    number: i64,
+    command: Fingerprint,
+}
+
+impl HeldRefusals {
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    pub fn memory(&self) -> usize {
+        self.queue.capacity() * size_of::<Held>()
+    }
+
+    /// When the refusal of a command that was read at `read_at` should be sent.
+    fn next_due(&mut self, read_at: Instant, now: Instant) -> Instant {
+        match now - self.counted_from {
+            elapsed if elapsed < RATE_MEMORY => {}
+            _ if self.is_empty() => (self.served, self.counted_from) = (0, now),
+            elapsed => {
+                (self.served, self.counted_from) =
+                    (self.served / 2, self.counted_from + elapsed / 2)
+            }
+        }
+        let released = (self.served + 1) as f32 * REFUSALS_PER_SERVED as f32;
+        let nanos = (now.0 - self.counted_from.0) as f32 * (self.queue.len() + 1) as f32 / released;
+        let hold = Duration::from_nanos(nanos as u64).min(REQUEST_TIME);
+        match self.queue.back() {
+            Some(last) if read_at + hold <= last.due + hold / EARLINESS_DIVISOR => last.due,
+            _ => read_at + hold,
+        }
+    }
+}
+
+impl Session {
+    /// Refuses up to `most` of the next `ASYNC` commands, for as long as `refuses` says so, and returns
+    /// how many. Calling it is optional, but whoever does must also call [`Session::release_refusals`].
+    pub fn shed_async(
+        &mut self,
+        most: usize,
+        refuses: &mut LoadShedder,
+        resends: &mut ResendDetector,
+        now: Instant,
+    ) -> usize {
+        let client = &self.client;
+        let is_busy =
+            client.awaited.is_some() || !self.pipeline.is_empty() || !self.refusals.is_empty();
+        if is_busy || client.closing || client.block.open || client.access.user_name().is_none() {
+            return 0;
+        }
+        // The queue's buffer may double as it grows.
+        let bytes = self.pipeline.allowance.unwrap_or(usize::MAX).min(MAX_IN_FLIGHT_BYTES);
+        let most_held = bytes / 2 / size_of::<Held>();
+        let mut refused = 0;
+        while refused < most
+            && !self.is_output_full()
+            && let Some(Frame::Command(words)) = self.parser.peek()
+            && let Some((number, words)) = async_requests::split(words)
+        {
+            let command = Fingerprint::of(words);
+            let is_resent = resends.is_resent(command, now);
+            if !async_requests::would_be_refused(&TABLE, words, is_resent, refuses) {
+                break;
+            }
+            self.parser.consume();
+            refused += 1;
+            if is_resent && self.held.queue.len() < most_held {
+                coverage::reached("connections: the refusal of a resent command is held");
+                let end = self.arrivals.received() - self.parser.backlog() as u64;
+                let due = self.held.next_due(self.arrivals.read_at(end), now);
+                self.held.queue.push_back(Held { due, number, command });
+            } else {
+                coverage::reached("connections: an ASYNC command is shed");
+                async_requests::refuse_as_overloaded(&mut self.client, number);
+                resends.note_refusal(command, now);
+            }
+        }
+        refused
+    }
+
+    /// Writes the held refusals that are due, as far as the output has room. Returns when the next is.
+    pub fn release_refusals(
+        &mut self,
+        resends: &mut ResendDetector,
+        now: Instant,
+    ) -> Option<Instant> {
+        if self.held.is_empty() {
+            return None;
+        }
+        let is_awaited = self.is_next_command_ordered();
+        while !self.is_output_full()
+            && let Some(held) = self.held.queue.pop_front_if(|it| is_awaited || it.due <= now)
+        {
+            async_requests::refuse_as_overloaded(&mut self.client, held.number);
+            resends.note_refusal(held.command, now);
+        }
+        if self.held.is_empty() {
+            self.held.queue = VecDeque::new();
+            self.needs_poll = true;
+        }
+        self.held.queue.front().map(|it| if is_awaited { now } else { it.due })
+    }
+
+    /// Whether it holds any refusals, and so uses the memory for compiling ahead.
+    pub fn holds_refusals(&self) -> bool {
+        !self.held.is_empty()
+    }
+
+    /// Whether a command has come that must wait until every `ASYNC` command is answered.
+    fn is_next_command_ordered(&mut self) -> bool {
+        self.parser
+            .peek()
+            .is_some_and(|it| !matches!(it, Frame::Command(words) if is(&words[0], "async")))
+    }
+}
