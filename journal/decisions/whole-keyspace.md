@@ -44,7 +44,7 @@ Each request reports the soonest time of any key that it found, and the latest t
 | **Read the same timestamp again, together with the later deletions of every key that is as old.** | Chosen for reads and pins. The timestamp and the time are both fixed, so it ends. |
 | **The anchor refuses a torn attempt.** | Chosen for transactions, which cannot read the past. Blind writes are left out, so a flush is never torn. |
 
-A new leader supposes that anything that is due may have expired, so nothing more is stored. A transaction that sees thousands of keys, or counts them, can keep being torn while they expire in a dense stream, and is then answered `OVERLOADED`.
+A new leader supposes that anything that is due may have expired, and so may anything up to the latest expiry that its predecessors logged. A transaction that sees thousands of keys, or counts them, can keep being torn while they expire in a dense stream, and is then answered `OVERLOADED`.
 A count waits until the overdue keys have been deleted, so a million keys that expire at once hold `DBSIZE` up for as long as that takes.
 
 **What went wrong.** A read whose key was held by an intent past its time went round between the coordinator and the shard without a pause. The scenario for it found that, and the read now waits at the shard.
@@ -52,7 +52,8 @@ A count waits until the overdue keys have been deleted, so a million keys that e
 The simulator found two more. A prepared count keeps its shard's keys from expiring, and a read saw them after their time. It now waits. And when several clocks were hours apart, one leader reported a time as passed
 that another would not reach for hours, so reads of both waited for ever. A time that is over ten seconds off by a leader's own reckoning now tears no read or transaction. A pin names its time, so it is still refused then.
 A third was a leader whose only other clock was a year slow. It reported that nothing had expired since then, and a read missed a tear. It now reports the expiries that it knows of. To suppose that all was due by the faster clock
-was wrong too, since a pin then named a time a year ahead. So a leader that is elected during such a dispute can still miss its predecessor's last expiries.
+was wrong too, since a pin then named a time a year ahead. So a leader that was elected during such a dispute could miss its predecessor's last expiries.
+I had hoped to store nothing, but no clock can stand in for that. An expiry that is the latest so far logs its time in one row, of about ten bytes, and the next leader reads it (mutant `expiries_are_inherited`).
 
 ## Measurements
 

@@ -95,6 +95,7 @@ fn describe_record(row: &[u8], value: &[u8], line: Lines) -> Result<(), Malforme
             }
             id.into_iter().for_each(|id| line(format_args!("PREPARED {attempt:?} ID {id:?}")));
         }
+        RecordRow::ExpiredThrough => {}
         RecordRow::Page(_) => decisions_in(row, value)
             .for_each(|(attempt, _)| line(format_args!("COMMITTED {attempt:?}"))),
         RecordRow::Retention | RecordRow::Restoration | RecordRow::History => {

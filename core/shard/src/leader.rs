@@ -168,6 +168,7 @@ impl Leader {
         };
         for (name, row) in &rows {
             let recovered = match RecordRow::parse(name)? {
+                RecordRow::ExpiredThrough => leader.cache.census.recover(row),
                 RecordRow::Retention => leader.receipt_gc.recover(row),
                 RecordRow::Intent(attempt) => {
                     leader.intents.recover_intent(attempt, row, clock, txn_context!(leader))

@@ -11,6 +11,7 @@
 //! 0 10                         the epochs that have ended
 //! 0 11                         the latest epoch
 //! 0 12                         how far the latest backups have got
+//! 0 20                         the latest time with which a key has expired
 //! 1 cursor length key          a key's head: its version, its string or its size, and its
 //!                              metadata if it has any
 //! 1 cursor length key 0        a string that is too long for its head
@@ -56,6 +57,7 @@ pub const HISTORY: &[u8] = &[LEDGER, 9];
 pub const ENDED_EPOCHS: &[u8] = &[LEDGER, 10];
 pub const LATEST_EPOCH: &[u8] = &[LEDGER, 11];
 pub const BACKUPS: &[u8] = &[LEDGER, 12];
+pub const EXPIRED_THROUGH: &[u8] = &[LEDGER, 20];
 /// This row never exists. Its deletion marks the place in the log where an intent's resolution begins.
 /// It is a name for the attempt zero, so every other reader of the log passes over it.
 pub const RESOLUTION: &[u8] = &[LEDGER, INTENT, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
@@ -86,6 +88,7 @@ impl Space {
 
 pub enum RecordRow {
     Marks,
+    ExpiredThrough,
     Retention,
     Restoration,
     History,
@@ -110,6 +113,7 @@ impl RecordRow {
         };
         match name {
             MARKS => Ok(RecordRow::Marks),
+            EXPIRED_THROUGH => Ok(RecordRow::ExpiredThrough),
             RETENTION => Ok(RecordRow::Retention),
             RESTORATION => Ok(RecordRow::Restoration),
             HISTORY => Ok(RecordRow::History),

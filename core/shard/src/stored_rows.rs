@@ -11,6 +11,7 @@ fn the_names_of_rows_match_their_golden_bytes() {
     let key = head(Space::Data, "inv:{ann}");
     let samples = [
         ("marks", row_keys::MARKS.into()),
+        ("the latest expiry", row_keys::EXPIRED_THROUGH.into()),
         ("an intent", row_keys::intent(attempt)),
         ("a hash emptied under an intent", row_keys::emptied(attempt)),
         ("the start of a resolution", row_keys::RESOLUTION.into()),

@@ -96,6 +96,7 @@ impl Standby {
             RecordRow::Restoration => self.restoration.recover(&value).map_err(in_row)?,
             RecordRow::Page(number) => drop(self.unread.insert(number, value)),
             RecordRow::Retention
+            | RecordRow::ExpiredThrough
             | RecordRow::History
             | RecordRow::Epochs
             | RecordRow::Backups

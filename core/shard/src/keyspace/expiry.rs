@@ -131,7 +131,7 @@ pub fn finish_expiry(
             let key = &ctx.cache[id];
             let time = key.meta.expires.expect("it is overdue").get();
             let expiry = Expiry { time, at: stamp.at, version: key.version };
-            ctx.cache.census.note_expiry(id, expiry);
+            ctx.cache.census.note_expiry(id, expiry, ctx.outbox);
         }
         // Every shard's expiries have one incarnation, so in the feed the slot tells them apart.
         let incarnation = u64::from(Slot::of(&plan.steps[0].key).0) << 48;

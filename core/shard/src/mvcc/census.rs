@@ -9,11 +9,18 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tallyport_model::{HashMap, Timestamp, step::UnixMillis};
+use serde::{Deserialize, Serialize};
+use tallyport_model::{
+    HashMap, Timestamp,
+    codec::{self, Malformed},
+    step::UnixMillis,
+};
 
 use crate::{
     ids::KeyId,
     mvcc::{header::Value, key::Key},
+    outbox::Outbox,
+    row_keys,
 };
 
 /// Which commits a request sees.
@@ -38,6 +45,14 @@ pub struct Expiry {
     /// The version that it deleted.
     pub version: Timestamp,
 }
+
+/// The latest time with which any key has expired. It is logged, because the clocks that a new leader
+/// can read may be behind those that its predecessor went by.
+#[derive(Debug, Serialize, Deserialize)]
+struct ExpiredThrough(UnixMillis);
+
+#[cfg(test)]
+tallyport_golden::stored_types!(ExpiredThrough);
 
 struct Entry {
     key: KeyId,
@@ -65,6 +80,8 @@ pub struct Census {
     expired_through: Option<UnixMillis>,
     /// The same, apart from those in `expiries`.
     forgotten_through: Option<UnixMillis>,
+    /// The last [`ExpiredThrough`] that was logged.
+    logged_through: Option<UnixMillis>,
 }
 
 impl Census {
@@ -78,6 +95,15 @@ impl Census {
             forgotten_through: expired_through,
             ..Census::default()
         }
+    }
+
+    /// Takes the row in which earlier leaders logged how late their expiries were.
+    pub fn recover(&mut self, row: &[u8]) -> Result<(), Malformed> {
+        let ExpiredThrough(time) = codec::decode(row)?;
+        self.logged_through = Some(time);
+        self.expired_through = self.expired_through.max(Some(time));
+        self.forgotten_through = self.forgotten_through.max(Some(time));
+        Ok(())
     }
 
     /// Takes a commit that is about to give a key this value. Returns whether it has made an entry.
@@ -95,7 +121,11 @@ impl Census {
     }
 
     /// Says that the commit at `expiry.at` deletes the key because its time has passed.
-    pub fn note_expiry(&mut self, id: KeyId, expiry: Expiry) {
+    pub fn note_expiry(&mut self, id: KeyId, expiry: Expiry, outbox: &mut Outbox) {
+        if self.logged_through < Some(expiry.time) {
+            self.logged_through = Some(expiry.time);
+            outbox.put(row_keys::EXPIRED_THROUGH, &ExpiredThrough(expiry.time));
+        }
         self.expired_through = self.expired_through.max(Some(expiry.time));
         let earlier = self.expiries.insert(id, expiry);
         self.forgotten_through = self.forgotten_through.max(earlier.map(|it| it.time));

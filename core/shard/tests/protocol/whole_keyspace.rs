@@ -249,6 +249,24 @@ fn a_transaction_does_not_find_one_key_there_and_its_twin_gone() {
 }
 
 #[test]
+fn a_leader_that_was_elected_by_a_slow_clock_knows_of_earlier_expiries() {
+    let mut harness = Harness::new();
+    let soon = harness.shard('d').clock.wall() + 100;
+    assert_eq!(harness.run(&format!("SET d 1, EXPIRE d {soon}, EXPIRE a {soon}")), "ok");
+    harness.pass(90);
+    let pending = harness.prepare("SET a1 1, GET a, GET d");
+    harness.pass(20);
+    assert_eq!(harness.run("GET a"), "nil");
+    let wall = harness.fail_over('a').clock.own_wall();
+    let clock = &mut harness.shard('a').clock;
+    assert!(clock.wall() < soon);
+    clock.set_wall(clock.now(), wall);
+    harness.decide(&pending);
+    harness.wait(pending.ticket);
+    assert_eq!(harness.outputs(pending.ticket), "nil nil");
+}
+
+#[test]
 fn a_count_that_falls_between_two_expiries_sees_both() {
     let mut harness = with_twins();
     let (ticket, held) = hold_from_e(&mut harness, start_count);
