@@ -1,4 +1,4 @@
-"""The Python and TypeScript packages trade side by side while nodes fail, and every coin is counted."""
+"""The Python, TypeScript and Go packages trade side by side while nodes fail, and every coin is counted."""
 
 import itertools
 import os
@@ -11,7 +11,7 @@ from trading import CALLERS, Traders
 def test_callers_leave_a_frozen_node_and_what_it_runs_on_waking_has_no_second_effect(own_cluster):
     frozen = own_cluster.hosts[0]
     with Traders(own_cluster) as traders:
-        assert traders.await_trades() == [{frozen}, {frozen}]
+        assert traders.await_trades() == [{frozen}, {frozen}, {frozen}]
         try:
             own_cluster.freeze(0)
             traders.await_trades()
@@ -48,7 +48,7 @@ def test_callers_of_a_lost_shard_wait_for_it_and_the_others_stay_on_their_node()
             cluster.kill(node)
         # For the first seconds nobody can tell the loss from an election. After that, refusals come at once.
         traders.await_trades(unaffected_by(pair), each=200)
-        assert [len(hosts) for hosts in traders.await_trades(unaffected_by(pair), each=200)] == [1, 1]
+        assert [len(hosts) for hosts in traders.await_trades(unaffected_by(pair), each=200)] == [1, 1, 1]
         for node in pair:
             cluster.restart(node)
         traders.await_trades()

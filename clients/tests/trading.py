@@ -17,6 +17,7 @@ CALLERS = range(24)
 PACKAGES = {
     "python": [sys.executable, Path(__file__).with_name("traders.py")],
     "typescript": ["node", f"{BUILT}/typescript/dist/test/traders.js"],
+    "go": [f"{BUILT}/go/traders"],
 }
 
 

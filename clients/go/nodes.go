@@ -1,0 +1,162 @@
+package tallyport
+
+import (
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/sigurn/crc16"
+)
+
+const (
+	slotCount = 16384
+	// A node that has failed to answer is skipped for this long, unless all the others have too.
+	skipFor      = 5 * time.Second
+	refreshEvery = 10 * time.Second
+	// After a failure, the map is fetched again this soon.
+	refreshSoonest = 250 * time.Millisecond
+)
+
+var slotHash = crc16.MakeTable(crc16.CRC16_XMODEM)
+
+type node struct {
+	number              int
+	host                string
+	redis               *redis.Client
+	servedAt, skipUntil time.Time
+}
+
+// nodes chooses where each request goes, for all the callers of a client.
+//
+// First copies go to their slot's leader if that is known, and otherwise to the preferred node. A
+// request that is refused tries the others by itself, since the fault usually lies with one of its
+// shards. The preferred node changes only if it did not answer, or serves nobody while another does.
+type nodes struct {
+	mutex     sync.Mutex
+	options   redis.Options
+	all       []*node
+	byHost    map[string]*node
+	preferred *node
+	leaders   [slotCount]*node
+	askedAt   time.Time
+	isStale   bool
+}
+
+func newNodes(hosts []string, options redis.Options) *nodes {
+	n := &nodes{options: options, byHost: map[string]*node{}}
+	for _, host := range hosts {
+		n.named(host)
+	}
+	n.preferred = n.all[0]
+	return n
+}
+
+// named adds the node if it is new. The caller holds the mutex.
+func (n *nodes) named(host string) *node {
+	if n.byHost[host] == nil {
+		options := n.options
+		options.Addr = host
+		n.byHost[host] = &node{number: len(n.all), host: host, redis: redis.NewClient(&options)}
+		n.all = append(n.all, n.byHost[host])
+	}
+	return n.byHost[host]
+}
+
+func (n *nodes) host() string {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.preferred.host
+}
+
+// first is the node for the first copy of a request with this ID or first key.
+func (n *nodes) first(key string) *node {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if leader := n.leaders[slotOf(key)]; leader != nil && time.Now().After(leader.skipUntil) {
+		return leader
+	}
+	return n.preferred
+}
+
+// noteFailed returns the node to try next.
+func (n *nodes) noteFailed(failed *node, isUnreachable bool) *node {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.isStale = true
+	now := time.Now()
+	if isUnreachable {
+		failed.skipUntil = now.Add(skipFor)
+	}
+	next := n.all[(failed.number+1)%len(n.all)]
+	for step := range n.all {
+		if other := n.all[(failed.number+1+step)%len(n.all)]; now.After(other.skipUntil) {
+			next = other
+			break
+		}
+	}
+	if isUnreachable && failed == n.preferred {
+		n.preferred = next
+	}
+	return next
+}
+
+// noteServed takes the time at which the request first failed, which is zero if it never did.
+func (n *nodes) noteServed(server *node, firstFailedAt time.Time) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	server.servedAt = time.Now()
+	if n.preferred.servedAt.Before(firstFailedAt) {
+		n.preferred = server
+	}
+}
+
+// beginRefresh says whether this caller is to fetch the map. The next refresh is timed from this one,
+// even if it fails.
+func (n *nodes) beginRefresh() bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if age := time.Since(n.askedAt); age < refreshSoonest || age < refreshEvery && !n.isStale {
+		return false
+	}
+	n.askedAt, n.isStale = time.Now(), false
+	return true
+}
+
+func (n *nodes) adopt(ranges []redis.ClusterSlot) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, slots := range ranges {
+		if len(slots.Nodes) == 0 || slots.Start < 0 || slots.End >= slotCount {
+			continue
+		}
+		leader := n.named(slots.Nodes[0].Addr)
+		for slot := slots.Start; slot <= slots.End; slot++ {
+			n.leaders[slot] = leader
+		}
+	}
+}
+
+func (n *nodes) close() (first error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, each := range n.all {
+		if err := each.redis.Close(); first == nil {
+			first = err
+		}
+	}
+	return first
+}
+
+func slotOf(key string) int {
+	return int(crc16.Checksum([]byte(hashTag(key)), slotHash)) % slotCount
+}
+
+// hashTag is the part of a key that decides where it lives, by Redis Cluster's rule.
+func hashTag(key string) string {
+	_, rest, _ := strings.Cut(key, "{")
+	if tag, _, isClosed := strings.Cut(rest, "}"); isClosed && tag != "" {
+		return tag
+	}
+	return key
+}
