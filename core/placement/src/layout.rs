@@ -68,7 +68,7 @@ pub(crate) fn first_map(
 
     let member = |profile: Profile| (profile.id, Arc::new(Member { profile, role: Role::Active }));
     let members = nodes.into_iter().map(member).collect();
-    let (users, lineage) = Default::default();
+    let (users, lineage, properties) = Default::default();
     ShardMap {
         cluster,
         version: ShardMap::FIRST_VERSION,
@@ -78,6 +78,7 @@ pub(crate) fn first_map(
         groups,
         users,
         lineage,
+        properties,
     }
 }
 

@@ -39,20 +39,25 @@ pub(crate) struct Record {
     pub duplicate_at: Option<String>,
     /// A recovery has declared this node lost, so it must never run a replica of this cluster again.
     pub declared_lost: bool,
-    /// This is stored after the other fields, and only if it says anything.
+    /// This is stored after the other fields, and the map's properties after it. Either is left out if
+    /// there is no more to say.
     #[serde(skip)]
     pub runs: RunHistory,
 }
 
 #[cfg(test)]
-tallyport_golden::stored_types!(Record, RunHistory);
+tallyport_golden::stored_types!(Record, RunHistory, tallyport_model::placement::Properties);
 
 impl Record {
     pub fn decode(saved: Option<&[u8]>) -> Result<Record, Malformed> {
         let Some(mut saved) = saved else { return Ok(Record::default()) };
         let mut record: Record = codec::take(&mut saved)?;
         if !saved.is_empty() {
-            record.runs = codec::decode(saved)?;
+            record.runs = codec::take(&mut saved)?;
+        }
+        if !saved.is_empty() {
+            let map = record.map.as_mut().ok_or_else(|| Malformed::new("a record is too long"))?;
+            Arc::make_mut(map).properties = codec::decode(saved)?;
         }
         if record.map.as_ref().is_some_and(|map| !map.is_sound()) {
             return Err(Malformed::new("the saved shard map is incomplete"));
@@ -62,8 +67,12 @@ impl Record {
 
     pub fn encode(&self) -> Bytes {
         let mut bytes = codec::encode(self);
-        if self.runs != RunHistory::default() {
+        let properties = self.map.as_ref().map(|map| &map.properties).filter(|it| !it.is_empty());
+        if self.runs != RunHistory::default() || properties.is_some() {
             codec::encode_into(&self.runs, &mut bytes);
+        }
+        if let Some(properties) = properties {
+            codec::encode_into(properties, &mut bytes);
         }
         bytes.into()
     }

@@ -80,6 +80,7 @@ fn topology() -> Box<Topology> {
         version: 7,
         stamp: 0,
         lineage: Default::default(),
+        properties: Default::default(),
         shards: 2,
         members: [1, 2, 3].map(member).into(),
         groups: [0, 1].map(|shard| (GroupId(shard), assignment.clone())).into(),

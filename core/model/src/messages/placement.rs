@@ -4,6 +4,7 @@
 mod admin;
 mod history;
 mod map;
+mod properties;
 mod topology;
 
 use std::{sync::Arc, time::Duration};
@@ -15,6 +16,7 @@ pub use admin::{
 use bytes::Bytes;
 pub use history::{HistoryId, Lineage};
 pub use map::{Assignment, Delta, Member, Profile, Role, ShardMap};
+pub use properties::{Properties, Property};
 use serde::{Deserialize, Serialize};
 pub use topology::Topology;
 
@@ -82,7 +84,7 @@ pub enum Message {
         granted: bool,
     },
     /// The first map, which each first member passes on to a few more.
-    Founded(Arc<ShardMap>),
+    Founded(#[serde(with = "properties::whole_map")] Arc<ShardMap>),
 
     /// To the planner, regularly.
     NodeReport(NodeReport),
@@ -91,12 +93,13 @@ pub enum Message {
         /// The sender's cluster.
         cluster: ClusterId,
         /// The changes, in order of version.
+        #[serde(with = "properties::whole_deltas")]
         deltas: Vec<Arc<Delta>>,
         /// For how long the node need not repeat an unchanged report.
         quiet_period: Duration,
     },
     /// For a node too far behind for deltas.
-    Map(Arc<ShardMap>),
+    Map(#[serde(with = "properties::whole_map")] Arc<ShardMap>),
     /// The planner remembers this disk further on than this process found it.
     OldDisk {
         /// The [`NodeReport::incarnation`] of the process that must stop.

@@ -66,6 +66,7 @@ fn release_after_damage(cut_at: Option<u64>, is_diverged: bool) -> (bool, bool) 
             groups: [(GROUP, assignment.clone()), (GroupId::MAP, assignment)].into(),
             users: Arc::default(),
             lineage: Default::default(),
+            properties: Default::default(),
         });
         let own = ReplicaAssignment { group: GROUP, replica: replica(1), initial_voters: vec![] };
         let replica_assignments = (first == 1).then_some(own).into_iter().collect();

@@ -16,7 +16,7 @@ use tallyport_model::{
     Blob, ClusterId, GroupId, NodeId,
     codec::{self, Malformed},
     consistency::Consistency,
-    placement::{Assignment, Delta, Member, Role, ShardMap},
+    placement::{Assignment, Delta, Member, Property, Role, ShardMap},
     rows::{Change, Changes, Query, Row},
     users::Users,
     verify,
@@ -47,6 +47,7 @@ enum Name {
     /// Stored groups may have this row, which nothing reads.
     Unused,
     Run(NodeId),
+    Properties,
 }
 
 #[cfg(test)]
@@ -82,7 +83,7 @@ impl MapStore {
         } else {
             map.members.clear();
             map.groups.clear();
-            map.users = Arc::default();
+            (map.users, map.properties) = Default::default();
         }
         let (mut sync_seqs, mut history) = (Vec::new(), Vec::<Arc<Delta>>::new());
         let mut runs = RunRecords::default();
@@ -102,7 +103,8 @@ impl MapStore {
                     (cluster, run) if cluster == map.cluster => runs.load(node, run),
                     _ => {}
                 },
-                Name::Delta(_) => history.push(codec::decode(&value)?),
+                Name::Delta(_) => history.push(Arc::new(Delta::decode(&value)?)),
+                Name::Properties => map.properties = codec::decode(&value)?,
                 Name::Users => map.users = codec::decode(&value)?,
                 Name::Unused => {}
             }
@@ -185,6 +187,13 @@ impl MapStore {
         self.edits.users = Some(users);
     }
 
+    #[cfg_attr(not(test), allow(dead_code))]
+    pub fn set_property(&mut self, property: Property) {
+        let property = Arc::new(property);
+        self.draft.properties.set(property.clone());
+        self.edits.properties.set(property);
+    }
+
     /// Sync sequence numbers are no part of the map, so they make no new version.
     pub fn save_sync_seqs(&mut self, sync_seqs: impl Iterator<Item = (NodeId, SyncSeq)>) {
         self.sync_seqs.extend(sync_seqs);
@@ -197,6 +206,9 @@ impl MapStore {
         }
         self.batches += 1;
         let mut changes = Changes::default();
+        if self.blank || !self.edits.properties.is_empty() {
+            put(&mut changes, Name::Properties, &self.draft.properties);
+        }
         if mem::take(&mut self.blank) {
             for (&node, member) in &self.draft.members {
                 put(&mut changes, Name::Member(node), member);
@@ -272,9 +284,45 @@ fn put_delta(changes: &mut Changes, delta: &Delta) {
     if let Some(users) = &delta.users {
         put(changes, Name::Users, users);
     }
-    put(changes, Name::Delta(delta.version % KEPT_DELTAS), delta);
+    let row = &codec::encode(&Name::Delta(delta.version % KEPT_DELTAS));
+    changes.push(Change::Put { row, value: &delta.encode() });
 }
 
 fn put(changes: &mut Changes, name: Name, value: &impl Serialize) {
     changes.push(Change::Put { row: &codec::encode(&name), value: &codec::encode(value) });
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyport_model::placement::Message;
+
+    use super::*;
+    use crate::{Identity, Tuning, layout, local_map_store::Record};
+
+    #[test]
+    fn properties_survive_a_new_planner_a_message_and_a_restart() {
+        let node = Identity::default().profile(NodeId(1), 1);
+        let first = layout::first_map(ClusterId(1), vec![node], None, &Tuning::default());
+        let (mut store, _) = MapStore::load(Vec::new(), &first).unwrap();
+        let mut rows = BTreeMap::new();
+        for property in [Property::Replicas(5), Property::LeaderZones(vec!["a".into()])] {
+            store.set_property(property);
+            for change in Changes::decode(&store.take_batch().unwrap()) {
+                let Ok(Change::Put { row, value }) = change else { panic!("{change:?}") };
+                rows.insert(row.to_vec(), value.to_vec());
+            }
+        }
+        store.committed(2);
+        let map = store.committed_map();
+        assert_eq!(**map, *store.draft());
+        assert!(!map.properties.is_empty());
+
+        let rows = rows.iter().map(|it| Row { name: it.0[..].into(), value: it.1[..].into() });
+        let (next, _) = MapStore::load(rows.collect(), &first).unwrap();
+        assert_eq!(next.committed_map(), map);
+        let sent = codec::decode(&codec::encode(&Message::Map(map.clone()))).unwrap();
+        assert!(matches!(sent, Message::Map(received) if received == *map));
+        let saved = Record { map: Some(map.clone()), ..Record::default() }.encode();
+        assert_eq!(Record::decode(Some(&saved)).unwrap().map.as_ref(), Some(map));
+    }
 }

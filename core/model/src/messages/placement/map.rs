@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use super::Lineage;
+use super::{Lineage, Properties};
 use crate::{
     ClusterId, GroupId, NodeId, ReplicaId, Slot, SlotMap, codec,
     disk::{Cut, Membership},
@@ -194,6 +194,9 @@ pub struct ShardMap {
     pub users: Arc<Users>,
     /// The history that the map belongs to, and those before it. Only a new group for the map changes this.
     pub lineage: Lineage,
+    /// The cluster's settings and other state, which are encoded apart from the rest.
+    #[serde(skip)]
+    pub properties: Properties,
 }
 
 /// What turns the map before `version` into the map at `version`.
@@ -211,12 +214,33 @@ pub struct Delta {
     pub users: Option<Arc<Users>>,
     /// The new lineage, if this is a recovery's edit and begins a history.
     pub lineage: Option<Lineage>,
+    /// The properties that change, which are encoded apart from the rest.
+    #[serde(skip)]
+    pub properties: Properties,
 }
 
 impl Delta {
     /// A hash of this delta, and through its base of all those before it.
     pub fn stamp(&self) -> u64 {
-        xxhash_rust::xxh3::xxh3_64(&codec::encode(self))
+        xxhash_rust::xxh3::xxh3_64(&self.encode())
+    }
+
+    /// The delta as it is stored. Its properties come last, and only if it has any.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = codec::encode(self);
+        if !self.properties.is_empty() {
+            codec::encode_into(&self.properties, &mut bytes);
+        }
+        bytes
+    }
+
+    /// Reads back what [`Delta::encode`] wrote.
+    pub fn decode(mut bytes: &[u8]) -> Result<Delta, codec::Malformed> {
+        let mut delta: Delta = codec::take(&mut bytes)?;
+        if !bytes.is_empty() {
+            delta.properties = codec::decode(bytes)?;
+        }
+        Ok(delta)
     }
 }
 
@@ -319,5 +343,6 @@ impl ShardMap {
         if let Some(lineage) = &delta.lineage {
             self.lineage.clone_from(lineage);
         }
+        self.properties.update(&delta.properties);
     }
 }

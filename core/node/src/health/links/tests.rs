@@ -71,6 +71,7 @@ fn map(size: usize) -> Arc<ShardMap> {
         version: 1,
         stamp: 0,
         lineage: Default::default(),
+        properties: Default::default(),
         shards: 0,
         members,
         groups,
