@@ -234,7 +234,7 @@ impl Host for Recorder<'_> {
         self.now
     }
 
-    fn start(&mut self, call: Call, origin: Origin, _worker: &Worker, now: Instant) -> Route {
+    fn start(&mut self, call: Call, origin: Origin, worker: &Worker, now: Instant) -> Route {
         let (key, ends) = origin.commands().expect("no simulated client takes a snapshot");
         let client = self.open.values().find(|it| it.key() == Some(key)).expect("it is open");
         let (exchanges, latest) =
@@ -244,6 +244,13 @@ impl Host for Recorder<'_> {
                 exchanges.iter().for_each(|&it| self.history.exchanges[it].note_time(latest));
                 let (wall, agreed, serial) = (self.wall, self.agreed, self.rng.bits());
                 Route::Answered(Response::Moment(Moment { now, wall, agreed, serial }))
+            }
+            // With no other members, a node has the lowest address, so every listing runs and is judged.
+            Call::Topology => {
+                Route::Answered(Response::Topology(worker.topology(now).map(|mut it| {
+                    std::sync::Arc::make_mut(&mut it.map).members.clear();
+                    Box::new(it)
+                })))
             }
             Call::Request(request) => {
                 let inner = match &request {
