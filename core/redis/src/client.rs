@@ -18,6 +18,7 @@ use crate::{
         multi::{Block, Exec},
         read_modify_write::{Ending, ReadModifyWrite},
     },
+    commands::{listing_guard, scans},
     error::Result,
     limits::{MAX_ASYNC, MAX_IN_FLIGHT_BYTES},
     reply::{ReplyFormat, outcome},
@@ -46,8 +47,11 @@ pub struct Client {
     pub pin: Option<Pin>,
     /// After `CLIENT UNORDERED ON`.
     pub is_unordered: bool,
-    /// Whether the connection came to the cluster-mode port, and whether it has sent `READONLY`.
+    /// Whether the connection came to the cluster-mode port.
     pub is_cluster_mode: bool,
+    /// Whether it has ever had a name for which `CLUSTER` shows this node alone. Lettuce renames the
+    /// connections that fetch its map.
+    pub sees_one_node: bool,
     /// No more commands will run.
     pub closing: bool,
     /// A call that the node has yet to collect.
@@ -174,8 +178,21 @@ impl Client {
         self.call(Call::Request(request), awaited)
     }
 
+    pub fn set_name(&mut self, name: Blob) {
+        self.sees_one_node |= name.ends_with(listing_guard::ONE_NODE_NAME.as_bytes());
+        self.name = name;
+    }
+
     pub fn start_read_modify_write(&mut self, block: Block) -> Result {
-        self.call(Call::Moment, Awaited::ReadModifyWrite(Box::new(ReadModifyWrite::new(block))))
+        let is_guarded = listing_guard::may_ask_other_masters(self)
+            && match &block.deferred[..] {
+                [only] if !block.open => {
+                    scans::starts_listing(self.command, only.arguments.borrow())
+                }
+                _ => block.starts_listing,
+            };
+        let call = if is_guarded { Call::Topology } else { Call::Moment };
+        self.call(call, Awaited::ReadModifyWrite(Box::new(ReadModifyWrite::new(block))))
     }
 
     /// The call as this connection's user and snapshot allow it, if they do.

@@ -10,6 +10,9 @@ use tallyport_model::{
 };
 use tallyport_redis::{Call, Response, Session};
 
+/// The reply to a command that has asked the time, as a listing does before it reads.
+const LOOKED: &str = "ERR looked for keys";
+
 /// A connection to node 1.
 struct Connection {
     session: Session,
@@ -31,6 +34,7 @@ impl Connection {
         while let Some((id, call)) = session.poll(Instant(0)) {
             let response = match call {
                 Call::Topology => Response::Topology(Some(self.topology.clone())),
+                Call::Moment => Response::Refused(LOOKED.into()),
                 Call::InfoFields => Response::InfoFields(Vec::new()),
                 Call::Request(request) => Response::Answer(answer(request)),
                 other => panic!("{other:?}"),
@@ -150,4 +154,74 @@ fn every_leader_but_the_first_is_named_as_a_replica_before_it_is_named_as_a_mast
             "*3 *4 :0 :0 {second} {first} *3 :1 :8191 {second} *4 :8192 :16383 {first} {second}"
         )
     );
+}
+
+const LISTINGS: [&str; 5] =
+    ["DBSIZE", "KEYS *", "SCAN 0", "SCAN 00 COUNT 5", "MULTI; GET a; DBSIZE; EXEC"];
+
+/// A connection to node 2, whose address is not the lowest.
+fn to_second_node(is_cluster_mode: bool) -> Connection {
+    let mut connection = Connection::new(is_cluster_mode);
+    connection.topology.me = connection.topology.map.members[&NodeId(2)].profile.clone();
+    connection
+}
+
+/// Whether the session goes on to look for keys. If it does not, it must have said what to do.
+fn is_listed(mut connection: Connection, lines: &str) -> bool {
+    let output = connection.send(lines);
+    let is_listed = output.contains(LOOKED);
+    let is_refused = output.contains("client name all-keys, or ask only host:1 ");
+    assert_ne!(is_listed, is_refused, "{lines}: {output}");
+    is_listed
+}
+
+#[test]
+fn only_one_of_a_clients_masters_lists_the_keys() {
+    for listing in LISTINGS {
+        assert!(is_listed(Connection::new(true), listing), "{listing}");
+        assert!(!is_listed(to_second_node(true), listing), "{listing}");
+        assert!(!is_listed(to_second_node(true), &format!("GET a; {listing}; GET a")), "{listing}");
+        assert!(is_listed(to_second_node(false), listing), "{listing}");
+
+        let mut survivor = to_second_node(true);
+        survivor.topology.leaders.fill(NodeId(2));
+        survivor.topology.exited.push(NodeId(1));
+        assert!(!is_listed(survivor, listing), "{listing}");
+    }
+}
+
+#[test]
+fn any_node_lists_the_keys_for_a_client_that_has_one_master() {
+    for (greeting, has_one_master) in [
+        ("CLIENT SETNAME all-keys", true),
+        ("HELLO 2 SETNAME audit-all-keys", true),
+        ("CLIENT SETNAME all-keys; CLIENT SETNAME other", true),
+        ("CLIENT SETINFO LIB-NAME redis-py(django)", true),
+        ("CLIENT SETINFO LIB-NAME ioredis", false),
+        ("CLIENT SETNAME other", false),
+        ("CLIENT SETNAME all-keys; RESET", false),
+    ] {
+        for lines in LISTINGS.map(|listing| format!("{greeting}; {listing}")) {
+            assert_eq!(is_listed(to_second_node(true), &lines), has_one_master, "{lines}");
+        }
+    }
+}
+
+#[test]
+fn a_cursor_and_a_block_with_an_id_are_good_on_any_node() {
+    assert!(is_listed(to_second_node(true), "SCAN 7"));
+    assert!(is_listed(to_second_node(true), "MULTI; TXID id; DBSIZE; EXEC"));
+}
+
+#[test]
+fn a_client_named_all_keys_is_shown_this_node_alone() {
+    let mut connection = Connection::new(true);
+    connection.send("CLIENT SETNAME all-keys");
+    let mut send = |line| connection.send(line).replace(&"0".repeat(39), "n");
+    let me = "*4 $4 host :1 $40 n1 *0";
+    assert_eq!(send("CLUSTER SLOTS"), format!("*2 *3 :0 :8191 {me} *3 :8192 :16383 {me}"));
+    let (nodes, shards) = (send("CLUSTER NODES"), send("CLUSTER SHARDS"));
+    assert!(nodes.ends_with(" n1 host:1@0 myself,master - 0 0 7 connected 0-8191 8192-16383"));
+    assert_eq!(shards.matches("nodes *1 *14 $2 id $40 n1").count(), 2);
+    assert!(!nodes.contains("n2") && !shards.contains("n2"));
 }

@@ -2,7 +2,7 @@
 
 | bug | |
 |---|---|
-| [cluster-scan-counts-twice](cluster-scan-counts-twice.md) | Fixed for redis-py, and otherwise open: a cluster-mode client that asks every master for its keys gets each key from each. |
+| [cluster-scan-counts-twice](cluster-scan-counts-twice.md) | A cluster-mode client that asked every master for its keys got each key from each. |
 | [colliding-fields](colliding-fields.md) | A scan could not end among fields that share a place, so one `HSCAN` of colliding names loaded a whole hash of 300 MiB. |
 | [colliding-keys](colliding-keys.md) | One `MGET` of 200,000 colliding keys ended the shard's leader, and then its successor. |
 | [colliding-names](colliding-names.md) | Every hash table had the same public seed, so one command with 200,000 colliding names kept a worker busy until the watchdog ended the node. |

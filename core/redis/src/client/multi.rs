@@ -13,6 +13,7 @@ use tallyport_model::{
 };
 
 use crate::{
+    commands::scans,
     error::{Error, Limit, Result},
     limits::MAX_CLAUSES,
     plan::{Compile, Fingerprint, Plan},
@@ -35,6 +36,8 @@ pub struct Block {
     pub watch_was_invalid: bool,
     /// One of its commands is a write, even if that turns out to have nothing to do.
     pub has_write: bool,
+    /// One of its commands lists all keys, and it has no ID, for which any node must give one reply.
+    pub starts_listing: bool,
     /// The watches, and then the commands.
     pub plan: Plan,
     pub reply_formats: Vec<ReplyFormat>,
@@ -121,6 +124,7 @@ impl Block {
         match compile(arguments, &mut self.plan) {
             Err(Error::Deferred) => {
                 self.plan.steps.truncate(place);
+                self.starts_listing |= self.id.is_none() && scans::starts_listing(name, arguments);
                 self.defer(compile, arguments);
             }
             reply_format => self.reply_formats.push(reply_format?),

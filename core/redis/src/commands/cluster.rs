@@ -3,7 +3,7 @@
 //! In Redis a node is either a master or one master's replica. Here each node leads some shards and
 //! follows others, so `SLOTS` and `SHARDS` give it both roles, and `NODES` calls every node a master.
 
-use std::{collections::BTreeMap, fmt::Write};
+use std::{collections::BTreeMap, fmt::Write, sync::Arc};
 
 use tallyport_model::{GroupId, HashMap, HashSet, NodeId, Slot, placement::Topology};
 
@@ -60,8 +60,21 @@ fn change_nothing(client: &mut Client, _: Arguments) -> Result {
     client.ok()
 }
 
-pub fn reply(format: TopologyFormat, topology: Option<&Topology>, replies: &mut Replies) -> Result {
-    let topology = topology.ok_or("UNAVAILABLE this node is not yet part of a cluster")?;
+pub(super) fn joined(topology: Option<&Topology>) -> Result<&Topology> {
+    Ok(topology.ok_or("UNAVAILABLE this node is not yet part of a cluster")?)
+}
+
+/// The cluster as if this were its only node. It has no replicas, since Jedis scans those too.
+fn alone(topology: &Topology) -> Topology {
+    let mut alone = topology.clone();
+    Arc::make_mut(&mut alone.map).members.clear();
+    alone.leaders.fill(topology.me.id);
+    alone
+}
+
+pub fn reply(format: TopologyFormat, topology: Option<&Topology>, client: &mut Client) -> Result {
+    let (topology, replies) = (joined(topology)?, &mut client.replies);
+    let topology = if client.sees_one_node { &alone(topology) } else { topology };
     match format {
         TopologyFormat::Slots => slots(topology, replies),
         TopologyFormat::Shards => shards(topology, replies),
@@ -239,7 +252,7 @@ fn node_name(node: NodeId) -> [u8; 40] {
 }
 
 /// Redis writes an IPv6 address without brackets.
-fn host_and_port(address: &str) -> (&str, u16) {
+pub(super) fn host_and_port(address: &str) -> (&str, u16) {
     let (host, port) = address.rsplit_once(':').unwrap_or((address, ""));
     (host.trim_matches(['[', ']']), port.parse().unwrap_or(0))
 }

@@ -88,7 +88,7 @@ fn hello(client: &mut Client, arguments: Arguments) -> Result {
 }
 
 fn greet(client: &mut Client, Greeting { protocol, name }: Greeting) -> Result {
-    client.name = name;
+    client.set_name(name);
     let replies = &mut client.replies;
     replies.protocol = protocol;
     replies.map(7);
@@ -152,7 +152,7 @@ fn client(client: &mut Client, arguments: Arguments) -> Result {
             client.replies.bulk_or_nil(Some(&*client.name).filter(|name| !name.is_empty()));
         }
         (b"setname", 1) => {
-            client.name = printable("Client names", &rest[0])?;
+            client.set_name(printable("Client names", &rest[0])?);
             client.replies.ok();
         }
         (b"setinfo", 2) => {
@@ -203,6 +203,7 @@ fn reset(client: &mut Client, _: Arguments) -> Result {
     client.block = Block::default();
     client.access = Access::new(client.access.policy().clone());
     client.name = Blob::default();
+    client.sees_one_node = false;
     client.is_unordered = false;
     client.replies.protocol = Protocol::Resp2;
     client.replies.status("RESET");

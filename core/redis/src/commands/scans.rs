@@ -72,6 +72,14 @@ impl Options<'_> {
     }
 }
 
+/// Whether this command lists or counts all keys, or begins to.
+pub fn starts_listing(name: &str, arguments: Arguments) -> bool {
+    match name {
+        "scan" => Options::parse(arguments).is_ok_and(|options| options.cursor == Some(0)),
+        _ => matches!(name, "keys" | "dbsize"),
+    }
+}
+
 /// `HSCAN` and `SSCAN`.
 pub fn slice(kind: Kind, arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
     let Options { cursor, pattern, count, kind: None } = Options::parse(arguments.skip(1))? else {

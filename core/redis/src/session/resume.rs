@@ -8,7 +8,7 @@ use tallyport_model::{
 use crate::{
     api::{Call, Response, SlowLogResponse},
     client::{Awaited, Client, read_modify_write::Next},
-    commands::{cluster, connection, history, server, slowlog, snapshots},
+    commands::{cluster, connection, history, listing_guard, server, slowlog, snapshots},
     error::{Limit, Result},
     reply::{
         ReplyFormat,
@@ -41,6 +41,10 @@ impl Client {
             (Awaited::SetUser, Response::UsersEdited { .. }) => replies.ok(),
             (Awaited::DeleteUsers, Response::UsersEdited { removed }) => {
                 replies.integer(removed as i64);
+            }
+            (listing @ Awaited::ReadModifyWrite(_), Response::Topology(topology)) => {
+                listing_guard::require_lowest_address(topology.as_deref())?;
+                self.call(Call::Moment, listing)?;
             }
             (Awaited::ReadModifyWrite(read_modify_write), response) => {
                 self.carry_on(read_modify_write.resume(response)?)?
@@ -89,7 +93,7 @@ impl Client {
                 server::reply_to_locate(location, replies)?;
             }
             (Awaited::Topology(format), Response::Topology(topology)) => {
-                cluster::reply(format, topology.as_deref(), replies)?;
+                cluster::reply(format, topology.as_deref(), self)?;
             }
             (Awaited::Admin, Response::Admin(result)) => {
                 replies.bulk(result.map_err(|complaint| format!("ERR {complaint}"))?);

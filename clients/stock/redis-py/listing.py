@@ -1,0 +1,18 @@
+"""redis-py's ways of going over all keys of a cluster. ../README.md explains what it does."""
+
+import os
+import sys
+
+from redis import RedisCluster, RedisError
+from redis.cluster import ClusterNode
+from redis.exceptions import RedisClusterException
+
+seeds = [ClusterNode(host, int(port)) for host, port in (seed.split(":") for seed in sys.argv[1:])]
+client = RedisCluster(startup_nodes=seeds, client_name=os.environ.get("CLIENT_NAME"), decode_responses=True)
+WAYS = {"scan": lambda: list(client.scan_iter(count=20)), "keys": client.keys, "dbsize": lambda: [client.dbsize()]}
+
+for way in sys.stdin:
+    try:
+        print(*WAYS[way.strip()](), flush=True)
+    except (RedisError, RedisClusterException) as error:
+        print("error", error, flush=True)

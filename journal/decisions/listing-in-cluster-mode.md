@@ -1,0 +1,53 @@
+# Listing all keys in cluster mode
+
+**Conclusion.** No node answers `SCAN`, `KEYS` or `DBSIZE` for part of the keys. On the cluster-mode port it answers in full if it knows that none of its asker's other masters will, and otherwise refuses with the remedy.
+A client named `all-keys` is shown a cluster of one node, so all of its own ways of listing are exact. The aim was exact answers for every client with its default settings. That was reached for redis-py alone, and the others get an error where they got a wrong count.
+
+**The problem.** Every node has all keys, and a cluster client [adds up what its masters say](../bugs/commands/cluster-scan-counts-twice.md). This is how many of 200 keys each client found on five nodes, as scan / keys / dbsize:
+
+| client | at `279593a1` | with default settings | named `all-keys` |
+|---|---|---|---|
+| redis-py 8.1.0 | 200 / 200 / 200 | 200 each | 200 each |
+| go-redis 9.14.1 | 1,000 / 200 / 1,000 | errors | 200 each |
+| ioredis 6.2.0 | 1,000 / 200 / 1,000 | errors | 200 each |
+| Jedis 8.0.2 | 1,000 / 200 / 1,000 | errors | 200 each |
+| Lettuce 7.9.0 | 1,000 each | errors | 200 each |
+| node-redis 6.4.0 | 1,000 each | errors | 200 each |
+
+Jedis's `keys` was right because it returns a set. That of go-redis and ioredis was right because it asks any one master, and it still is when that happens to be the lowest address. redis-rs and Redisson were not tried.
+
+## Why default settings cannot have an exact answer
+
+A node knows a connection's port, name and library. It does not know its client's map, which came over another connection, perhaps from another node and long ago.
+
+1. **Asking one master looks like asking all.** go-redis's `Scan` and `Keys`, and ioredis's `keys` and `dbsize`, go to any one master, with the same bytes on the same pooled connection as a loop over all masters. A partial answer is silently short for the first, and a whole one is silently repeated for the second.
+2. **No shares add up for every map.** A rolling restart of A, B and C hands out maps whose masters are BC, AC, AB and ABC, and an idle client may keep any of them. The first three make each node's share a half, and the fourth then sums to one and a half.
+
+So a client with several masters can be given an error or a risk of a wrong answer, and only a client with one master is always right.
+
+## The options
+
+Only the chosen one, and the first, were built.
+
+| option | why not |
+|---|---|
+| The leader of shard 0 answers for all, and the others for none (`6169e96d`), or each for its own slots | Both reasons. The first [found no keys, with no error](../bugs/commands/cluster-scan-counts-twice.md). |
+| The same with the node that has been up longest | A map that was fetched while that node was down lacks it. The duty can also move in the middle of a loop. |
+| One fixed node answers for all, and stays in every map even when dead | The first reason. A dead node that stays listed also [stalls Lettuce for a minute](cluster-mode.md#what-the-stock-clients-taught). |
+| Slot 0 is named at a second port that answers for all, and the configured port answers for none | It escapes the second reason but not the first, and every program that asks one node would be told that the database is empty. Where only one port is exposed, slot 0 is lost. |
+| One node is named at its configured port, and all others at a second port that answers for none | The first reason, for cluster clients. Where only one port is exposed, nearly all slots are lost. |
+| Show every client one master | It is exact, and sends all traffic through one node, which is what this port exists to avoid. |
+| Show one master to a client that asks for it, and refuse the others | **Chosen.** It needs no port or server option, and leaves routing alone. It costs a job one setting. |
+
+## The details
+
+- **A name asks for it,** because all six clients have that setting and apply it to the connections that fetch their maps. ioredis adds a prefix on those, so only the name's end counts. Lettuce renames them, so the effect outlasts the name.
+- **The one master is the node that was asked,** with no replicas. Any such map is right for ever. When that node dies, the client goes back to its seeds.
+- **The lowest address answers anybody.** Any two masters then include one that refuses, while a program that asks one node keeps an address where it works, as does a cluster of one node. A dead node keeps that duty, which moves only with the list of members and their addresses.
+- **Only cursor 0 is refused,** so a scan can still go on at any node. A block with an ID is never refused, since its resend must get the first reply from any node.
+- **redis-py keeps its entry for slot 0,** and is known by `CLIENT SETINFO`. It alone routes to nodes that it takes for replicas, so it has one master and routing too.
+
+## What a node still cannot see
+
+A program can defeat this by hand. It can name its connections `all-keys` after it has fetched a map without the name, or read the masters itself and open a plain redis-py connection to each. Both look exactly like a program that asks one node, as does one that asks every ordinary port.
+A client with just two masters could also be answered by both, if the lowest address is decommissioned between its two questions.
