@@ -1,7 +1,8 @@
-"""A cluster-mode client that asks every leader, as go-redis does in ForEachMaster, must count each key once.
+"""A cluster-mode client that asks every master, as go-redis does in ForEachMaster, must count each key once if it is
+named all-keys, whichever node gave it its map. Without that name it must do so or be told to take the name.
 The control asks one node."""
 
-from rig import CONTROL, Cluster, judge, require
+from rig import CONTROL, Cluster, failed, judge, require, transient
 
 KEYS = 100
 
@@ -10,14 +11,30 @@ class ClusterMode(Cluster):
     def flags(self, node):
         return super().flags(node) | {"--cluster-listen": f"127.0.0.1:{self.port + 30 + node}"}
 
+    def named(self, port, name):
+        client = self.client(port - self.port)
+        client.insist("CLIENT", "SETNAME", name)
+        return client
+
+    def masters(self, seed, name):
+        ranges = self.named(self.port + 30 + seed, name).insist("CLUSTER", "SLOTS")
+        ports = sorted({master[1] for _, _, master, *_ in ranges})
+        return [self.named(port, name) for port in ports[: 1 if CONTROL else None]]
+
 
 def check():
     with ClusterMode(memory_mib=256) as cluster:
         cluster.settle()
         cluster.client().insist("MSET", *(word for number in range(KEYS) for word in (f"key{number}", 1)))
-        ports = sorted({master[1] for _, _, master, *_ in cluster.client(30).insist("CLUSTER", "SLOTS")})
-        counted = sum(cluster.client(port - cluster.port).insist("DBSIZE") for port in ports[: 1 if CONTROL else None])
-        require(counted == KEYS, f"the masters counted {counted} keys of {KEYS}")
+        for seed in range(3):
+            lowest, *others = cluster.masters(seed, "audit")
+            replies = [lowest.insist("DBSIZE"), *(master("DBSIZE") for master in others)]
+            counted = sum(reply for reply in replies if not failed(reply))
+            require(counted == KEYS, f"the masters counted {counted} keys of {KEYS}")
+            require(all("all-keys" in it or transient(it) for it in replies[1:]), f"the masters said {replies}")
+
+            counted = sum(master.insist("DBSIZE") for master in cluster.masters(seed, "all-keys"))
+            require(counted == KEYS, f"a client named all-keys counted {counted} keys of {KEYS}")
 
 
 judge(check)
