@@ -32,7 +32,8 @@ Only the chosen one, and the first, were built.
 | option | why not |
 |---|---|
 | The leader of shard 0 answers for all, and the others for none (`6169e96d`), or each for its own slots | Both reasons. The first [found no keys, with no error](../bugs/commands/cluster-scan-counts-twice.md). |
-| The same with the node that has been up longest | A map that was fetched while that node was down lacks it. The duty can also move in the middle of a loop. |
+| Each answers for its own slots, as in Redis, and refuses a stale map | Pools open connections when they need them, so a client with a map from last week looks like one that has just started. Refusing connections older than the last move of a leader misses it. |
+| One answers for all: the node that has been up longest | A map that was fetched while that node was down lacks it. The duty can also move in the middle of a loop. |
 | One fixed node answers for all, and stays in every map even when dead | The first reason. A dead node that stays listed also [stalls Lettuce for a minute](cluster-mode.md#what-the-stock-clients-taught). |
 | Slot 0 is named at a second port that answers for all, and the configured port answers for none | It escapes the second reason but not the first, and every program that asks one node would be told that the database is empty. Where only one port is exposed, slot 0 is lost. |
 | One node is named at its configured port, and all others at a second port that answers for none | The first reason, for cluster clients. Where only one port is exposed, nearly all slots are lost. |

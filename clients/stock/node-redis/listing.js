@@ -8,7 +8,7 @@ cluster.on("error", () => {});
 
 async function run(way) {
   const found = [];
-  for (const master of [...cluster.masters]) {
+  for (const master of cluster.masters) {
     const node = await cluster.nodeClient(master);
     if (way === "scan") for await (const page of node.scanIterator({ COUNT: 20 })) found.push(page);
     else found.push(await (way === "keys" ? node.keys("*") : node.dbSize()));

@@ -2,14 +2,21 @@
 
 import os
 import sys
+from collections.abc import Callable
+from typing import Any
 
 from redis import RedisCluster, RedisError
 from redis.cluster import ClusterNode
 from redis.exceptions import RedisClusterException
 
-seeds = [ClusterNode(host, int(port)) for host, port in (seed.split(":") for seed in sys.argv[1:])]
+addresses = (seed.split(":") for seed in sys.argv[1:])
+seeds = [ClusterNode(host, int(port)) for host, port in addresses]  # type: ignore[no-untyped-call]
 client = RedisCluster(startup_nodes=seeds, client_name=os.environ.get("CLIENT_NAME"), decode_responses=True)
-WAYS = {"scan": lambda: list(client.scan_iter(count=20)), "keys": client.keys, "dbsize": lambda: [client.dbsize()]}
+WAYS: dict[str, Callable[[], Any]] = {
+    "scan": lambda: list(client.scan_iter(count=20)),
+    "keys": client.keys,
+    "dbsize": lambda: [client.dbsize()],
+}
 
 for way in sys.stdin:
     try:
