@@ -69,6 +69,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    tallyport_server::abort_on_panic();
     // The standard library keys its hashers from the operating system's entropy.
     tallyport_model::seed_hash_tables([0, 1].map(|word| RandomState::new().hash_one(word)));
     let program = settings::with_file(settings::with_environment(Command::command()));

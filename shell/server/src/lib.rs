@@ -50,6 +50,7 @@ pub use crate::{
     data_files::salvage,
     system::retry_while_held,
 };
+pub use worker::watchdog::abort_on_panic;
 
 /// Runs a node until it is told to stop. If its files prove old or damaged, and the cluster can do
 /// without them, the node sets them aside and carries on, in the same process, as a new member that

@@ -91,6 +91,11 @@ struct Run {
 }
 
 fn main() -> ExitCode {
+    // A run must not go on, and perhaps pass, without one of its threads.
+    std::panic::set_hook(Box::new(|panic| {
+        eprintln!("{panic}");
+        std::process::abort();
+    }));
     let Err(error) = execute(Command::parse()) else { return ExitCode::SUCCESS };
     eprintln!("{error:#}");
     ExitCode::FAILURE

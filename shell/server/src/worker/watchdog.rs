@@ -27,6 +27,20 @@ const MAX_CHECKS_ASLEEP: u32 = 30;
 /// How long a node that must stop waits for its reason to be logged.
 const LAST_MESSAGE_TIMEOUT: Duration = Duration::from_secs(5);
 
+static PANICS_ABORT: Once = Once::new();
+
+/// From now on, a panic in any thread ends the process before anything unwinds. A broken invariant
+/// must stop the whole node, since its peers hold the truth. Call this first in `main`.
+pub fn abort_on_panic() {
+    PANICS_ABORT.call_once(|| {
+        let usual = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            usual(panic);
+            std::process::abort();
+        }));
+    });
+}
+
 /// From now on, a panic is logged together with what its thread was working on.
 pub fn log_panics() {
     static ONCE: Once = Once::new();
@@ -34,13 +48,13 @@ pub fn log_panics() {
         let usual = std::panic::take_hook();
         std::panic::set_hook(Box::new(move |panic| {
             // Where a panic unwinds, as in a test, it does not end the process.
-            if cfg!(panic = "abort") {
+            if PANICS_ABORT.is_completed() {
                 abort_even_if_log_blocks();
             }
             let thread = std::thread::current();
             let message = panic.payload_as_str().unwrap_or("no message");
             let place = panic.location().map(ToString::to_string).unwrap_or_default();
-            if cfg!(panic = "abort") && is_failed_directory_sync(&place, message) {
+            if PANICS_ABORT.is_completed() && is_failed_directory_sync(&place, message) {
                 tracing::error!(
                     "the disk failed (log: a sync of its directory failed: {message}); its files \
                      are kept, so start the node again once the fault has passed"
@@ -198,6 +212,22 @@ impl WatchedThread {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The test runs itself again, as the process that is to end.
+    #[test]
+    fn a_panic_in_any_thread_aborts_the_process_even_if_it_would_be_caught() {
+        use std::os::unix::process::ExitStatusExt;
+        const CHILD: &str = "TALLYPORT_TEST_PANICS";
+        if std::env::var_os(CHILD).is_some() {
+            abort_on_panic();
+            log_panics();
+            _ = std::thread::spawn(|| std::panic::catch_unwind(|| panic!("broken"))).join();
+            return;
+        }
+        let mut child = std::process::Command::new(std::env::current_exe().unwrap());
+        child.arg("a_panic_in_any_thread").env(CHILD, "1").current_dir(std::env::temp_dir());
+        assert_eq!(child.output().unwrap().status.signal(), Some(libc::SIGABRT));
+    }
 
     /// How many of these samples, as turn, seconds of processor time and sleep, pass without alarm.
     fn passed(samples: impl Iterator<Item = (u64, u64, bool)>) -> usize {
