@@ -159,9 +159,9 @@ impl TaskContext {
             | Answer::Control(_) => &mut counters.snapshots,
             Answer::Outdated | Answer::Outages(_) => &mut counters.retries,
             Answer::Final(Outcome::Committed { .. }) => &mut counters.committed,
-            Answer::Final(Outcome::Aborted(_)) | Answer::IdReused | Answer::Expired => {
-                &mut counters.aborted
-            }
+            Answer::Final(Outcome::Aborted(_) | Outcome::Stopped(_))
+            | Answer::IdReused
+            | Answer::Expired => &mut counters.aborted,
             Answer::Unavailable | Answer::DiskFull | Answer::SnapshotLost => {
                 &mut counters.unavailable
             }

@@ -2,8 +2,7 @@
 
 use tallyport_model::{
     Blob, GroupId, SlotMap,
-    request::{Answer, IdempotencyKey},
-    step::StepError,
+    request::{Answer, IdempotencyKey, Outcome},
 };
 
 use crate::admission::Resource;
@@ -42,7 +41,7 @@ pub struct OutcomeRequest {
 /// What an [`OutcomeRequest`] does if the ID has no receipt.
 pub enum Purpose {
     /// Stores a receipt that makes this failure final.
-    Abort(StepError),
+    Abort(Outcome),
     /// Looks again a moment later, and then fences the ID so that it can never commit.
     Outcome,
     /// Answers that there is no outcome yet.

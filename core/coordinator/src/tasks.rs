@@ -62,9 +62,13 @@ impl Task {
             Request::MergedWrite { steps, tied } => {
                 Task::Write(Write::new(steps, None, slots, now).with_tied_keys(tied))
             }
-            Request::Abort { idempotency_key, fault } => Task::finalize(
-                OutcomeRequest::for_transaction(&idempotency_key, Purpose::Abort(fault), slots),
-            ),
+            Request::Abort { idempotency_key, fault } => {
+                Task::finalize(OutcomeRequest::for_transaction(
+                    &idempotency_key,
+                    Purpose::Abort(tallyport_model::request::Outcome::Aborted(fault)),
+                    slots,
+                ))
+            }
             Request::Outcome { id } => {
                 Task::finalize(OutcomeRequest::for_id(id, Purpose::Outcome, slots))
             }
@@ -87,6 +91,7 @@ impl Task {
             }
             Request::Unpin(_)
             | Request::Outages
+            | Request::ScriptTime { .. }
             | Request::ForCluster(..)
             | Request::Continuation { .. } => {
                 unreachable!("the coordinator answers these without a task")

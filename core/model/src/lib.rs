@@ -40,6 +40,7 @@ pub use types::{
     overload::{OverloadDetector, TOLERABLE_WAIT},
     pressure::Pressure,
     probe::Probe,
+    script_pace::ScriptPace,
     slot::Slot,
     slot_map::{SlotMap, SlotRange},
     time::{Clock, Instant, Mark, TimeLeft, Timestamp},

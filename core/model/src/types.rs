@@ -6,6 +6,7 @@ pub mod ids;
 pub mod overload;
 pub mod pressure;
 pub mod probe;
+pub mod script_pace;
 pub mod slot;
 pub mod slot_map;
 pub mod time;

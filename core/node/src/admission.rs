@@ -7,4 +7,5 @@ pub mod backlog;
 pub mod giant_gate;
 pub mod intake;
 pub mod pressure;
+pub mod script_time;
 pub mod step_limiter;

@@ -14,7 +14,10 @@ use tallyport_model::{
     wall_time,
 };
 
-use crate::{Config, Effect, Location, lifetime_check::LifetimeCheck, router::Router};
+use crate::{
+    Config, Effect, Location, admission::script_time::ScriptTime, lifetime_check::LifetimeCheck,
+    router::Router,
+};
 
 /// How long `LOCATE` waits for a shard that has not been heard from lately to answer a leader ping.
 const LOCATE_TIMEOUT: Duration = Duration::from_millis(100);
@@ -22,6 +25,7 @@ const LOCATE_TIMEOUT: Duration = Duration::from_millis(100);
 pub(crate) struct CoordinatorHost {
     pub coordinator: Coordinator,
     pub lifetime_check: LifetimeCheck,
+    script_time: ScriptTime,
     node: NodeId,
     endpoint: Endpoint,
     map: Option<Arc<ShardMap>>,
@@ -67,6 +71,7 @@ impl CoordinatorHost {
         CoordinatorHost {
             coordinator: Coordinator::new(incarnation, config.tuning.coordinator.clone()),
             lifetime_check: LifetimeCheck::new(endpoint, timeout, incarnation),
+            script_time: ScriptTime::new(config.tuning.shard.long_scripts.clone()),
             node: config.node,
             endpoint,
             map: None,
@@ -106,6 +111,9 @@ impl CoordinatorHost {
     }
 
     pub fn submit(&mut self, ticket: Ticket, request: Request, router: &mut Router) {
+        if let Some(work) = ScriptTime::wanted_by(&request) {
+            return self.script_time.submit(ticket, work, router);
+        }
         let ready = match self.shards() {
             0 => Some(request),
             _ => self.lifetime_check.hold(ticket, request, &router.clock),
@@ -148,6 +156,7 @@ impl CoordinatorHost {
     }
 
     pub fn tick(&mut self, router: &mut Router) {
+        self.script_time.tick(router);
         self.coordinator.set_grace(router.grace());
         if let Some((map, slots)) = self.map.as_ref().zip(self.slots.as_ref()) {
             self.lifetime_check.tick(map, slots, router);
@@ -158,7 +167,8 @@ impl CoordinatorHost {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.coordinator.deadline().into_iter().chain(self.lifetime_check.deadline()).min()
+        let others = self.lifetime_check.deadline().into_iter().chain(self.script_time.deadline());
+        others.chain(self.coordinator.deadline()).min()
     }
 
     /// Passes the coordinator's effects to the router.

@@ -6,7 +6,8 @@
 //!
 //! A write that deletes a key because a given time has passed waits too, until another clock has shown
 //! that time. This node's clocks may have leapt past it. So does a request that reads a key's expiry
-//! time, since `TTL` counts from the time at which it came.
+//! time, since `TTL` counts from the time at which it came. A script that is told the time may do any
+//! of these.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -14,7 +15,7 @@ use tallyport_model::{
     Address, Clock, Endpoint, Instant, Message, Slot, SlotMap, Timestamp, coverage,
     placement::ShardMap,
     request::{Answer, Request, Ticket},
-    step::{Lifetime, Op, ReadOp, Step, WriteOp},
+    step::{Lifetime, Op, ReadOp, Step, UnixMillis, WriteOp},
     wall_time::{self, Witnesses},
 };
 
@@ -93,7 +94,7 @@ impl LifetimeCheck {
             Lifetime::Until(_) => true,
             Lifetime::Over(at) => at > clock.wall_reached(),
             Lifetime::Unchanged | Lifetime::Forever => {
-                matches!(step.op, Op::ReadOp(ReadOp::Expiry))
+                matches!(step.op, Op::ReadOp(ReadOp::Expiry)) || time_told(step).is_some()
             }
         };
         let Some(step) = steps.iter().find(needs_check).filter(|_| !clock.witnesses().is_alone)
@@ -101,10 +102,10 @@ impl LifetimeCheck {
             return Some(request);
         };
         let passed = steps.iter().filter(needs_check).filter_map(|step| match lifetime_of(step) {
-            Lifetime::Over(at) => Some(Timestamp((at as u64).saturating_mul(1_000_000))),
-            _ => None,
+            Lifetime::Over(at) => Some(at),
+            _ => time_told(step),
         });
-        let passed = passed.max().unwrap_or_default();
+        let passed = Timestamp((passed.max().unwrap_or(0) as u64).saturating_mul(1_000_000));
         let (slot, mut dated) = (Slot::of(&step.key), clock.agreed_wall(now).latest);
         if let Some((then, time)) = self.before_leap.filter(|&(then, _)| begun <= then) {
             dated = dated.min(time + (now - then));
@@ -188,6 +189,11 @@ impl LifetimeCheck {
             router.emit(Effect::Answer(revoked.ticket, Answer::Overloaded));
         }
     }
+}
+
+/// If the step is a script, the latest time that it may take to have passed.
+fn time_told(step: &Step) -> Option<UnixMillis> {
+    step.script()?.agreed.map(|[earliest, _]| earliest)
 }
 
 fn lifetime_of(step: &Step) -> Lifetime {

@@ -83,6 +83,7 @@ impl Worker {
         *requests = (config.memory / IN_FLIGHT_DIVISOR).max(MIN_REQUEST_BYTES).min(*requests);
         let batch = &mut config.tuning.shard.max_batch_bytes;
         *batch = (config.memory / BATCH_DIVISOR).max(MIN_BATCH_BYTES).min(*batch);
+        config.tuning.shard.long_scripts = Default::default();
         let mut seeds = fastrand::Rng::with_seed(config.seed);
         let router = Router::new(&config, now);
         let coordinator_host = CoordinatorHost::new(&config, seeds.u64(..));

@@ -279,7 +279,7 @@ impl Access {
             }
             // Pins are few, and backups need them.
             Request::Pin => Err(login.lacks("pin a snapshot of all keys")),
-            Request::Unpin(_) | Request::Outages => Ok(()),
+            Request::Unpin(_) | Request::Outages | Request::ScriptTime { .. } => Ok(()),
             Request::Control { .. } => self.require_admin(),
             Request::History(request) => match &**request {
                 HistoryRequest::Configure(_) => self.require_admin(),

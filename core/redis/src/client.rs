@@ -1,5 +1,6 @@
 //! What commands can see and change of their connection.
 
+mod contention;
 pub mod multi;
 pub mod read_modify_write;
 

@@ -323,6 +323,7 @@ fn value(output: &Output, replies: &mut Replies) {
             replies.map(pairs.len());
             pairs.iter().for_each(|(name, value)| replies.entry(name, value));
         }
+        Output::Reply(reply) => replies.transcribe(reply),
         Output::Delegated(_) => replies.error("ERR a shard gave an unfinished value"),
     }
 }

@@ -4,6 +4,7 @@ mod arguments;
 mod inline;
 mod parser;
 mod replies;
+mod transcribe;
 
 pub use arguments::{Arguments, KeptArguments, Size, integer, is, natural};
 pub use parser::{Frame, Parser};

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use tallyport_model::{
-    Address, Slot,
+    Address, ScriptPace, Slot,
     event::Event,
     protocol::{Refusal, ToCoordinator, ToShard},
     rows::Query,
+    step::Evaluator,
 };
 
 use crate::LoadId;
@@ -121,6 +122,10 @@ pub struct Tuning {
     pub hot: u32,
     /// The most Resolves, and the most Pushes, that one sweep sends again.
     pub cleanup_budget: usize,
+    /// What runs scripts. Without one, they are all left to their sessions.
+    pub evaluator: Option<Evaluator>,
+    /// The pace of the worker that the shard is on.
+    pub long_scripts: ScriptPace,
 }
 
 impl Default for Tuning {
@@ -152,6 +157,8 @@ impl Default for Tuning {
             max_sharers: 32_768,
             hot: 30,
             cleanup_budget: 1024,
+            evaluator: None,
+            long_scripts: ScriptPace::default(),
         }
     }
 }
@@ -205,7 +212,9 @@ pub struct Counters {
 impl Counters {
     pub(crate) fn count_refusal(&mut self, refusal: &Refusal) {
         match refusal {
-            Refusal::Failed(_) | Refusal::Settled(_) | Refusal::Expired => self.failed_writes += 1,
+            Refusal::Failed(_) | Refusal::Stopped(_) | Refusal::Settled(_) | Refusal::Expired => {
+                self.failed_writes += 1
+            }
             // The attempt was ended from outside, which says nothing about this shard.
             Refusal::Wounded => {}
             _ => self.shed_writes += 1,

@@ -34,6 +34,10 @@ impl Cost {
         self.charge(other.0.get(), 0);
     }
 
+    pub fn units(&self) -> usize {
+        self.0.get()
+    }
+
     #[inline]
     pub fn is_over_budget(&self) -> bool {
         self.0.get() >= BUDGET.get()

@@ -60,7 +60,7 @@ pub struct Leader {
     /// The node that it runs on, if it has been told.
     pub(crate) node: Option<NodeId>,
     /// The slots that the shard owns.
-    range: SlotRange,
+    pub(crate) range: SlotRange,
     pub(crate) tuning: Tuning,
     pub(crate) cache: Cache,
     pub(crate) txn_records: TxnRecords,
@@ -222,7 +222,7 @@ impl Leader {
                 let deadline = time_left.deadline(now);
                 let request =
                     ReadRequest { from, request_id, at, pass, large, confirmation, deadline };
-                self.read(request, steps, clock);
+                self.read_in_order(request, steps, clock);
             }
             // The worker answers this for any replica.
             ToShard::LeaderAckRequest { .. } => {}
@@ -262,6 +262,7 @@ impl Leader {
             }
         }
         self.wake_waiters(clock);
+        self.serve_reservations(clock);
     }
 
     /// As [`Leader::receive`], but a write that is new is refused without a look at its steps.
@@ -320,6 +321,7 @@ impl Leader {
             self.admit_loads(clock);
             self.wake_waiters(clock);
         }
+        self.serve_reservations(clock);
         if self.batch_due.take_if(|due| *due <= now).is_some() {
             self.outbox.expedite(self.outbox.open_batch());
         }
@@ -347,6 +349,7 @@ impl Leader {
             expiry_index,
             self.expirer.clocks.deadline(&self.outbox),
             self.polled.deadline(),
+            self.reservations.deadline(),
             self.receipt_gc.deadline(),
             self.history.deadline(),
             self.batch_due,

@@ -27,6 +27,8 @@ pub enum Wait {
     Gate,
     /// The deletion of keys whose time has passed.
     Expiry,
+    /// The command for which one of its keys is reserved.
+    Reservation,
 }
 
 impl Wait {
@@ -42,7 +44,13 @@ impl Wait {
             Wait::Rows { loads } => Wait::for_loads(loads - 1).err(),
             Wait::Entry { loads } => Some(Wait::Entry { loads: loads.checked_sub(1)? }),
             Wait::Pin { loads } => Some(Wait::Pin { loads: loads.checked_sub(1)? }),
-            Wait::Memory | Wait::Turn | Wait::Clock | Wait::Log | Wait::Gate | Wait::Expiry => None,
+            Wait::Memory
+            | Wait::Turn
+            | Wait::Clock
+            | Wait::Log
+            | Wait::Gate
+            | Wait::Expiry
+            | Wait::Reservation => None,
         }
     }
 }

@@ -70,9 +70,9 @@ impl FinalizeOutcome {
         }
         if due && now >= self.not_before {
             let receipt = match self.request.purpose {
-                Purpose::Abort(error) => {
+                Purpose::Abort(ref outcome) => {
                     let fingerprint = self.request.fingerprint.unwrap_or_default();
-                    Some(Receipt { fingerprint, outcome: Outcome::Aborted(error) })
+                    Some(Receipt { fingerprint, outcome: outcome.clone() })
                 }
                 Purpose::Outcome | Purpose::Peek | Purpose::Reread | Purpose::CheckReceipt(_) => {
                     None
@@ -115,7 +115,7 @@ impl FinalizeOutcome {
             (Ok(None), Purpose::Peek) => return Some(Progress::Done(Answer::NoOutcome)),
             (Ok(None), Purpose::Outcome) => {
                 coverage::reached("OUTCOME sets out to fence an ID");
-                self.request.purpose = Purpose::Abort(FENCED);
+                self.request.purpose = Purpose::Abort(Outcome::Aborted(FENCED));
                 context.tuning.fence_delay
             }
             _ => context.tuning.sweep_interval,

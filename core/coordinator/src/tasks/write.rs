@@ -85,7 +85,7 @@ pub struct Write {
     pub lost_on: Option<KeyHash>,
     /// A failure that stands only if this read finds nothing changed. See
     /// [`Write::handle_step_error`].
-    unproven_failure: Option<(StepError, Box<Read>)>,
+    unproven_failure: Option<(failure::Failure, Box<Read>)>,
     /// What is special to it if it is a batch of pipelined commands.
     batch: Option<Box<Batch>>,
 }

@@ -542,4 +542,6 @@ pub enum Refusal {
     },
     /// The ID is older than outcomes are kept.
     Expired,
+    /// A step failed with a text of its own.
+    Stopped(Box<crate::step::Stop>),
 }

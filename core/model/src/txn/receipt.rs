@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Blob,
-    step::{MAX_WRITE_REPLY_BYTES, Output, StepError},
+    step::{MAX_WRITE_REPLY_BYTES, Output, StepError, Stop},
 };
 
 /// The most that a transaction with an ID may return, since it is kept for ever.
@@ -39,6 +39,8 @@ pub enum Outcome {
     },
     /// No step took effect, for this reason.
     Aborted(StepError),
+    /// No step took effect, and one of them has left a text that says why.
+    Stopped(Box<Stop>),
 }
 
 /// The final reply, stored under the client's ID.

@@ -81,6 +81,12 @@ pub enum Request {
     },
     /// Which shards the coordinator has given up for lost. It answers at once, and asks nobody.
     Outages,
+    /// Waits until the worker has time for a script to do this much work in its session. It is
+    /// answered as a read of no keys is.
+    ScriptTime {
+        /// See [`MAX_SCRIPT_WORK`](crate::step::MAX_SCRIPT_WORK).
+        work: u64,
+    },
     /// A request whose time has been running since `begun`, because its command arrived then.
     Continuation {
         /// When the request's deadline began to run.

@@ -3,10 +3,12 @@
 mod edit;
 pub mod float;
 mod keyspace;
+mod reply;
+mod script;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::{edit::*, keyspace::*};
+pub use self::{edit::*, keyspace::*, reply::ReplyToken, script::*};
 use crate::{
     Blob, Timestamp, codec,
     collections::{Access, CollectionOp},
@@ -125,6 +127,10 @@ pub enum Op {
     Collection(Box<CollectionOp>),
     /// A step on all of the keys of its key's shard.
     Keyspace(KeyspaceOp),
+    /// A script, or a part of what one expands into.
+    Script(Box<ScriptOp>),
+    /// A place in the key's queue of commands that read before they write. It has no output.
+    Reserve(Box<Reservation>),
 }
 
 impl Op {
@@ -138,7 +144,9 @@ impl Op {
             | Op::Delete { field }
             | Op::Add { field, .. }
             | Op::WriteOp { field, .. } => field.as_ref(),
-            Op::Watch { .. }
+            Op::Script(op) => op.field(),
+            Op::Reserve(_)
+            | Op::Watch { .. }
             | Op::Unchanged { .. }
             | Op::GetIfString
             | Op::Count
@@ -153,7 +161,8 @@ impl Op {
     /// to live does not count, because that is a way to delete it.
     pub fn may_add_data(&self) -> bool {
         match self {
-            Op::Delete { .. } | Op::Keyspace(_) => false,
+            // What a script does is known only once it has been expanded.
+            Op::Delete { .. } | Op::Keyspace(_) | Op::Script(_) => false,
             Op::WriteOp { edit, .. } => !matches!(
                 **edit,
                 WriteOp::Remove(_)
@@ -177,6 +186,7 @@ impl Op {
             Op::Set { .. } | Op::Delete { .. } | Op::Add { .. } | Op::WriteOp { .. } => true,
             Op::Collection(op) => op.access() != Access::Read,
             Op::Keyspace(op) => matches!(op, KeyspaceOp::Flush { .. }),
+            Op::Script(op) => op.writes(),
             _ => false,
         }
     }
@@ -218,6 +228,8 @@ pub enum Output {
     Failed(Reason),
     /// Only on the way from a participant to the anchor, which works out the true value.
     Delegated(Box<DelegatedValue>),
+    /// What a script returned, in RESP3.
+    Reply(Blob),
 }
 
 /// A counter's value as a step would see it if its attempt were the first of those to which the
@@ -249,7 +261,7 @@ impl Output {
         match self {
             Output::Nil | Output::Integer(_) | Output::Failed(_) => 0,
             Output::Delegated(_) => 0,
-            Output::String(text) => text.len(),
+            Output::String(text) | Output::Reply(text) => text.len(),
             Output::Fields(pairs) => pairs.size(),
         }
     }
@@ -366,7 +378,8 @@ pub enum Reason {
     NotFloat,
     /// An edit would make a string longer than [`MAX_VALUE_BYTES`].
     TooLong,
-    /// An [`Op::Unchanged`] failed. This alone is never an outcome, and never uses up an ID.
+    /// An [`Op::Unchanged`] or a [`ScriptOp::Returned`] failed.
+    /// This alone is never an outcome, and never uses up an ID.
     Outdated,
 }
 
@@ -396,6 +409,7 @@ pub fn weigh(steps: &[Step]) -> usize {
             _ => 0,
         },
         Op::Collection(op) => op.size(),
+        Op::Script(op) => op.size(),
         _ => 0,
     };
     let names = |step: &Step| step.key.len() + step.op.field().map_or(0, |field| field.len());

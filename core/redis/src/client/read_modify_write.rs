@@ -3,8 +3,8 @@
 //! The commands are compiled in order, and whatever one [asks](crate::plan::read_phase) is found
 //! out before the next begins. Then all the steps go as one request, which commits only if no key
 //! that was consulted has changed. If one has, nothing happened and the read-modify-write starts
-//! again. All of its requests share the command's deadline, which is what ends a read-modify-write
-//! that keeps starting again.
+//! again, with [a place in that key's queue](super::contention). All of its requests share the
+//! command's deadline.
 
 use tallyport_model::{
     coverage,
@@ -14,7 +14,10 @@ use tallyport_model::{
 
 use crate::{
     api::{Moment, Response},
-    client::multi::{Block, Exec},
+    client::{
+        contention::Contention,
+        multi::{Block, Exec},
+    },
     error::{Error, NO_AGREED_TIME, Result},
     plan::{Plan, read_phase::ReadPhase},
     reply::{
@@ -44,6 +47,9 @@ pub enum Next {
     Exec(Exec),
 }
 
+/// What the commands come to, or else the number of one that fails or has a question.
+type Compiled = std::result::Result<Exec, (usize, Error)>;
+
 pub struct ReadModifyWrite {
     /// A command outside `MULTI` is a block that is not open.
     block: Block,
@@ -55,6 +61,9 @@ pub struct ReadModifyWrite {
     ending: Option<Ending>,
     /// A command's number and its error, while it is checked that what led to it still holds.
     unproven_failure: Option<(usize, Error)>,
+    contention: Contention,
+    /// How it ends, while it gives up its places in queues.
+    parting: Option<Compiled>,
 }
 
 impl ReadModifyWrite {
@@ -67,12 +76,20 @@ impl ReadModifyWrite {
             copied: 0,
             ending: None,
             unproven_failure: None,
+            contention: Contention::default(),
+            parting: None,
         }
     }
 
     pub fn resume(mut self: Box<Self>, response: Response) -> Result<Next> {
+        if let Some(compiled) = self.parting.take() {
+            return self.conclude(compiled);
+        }
         match (response, self.ending.take()) {
-            (Response::Moment(moment), _) => self.restart(moment),
+            (Response::Moment(moment), _) => {
+                self.contention.note_try(moment);
+                self.restart(moment)
+            }
             (Response::Answer(Answer::Outdated), _) => {
                 coverage::reached("a read-modify-write starts again");
                 return Ok(Next::AskTime(self));
@@ -81,7 +98,7 @@ impl ReadModifyWrite {
                 if let Some((number, error)) = self.unproven_failure.take() =>
             {
                 return match outputs.iter().all(|output| *output == Output::Nil) {
-                    true => self.fail(number, error),
+                    true => self.conclude(Err((number, error))),
                     false => Ok(Next::AskTime(self)),
                 };
             }
@@ -143,6 +160,25 @@ impl ReadModifyWrite {
 
     fn proceed(mut self: Box<Self>) -> Result<Next> {
         match self.compile() {
+            Err((number, error)) => match self.read_phase().take_question() {
+                Some(question) => self.ask(question, None),
+                // This says nothing of the block, so it must not become its ID's outcome.
+                None if error == NO_AGREED_TIME.into() => Err(error),
+                None => self.fail_unless_outdated(number, error),
+            },
+            compiled => self.conclude(compiled),
+        }
+    }
+
+    /// Ends a read-modify-write that has no more questions.
+    fn conclude(mut self: Box<Self>, compiled: Compiled) -> Result<Next> {
+        let has_steps =
+            matches!(compiled, Ok(Exec::Ask(Request::Read(_) | Request::Write { .. }, _)));
+        if !has_steps && let Some(request) = self.contention.leave() {
+            self.parting = Some(compiled);
+            return Ok(Next::Ask(request, self));
+        }
+        match compiled {
             Ok(Exec::Ask(request, reply_formats)) => {
                 let ending = self.ending(reply_formats);
                 self.ask(request, Some(ending))
@@ -151,17 +187,12 @@ impl ReadModifyWrite {
                 Ok(Next::Reply(reply_formats.remove(0)))
             }
             Ok(exec) => Ok(Next::Exec(exec)),
-            Err((number, error)) => match self.read_phase().take_question() {
-                Some(question) => self.ask(question, None),
-                // This says nothing of the block, so it must not become its ID's outcome.
-                None if error == NO_AGREED_TIME.into() => Err(error),
-                None => self.fail_unless_outdated(number, error),
-            },
+            Err((number, error)) => self.fail(number, error),
         }
     }
 
     /// Compiles the commands that are left. If one fails or has a question, gives its number.
-    fn compile(&mut self) -> std::result::Result<Exec, (usize, Error)> {
+    fn compile(&mut self) -> Compiled {
         while let Some(command) = self.block.deferred.get(self.done) {
             self.plan.steps.extend_from_slice(&self.block.plan.steps[self.copied..command.place]);
             let (before, number) = (self.plan.steps.len(), command.number);
@@ -206,7 +237,7 @@ impl ReadModifyWrite {
         let consulted = self.plan.steps.iter().filter(|it| matches!(it.op, Op::Unchanged { .. }));
         let consulted: Vec<_> = consulted.map(|it| Step { answered: true, ..it.clone() }).collect();
         if consulted.is_empty() {
-            return self.fail(number, error);
+            return self.conclude(Err((number, error)));
         }
         self.unproven_failure = Some((number, error));
         self.ask(Request::Read(consulted), None)
@@ -225,7 +256,8 @@ impl ReadModifyWrite {
         }
     }
 
-    fn ask(mut self: Box<Self>, request: Request, ending: Option<Ending>) -> Result<Next> {
+    fn ask(mut self: Box<Self>, mut request: Request, ending: Option<Ending>) -> Result<Next> {
+        self.contention.reserve_for(&mut request, ending.is_some());
         self.ending = ending;
         Ok(Next::Ask(request, self))
     }

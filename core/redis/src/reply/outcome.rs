@@ -6,11 +6,11 @@
 use tallyport_model::{
     codec,
     request::{Answer, Outcome},
-    step::{Output, Reason, StepError},
+    step::{Output, Reason, StepError, Stop},
 };
 
 use crate::{
-    error::Result,
+    error::{Error, Result},
     limits::MAX_CLAUSES,
     reply::{self, ReplyFormat},
     resp::Replies,
@@ -78,6 +78,7 @@ pub fn reply_to_id(outcome: &Outcome, replies: &mut Replies) -> Result {
             replies.bulk(reason);
             replies.integer(clause.into());
         }
+        Outcome::Stopped(stop) => return reply_to_id(&Outcome::Aborted(stop.fault()), replies),
     }
     Ok(())
 }
@@ -107,6 +108,9 @@ pub fn reply_to_exec(
 ) -> Result {
     let (reason, command) = match outcome {
         Outcome::Aborted(fault) => (fault.reason, command_at_fault(fault)),
+        Outcome::Stopped(stop) => {
+            return Err(error_of(stop).aborting(command_at_fault(&stop.fault())));
+        }
         Outcome::Committed { outputs, memo } if !memo.is_empty() => {
             reply_to_each(&recall(memo, outputs)?, outputs, replies);
             return Ok(());
@@ -131,6 +135,11 @@ pub fn reply_to_exec(
         .and_then(|number| reply_formats.get(number as usize - 1))
         .unwrap_or(&ReplyFormat::Ok);
     Err(reply_format.error(reason).aborting(command))
+}
+
+/// The error with which a script stopped its transaction.
+pub fn error_of(stop: &Stop) -> Error {
+    String::from_utf8_lossy(&stop.text).into_owned().into()
 }
 
 /// Which command of a block is at fault, counted from 1.

@@ -149,5 +149,6 @@ fn reply_to_command(reply_format: ReplyFormat, answer: Answer, replies: &mut Rep
             Ok(())
         }
         Outcome::Aborted(fault) => Err(reply_format.error(fault.reason)),
+        Outcome::Stopped(stop) => Err(outcome::error_of(&stop)),
     }
 }

@@ -5,6 +5,7 @@
 mod load;
 mod need;
 mod order;
+mod trial;
 
 use std::collections::BTreeMap;
 
@@ -13,15 +14,18 @@ use tallyport_model::{
     Blob, HashSet, Threshold,
     activity::{self, Action, RequestName, Scope},
     codec,
-    protocol::Attempt,
+    protocol::{Attempt, Refusal},
     request::Receipt,
-    step::{KeyspaceOp, MAX_WRITE_REPLY_BYTES, Op, Output, Reason, Step, StepError},
+    step::{
+        KeyspaceOp, MAX_WRITE_REPLY_BYTES, Op, Output, Reason, ScriptOp, Step, StepError, Stop,
+    },
 };
 
 use self::order::{Order, PlanIndex};
 pub use self::{
     load::Limits,
     order::{RequestIndex, RequestOutputs},
+    trial::Trial,
 };
 use crate::{
     cost::{Cost, MAX_CHANGE_BYTES, MAX_OLD_VALUE_BYTES, MAX_OUTPUT_BYTES},
@@ -73,6 +77,7 @@ struct Extras {
     order: Option<Order>,
     /// For each key that the steps draw from, by its place, what they may draw.
     draws: BTreeMap<usize, Draws>,
+    has_script_ops: bool,
 }
 
 /// What a plan's steps would do.
@@ -85,7 +90,9 @@ pub struct Evaluation {
 
 impl Plan {
     pub fn new(mut steps: Vec<Step>, id: Option<&Blob>, cache: &mut Cache) -> Plan {
-        let order = Order::sort(&mut steps);
+        // The check of an output must stay behind its step.
+        let has_script_ops = steps.iter().any(|step| step.script_op().is_some());
+        let order = if has_script_ops { None } else { Order::sort(&mut steps) };
         let mut places: SmallVec<[u32; 8]> = SmallVec::new();
         let mut keys: SmallVec<[KeyId; 4]> = SmallVec::new();
         for run in steps.chunk_by(|a, b| a.key == b.key) {
@@ -100,8 +107,12 @@ impl Plan {
         }
         let receipt = id.map(|id| cache.find(Space::Receipts, id));
         let mut plan = Plan { steps, keys, places, receipt, extras: None, progress: None };
-        if order.is_some() || plan.steps.iter().any(|step| Draws::of_step(&step.op).is_some()) {
-            plan.extras = Some(Box::new(Extras { order, draws: plan.find_draws() }));
+        if order.is_some()
+            || has_script_ops
+            || plan.steps.iter().any(|step| Draws::of_step(&step.op).is_some())
+        {
+            plan.extras =
+                Some(Box::new(Extras { order, draws: plan.find_draws(), has_script_ops }));
         }
         plan.keys().for_each(|key| cache.pin(key));
         plan
@@ -142,6 +153,35 @@ impl Plan {
     #[inline]
     fn order(&self) -> Option<&Order> {
         self.extras.as_ref()?.order.as_ref()
+    }
+
+    #[inline]
+    pub fn has_script_ops(&self) -> bool {
+        self.extras.as_ref().is_some_and(|extras| extras.has_script_ops)
+    }
+
+    /// The result of the step with this number, unless a script has acted on another.
+    #[inline]
+    fn validate(&self, number: usize, result: Result<Output, Reason>) -> Result<Output, Reason> {
+        match self.steps.get(number + 1).and_then(Step::expected_output) {
+            Some(expected) if result.as_ref() != Ok(expected) => match result {
+                Err(Reason::TooLarge) => result,
+                _ => Err(Reason::Outdated),
+            },
+            _ => result,
+        }
+    }
+
+    /// The refusal for a failed evaluation, which has a text if its step has.
+    pub fn refusal_for(&self, fault: StepError) -> Refusal {
+        let StepError { reason, position } = fault;
+        let last = self.steps.iter().rfind(|step| step.position == position);
+        match last.and_then(Step::script_op) {
+            Some(ScriptOp::Stop(text)) if reason == Reason::Error => {
+                Refusal::Stopped(Box::new(Stop { position, text: text.clone() }))
+            }
+            _ => Refusal::Failed(fault),
+        }
     }
 
     pub fn finish(mut self, cache: &mut Cache) {
@@ -225,7 +265,7 @@ impl Plan {
     /// Whether its steps were worked out from an earlier read. A failure then means something only
     /// if they are all tried in order, so that a key that has changed since is noticed first.
     pub fn may_be_outdated(&self) -> bool {
-        self.steps.iter().any(|step| matches!(step.op, Op::Unchanged { .. }))
+        self.steps.iter().any(Step::validates)
     }
 
     /// A guard that fails whatever happens to the intents that this plan is waiting for. Only the
@@ -314,8 +354,11 @@ impl Plan {
         let mut overlays = self.overlays(cache);
         self.fit_to_keys(&mut overlays, cache);
         let (mut outputs, mut size) = (Vec::new(), 0);
-        let steps = self.steps.iter().zip(&self.places);
-        for (step, &place) in steps.filter(|&(step, &it)| chosen(step, self.keys[it as usize])) {
+        let validates = self.has_script_ops() && !spent.rows.is_replay;
+        for (number, (step, &place)) in self.steps.iter().zip(&self.places).enumerate() {
+            if !chosen(step, self.keys[place as usize]) {
+                continue;
+            }
             let fault = |reason| StepError { reason, position: step.position };
             let key = &cache[self.keys[place as usize]];
             let output = match step.op {
@@ -324,6 +367,7 @@ impl Plan {
                     .expect("the newest snapshot is never too old"),
                 _ => spent.run(&mut overlays[place as usize], key, step, &cache.cost),
             };
+            let output = if validates { self.validate(number, output) } else { output };
             let output = output.map_err(fault)?;
             if step.answered {
                 size += output.size();
@@ -389,7 +433,7 @@ impl Plan {
         // A block may try out its writes in a read, so these too must know what was not loaded.
         self.fit_to_keys(&mut overlays, cache);
         let (mut outputs, mut size, mut spent) = (Vec::new(), 0, Spent::new(false));
-        for (step, &place) in self.steps.iter().zip(&self.places) {
+        for (number, (step, &place)) in self.steps.iter().zip(&self.places).enumerate() {
             let key = &cache[self.keys[place as usize]];
             let has_room = size <= MAX_OUTPUT_BYTES;
             let output = match step.op {
@@ -403,6 +447,9 @@ impl Plan {
                 Some(Err(Reason::Outdated)) if Draws::of_step(&step.op).is_some() => return None,
                 // The rows that were loaded are those that the newest snapshot needs.
                 Some(Err(_)) if !spent.rows.missing.is_empty() => return None,
+                Some(output) if self.has_script_ops() => {
+                    self.validate(number, output).unwrap_or_else(Output::Failed)
+                }
                 Some(output) => output.unwrap_or_else(Output::Failed),
                 None => too_large.clone(),
             };

@@ -103,7 +103,7 @@ impl History {
         ctx: &mut Context,
     ) {
         if self.is_recorded(stamp.at) {
-            if matches!(receipt.outcome, Outcome::Aborted(_)) {
+            if !matches!(receipt.outcome, Outcome::Committed { .. }) {
                 // This is no commit, so nothing else keeps a successor's clock above its record.
                 ctx.txn_records.cover(stamp.at, ctx.tuning, ctx.outbox);
             }

@@ -10,7 +10,7 @@ use tallyport_model::{
     collections::CollectionKind,
     cpu_cost::CpuCost,
     integer,
-    step::{Op, Output, Pairs, Reason, Test},
+    step::{Op, Output, Pairs, Reason, ScriptOp, Test},
 };
 
 use crate::{
@@ -126,6 +126,14 @@ impl Overlay {
             }
             // Its plan runs this, with all of its overlays.
             Op::Keyspace(_) => return Err(Reason::Error),
+            Op::Script(op) => match &**op {
+                // Its plan compares the output.
+                ScriptOp::Returned { .. } | ScriptOp::Declare { .. } => Output::Nil,
+                ScriptOp::Reply(reply) => Output::Reply(reply.clone()),
+                ScriptOp::Stop(_) => return Err(Reason::Error),
+                ScriptOp::Run(_) => return Err(Reason::Outdated),
+            },
+            Op::Reserve(_) => Output::Nil,
             Op::ReadOp(look) => self.look(key, look)?,
             Op::WriteOp { edit, .. } => self.edit(key, field, edit)?,
             Op::Collection(_) => unreachable!("a plan runs the steps on ordered rows"),

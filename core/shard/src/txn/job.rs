@@ -10,6 +10,7 @@
 //! | [`advance`] | all that it must pass before it runs, in order |
 //! | [`locking`], [`table`], [`wound_wait`] | its locks, its place among the parked, and waking it |
 //! | [`outcome`] | what it logs and answers, when it runs or is refused |
+//! | [`scripts`] | working out the plan of a job that has scripts |
 //! | [`expire`] | the jobs that delete overdue keys |
 
 mod advance;
@@ -17,6 +18,7 @@ mod begin;
 mod expire;
 mod locking;
 mod outcome;
+mod scripts;
 pub mod table;
 mod wound_wait;
 
@@ -61,6 +63,7 @@ pub struct Job {
     priority: Attempt,
     task: Task,
     plan: Plan,
+    scripts: Option<Box<scripts::Scripts>>,
     /// The locks that it needs, once its keys are loaded.
     requests: Vec<LockRequest>,
     arrived: Instant,
@@ -123,6 +126,7 @@ impl Job {
             attempt,
             priority,
             task,
+            scripts: scripts::Scripts::of(&plan),
             plan,
             requests: Vec::new(),
             arrived: clock.now(),

@@ -73,9 +73,10 @@ impl Record {
     /// "try again", and the next attempt finds that reply in the receipt.
     pub fn refused(refusal: &Refusal) -> Record {
         let refusal = match refusal {
-            Refusal::Settled(receipt) if matches!(receipt.outcome, Outcome::Committed { .. }) => {
+            Refusal::Settled(receipt) if !matches!(receipt.outcome, Outcome::Aborted(_)) => {
                 Refusal::Wounded
             }
+            Refusal::Stopped(_) => Refusal::Wounded,
             small => small.clone(),
         };
         let unresolved = SmallVec::new();

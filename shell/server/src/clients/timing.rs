@@ -71,7 +71,7 @@ impl RequestTimes {
 fn result_of(answer: &Answer) -> &'static str {
     match answer {
         Answer::Final(Outcome::Committed { .. }) => "committed",
-        Answer::Final(Outcome::Aborted(_)) => "aborted",
+        Answer::Final(Outcome::Aborted(_) | Outcome::Stopped(_)) => "aborted",
         Answer::Unavailable | Answer::DiskFull => "UNAVAILABLE",
         Answer::Overloaded => "OVERLOADED",
         Answer::Unknown => "UNKNOWN",

@@ -177,6 +177,10 @@ pub fn transaction(node_handle: &NodeHandle, query: &str) -> Result<Reply, Reply
             let (reason, clause) = tallyport_redis::explain(&fault);
             json!({"outcome": "aborted", "reason": reason, "clause": clause})
         }
+        ConsoleResponse::Answer(Answer::Final(Outcome::Stopped(stop))) => {
+            let (reason, clause) = tallyport_redis::explain(&stop.fault());
+            json!({"outcome": "aborted", "reason": reason, "clause": clause})
+        }
         ConsoleResponse::Answer(Answer::Expired) => {
             return Err(Reply::text(410, "this ID is older than outcomes are kept\n"));
         }

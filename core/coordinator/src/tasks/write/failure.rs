@@ -8,7 +8,7 @@ use tallyport_model::{
     Instant, coverage,
     protocol::Refusal,
     request::{Answer, Outcome},
-    step::{Op, Output, Reason, Step, StepError},
+    step::{Op, Output, Reason, Step, StepError, Stop},
 };
 
 use super::{Phase, Write};
@@ -18,6 +18,21 @@ use crate::{
     progress::{OutcomeRequest, Progress, Purpose},
     tasks::{finalize_outcome, read::Read},
 };
+
+/// Why a shard failed an attempt's steps.
+pub(super) enum Failure {
+    Step(StepError),
+    Stopped(Box<Stop>),
+}
+
+impl Failure {
+    fn error(&self) -> StepError {
+        match self {
+            Failure::Step(error) => *error,
+            Failure::Stopped(stop) => stop.fault(),
+        }
+    }
+}
 
 impl Write {
     /// The anchor no longer knows. An earlier copy of the Decide may have committed, so nothing is
@@ -55,7 +70,10 @@ impl Write {
             Refusal::Failed(StepError { reason: Reason::Outdated, .. }) => {
                 self.give_up(Answer::Outdated, context)
             }
-            Refusal::Failed(error) => return self.handle_step_error(error, context),
+            Refusal::Failed(error) => return self.handle_step_error(Failure::Step(error), context),
+            Refusal::Stopped(stop) => {
+                return self.handle_step_error(Failure::Stopped(stop), context);
+            }
             Refusal::Expired => Progress::Done(Answer::Expired),
             Refusal::Blocked => self.give_up(Answer::Unavailable, context),
             Refusal::DiskFull => self.give_up(Answer::DiskFull, context),
@@ -73,28 +91,47 @@ impl Write {
     /// watches it, that may be only because they are out of date. The shard that failed them knows
     /// only about its own keys. So the failure stands only if none of the keys that were consulted
     /// has changed since.
-    fn handle_step_error(&mut self, error: StepError, context: &TaskContext) -> Option<Progress> {
-        let version_checks =
-            self.version_checks(error).map(|it| Step { answered: true, ..it.clone() });
-        let version_checks: Vec<_> = version_checks.collect();
+    fn handle_step_error(&mut self, failure: Failure, context: &TaskContext) -> Option<Progress> {
+        let version_checks = self.version_checks(failure.error());
         if version_checks.is_empty() {
-            return Some(self.abort(error, context));
+            return Some(self.fail(failure, context));
         }
         coverage::reached("a failure is checked for being out of date");
         let read = Read::new(version_checks, &context.routes.slots, usize::MAX);
-        self.unproven_failure = Some((error, Box::new(read)));
+        self.unproven_failure = Some((failure, Box::new(read)));
         None
     }
 
     /// The steps that would explain this error by a changed key, if they failed too.
-    fn version_checks(&self, error: StepError) -> impl Iterator<Item = &Step> {
-        self.shard_batches.batches.iter().flat_map(|batch| &batch.steps).filter(move |step| {
-            match step.op {
-                Op::Unchanged { .. } => true,
-                Op::Watch { .. } => error.reason != Reason::Watch,
-                _ => false,
+    ///
+    /// A script's reads are checked by value. They need the writes before them, and a value may have
+    /// changed and changed back. So then all of the steps are tried, and must fail again.
+    fn version_checks(&self, error: StepError) -> Vec<Step> {
+        let checks_values = self.checks_values(error);
+        let mut checks = Vec::new();
+        for steps in self.shard_batches.batches.iter().map(|batch| &batch.steps) {
+            for (number, step) in steps.iter().enumerate() {
+                let is_seen = || steps.get(number + 1).and_then(Step::expected_output).is_some();
+                let answered = match step.op {
+                    Op::Unchanged { .. } => true,
+                    Op::Watch { .. } => error.reason != Reason::Watch,
+                    Op::Reserve(_) => continue,
+                    _ if !checks_values || step.position > error.position => continue,
+                    _ => step.position == error.position || is_seen(),
+                };
+                if answered || checks_values {
+                    checks.push(Step { answered, ..step.clone() });
+                }
             }
-        })
+        }
+        checks
+    }
+
+    /// A request that is too large is not made smaller by reading it again.
+    fn checks_values(&self, error: StepError) -> bool {
+        let mut steps = self.shard_batches.batches.iter().flat_map(|batch| &batch.steps);
+        !matches!(error.reason, Reason::TooLarge | Reason::Watch)
+            && steps.any(|step| step.expected_output().is_some())
     }
 
     /// The read that [`Write::handle_step_error`] began, while it is under way.
@@ -109,13 +146,20 @@ impl Write {
         context: &TaskContext,
     ) -> Progress {
         let Progress::Done(answer) = progress else { return progress };
-        let (error, _) = self.unproven_failure.take().expect("its read has just ended");
-        match answer {
-            Answer::Snapshot { outputs, .. } if outputs.iter().all(|it| *it == Output::Nil) => {
-                self.abort(error, context)
+        let (failure, _) = self.unproven_failure.take().expect("its read has just ended");
+        let error = failure.error();
+        let stands = |outputs: &[Output]| match self.checks_values(error) {
+            true => {
+                let has = |reason| outputs.contains(&Output::Failed(reason));
+                has(error.reason) && !has(Reason::Outdated) && !has(Reason::Watch)
             }
+            false => outputs.iter().all(|it| *it == Output::Nil),
+        };
+        match answer {
+            Answer::Snapshot { outputs, .. } if stands(&outputs) => self.fail(failure, context),
             Answer::Snapshot { outputs, .. } => {
-                let mut results = self.version_checks(error).zip(outputs);
+                let checks = self.version_checks(error);
+                let mut results = checks.iter().filter(|step| step.answered).zip(outputs);
                 match results.find(|(_, output)| *output == Output::Failed(Reason::Watch)) {
                     Some((&Step { position, .. }, _)) => {
                         self.abort(StepError { reason: Reason::Watch, position }, context)
@@ -137,8 +181,16 @@ impl Write {
 
     /// Aborts the transaction. If it has an ID, the abort is final only once a receipt records it.
     pub(super) fn abort(&self, error: StepError, context: &TaskContext) -> Progress {
-        self.finalize(Purpose::Abort(error), context)
-            .unwrap_or(Progress::Done(Answer::Final(Outcome::Aborted(error))))
+        self.fail(Failure::Step(error), context)
+    }
+
+    fn fail(&self, failure: Failure, context: &TaskContext) -> Progress {
+        let outcome = match failure {
+            Failure::Step(error) => Outcome::Aborted(error),
+            Failure::Stopped(stop) => Outcome::Stopped(stop),
+        };
+        self.finalize(Purpose::Abort(outcome.clone()), context)
+            .unwrap_or(Progress::Done(Answer::Final(outcome)))
     }
 
     /// Ends a transaction with an error, unless another copy of the request has an outcome.

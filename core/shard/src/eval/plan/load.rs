@@ -518,7 +518,7 @@ fn memory_for(need: Need, id: KeyId, in_bulk: bool, cache: &Cache) -> usize {
 /// The next thing to load for a step, if anything is missing. Pools are loaded apart, and so are
 /// the ordered rows of a large collection.
 #[inline]
-fn missing_part(need: Need, id: KeyId, in_bulk: bool, cache: &Cache) -> Option<Part> {
+pub(super) fn missing_part(need: Need, id: KeyId, in_bulk: bool, cache: &Cache) -> Option<Part> {
     let key = &cache[id];
     let part = match need {
         Need::Nothing | Need::Draw(_) => return None,

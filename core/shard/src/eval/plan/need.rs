@@ -55,7 +55,7 @@ impl Need<'_> {
                 Need::Nothing
             }
             Op::Set { .. } | Op::Delete { .. } => Need::Deletion,
-            Op::Keyspace(_) => Need::Nothing,
+            Op::Keyspace(_) | Op::Script(_) | Op::Reserve(_) => Need::Nothing,
             Op::Fields => Need::AllFields,
             Op::ReadOp(look) => Need::of_look(look),
             Op::WriteOp { edit, .. } => Need::of_edit(edit),

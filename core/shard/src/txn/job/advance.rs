@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// What has been learnt of a job whose keys are in memory.
-struct Loaded {
+pub(super) struct Loaded {
     /// If it counts keys and any may expire, none does before this.
     swept: Option<UnixMillis>,
     /// Whether the [log's queue](crate::limits::log_queue) has admitted it, and must be told its size.
@@ -41,7 +41,10 @@ impl Leader {
         CpuCost::ShardAttempt.count();
         job.stop_sleeping(&mut self.locks);
         let next = self.screen(&mut job, clock).and_then(|()| {
-            let loaded = self.load_job(&mut job, clock)?;
+            let loaded = match job.scripts {
+                None => self.load_job(&mut job, clock)?,
+                Some(_) => self.load_scripts(&mut job, clock)?,
+            };
             Ok(self.lock(&mut job, loaded, clock)?)
         });
         match next {
@@ -121,7 +124,7 @@ impl Leader {
 
     /// Loads its keys, and sees that the clocks, the turn and the log are ready for it.
     #[inline]
-    fn load_job(&mut self, job: &mut Job, clock: &mut Clock) -> Result<Loaded, Halt> {
+    pub(super) fn load_job(&mut self, job: &mut Job, clock: &mut Clock) -> Result<Loaded, Halt> {
         let (name, now) = (BlockedRequest::Job(job.attempt), clock.now());
         // An expiry is never deferred, since the request that began it expects its key to be gone.
         if matches!(job.task, Task::Expire) {
@@ -129,7 +132,9 @@ impl Leader {
             return Ok(Loaded { swept: None, is_sizeable: false });
         }
         let is_tried = job.plan.is_tried_to_load();
-        if is_tried {
+        // Scripts have waited for the turn already, and must not be deferred for their own work.
+        let must_await_turn = job.scripts.is_none();
+        if is_tried && must_await_turn {
             self.turn_budget.defer_if_spent(name, &mut self.cache.cost, now)?;
         }
         let request = &mut Arrived { name, plan: &mut job.plan, arrival: &mut job.arrival };
@@ -142,7 +147,7 @@ impl Leader {
         if is_dated && self.history.is_recording() {
             self.expirer.clocks.await_arrival(request, clock, &mut self.outbox)?;
         }
-        if !is_tried {
+        if !is_tried && must_await_turn {
             self.turn_budget.defer_if_spent(name, &mut self.cache.cost, now)?;
         }
         let bytes = weigh(&job.plan.steps);
@@ -221,7 +226,10 @@ impl Leader {
                     self.log_queue.note_sizeable_write(logged, &self.outbox);
                 }
             }
-            Err(fault) => self.refuse(job, Refusal::Failed(fault), clock),
+            Err(fault) => {
+                let refusal = job.plan.refusal_for(fault);
+                self.refuse(job, refusal, clock)
+            }
         }
     }
 

@@ -14,6 +14,7 @@ use crate::{
     keyspace::{clocks::Arrival, steps::keyspace_ops},
     locks::Owner,
     txn::records::{EXPIRY_INCARNATION, Record},
+    wait::Wait,
 };
 
 impl Leader {
@@ -122,9 +123,11 @@ impl Leader {
             coverage::reached("a shard is too busy to write");
             return self.refuse(job, Refusal::Busy, clock);
         }
-        if self.reservations.hold_back(&job.plan.steps, job.deadline, clock.now()) {
+        if self.reservations.hold_back(attempt, &job.plan.steps, job.deadline, clock.now()) {
             coverage::reached("a writer is held back from a reserved key");
-            return self.refuse(job, Refusal::Busy, clock);
+            let message = ToCoordinator::Waiting { request_id: attempt.into(), contended: None };
+            self.outbox.send(Effect::Reply { to: job.from, message });
+            return self.jobs.park(job, Wait::Reservation);
         }
         self.advance(job, clock);
     }
@@ -133,6 +136,7 @@ impl Leader {
     /// are left out. Those of a write on all keys are left at the gate.
     #[inline]
     fn plan_unless_busy(&mut self, owner: Owner, mut steps: Vec<Step>, id: Option<&Blob>) -> Plan {
+        self.reservations.note_write(owner.attempt, &mut steps);
         if self.is_busy() {
             steps = Vec::new();
         } else if keyspace_ops(&steps).next().is_some() {

@@ -35,7 +35,6 @@ impl Leader {
     ) {
         self.jobs.report_hot_keys(&job, false, txn_context!(self));
         job.leave_queues(&mut self.locks);
-        self.reservations.note_passed(&job.plan.steps, job.deadline, clock.now());
         self.large_edits.note_logged(job.attempt, &self.outbox);
         if matches!(job.task, Task::Prepare(_)) {
             self.history.note_if_unrecordable(job.attempt, &job.plan, &evaluation, context!(self));
@@ -194,9 +193,6 @@ impl Leader {
         job.leave_queues(&mut self.locks);
         let refusal = if job.is_too_old(&self.txn_records) { Refusal::TooOld } else { refusal };
         self.counters.count_refusal(&refusal);
-        if matches!(refusal, Refusal::Failed(StepError { reason: Reason::Outdated, .. })) {
-            self.reservations.note_outdated(&job.plan.steps, job.deadline, clock.now());
-        }
         let (attempt, batch) = (job.attempt, job.plan.certain_after(&self.cache));
         let reply = |message| Effect::Reply { to: job.from, message };
         match (&job.task, refusal) {
@@ -276,14 +272,17 @@ impl Leader {
         }
         // With the receipt here and unclaimed, a failure can be made final in the same batch.
         let unclaimed = plan.receipt.is_some_and(|id| !self.locks.is_held(id));
-        if let (Refusal::Failed(fault), Some(idempotency_key), true) =
-            (&refusal, &decide.idempotency_key, unclaimed)
-            && fault.reason != Reason::Outdated
+        let outcome = match &refusal {
+            Refusal::Failed(fault) if fault.reason != Reason::Outdated => {
+                Some(Outcome::Aborted(*fault))
+            }
+            Refusal::Stopped(stop) => Some(Outcome::Stopped(stop.clone())),
+            _ => None,
+        };
+        if let (Some(outcome), Some(idempotency_key), true) =
+            (outcome, &decide.idempotency_key, unclaimed)
         {
-            let receipt = Receipt {
-                fingerprint: idempotency_key.fingerprint,
-                outcome: Outcome::Aborted(*fault),
-            };
+            let receipt = Receipt { fingerprint: idempotency_key.fingerprint, outcome };
             let stamp = Stamp::issue(clock, &self.outbox);
             self.history.store_receipt(
                 Origin::here(decide.txn_meta.attempt),

@@ -1,0 +1,86 @@
+//! A read-modify-write's places in the queues of the keys that it has found changed.
+//!
+//! Its first try takes none, so a command on quiet keys pays nothing for them.
+
+use std::time::Duration;
+
+use tallyport_model::{
+    Blob, Instant,
+    request::Request,
+    step::{Claimant, Op, Reservation, Step},
+};
+
+use crate::api::Moment;
+
+/// A command reserves no more keys and fields than this.
+const MAX_PLACES: usize = 32;
+/// A lease begins with this and doubles with each try, so a silent command holds up a fast queue only
+/// briefly, and a slow one still gets through.
+const FIRST_LEASE: Duration = Duration::from_millis(25);
+
+/// A key, or one field of it.
+pub type Place = (Blob, Option<Blob>);
+
+#[derive(Default)]
+pub struct Contention {
+    claimant: Option<Claimant>,
+    /// When the latest try began.
+    began: Instant,
+    lease: Duration,
+    places: Vec<Place>,
+    /// The keys on whose versions the latest try depends.
+    consulted: Vec<Place>,
+    /// Whether a shard may be keeping a place for it.
+    is_queued: bool,
+}
+
+impl Contention {
+    /// A try begins. Any earlier one has found a key changed.
+    pub fn note_try(&mut self, moment: Moment) {
+        let took = self.claimant.map(|_| moment.now - self.began).unwrap_or_default();
+        // A try that has stood in a queue says nothing of how long the next will need its keys.
+        let took = if self.places.is_empty() { took } else { Duration::ZERO };
+        self.lease = self.lease.max(took).saturating_mul(2).max(FIRST_LEASE);
+        self.began = moment.now;
+        self.claimant.get_or_insert_with(|| Claimant {
+            began: moment.agreed.map_or((moment.wall.0 / 1_000_000) as i64, |[_, latest]| latest),
+            serial: moment.wall.0 ^ moment.serial.rotate_left(32),
+        });
+        let consulted = std::mem::take(&mut self.consulted);
+        self.note_changed(consulted);
+    }
+
+    pub fn note_changed(&mut self, places: impl IntoIterator<Item = Place>) {
+        for place in places {
+            if self.places.len() < MAX_PLACES && !self.places.contains(&place) {
+                self.places.push(place);
+            }
+        }
+    }
+
+    /// Puts its reservations before a request's steps. Its last request gives them up.
+    pub fn reserve_for(&mut self, request: &mut Request, is_last: bool) {
+        let (Request::Read(steps) | Request::Write { steps, .. }) = request else { return };
+        let consulted = steps.iter().filter(|step| matches!(step.op, Op::Unchanged { .. }));
+        self.consulted = consulted.take(MAX_PLACES).map(|step| (step.key.clone(), None)).collect();
+        steps.splice(..0, self.steps(is_last));
+    }
+
+    /// The request that gives up its places, if it ends without any other that would.
+    pub fn leave(&mut self) -> Option<Request> {
+        self.is_queued.then(|| Request::Read(self.steps(true)))
+    }
+
+    fn steps(&mut self, is_last: bool) -> Vec<Step> {
+        let Some(claimant) = self.claimant else { return Vec::new() };
+        self.is_queued = !is_last && !self.places.is_empty();
+        let lease = if is_last { 0 } else { self.lease.as_millis() };
+        let lease_millis = lease.try_into().unwrap_or(u16::MAX);
+        let step = |(key, field): &Place| {
+            let reservation = Reservation { field: field.clone(), claimant, lease_millis };
+            let op = Op::Reserve(Box::new(reservation));
+            Step { key: key.clone(), op, position: 0, answered: false }
+        };
+        self.places.iter().map(step).collect()
+    }
+}

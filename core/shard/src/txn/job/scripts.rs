@@ -1,0 +1,185 @@
+//! Running a job's scripts at the leader.
+//!
+//! Each time that the job advances, its scripts run from the top on the newest values, and its plan
+//! becomes the steps that they made. That plan is loaded, locked, evaluated and logged like any other.
+//! So a script that meets a cold or locked key waits as its steps would, and then runs again.
+//!
+//! The plan checks every output that a script saw, so nothing rests on this trial's being right. A
+//! script that cannot be finished here is refused as outdated, and its session runs it instead.
+
+use tallyport_model::{
+    Clock, Slot, coverage,
+    protocol::Refusal,
+    step::{
+        Evaluator, MAX_SCRIPT_WORK, Op, Reason, SHORT_SCRIPT_WORK, ScriptEnd, ScriptOp, Step,
+        StepError,
+    },
+};
+
+use super::{Job, Task, advance::Loaded};
+use crate::{
+    Leader,
+    cost::Cost,
+    eval::plan::{Limits, Plan, Trial},
+    keyspace::clocks::Arrived,
+    mvcc::cache::BlockedRequest,
+    wait::{Halt, Wait},
+};
+
+const NOT_HERE: Refusal = Refusal::Failed(StepError { reason: Reason::Outdated, position: 0 });
+/// So much of a script's work counts as one unit of the turn's budget. That is far less than a step
+/// takes, so that scripts fill no more than a few milliseconds of a turn.
+const WORK_PER_COST: u64 = 4;
+/// A unit that its steps cost the shard counts as this much of a script's work.
+const WORK_OF_COST: u64 = 8;
+
+/// What a job with scripts keeps beside its plan.
+pub struct Scripts {
+    /// The request's steps, as they came.
+    steps: Vec<Step>,
+    has_run: bool,
+    /// Whether they have been found to need more than a short run.
+    is_long: bool,
+}
+
+impl Scripts {
+    #[inline]
+    pub fn of(plan: &Plan) -> Option<Box<Scripts>> {
+        (plan.has_script_ops() && plan.steps.iter().any(|step| step.script().is_some())).then(
+            || Box::new(Scripts { steps: plan.steps.clone(), has_run: false, is_long: false }),
+        )
+    }
+}
+
+/// What running a job's scripts came to.
+struct Expanded {
+    steps: Vec<Step>,
+    /// If not, the steps only say what must be loaded.
+    is_complete: bool,
+    is_out_of_work: bool,
+    work: u64,
+}
+
+impl Leader {
+    /// As [`Leader::load_job`], for a job whose plan must first be worked out.
+    pub(super) fn load_scripts(
+        &mut self,
+        job: &mut Job,
+        clock: &mut Clock,
+    ) -> Result<Loaded, Halt> {
+        // A batch ties only the keys that it names, so a lost anchor could leave half of a script.
+        let is_tied =
+            matches!(&job.task, Task::Prepare(it) if it.tied.iter().any(|keys| !keys.is_empty()));
+        let evaluator = self.tuning.evaluator.filter(|_| !is_tied).ok_or(NOT_HERE)?;
+        let name = BlockedRequest::Job(job.attempt);
+        self.turn_budget.defer_if_spent(name, &mut self.cache.cost, clock.now())?;
+        let scripts = job.scripts.as_mut().expect("it has scripts");
+        if !scripts.has_run {
+            let request = &mut Arrived { name, plan: &mut job.plan, arrival: &mut job.arrival };
+            self.load_and_expire(request, Limits::Write, clock)?;
+            scripts.has_run = true;
+        }
+        // A resend must get its first reply, whatever the scripts would do now.
+        if job.plan.stored_receipt(&self.cache).is_some() {
+            return self.load_job(job, clock);
+        }
+        let expanded = self.expand_at_pace(scripts, name, evaluator, clock)?;
+        if expanded.steps != job.plan.steps {
+            job.leave_queues(&mut self.locks);
+            let id = job.plan.receipt.map(|id| self.cache[id].name.clone());
+            let plan = Plan::new(expanded.steps, id.as_ref(), &mut self.cache);
+            std::mem::replace(&mut job.plan, plan).finish(&mut self.cache);
+        }
+        let loaded = self.load_job(job, clock);
+        if !expanded.is_complete {
+            coverage::reached("a script waits for a key to be loaded");
+            return loaded.and(Err(NOT_HERE.into()));
+        }
+        loaded
+    }
+
+    /// Tries a short run, and then a long one as soon as the worker has time for it.
+    fn expand_at_pace(
+        &mut self,
+        scripts: &mut Scripts,
+        name: BlockedRequest,
+        evaluator: Evaluator,
+        clock: &Clock,
+    ) -> Result<Expanded, Halt> {
+        if !scripts.is_long {
+            let expanded = self.expand(&scripts.steps, SHORT_SCRIPT_WORK, evaluator)?;
+            if !expanded.is_out_of_work {
+                return Ok(expanded);
+            }
+            scripts.is_long = true;
+        }
+        if clock.now() < self.tuning.long_scripts.free_at() {
+            coverage::reached("a long script waits for its worker to have time");
+            self.polled.add(name, clock.now());
+            return Err(Wait::Turn.into());
+        }
+        let expanded = self.expand(&scripts.steps, MAX_SCRIPT_WORK, evaluator);
+        let work = expanded.as_ref().map_or(MAX_SCRIPT_WORK, |it| it.work);
+        self.tuning.long_scripts.note_run(work, clock.now());
+        Ok(expanded?)
+    }
+
+    fn expand(
+        &mut self,
+        request: &[Step],
+        most_work: u64,
+        evaluator: Evaluator,
+    ) -> Result<Expanded, Refusal> {
+        let (mut trial, mut work_left) = (Trial::new(), most_work);
+        let (cache, range) = (&mut self.cache, self.range);
+        let (mut steps, mut is_complete, mut is_out_of_work) = (Vec::new(), true, false);
+        let (mut is_elsewhere, mut is_costly) = (false, false);
+        let work_of = |cost: &Cost| cost.units() as u64 * WORK_OF_COST;
+        for step in request {
+            let Some(script) = step.script() else {
+                if !matches!(step.script_op(), Some(ScriptOp::Declare { .. })) {
+                    trial.run(step, cache);
+                    steps.push(step.clone());
+                }
+                continue;
+            };
+            let mut try_step = |step: &Step| {
+                is_elsewhere |= !range.contains(Slot::of(&step.key));
+                is_elsewhere |= matches!(step.op, Op::Keyspace(_));
+                is_costly |= work_of(trial.cost()) > most_work;
+                if is_elsewhere || is_costly { None } else { trial.run(step, cache) }
+            };
+            let expansion = evaluator(script, step.position, &mut work_left, &mut try_step);
+            is_elsewhere |= expansion.end == ScriptEnd::Listing;
+            if is_elsewhere || is_costly {
+                break;
+            }
+            steps.extend(expansion.steps.into_iter().map(|mut step| {
+                if let Op::Unchanged { since } = &mut step.op {
+                    let id = cache.find(crate::row_keys::Space::Data, &step.key);
+                    *since = cache[id].version;
+                }
+                step
+            }));
+            is_out_of_work = matches!(expansion.end, ScriptEnd::OutOfWork(_));
+            let ending = |op: ScriptOp| Step { key: step.key.clone(), op: op.into(), ..*step };
+            match expansion.end {
+                ScriptEnd::Reply(reply) => steps.push(ending(ScriptOp::Reply(reply))),
+                ScriptEnd::Waiting | ScriptEnd::Listing => is_complete = false,
+                ScriptEnd::Error(text) | ScriptEnd::OutOfWork(text) => {
+                    steps.push(ending(ScriptOp::Stop(text)));
+                    break;
+                }
+            }
+        }
+        let work = most_work - work_left + work_of(trial.cost());
+        if most_work == SHORT_SCRIPT_WORK {
+            cache.cost.charge((work / WORK_PER_COST) as usize, 0);
+        }
+        if is_elsewhere || is_costly && most_work == MAX_SCRIPT_WORK {
+            coverage::reached("a script needs more than its leader has");
+            return Err(NOT_HERE);
+        }
+        Ok(Expanded { steps, is_complete, is_out_of_work: is_out_of_work || is_costly, work })
+    }
+}
