@@ -116,7 +116,7 @@ impl Harness {
             | Request::ForCluster(..)
             | Request::Control { .. } => Answer::Unavailable,
             Request::MergedWrite { .. } => unreachable!("this cluster has one shard"),
-            Request::Outages => return Answer::Unavailable,
+            Request::ScriptTime { .. } | Request::Outages => return Answer::Unavailable,
             Request::Peek { .. } => Answer::NoOutcome,
             Request::KeyScan(tallyport_model::key_scan::Scope::Count) => {
                 let shards = (0..16_384).map(|slot| (tallyport_model::Slot(slot), Timestamp(0)));

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use tallyport_model::{
-    Instant,
+    Instant, Timestamp,
     request::{Answer, Request, Ticket},
 };
 
@@ -12,26 +12,23 @@ use crate::{
     script,
 };
 
-/// Reads `b`, lets another client add to it, and then tries to commit as a command that began at
-/// `begun`. Returns the answer, and that client's ticket.
-fn copy_beside_a_writer(harness: &mut Harness, steps: &str, begun: Instant) -> (String, Ticket) {
-    let read = harness.send("GET b");
-    let Answer::Snapshot { at, .. } = harness.wait_for_answer(read) else {
-        panic!("the source cannot be read")
-    };
-    let writer = harness.send("ADD b 1");
-    harness.pass(5);
-    let request = Box::new(script::request(steps, at));
-    let copy = harness.submit(Request::Continuation { begun, is_pipelined: false, request });
-    (harness.wait(copy), writer)
+fn snapshot_of(harness: &mut Harness, read: Ticket) -> Timestamp {
+    match harness.wait_for_answer(read) {
+        Answer::Snapshot { at, .. } => at,
+        answer => panic!("the source cannot be read: {answer:?}"),
+    }
 }
 
-/// Has a command that has been failing for a while fail once more.
+/// A command that began at time 5 takes the head of `b`'s queue, with the longest lease.
+fn reserve_source(harness: &mut Harness) -> Timestamp {
+    let read = harness.send("RESERVE b 5 600, GET b");
+    snapshot_of(harness, read)
+}
+
 fn with_reserved_source() -> Harness {
     let mut harness = Harness::new();
-    let begun = harness.now;
     harness.pass(300);
-    assert_eq!(copy_beside_a_writer(&mut harness, "UNCHANGED b, SET a 1", begun).0, "Outdated");
+    reserve_source(&mut harness);
     harness
 }
 
@@ -41,18 +38,68 @@ fn a_command_whose_source_is_written_after_each_of_its_reads_commits_and_so_do_t
         ["UNCHANGED b, SET a 1", "UNCHANGED b, DEL b, SET b2 1", "ID c7, UNCHANGED b, SET a 1"]
     {
         let mut harness = Harness::new();
-        let (begun, mut writers) = (harness.now, Vec::new());
-        loop {
-            let (answer, writer) = copy_beside_a_writer(&mut harness, steps, begun);
-            writers.push(writer);
-            if answer != "Outdated" {
-                assert_eq!(answer, "ok");
-                break;
-            }
-        }
-        assert!(harness.now - begun < Duration::from_millis(300));
-        assert!(writers.into_iter().all(|writer| harness.wait(writer) == "ok"));
+        let (begun, at) = (harness.now, reserve_source(&mut harness));
+        let writer = harness.send("ADD b 1");
+        harness.pass(5);
+        let copy = harness.submit(script::request(&format!("RESERVE b 5 0, {steps}"), at));
+        assert_eq!([copy, writer].map(|ticket| harness.wait(ticket)), ["ok", "ok"]);
+        assert!(harness.now - begun < Duration::from_millis(50));
     }
+}
+
+#[test]
+fn commands_read_in_order_of_age_and_each_sees_the_writers_that_waited_for_the_last() {
+    let mut harness = Harness::new();
+    let mut at = reserve_source(&mut harness);
+    let mut reads =
+        [9, 7, 8, 6].map(|it| (it, harness.send(&format!("RESERVE b {it} 600, GET b"))));
+    reads.sort_unstable();
+    for (place, (began, read)) in reads.into_iter().enumerate() {
+        // This writer's anchor is elsewhere, so it leaves an intent that the next read must wait out.
+        let writer = harness.send("ADD b 1, SET a 1");
+        harness.pass(5);
+        assert!(reads[place..].iter().all(|(_, read)| !harness.is_answered(*read)));
+        let steps = format!("RESERVE b {} 0, UNCHANGED b, SET b {began}00", began - 1);
+        let write = harness.submit(script::request(&steps, at));
+        harness.pass(5);
+        let answers = [write, writer, read].map(|ticket| harness.answer(ticket));
+        assert_eq!(answers, ["ok", "ok", &format!("{began}01")]);
+        at = snapshot_of(&mut harness, read);
+    }
+}
+
+#[test]
+fn an_older_command_takes_the_head_at_once_so_two_queues_cannot_deadlock() {
+    let mut harness = with_reserved_source();
+    assert_eq!(harness.run("RESERVE c 6 600, GET b2"), "nil");
+    let younger = harness.send("RESERVE b 6 600, RESERVE c 6 600, GET b");
+    let older = harness.send("RESERVE b 5 600, RESERVE c 5 600, GET b");
+    harness.pass(5);
+    assert_eq!([younger, older].map(|ticket| harness.answer(ticket)), [WAITING, "10"]);
+    harness.run("RESERVE b 5 0, RESERVE c 5 0");
+    harness.pass(5);
+    assert_eq!(harness.answer(younger), "10");
+}
+
+#[test]
+fn a_reservation_of_one_field_leaves_the_others_free() {
+    let mut harness = Harness::new();
+    harness.run("RESERVE b3.x 5 600, GET b3.x");
+    let lines = ["SET b3.y 1", "RESERVE b3.z 6 600, GET b3.z", "SET b3.x 1", "DEL b3"];
+    let tickets = lines.map(|line| harness.send(line));
+    harness.pass(5);
+    assert_eq!(tickets.map(|ticket| harness.answer(ticket)), ["ok", "nil", WAITING, WAITING]);
+}
+
+#[test]
+fn a_silent_command_holds_up_the_next_only_for_its_lease() {
+    let mut harness = Harness::new();
+    harness.run("RESERVE b 5 50, GET b");
+    let next = harness.send("RESERVE b 6 50, GET b");
+    harness.pass(40);
+    assert_eq!(harness.answer(next), WAITING);
+    harness.pass(25);
+    assert_eq!(harness.answer(next), "10");
 }
 
 #[test]
@@ -60,7 +107,7 @@ fn a_reservation_holds_back_only_writers_of_its_key_and_ends_by_itself() {
     let mut harness = with_reserved_source();
     let tickets = ["SET b 1", "SET b2 1", "GET b"].map(|line| harness.send(line));
     harness.pass(5);
-    assert_eq!(tickets.map(|ticket| harness.answer(ticket)), [WAITING, "ok", "11"]);
+    assert_eq!(tickets.map(|ticket| harness.answer(ticket)), [WAITING, "ok", "10"]);
     assert_eq!(harness.wait(tickets[0]), "ok");
 }
 
@@ -76,30 +123,14 @@ fn a_writer_that_has_no_time_to_come_back_is_not_held_back() {
 }
 
 #[test]
-fn a_key_is_not_reserved_again_until_its_writers_have_had_it_for_as_long() {
-    let mut harness = with_reserved_source();
-    let begun = harness.now;
-    harness.pass(700);
-    for _ in 0..20 {
-        let (answer, writer) = copy_beside_a_writer(&mut harness, "UNCHANGED b, SET a 1", begun);
-        assert_eq!([answer, harness.answer(writer)], ["Outdated", "ok"]);
-    }
-}
-
-/// The pauses are random, so the writer arrives at many moments of the reservation.
-#[test]
 fn a_writer_that_is_held_back_comes_back_in_time_however_large_it_is() {
     let lines = [1, 200_000].map(|bytes| format!("SET b {}", "x".repeat(bytes)));
     for line in &lines {
         let mut harness = Harness::new();
         for round in 0..400 {
-            let begun = harness.now;
             harness.pass(300);
             assert_eq!(harness.run("SET b 1"), "ok");
-            assert_eq!(
-                copy_beside_a_writer(&mut harness, "UNCHANGED b, SET a 1", begun).0,
-                "Outdated"
-            );
+            reserve_source(&mut harness);
             assert_eq!(harness.run(line), "ok", "in round {round}");
             harness.pass(1200);
         }
@@ -110,10 +141,9 @@ fn a_writer_that_is_held_back_comes_back_in_time_however_large_it_is() {
 fn write_beside_slow_refusals(line: &str) {
     let mut harness = Harness::new();
     for round in 0..400 {
-        let begun = harness.now;
         harness.pass(300);
         assert_eq!(harness.run("SET b 1"), "ok");
-        assert_eq!(copy_beside_a_writer(&mut harness, "UNCHANGED b, SET a 1", begun).0, "Outdated");
+        reserve_source(&mut harness);
         let kinds = [Kind::Prepared, Kind::Decided];
         kinds.into_iter().for_each(|kind| harness.delay(kind));
         let (writer, mut on_the_way) = (harness.send(line), VecDeque::from(vec![vec![]; 200]));
@@ -135,29 +165,9 @@ fn a_small_writer_that_is_held_back_comes_back_in_time_although_refusals_are_slo
     write_beside_slow_refusals("SET b x");
 }
 
-/// An expected failure: see journal/bugs/load/held-back-too-long.md.
 #[test]
-#[should_panic(expected = "Overloaded in round")]
-fn expected_failure_a_large_writer_comes_back_in_time_although_refusals_are_slow() {
+fn a_large_writer_comes_back_in_time_although_refusals_are_slow() {
     write_beside_slow_refusals(&format!("SET b {}", "x".repeat(200_000)));
-}
-
-#[test]
-fn a_later_command_that_reads_first_neither_passes_a_reservation_nor_ends_it() {
-    let mut harness = with_reserved_source();
-    let begun = Instant(0);
-    let read = harness.send("GET b");
-    let Answer::Snapshot { at, .. } = harness.wait_for_answer(read) else {
-        panic!("the source cannot be read")
-    };
-    let tickets = ["UNCHANGED b, SET c 1", "UNCHANGED b, SET b 1"].map(|steps| {
-        let ticket = harness.submit(script::request(steps, at));
-        harness.pass(5);
-        ticket
-    });
-    assert_eq!(tickets.map(|ticket| harness.answer(ticket)), ["ok", WAITING]);
-    assert_eq!(copy_beside_a_writer(&mut harness, "UNCHANGED b, DEL b", begun).0, "ok");
-    assert_eq!(harness.wait(tickets[1]), "Outdated");
 }
 
 /// An expected failure: see journal/bugs/load/slow-command-starves.md.
@@ -167,15 +177,12 @@ fn expected_failure_a_command_that_takes_most_of_a_second_to_read_commits_beside
     let mut harness = Harness::new();
     let begun = harness.now;
     loop {
-        let read = harness.send("GET b");
-        let Answer::Snapshot { at, .. } = harness.wait_for_answer(read) else {
-            panic!("the source cannot be read")
-        };
+        let at = reserve_source(&mut harness);
         harness.send("ADD b 1");
         harness.pass(690);
         harness.send("ADD b 1");
         harness.pass(10);
-        let request = Box::new(script::request("UNCHANGED b, SET a 1", at));
+        let request = Box::new(script::request("RESERVE b 5 0, UNCHANGED b, SET a 1", at));
         let copy = harness.submit(Request::Continuation { begun, is_pipelined: false, request });
         match &*harness.wait(copy) {
             "ok" => return,

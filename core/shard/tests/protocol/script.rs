@@ -3,12 +3,15 @@
 //! `ID b7, IF b GE 1, ADD b -1, SET c.sword +3` is a transaction whose receipt lives on shard `b`,
 //! and which sets a field of the hash `c`. A line that starts with `GET`, `ALL` or `TTL` is a snapshot.
 //! `BATCH a b: SET a 1, SET b 1, SET c 1` is a batch whose tied keys are `a` and `b`.
+//! `RESERVE b 3 50` goes before either, for a command that began at time 3 and has a lease of 50 ms.
 
 use tallyport_model::{
     Blob, GroupId, Slot, Timestamp,
     control::{Content, ControlRequest, ControlResponse, Entry, Pin, RestorePhase, Retention},
     request::{Answer, IdempotencyKey, Outcome, Request},
-    step::{Conditions, Kind, Lifetime, Op, Output, ReadOp, Step, Test, WriteOp},
+    step::{
+        Claimant, Conditions, Kind, Lifetime, Op, Output, ReadOp, Reservation, Step, Test, WriteOp,
+    },
 };
 
 pub const SHARDS: u16 = 9;
@@ -82,6 +85,11 @@ pub fn request(line: &str, watched: Timestamp) -> Request {
             ("ALL", []) => Op::Fields,
             ("WATCH", []) => Op::Watch { since: watched },
             ("UNCHANGED", []) => Op::Unchanged { since: watched },
+            ("RESERVE", [began, lease]) => {
+                let claimant = Claimant { began: integer(began), serial: 0 };
+                let lease_millis = integer(lease) as u16;
+                Op::Reserve(Box::new(Reservation { field, claimant, lease_millis }))
+            }
             ("IF", ["GE", bound]) => Op::Guard { field, test: Test::AtLeast(integer(bound)) },
             ("IF", ["EQ", value]) => Op::Guard { field, test: Test::Equal((*value).into()) },
             ("SET", [value]) => Op::Set { field, value: (*value).into() },
@@ -101,7 +109,12 @@ pub fn request(line: &str, watched: Timestamp) -> Request {
         let answered = matches!(op, Op::Get { .. } | Op::Fields | Op::ReadOp(_));
         steps.push(Step { key: key(name), op, position: steps.len() as u32 + 1, answered });
     }
-    if steps[0].answered { Request::Read(steps) } else { Request::Write { steps, idempotency_key } }
+    let first = steps.iter().find(|step| !matches!(step.op, Op::Reserve(_)));
+    if first.is_none_or(|step| step.answered) {
+        Request::Read(steps)
+    } else {
+        Request::Write { steps, idempotency_key }
+    }
 }
 
 fn integer(word: &str) -> i64 {
