@@ -429,6 +429,10 @@ impl<'a> Replay<'a> {
                 };
                 ensure!(truthful, TrueReasons, "call {number} heard {fault:?}, which never held");
             }
+            Outcome::Stopped(stop) => {
+                let detail = format!("call {number} heard {stop:?}, and had no script");
+                return Err(Promise::TrueReasons.broken(detail));
+            }
         }
         Ok(())
     }
@@ -442,6 +446,7 @@ impl<'a> Replay<'a> {
                 .filter(|&call| memo_of(call) == *memo),
             Outcome::Aborted(StepError { reason: Reason::Fenced | Reason::TooLarge, .. }) => None,
             Outcome::Aborted(fault) => Some(self.history.call_at(fault.position)),
+            Outcome::Stopped(stop) => Some(self.history.call_at(stop.position)),
         }
     }
 

@@ -247,13 +247,17 @@ impl History {
             Request::Abort { fault, .. } => mark(&mut fault.position),
             _ => {}
         }
-        let (request, tied) = match request.clone() {
+        let (mut request, tied) = match request.clone() {
             Request::MergedRead(steps) => (Request::Read(steps), None),
             Request::MergedWrite { steps, tied } => {
                 (Request::Write { steps, idempotency_key: None }, Some(tied))
             }
             request => (request, None),
         };
+        // A reservation neither reads nor writes its key.
+        if let Request::Read(steps) | Request::Write { steps, .. } = &mut request {
+            steps.retain(|step| !matches!(step.op, Op::Reserve(_)));
+        }
         exchanges.iter().for_each(|&exchange| self.exchanges[exchange].calls.push(call));
         let reached = self.fastest_at_answers.partition_point(|(_, clock)| *clock <= slowest_clock);
         let follows = self.fastest_at_answers.get(reached).map_or(now, |(answered, _)| *answered);

@@ -137,7 +137,7 @@ fn kind_of_answer(call: &Call) -> &'static str {
     match call.answer() {
         Some(Answer::Snapshot { .. }) => "snapshot",
         Some(Answer::Final(Outcome::Committed { .. })) => "committed",
-        Some(Answer::Final(Outcome::Aborted(_))) => "aborted",
+        Some(Answer::Final(Outcome::Aborted(_) | Outcome::Stopped(_))) => "aborted",
         Some(Answer::Expired) => "expired",
         Some(Answer::Pinned(_)) => "pinned",
         Some(Answer::SnapshotLost) => "snapshot lost",

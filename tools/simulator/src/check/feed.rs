@@ -218,7 +218,8 @@ impl<'a> FeedCheck<'a> {
             _ => Position::of(commit.attempt, commit.at) == *position,
         };
         let Some(commit) = self.commits.get(&position.at).into_iter().flatten().find(is_it) else {
-            let is_abort = matches!(outcome, Some(Outcome::Aborted(_))) && keys.is_empty();
+            let is_abort = matches!(outcome, Some(Outcome::Aborted(_) | Outcome::Stopped(_)))
+                && keys.is_empty();
             ensure!(is_abort, WholeFeed, "{transaction:?} never committed");
             return Ok(None);
         };

@@ -172,7 +172,7 @@ impl Replay<'_> {
                 Some(Outcome::Committed { outputs, .. }) => {
                     outputs == expected && committed_at <= at
                 }
-                Some(Outcome::Aborted(_)) => false,
+                Some(Outcome::Aborted(_) | Outcome::Stopped(_)) => false,
                 None => {
                     committed_at > at || made_at(id).is_some_and(|made| made < *retention_cutoff)
                 }

@@ -24,10 +24,14 @@ impl Value {
         let truth = |holds| Output::Integer(i64::from(holds));
         let text = |text: Option<&Blob>| text.cloned().map_or(Output::Nil, Output::String);
         Ok(match op {
-            Op::ReadOp(_) | Op::Keyspace(_) | Op::WriteOp { .. } | Op::Collection(_) => {
+            Op::ReadOp(_)
+            | Op::Keyspace(_)
+            | Op::WriteOp { .. }
+            | Op::Collection(_)
+            | Op::Script(_) => {
                 unreachable!("these are not plain")
             }
-            Op::Watch { .. } | Op::Unchanged { .. } => Output::Nil,
+            Op::Watch { .. } | Op::Unchanged { .. } | Op::Reserve(_) => Output::Nil,
             Op::Guard { test, .. } if self.passes(field, test)? => Output::Nil,
             Op::Guard { .. } => return Err(Reason::Guard),
             Op::Get { .. } => text(self.get(field)?),

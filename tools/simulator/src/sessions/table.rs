@@ -13,6 +13,7 @@ use tallyport_connections::{
 use tallyport_model::{
     Instant, Timestamp, coverage,
     request::{Request, Ticket},
+    step::Op,
 };
 use tallyport_node::{Worker, standstill::MAX_SLEEP};
 use tallyport_redis::{Call, Moment, Response, limits::BUFFER_BYTES};
@@ -262,6 +263,9 @@ impl Host for Recorder<'_> {
                         format!("exchange {stale} writes without an ID after a long pause");
                     self.verdict = Err(Promise::PipelineOrder.broken(detail));
                 }
+                // A request that only gives up reservations is not what its statement is answered from.
+                let only_reserves = matches!(inner, Request::Read(steps) if steps.iter().all(|it| matches!(it.op, Op::Reserve(_))));
+                let exchanges = if only_reserves { Vec::new() } else { exchanges };
                 self.started.push(Started { ticket: origin.ticket, request, exchanges });
                 Route::Elsewhere
             }
