@@ -11,6 +11,7 @@
 
 mod field_key;
 mod ordered;
+pub mod sorted_set;
 
 use std::{cell::Cell, fmt};
 
@@ -18,7 +19,8 @@ use serde::{Deserialize, Deserializer, Serialize, de};
 
 pub use self::{
     field_key::FieldKey,
-    ordered::{Access, CollectionOp, MAX_ROW_NAME_BYTES, OrderedKind, Rows},
+    ordered::{Access, CollectionOp, MAX_ROW_NAME_BYTES, OrderedKind, Rows, try_each},
+    sorted_set::SortedSet,
 };
 use crate::{
     Blob,
@@ -29,6 +31,7 @@ use crate::{
 const TABLE: &[Definition] = &[
     Definition { type_name: "hash", has_values: true, layout: Layout::Hashed },
     Definition { type_name: "set", has_values: false, layout: Layout::Hashed },
+    Definition::of::<SortedSet>(),
 ];
 
 thread_local! {
@@ -50,13 +53,14 @@ enum Layout {
     Ordered {
         run: fn(&[u8], &mut dyn Rows) -> Result<Output, Reason>,
         member: fn(&FieldKey) -> Option<&[u8]>,
+        show: fn(&Blob) -> Blob,
     },
 }
 
 impl Definition {
     /// The entry in the table for this kind.
     pub const fn of<K: OrderedKind>() -> Definition {
-        let layout = Layout::Ordered { run: ordered::run::<K>, member: ordered::member::<K> };
+        let layout = Layout::Ordered { run: ordered::run::<K>, member: ordered::member::<K>, show: K::show };
         Definition { type_name: K::TYPE_NAME, has_values: true, layout }
     }
 }
@@ -133,6 +137,14 @@ impl CollectionKind {
         match self.definition().layout {
             Layout::Hashed => Some(&field.name),
             Layout::Ordered { member, .. } => member(field),
+        }
+    }
+
+    /// A member's value as clients see it.
+    pub fn show(self, value: &Blob) -> Blob {
+        match self.definition().layout {
+            Layout::Hashed => value.clone(),
+            Layout::Ordered { show, .. } => show(value),
         }
     }
 

@@ -36,6 +36,11 @@ pub trait OrderedKind {
     /// What the step may do to the rows.
     fn access(step: &Self::Step) -> Access;
 
+    /// Another kind of collection that the step can read, besides its own.
+    fn also_reads(_step: &Self::Step) -> Option<CollectionKind> {
+        None
+    }
+
     /// Runs a step. It must pass on any error from `rows`. A step that fails changes nothing.
     fn run(
         step: Self::Step,
@@ -47,6 +52,11 @@ pub trait OrderedKind {
     /// a row of an index.
     fn member(row: &FieldKey) -> Option<&[u8]>;
 
+    /// How the change feed shows the value of such a row.
+    fn show(value: &Blob) -> Blob {
+        value.clone()
+    }
+
     /// The step as an operation on a key.
     fn op(step: &Self::Step) -> Op {
         let (access, step) = (Self::access(step), Blob::new(&codec::encode(step)));
@@ -57,8 +67,8 @@ pub trait OrderedKind {
 /// One collection's rows, as the request's earlier steps have left them.
 ///
 /// A step need not say beforehand what it reads. If a row is not in memory, the call fails, and the
-/// shard loads that row and runs the step again. A call also fails once the request has gone through
-/// too many rows or bytes.
+/// shard loads that row and runs the step again. All the rows that it [asks for](try_each) before it
+/// gives up are loaded together. A call also fails once the request has gone through too many rows or bytes.
 pub trait Rows {
     /// A row's value, if it exists.
     fn get(&mut self, row: &FieldKey) -> Result<Option<Blob>, Reason>;
@@ -75,6 +85,34 @@ pub trait Rows {
 
     /// How many rows there are, with the header unless that is the default.
     fn count(&self) -> u64;
+
+    /// The kind of the collection, unless it was missing when the step began.
+    fn kind(&self) -> Option<CollectionKind>;
+
+    /// Spares the load of a row that the step is about to set, and whose value it knows from other rows.
+    fn deduce(&mut self, row: &FieldKey, value: Option<&[u8]>);
+
+    /// Whether the collection is large enough to be deleted by one change that names no row.
+    fn can_clear(&self) -> bool;
+
+    /// Deletes every row of [such a collection](Rows::can_clear).
+    fn clear(&mut self);
+}
+
+/// As [`Iterator::try_for_each`], but it goes on after an item that lacks a row, so that the rows of
+/// all the items are loaded together. It then fails all the same.
+pub fn try_each<T>(
+    items: impl IntoIterator<Item = T>,
+    mut visit: impl FnMut(T) -> Result<(), Reason>,
+) -> Result<(), Reason> {
+    let mut result = Ok(());
+    for item in items {
+        match visit(item) {
+            lacking @ Err(Reason::Outdated) => result = lacking,
+            other => other?,
+        }
+    }
+    result
 }
 
 /// What a step may do, which decides its lock and the rights that it needs.
@@ -141,6 +179,9 @@ impl CollectionOp {
         };
         match self {
             CollectionOp::Step { step, .. } => run(step, rows),
+            CollectionOp::CopyRow { kind, .. } if rows.kind().is_some_and(|it| it != *kind) => {
+                Err(Reason::WrongType)
+            }
             CollectionOp::CopyRow { row, value, .. } => {
                 rows.set(FieldKey::parse(row).ok_or(Reason::Error)?, Some(value.clone()))?;
                 Ok(Output::Nil)
@@ -152,15 +193,28 @@ impl CollectionOp {
 /// Decodes a step and the header, runs the step, and stores the header if that has changed.
 pub(super) fn run<K: OrderedKind>(step: &[u8], rows: &mut dyn Rows) -> Result<Output, Reason> {
     let step = codec::decode(step).map_err(|_| Reason::Error)?;
+    match rows.kind() {
+        other @ Some(_) if other == K::also_reads(&step) => {
+            return K::run(step, &mut K::Header::default(), rows);
+        }
+        Some(other) if other != K::KIND => return Err(Reason::WrongType),
+        _ => {}
+    }
+    let access = K::access(&step);
     let stored = rows.get(&FieldKey::at(HEADER_PLACE))?;
     let decoded = stored.as_deref().map(codec::decode).transpose().map_err(|_| Reason::Error)?;
     let before: K::Header = decoded.unwrap_or_default();
     let mut header = before.clone();
     let output = K::run(step, &mut header, rows)?;
-    if rows.count() == u64::from(stored.is_some()) {
+    if access == Access::Read {
+        return Ok(output);
+    }
+    // The header goes with the other rows if the step clears them.
+    let is_stored = stored.is_some() && rows.get(&FieldKey::at(HEADER_PLACE))?.is_some();
+    if rows.count() == u64::from(is_stored) {
         header = K::Header::default();
     }
-    if header != before {
+    if header != before || is_stored != stored.is_some() {
         let value = (header != K::Header::default()).then(|| Blob::new(&codec::encode(&header)));
         rows.set(FieldKey::at(HEADER_PLACE), value)?;
     }

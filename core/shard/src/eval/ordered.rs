@@ -1,13 +1,13 @@
 //! Running the steps of the kinds of collection that have ordered rows.
 //!
 //! Which rows such a step needs can depend on what is in other rows. So it says nothing beforehand. It
-//! stops at the first row that is not in memory, and its plan loads that and tries again.
+//! fails if it asks for rows that are not in memory, and its plan loads those and tries again.
 
 use std::ops::Range;
 
 use tallyport_model::{
     Blob, Threshold,
-    collections::{Access, CollectionOp, FieldKey, MAX_ROW_NAME_BYTES, Rows},
+    collections::{Access, CollectionKind, CollectionOp, FieldKey, MAX_ROW_NAME_BYTES, Rows},
     coverage,
     step::{MAX_VALUE_BYTES, Output, Reason},
 };
@@ -23,6 +23,8 @@ use crate::{
 
 /// One request may go through no more rows than this in one shard, nor more than a reply could hold.
 const MAX_ROWS: usize = 500_000;
+/// One trial of a request's steps notes no more missing rows than this.
+pub const MAX_LACKED_ROWS: Threshold = Threshold::new(16_384, 9);
 /// A page has this many rows more than its step wants, for the steps that will follow it.
 const READ_AHEAD_ROWS: Threshold = Threshold::new(64, 1);
 
@@ -35,6 +37,8 @@ pub struct RowWork {
     pub is_replay: bool,
     /// What the last step lacked, if it failed with [`Reason::Outdated`] for want of a row.
     pub missing: Vec<Part>,
+    /// The stored rows that the last step has [deduced](Rows::deduce), and that are not in memory.
+    pub deduced: Vec<(FieldKey, Blob)>,
 }
 
 impl RowWork {
@@ -51,7 +55,9 @@ impl RowWork {
 
     fn lack(&mut self, part: Part) -> Reason {
         coverage::reached("a step lacks one of its ordered rows");
-        self.lack_all(vec![part])
+        self.missing.push(part);
+        // Any other error makes the step give up at once.
+        if self.missing.len() < MAX_LACKED_ROWS.get() { Reason::Outdated } else { Reason::TooLarge }
     }
 
     /// Only the first rows that a step lacks count, since it may have gone astray without them.
@@ -70,18 +76,22 @@ pub fn run(
     key: &Key,
     work: &mut RowWork,
 ) -> Result<Output, Reason> {
-    if overlay.value != Value::Missing && overlay.collection_kind() != Some(op.kind()) {
+    let kind = overlay.collection_kind();
+    if overlay.value != Value::Missing && kind.is_none() {
         return Err(Reason::WrongType);
     }
-    let meta = KeyMeta { kind: op.kind(), ..overlay.meta };
+    let meta = KeyMeta { kind: kind.unwrap_or(op.kind()), ..overlay.meta };
     work.missing.clear();
-    let mut rows = OverlaidRows { overlay, key, work, access: op.access(), replaced: Vec::new() };
+    let (access, replaced) = (op.access(), Vec::new());
+    let mut rows = OverlaidRows { overlay, key, work, kind, access, replaced, uncleared: None };
     let mut result = op.run(&mut rows);
-    let replaced = rows.replaced;
+    let OverlaidRows { replaced, uncleared, .. } = rows;
     if !work.missing.is_empty() {
         result = Err(Reason::Outdated);
     }
     if result.is_err() {
+        if let Some(uncleared) = uncleared {
+ *overlay = *uncleared; }
         replaced.into_iter().rev().for_each(|(row, was)| overlay.set_row(key, row, was));
     }
     // A step may delete the last row before it adds another, and the key then keeps its expiry.
@@ -95,22 +105,29 @@ struct OverlaidRows<'a> {
     overlay: &'a mut Overlay,
     key: &'a Key,
     work: &'a mut RowWork,
+    kind: Option<CollectionKind>,
     access: Access,
     /// Each row that the step has set, with the value that it had.
     replaced: Vec<(FieldKey, Option<Blob>)>,
+    /// If the step has cleared the rows, the overlay as it was then. Later changes need no undoing.
+    uncleared: Option<Box<Overlay>>,
+}
+
+impl OverlaidRows<'_> {
+    fn find(&mut self, row: &FieldKey) -> Result<Option<Blob>, Reason> {
+        if row.place >= FieldKey::END || row.name.len() > MAX_ROW_NAME_BYTES {
+            return Err(Reason::TooLarge);
+        }
+        let known = self.overlay.known_row(self.key, row);
+        known.ok_or_else(|| self.work.lack(Part::Field(row.clone())))
+    }
 }
 
 impl Rows for OverlaidRows<'_> {
     fn get(&mut self, row: &FieldKey) -> Result<Option<Blob>, Reason> {
-        if row.place >= FieldKey::END || row.name.len() > MAX_ROW_NAME_BYTES {
-            return Err(Reason::TooLarge);
-        }
-        if !self.overlay.knows_row(self.key, row) {
-            return Err(self.work.lack(Part::Field(row.clone())));
-        }
-        let value = self.overlay.row(self.key, row);
-        self.work.count(row, value)?;
-        Ok(value.map(Blob::new))
+        let value = self.find(row)?;
+        self.work.count(row, value.as_deref())?;
+        Ok(value)
     }
 
     fn range(
@@ -149,10 +166,13 @@ impl Rows for OverlaidRows<'_> {
             return Err(Reason::TooLong);
         }
         // A commit must know whether it creates the row, and how to undo that.
-        let was = self.get(&row)?;
+        let was = self.find(&row)?;
         if was != value {
-            self.work.count(&row, value.as_deref())?;
-            self.replaced.push((row.clone(), was.clone()));
+            // What replaces a row that the step has read takes no more memory than that did.
+            self.work.count(&row, value.as_deref().filter(|_| was.is_none()))?;
+            if self.uncleared.is_none() {
+                self.replaced.push((row.clone(), was.clone()));
+            }
             self.overlay.set_row(self.key, row, value);
         }
         Ok(was)
@@ -160,5 +180,29 @@ impl Rows for OverlaidRows<'_> {
 
     fn count(&self) -> u64 {
         self.overlay.value.fields() as u64
+    }
+
+    fn kind(&self) -> Option<CollectionKind> {
+        self.kind
+    }
+
+    fn deduce(&mut self, row: &FieldKey, value: Option<&[u8]>) {
+        if self.access != Access::Read && self.overlay.known_row(self.key, row).is_none() {
+            coverage::reached("a step deduces a row that is not in memory");
+            self.overlay.fields.insert(row.clone(), value.map(Blob::new));
+            self.work.deduced.extend(value.map(|value| (row.clone(), value.into())));
+        }
+    }
+
+    fn can_clear(&self) -> bool {
+        self.access != Access::Read && self.overlay.huge
+    }
+
+    fn clear(&mut self) {
+        assert!(self.can_clear(), "only a large collection is deleted without being loaded");
+        let mut cleared = Overlay { huge: true, ..Overlay::of(self.key) };
+        cleared.set(self.key, None, None);
+        let uncleared = std::mem::replace(self.overlay, cleared);
+        self.uncleared.get_or_insert_with(|| Box::new(uncleared));
     }
 }

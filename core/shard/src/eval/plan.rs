@@ -40,7 +40,7 @@ use crate::{
         overlay::{Overlay, Pool},
     },
     outbox::Outbox,
-    row_keys::Space,
+    row_keys::{FieldKey, Space},
 };
 
 /// A request that names more fields of one hash than this locks the whole hash.
@@ -81,6 +81,18 @@ pub struct Evaluation {
     /// Empty in a replay, which answers nobody.
     pub outputs: RequestOutputs,
     pub edited_bytes: u32,
+    /// The stored rows that its steps replaced without loading them.
+    deduced: Vec<(KeyId, FieldKey, Blob)>,
+}
+
+impl Evaluation {
+    /// Puts every row that it replaces in memory, where history and the undo log look for old values.
+    #[inline]
+    pub fn supply_old_rows(&mut self, cache: &mut Cache) {
+        while let Some((key, row, value)) = self.deduced.pop() {
+            cache.learn(key, row, value);
+        }
+    }
 }
 
 impl Plan {
@@ -313,7 +325,7 @@ impl Plan {
     ) -> Result<(Evaluation, Vec<Output>), StepError> {
         let mut overlays = self.overlays(cache);
         self.fit_to_keys(&mut overlays, cache);
-        let (mut outputs, mut size) = (Vec::new(), 0);
+        let (mut outputs, mut size, mut deduced) = (Vec::new(), 0, Vec::new());
         let steps = self.steps.iter().zip(&self.places);
         for (step, &place) in steps.filter(|&(step, &it)| chosen(step, self.keys[it as usize])) {
             let fault = |reason| StepError { reason, position: step.position };
@@ -325,6 +337,9 @@ impl Plan {
                 _ => spent.run(&mut overlays[place as usize], key, step, &cache.cost),
             };
             let output = output.map_err(fault)?;
+            while let Some((row, value)) = spent.rows.deduced.pop() {
+                deduced.push((self.keys[place as usize], row, value));
+            }
             if step.answered {
                 size += output.size();
                 if size > MAX_WRITE_REPLY_BYTES {
@@ -338,6 +353,7 @@ impl Plan {
             overlays,
             outputs: RequestOutputs::default(),
             edited_bytes: spent.built as u32,
+ deduced,
         };
         Ok((evaluation, outputs))
     }
@@ -487,7 +503,8 @@ impl Spent {
         if let Op::Collection(op) = &step.op {
             let (rows, bytes) = (self.rows.rows, self.rows.bytes);
             let output = ordered::run(op, overlay, key, &mut self.rows);
-            cost.charge(1 + self.rows.rows - rows, self.rows.bytes - bytes);
+            let listed = if let Ok(Output::Fields(pairs)) = &output { pairs.len() } else { 0 };
+            cost.charge(1 + listed + self.rows.rows - rows, self.rows.bytes - bytes);
             return output;
         }
         let probes = overlay.probes_for(&step.op);

@@ -80,11 +80,12 @@ impl History {
     pub fn apply_writes(
         &mut self,
         origin: Origin,
-        writes: Writes,
+        mut writes: Writes,
         stamp: Stamp,
         clock: &Clock,
         ctx: &mut Context,
     ) {
+        writes.evaluation.supply_old_rows(ctx.cache);
         if self.is_recorded(stamp.at) {
             self.record_writes(origin, &writes, stamp.at, clock, ctx);
         }
@@ -201,7 +202,9 @@ fn key_changes(
     allowance: &mut usize,
 ) -> KeyChanges {
     let mut changes = Vec::new();
-    let mut push = |target, before: Option<&[u8]>, after: Option<&Blob>, is_counter: bool| {
+    let mut push = |target: Target, before: Option<&[u8]>, after: Option<&Blob>, is_counter: bool| {
+ // Nobody is shown a private row, and a restore needs only its new value.
+ let allowance = if target.is_private() { &mut 0 } else { &mut *allowance };
         let amount = is_counter.then(|| difference(before, after)).flatten();
         let edit = amount.map(Edit::Add).unwrap_or_else(|| Edit::Replace {
             before: old_value(before, allowance),

@@ -318,6 +318,11 @@ impl Cache {
         Ok(self.blocked_requests.remove(&(id, part)).expect("every load has a blocked request"))
     }
 
+    /// Takes a stored field that a step has deduced, as if it had been loaded.
+    pub fn learn(&mut self, id: KeyId, field: FieldKey, value: Blob) {
+        self.change(id, |key| key.load_field(field, Some(value)));
+    }
+
     /// See [`Key::commit`].
     pub fn commit(
         &mut self,

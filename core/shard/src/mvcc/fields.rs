@@ -89,6 +89,18 @@ impl Fields {
         self.is_complete() || matches!(self, Fields::Tree(tree) if tree.knows(field))
     }
 
+    /// A field's value, or that it has none, if either is in memory. A long value is not copied.
+    #[inline]
+    pub fn known_row(&self, field: &FieldKey) -> Option<Option<Blob>> {
+        let Fields::Tree(tree) = self else {
+            return self.is_complete().then(|| self.row(field).map(Blob::new));
+        };
+        match tree.fields.get(field) {
+            Some(found) => Some(Some(found.value.clone())),
+            None => (tree.complete || tree.knows_to_lack(field)).then_some(None),
+        }
+    }
+
     /// As [`Fields::get`], for a field at any place.
     #[inline]
     pub fn row(&self, field: &FieldKey) -> Option<&[u8]> {
@@ -258,9 +270,12 @@ impl Tree {
     }
 
     fn knows(&self, key: &FieldKey) -> bool {
-        self.fields.contains_key(key)
-            || self.absent.contains_key(key)
-            || self.end_of_range(key).is_some()
+        self.fields.contains_key(key) || self.knows_to_lack(key)
+    }
+
+    /// Whether a key that is not among the fields in memory is known not to exist.
+    fn knows_to_lack(&self, key: &FieldKey) -> bool {
+        self.absent.contains_key(key) || self.end_of_range(key).is_some()
     }
 
     /// The end of the known range that holds this key, if one does.

@@ -268,9 +268,11 @@ impl Overlay {
         self.deletes_all_fields || self.value.fields() == 0
     }
 
-    /// Whether [`Overlay::row`] can tell this field's value, or that it has none.
-    pub fn knows_row(&self, key: &Key, field: &FieldKey) -> bool {
-        self.hides_key() || self.fields.contains_key(field) || key.fields.knows_row(field)
+    /// A field's value, or that it has none, if either is known.
+    #[inline]
+    pub fn known_row(&self, key: &Key, field: &FieldKey) -> Option<Option<Blob>> {
+        let beneath = || if self.hides_key() { Some(None) } else { key.fields.known_row(field) };
+        self.fields.get(field).cloned().or_else(beneath)
     }
 
     /// [`Overlay::rows_from`] misses no field from this one up to the returned key.

@@ -180,7 +180,9 @@ struct Json<'a>(&'a mut Vec<u8>, bool);
 impl Json<'_> {
     fn change(&mut self, key: &[u8], Change { target, edit }: &Change) {
         self.begin_entry(key);
-        if let Some((kind, field)) = target.field() {
+        let field = target.field();
+        let kind = field.as_ref().map(|(kind, _)| *kind).unwrap_or_default();
+        if let Some((_, field)) = field {
             if kind != CollectionKind::HASH {
                 self.raw(r#","type":"#).text(Some(kind.type_name().as_bytes()));
             }
@@ -195,10 +197,10 @@ impl Json<'_> {
                 self.raw(r#","before":"#);
                 match before {
                     OldValue::Absent => self.text(None),
-                    OldValue::Value(value) => self.text(Some(value)),
+                    OldValue::Value(value) => self.text(Some(&kind.show(value))),
                     OldValue::Omitted => self.raw(r#"{"omitted":true}"#),
                 };
-                self.raw(r#","after":"#).text(after.as_deref())
+                self.raw(r#","after":"#).text(after.as_ref().map(|it| kind.show(it)).as_deref())
             }
         };
         self.raw("}");

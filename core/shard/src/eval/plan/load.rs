@@ -20,6 +20,7 @@ use crate::{
     cost::MAX_OUTPUT_BYTES,
     eval::{
         edit::{self, MAX_SLICE_BYTES},
+        ordered::MAX_LACKED_ROWS,
         probe,
         sample::{Draws, MAX_DRAWN},
     },
@@ -75,6 +76,8 @@ pub struct Progress {
     /// See [`Plan::replaced_by`].
     replaced_by: SmallVec<[u32; 4]>,
     excess: Option<usize>,
+    /// The rows that the last trial of its steps lacked, and that are still to be asked for.
+    lacked: Vec<(KeyId, Part)>,
 }
 
 /// What a plan will cost, as far as its keys' heads tell.
@@ -319,6 +322,10 @@ impl Loader<'_> {
     }
 
     fn missing_contents(&mut self, limits: Limits, cache: &Cache) -> LoadBatch {
+        let lacked = self.next_lacked(cache);
+        if !lacked.is_empty() {
+            return lacked;
+        }
         if self.progress.steps > 0 {
             let wave = self.next_load_batch(limits, cache);
             if !wave.is_empty() || self.progress.excess.is_some() {
@@ -335,19 +342,27 @@ impl Loader<'_> {
         }
         let wave = self.next_load_batch(limits, cache);
         match wave.is_empty() && self.progress.excess.is_none() {
-            true => self.missing_rows(limits, cache),
+            true => {
+                self.progress.lacked = self.missing_rows(limits, cache);
+                self.next_lacked(cache)
+            }
             false => wave,
         }
     }
 
+    fn next_lacked(&mut self, cache: &Cache) -> LoadBatch {
+        let lacked = std::iter::from_fn(|| self.progress.lacked.pop());
+        lacked.filter(|(id, part)| !cache[*id].has(part)).take(LOAD_BATCH_ROWS.get()).collect()
+    }
+
     /// Tries the steps on each large collection that has ordered rows or is drawn from, to learn which rows they lack.
     /// All else that the plan needs must be in memory.
-    fn missing_rows(&self, limits: Limits, cache: &Cache) -> LoadBatch {
+    fn missing_rows(&self, limits: Limits, cache: &Cache) -> Vec<(KeyId, Part)> {
         let on_rows =
             self.needs_from(0).filter(|(.., need)| matches!(need, Need::Rows | Need::Draw(_)));
         let keys = on_rows.map(|(_, place, _)| self.plan.keys[place]);
         let partial: BTreeSet<_> = keys.filter(|&id| !cache[id].fields.is_complete()).collect();
-        let mut wave = LoadBatch::new();
+        let mut wave = Vec::new();
         if partial.is_empty() {
             return wave;
         }
@@ -367,7 +382,7 @@ impl Loader<'_> {
                     bytes += expected_bytes(&part, &cache[id]);
                     wave.push((id, part));
                 }
-                if wave.len() >= LOAD_BATCH_ROWS.get() || bytes >= LOAD_BATCH_BYTES {
+                if wave.len() >= MAX_LACKED_ROWS.get() || bytes >= LOAD_BATCH_BYTES {
                     return wave;
                 }
             }

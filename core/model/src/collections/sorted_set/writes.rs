@@ -1,0 +1,119 @@
+//! The steps that change a sorted set. Each changes the members' rows and the tree together.
+
+use std::ops::Range;
+
+use super::{End, MAX_REMOVED, Only, Score, node, tree::Tree};
+use crate::{Blob, Threshold, collections::try_each, coverage, step::Reason};
+
+/// A removal of more members than this, if they are most of the set, builds it again from the rest.
+const WORTH_REBUILDING: Threshold = Threshold::new(10_000, 5);
+
+impl Tree<'_> {
+    /// Gives each member the score that `decide` makes of its old one and its operand, or removes it.
+    /// Operands for one member are taken in order.
+    fn update<T>(
+        &mut self,
+        members: impl IntoIterator<Item = (T, Blob)>,
+        mut decide: impl FnMut(Option<Score>, &T) -> Result<Option<Score>, Reason>,
+    ) -> Result<(), Reason> {
+        let placed = |(operand, member)| (node::member_row(member), operand);
+        let mut members: Vec<_> = members.into_iter().map(placed).collect();
+        members.sort_by(|(a, _), (b, _)| a.cmp(b));
+        let mut edits = Vec::new();
+        try_each(members.chunk_by(|(a, _), (b, _)| a == b), |same| {
+            let row = &same[0].0;
+            let old = self.score(row)?;
+            let new = same.iter().try_fold(old, |score, (_, operand)| decide(score, operand))?;
+            if new != old {
+                self.rows.set(row.clone(), new.map(|score| Blob::new(&score.to_bytes())))?;
+                edits.extend(old.map(|score| (node::entry(score, &row.name), false)));
+                edits.extend(new.map(|score| (node::entry(score, &row.name), true)));
+            }
+            Ok(())
+        })?;
+        self.edit(edits)
+    }
+
+    pub fn add(
+        &mut self,
+        members: Vec<(Score, Blob)>,
+        only: Only,
+        counts_changes: bool,
+    ) -> Result<u64, Reason> {
+        let mut count = 0;
+        self.update(members, |old, &new| {
+            let new = if only.allows(old, new) { Some(new) } else { old };
+            count += u64::from(new != old && (counts_changes || old.is_none()));
+            Ok(new)
+        })?;
+        Ok(count)
+    }
+
+    pub fn increment(
+        &mut self,
+        member: Blob,
+        amount: Score,
+        only: Only,
+    ) -> Result<Option<Score>, Reason> {
+        let mut stored = None;
+        self.update([((), member)], |old, ()| {
+            if old.is_none() || only.existing != Some(false) {
+                let sum = Score::new(old.unwrap_or(Score::ZERO).number() + amount.number());
+                stored = Some(sum.ok_or(Reason::Overflow)?).filter(|&sum| only.allows(old, sum));
+            }
+            Ok(stored.or(old))
+        })?;
+        Ok(stored)
+    }
+
+    pub fn remove(&mut self, members: Vec<Blob>) -> Result<u64, Reason> {
+        let mut count = 0;
+        self.update(members.into_iter().map(|member| ((), member)), |old, ()| {
+            count += u64::from(old.is_some());
+            Ok(None)
+        })?;
+        Ok(count)
+    }
+
+    /// Removes the entries that have these ranks, and returns them, starting from one end.
+    pub fn take(&mut self, ranks: Range<u64>, from: End) -> Result<Vec<Blob>, Reason> {
+        if ranks.end - ranks.start > MAX_REMOVED {
+            return Err(Reason::TooLarge);
+        }
+        let entries = self.entries(ranks, from)?;
+        self.remove_entries(&entries)?;
+        Ok(entries)
+    }
+
+    fn remove_entries(&mut self, entries: &[Blob]) -> Result<(), Reason> {
+        self.edit(entries.iter().map(|entry| (entry.clone(), false)).collect())?;
+        entries.iter().try_for_each(|entry| {
+            let (score, member) = node::parse_entry(entry)?;
+            let row = node::member_row(member.into());
+            // Otherwise all who pop one cold set would wait for the disk together, once for each member.
+            self.rows.deduce(&row, Some(&score.to_bytes()));
+            self.rows.set(row, None).map(drop)
+        })
+    }
+
+    /// Its work is in proportion to the members that go or to those that stay, whichever are fewer.
+    pub fn remove_ranks(&mut self, ranks: Range<u64>) -> Result<u64, Reason> {
+        let (size, removed) = (self.size()?.max(ranks.end), ranks.end - ranks.start);
+        if removed.min(size - removed) > MAX_REMOVED {
+            return Err(Reason::TooLarge);
+        }
+        if removed > (size / 2).max(WORTH_REBUILDING.get() as u64) && self.rows.can_clear() {
+            coverage::reached("a sorted set is rebuilt from the members that stay");
+            let kept = self.select(&[0..ranks.start, ranks.end..size])?;
+            let kept = kept.iter().map(|it| node::parse_entry(it).map(|(a, b)| (a, b.into())));
+            let kept = kept.collect::<Result<_, _>>()?;
+            self.rows.clear();
+            *self.header = Default::default();
+            self.add(kept, Only::default(), false)?;
+        } else {
+            let entries = self.entries(ranks, End::Lowest)?;
+            self.remove_entries(&entries)?;
+        }
+        Ok(removed)
+    }
+}
