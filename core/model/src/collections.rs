@@ -60,7 +60,8 @@ enum Layout {
 impl Definition {
     /// The entry in the table for this kind.
     pub const fn of<K: OrderedKind>() -> Definition {
-        let layout = Layout::Ordered { run: ordered::run::<K>, member: ordered::member::<K>, show: K::show };
+        let layout =
+            Layout::Ordered { run: ordered::run::<K>, member: ordered::member::<K>, show: K::show };
         Definition { type_name: K::TYPE_NAME, has_values: true, layout }
     }
 }

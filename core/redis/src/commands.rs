@@ -17,6 +17,7 @@ pub mod server;
 mod sets;
 pub mod slowlog;
 pub mod snapshots;
+mod sorted_sets;
 mod strings;
 mod syntax;
 pub mod table;

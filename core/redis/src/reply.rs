@@ -7,6 +7,7 @@ mod lcs;
 mod listing;
 pub mod outcome;
 mod set_operations;
+mod sorted_sets;
 
 use serde::{Deserialize, Serialize};
 use tallyport_model::{
@@ -19,6 +20,7 @@ pub use self::{
     lcs::Lcs,
     listing::Listing,
     set_operations::{SetOp, pairs},
+    sorted_sets::{Aggregate, Combination, Shape, SortedSetReply, scored},
 };
 use crate::{
     error::{Error, NOT_FLOAT, NOT_INTEGER},
@@ -113,6 +115,7 @@ pub enum ReplyFormat {
         listing: Box<Listing>,
         seed: u64,
     },
+    SortedSet(Box<SortedSetReply>),
 }
 
 #[cfg(test)]
@@ -125,7 +128,7 @@ impl ReplyFormat {
             self,
             ReplyFormat::Combined(SetOp::Inter | SetOp::Diff, 2..)
                 | ReplyFormat::Shared { sets: 2.., .. }
-        )
+        ) || matches!(self, ReplyFormat::SortedSet(reply) if reply.can_probe())
     }
 
     /// How many bytes of its command's arguments it keeps.
@@ -155,6 +158,7 @@ impl ReplyFormat {
                 listing.names.len().saturating_add(listing.shards)
             }
             ReplyFormat::Lcs(_) | ReplyFormat::Slice { .. } | ReplyFormat::Page { .. } => 2,
+            ReplyFormat::SortedSet(reply) => reply.width(),
             _ => 1,
         }
     }
@@ -241,6 +245,7 @@ impl ReplyFormat {
                     replies,
                 );
             }
+            ReplyFormat::SortedSet(reply) => reply.reply(outputs, replies),
             ReplyFormat::Listing(listing) => listing.reply(outputs, replies),
             ReplyFormat::OneOf { listing, seed } => listing.reply_with_one(*seed, outputs, replies),
             ReplyFormat::Sum(_) => {
@@ -255,6 +260,7 @@ impl ReplyFormat {
     /// What Redis says when a command of this reply format fails for this reason.
     pub fn error(&self, reason: Reason) -> Error {
         match reason {
+            _ if matches!(self, ReplyFormat::SortedSet(_)) => SortedSetReply::error(reason),
             Reason::WrongType if matches!(self, ReplyFormat::Lcs(_)) => {
                 "ERR The specified keys must contain string values".into()
             }

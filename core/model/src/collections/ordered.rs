@@ -124,6 +124,17 @@ pub enum Access {
     Remove,
     /// It may change anything.
     Write,
+    /// It returns all of the collection, so the head tells what it will cost.
+    ReadAll,
+    /// It does nothing but let its transaction go ahead or fail it.
+    Guard,
+}
+
+impl Access {
+    /// Whether it may change the rows.
+    pub fn writes(self) -> bool {
+        matches!(self, Access::Remove | Access::Write)
+    }
 }
 
 /// An operation on a collection with ordered rows.
@@ -206,7 +217,7 @@ pub(super) fn run<K: OrderedKind>(step: &[u8], rows: &mut dyn Rows) -> Result<Ou
     let before: K::Header = decoded.unwrap_or_default();
     let mut header = before.clone();
     let output = K::run(step, &mut header, rows)?;
-    if access == Access::Read {
+    if !access.writes() {
         return Ok(output);
     }
     // The header goes with the other rows if the step clears them.

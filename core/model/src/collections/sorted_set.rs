@@ -11,11 +11,7 @@ use self::{
     reads::{listing, narrow},
     tree::Tree,
 };
-pub use self::{
-    score::{Score, spell},
-    step::*,
-    tree::Header,
-};
+pub use self::{score::Score, step::*, tree::Header};
 use super::{Access, CollectionKind, FieldKey, OrderedKind, Rows};
 use crate::{
     Blob,
@@ -27,7 +23,7 @@ pub const MAX_LISTED: u64 = 1 << 20;
 /// The most different members that one step draws at random.
 pub const MAX_SAMPLED: u64 = 100_000;
 /// The most members that one step pops. It may remove a larger span if it leaves no more than this.
-pub const MAX_REMOVED: u64 = 250_000;
+pub const MAX_REMOVED: u64 = 100_000;
 
 /// The kind of collection.
 pub struct SortedSet;
@@ -46,13 +42,16 @@ impl OrderedKind for SortedSet {
         match step {
             Add { .. } | Increment { .. } => Access::Write,
             Remove(_) | RemoveSpan(_) | Pop { .. } => Access::Remove,
+            Operand { among: None } => Access::ReadAll,
+            Guard(..) => Access::Guard,
             Score(_) | Rank(..) | Count(_) | List { .. } | Sample { .. } => Access::Read,
-            Page(_) | PageEnd(_) | Operand { .. } | Guard(..) => Access::Read,
+            Page(_) | PageEnd(_) | Operand { .. } | OperandSize => Access::Read,
         }
     }
 
     fn also_reads(step: &SortedSetStep) -> Option<CollectionKind> {
-        matches!(step, SortedSetStep::Operand { .. }).then_some(CollectionKind::SET)
+        matches!(step, SortedSetStep::Operand { .. } | SortedSetStep::OperandSize)
+            .then_some(CollectionKind::SET)
     }
 
     fn run(
@@ -95,6 +94,8 @@ impl OrderedKind for SortedSet {
             SortedSetStep::Page(cursor) => listing(tree.page(cursor)?.0.iter(), true)?,
             SortedSetStep::PageEnd(cursor) => number(tree.page(cursor)?.1.into()),
             SortedSetStep::Operand { among } => listing(tree.operand(among)?.iter(), true)?,
+            SortedSetStep::OperandSize if tree.is_plain_set() => number(tree.rows.count()),
+            SortedSetStep::OperandSize => number(tree.size()?),
             SortedSetStep::Guard(member, test) => {
                 let score = tree.score(&node::member_row(member))?;
                 test.holds(score).then_some(Output::Nil).ok_or(Reason::Guard)?

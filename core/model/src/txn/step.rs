@@ -52,7 +52,11 @@ impl Step {
 
     /// Whether this step does nothing but let its transaction go ahead or fail it.
     pub fn is_condition(&self) -> bool {
-        matches!(self.op, Op::Guard { .. } | Op::Watch { .. })
+        match &self.op {
+            Op::Guard { .. } | Op::Watch { .. } | Op::ReadOp(ReadOp::MemberGuard { .. }) => true,
+            Op::Collection(op) => op.access() == Access::Guard,
+            _ => false,
+        }
     }
 }
 
@@ -175,7 +179,7 @@ impl Op {
     pub fn writes(&self) -> bool {
         match self {
             Op::Set { .. } | Op::Delete { .. } | Op::Add { .. } | Op::WriteOp { .. } => true,
-            Op::Collection(op) => op.access() != Access::Read,
+            Op::Collection(op) => op.access().writes(),
             Op::Keyspace(op) => matches!(op, KeyspaceOp::Flush { .. }),
             _ => false,
         }

@@ -50,6 +50,8 @@ pub enum Keys {
     EveryOther,
     /// As many as the first argument says.
     Counted,
+    /// The first argument, and as many after the second as that says.
+    FirstAndCounted,
     /// Those that `TXN`'s clauses name.
     Clauses,
 }
@@ -59,7 +61,7 @@ impl Keys {
     pub fn among<'a>(self, arguments: Arguments<'a>) -> impl Iterator<Item = &'a [u8]> {
         let (first, count, step) = match self {
             Keys::None | Keys::Counted | Keys::Clauses => (0, 0, 1),
-            Keys::First => (0, 1, 1),
+            Keys::First | Keys::FirstAndCounted => (0, 1, 1),
             Keys::Second => (1, 1, 1),
             Keys::FirstTwo => (0, 2, 1),
             Keys::All => (0, usize::MAX, 1),
@@ -93,8 +95,13 @@ impl Command {
     /// A key, value or pattern is left alone, even if it looks like a keyword.
     pub fn normalize<'a>(&self, arguments: Arguments<'a>) -> impl Iterator<Item = &'a [u8]> {
         let usage = self.syntax;
+        // Such a command's keywords take no operand, and end where the repeated ones begin.
+        let ends_in_operands = usage.ends_with(")...");
         let mut operands_left = match self.keys {
             Keys::Counted => counted(arguments).map_or(0, |(keys, _)| 1 + keys.len()),
+            Keys::FirstAndCounted => {
+                counted(arguments.skip(1)).map_or(0, |(keys, _)| 2 + keys.len())
+            }
             _ => syntax::operands_before_keywords(usage),
         };
         arguments.iter().map(move |argument| {
@@ -103,9 +110,10 @@ impl Command {
                 return argument;
             }
             let Some((keyword, operands)) = syntax::keyword(usage, argument) else {
+                operands_left = if ends_in_operands { usize::MAX } else { 0 };
                 return argument;
             };
-            operands_left = operands;
+            operands_left = if ends_in_operands { 0 } else { operands };
             keyword.as_bytes()
         })
     }
@@ -149,10 +157,12 @@ impl CommandTable {
     }
 }
 
-/// A name of up to 15 letters, in lower case, as one number. The leading 1 marks where it starts.
+/// A name of up to 16 letters, in lower case, as one number.
 fn pack(name: &[u8]) -> Option<u128> {
     let mut letters = name.iter().map(|letter| u128::from(letter.to_ascii_lowercase()));
-    letters.try_fold(1u128, |packed, letter| (packed >> 120 == 0).then_some(packed << 8 | letter))
+    letters.try_fold(0u128, |packed, letter| {
+        (packed >> 120 == 0 && letter != 0).then_some(packed << 8 | letter)
+    })
 }
 
 /// A subcommand's name in lower case, and its arguments.

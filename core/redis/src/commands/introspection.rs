@@ -61,6 +61,9 @@ fn describe(command: &Command, keys: Keys, replies: &mut Replies) {
     replies.statuses(match command.run {
         _ if keys == Keys::Clauses => &["write", "movablekeys", "no_multi"],
         _ if command.keys == Keys::Clauses => &["write", "no_multi"],
+        Run::Write(_) if matches!(keys, Keys::Counted | Keys::FirstAndCounted) => {
+            &["write", "movablekeys"]
+        }
         _ if keys == Keys::Counted => &["readonly", "movablekeys"],
         Run::Read(_) => &["readonly"],
         Run::Write(_) => &["write"],
@@ -71,7 +74,7 @@ fn describe(command: &Command, keys: Keys, replies: &mut Replies) {
         Keys::None | Keys::Clauses | Keys::Counted => [0, 0, 0],
         Keys::Second => [2, 2, 1],
         Keys::FirstTwo => [1, 2, 1],
-        Keys::First => [1, 1, 1],
+        Keys::First | Keys::FirstAndCounted => [1, 1, 1],
         Keys::All => [1, -1, 1],
         Keys::EveryOther => [1, -1, 2],
     };
@@ -114,6 +117,9 @@ fn getkeys(
         Keys::Second => arguments.get(1).into_iter().collect(),
         Keys::FirstTwo => arguments.first(2).iter().collect(),
         Keys::Counted => counted(arguments)?.0.iter().collect(),
+        Keys::FirstAndCounted => {
+            arguments.first(1).iter().chain(counted(arguments.skip(1))?.0.iter()).collect()
+        }
         Keys::All => arguments.iter().collect(),
         Keys::EveryOther => arguments.iter().step_by(2).collect(),
         Keys::Clauses => {

@@ -72,15 +72,20 @@ impl Options<'_> {
     }
 }
 
-/// `HSCAN` and `SSCAN`.
-pub fn slice(kind: Kind, arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
+/// The cursor, the count and the pattern that follow a collection's key.
+pub fn slice_options(arguments: Arguments) -> Result<(u32, u32, Blob)> {
     let Options { cursor, pattern, count, kind: None } = Options::parse(arguments.skip(1))? else {
         return Err(SYNTAX.into());
     };
-    let (key, from) = (&arguments[0], cursor.unwrap_or(u32::MAX));
+    Ok((cursor.unwrap_or(u32::MAX), count, pattern.into()))
+}
+
+/// `HSCAN` and `SSCAN`.
+pub fn slice(kind: Kind, arguments: Arguments, plan: &mut Plan) -> Result<ReplyFormat> {
+    let (key, (from, count, pattern)) = (&arguments[0], slice_options(arguments)?);
     plan.ask(key, Op::ReadOp(ReadOp::SliceEnd { kind, from, count }))?;
     plan.ask(key, Op::ReadOp(ReadOp::Slice { kind, from, count }))?;
-    Ok(ReplyFormat::Page { kind, pattern: pattern.into() })
+    Ok(ReplyFormat::Page { kind, pattern })
 }
 
 /// The keys that may exist from `from` on, after the steps so far, and where to go on.

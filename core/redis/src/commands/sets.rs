@@ -98,7 +98,7 @@ fn test(member: Blob) -> Op {
     Op::ReadOp(ReadOp::IsMember(member))
 }
 
-fn member(bytes: &[u8]) -> Result<Blob> {
+pub fn member(bytes: &[u8]) -> Result<Blob> {
     if bytes.len() > MAX_KEY_BYTES { Err(Limit::Member.into()) } else { Ok(bytes.into()) }
 }
 

@@ -9,7 +9,7 @@ use super::{
     acl, async_requests, cluster,
     command::{Command, CommandTable, Family, Keys, Run::Alone},
     connection, expiry, hashes, history, introspection, keys, scans, server, sets, slowlog,
-    snapshots, strings, transactions,
+    snapshots, sorted_sets, strings, transactions,
 };
 
 pub static TABLE: LazyLock<CommandTable> = LazyLock::new(|| CommandTable::new(FAMILIES));
@@ -22,6 +22,7 @@ const FAMILIES: &[Family] = &[
     ("string", strings::COMMANDS),
     ("hash", hashes::COMMANDS),
     ("set", sets::COMMANDS),
+    ("sorted-set", sorted_sets::COMMANDS),
     ("generic", keys::COMMANDS),
     ("generic", expiry::COMMANDS),
     ("generic", scans::COMMANDS),

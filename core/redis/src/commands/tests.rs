@@ -53,6 +53,31 @@ const WITH_KEYWORDS: [&str; 24] = [
     "EXPIRE nx 5 NX",
 ];
 
+const ON_SORTED_SETS: [&str; 22] = [
+    "ZADD nx NX CH 1 ch 2 xx",
+    "ZADD xx INCR XX GT 1 lt",
+    "ZADD lt LT 1 incr",
+    "ZRANK withscore withscore WITHSCORE",
+    "ZREVRANK withscore withscore WITHSCORE",
+    "ZRANGE rev 2 1 BYSCORE REV LIMIT 0 1 WITHSCORES",
+    "ZRANGE bylex - + BYLEX",
+    "ZRANGESTORE rev limit 2 1 BYSCORE REV LIMIT 0 1",
+    "ZRANGESTORE rev bylex - + BYLEX",
+    "ZREVRANGE withscores 0 1 WITHSCORES",
+    "ZRANGEBYSCORE limit 0 1 WITHSCORES LIMIT 0 1",
+    "ZREVRANGEBYSCORE limit 1 0 LIMIT 0 1 WITHSCORES",
+    "ZRANGEBYLEX limit - + LIMIT 0 1",
+    "ZREVRANGEBYLEX limit + - LIMIT 0 1",
+    "ZMPOP 2 min count MIN COUNT 2",
+    "ZMPOP 1 max MAX",
+    "ZRANDMEMBER withscores 2 WITHSCORES",
+    "ZSCAN match 0 MATCH count COUNT 5",
+    "ZUNION 1 withscores WITHSCORES",
+    "ZINTER 1 withscores WITHSCORES",
+    "ZDIFF 1 withscores WITHSCORES",
+    "ZINTERCARD 1 limit LIMIT 3",
+];
+
 fn examples_with_keywords() -> Vec<String> {
     let mut examples = Vec::from(WITH_KEYWORDS.map(String::from));
     for name in ["EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT"] {
@@ -60,6 +85,11 @@ fn examples_with_keywords() -> Vec<String> {
     }
     for name in ["FLUSHALL", "FLUSHDB"] {
         examples.extend(["ASYNC", "SYNC"].map(|mode| format!("{name} {mode}")));
+    }
+    examples.extend(ON_SORTED_SETS.map(String::from));
+    for name in ["ZUNION", "ZINTER", "ZUNIONSTORE weights", "ZINTERSTORE sum"] {
+        let with = |how| format!("{name} 2 min aggregate WEIGHTS 1 2 AGGREGATE {how}");
+        examples.extend(["SUM", "MIN", "MAX"].map(with));
     }
     examples
 }

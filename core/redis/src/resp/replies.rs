@@ -161,6 +161,15 @@ impl Replies {
         }
     }
 
+    /// A floating-point number that has been spelled out.
+    pub fn double(&mut self, text: &[u8]) {
+        // A restored receipt may hold any bytes, and a line break would pass for another reply.
+        match self.protocol {
+            Protocol::Resp3 if text.iter().all(u8::is_ascii_graphic) => self.line(b',', text),
+            _ => self.bulk(text),
+        }
+    }
+
     /// Text for people, which `redis-cli` shows unquoted.
     pub fn verbatim(&mut self, text: &str) {
         match self.protocol {

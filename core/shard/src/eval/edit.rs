@@ -81,6 +81,9 @@ impl Overlay {
                 Output::String(step::substring(self.text(key)?, first, last).into())
             }
             ReadOp::IsMember(ref member) => flag(self.has_member(key, member)?),
+            ReadOp::MemberGuard { ref member, exists } => (self.has_member(key, member)? == exists)
+                .then_some(Output::Nil)
+                .ok_or(Reason::Guard)?,
             ReadOp::Cardinality => {
                 self.expect(Kind::Set)?;
                 Output::Integer(self.count()? as i64)

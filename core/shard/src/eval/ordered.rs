@@ -91,7 +91,8 @@ pub fn run(
     }
     if result.is_err() {
         if let Some(uncleared) = uncleared {
- *overlay = *uncleared; }
+            *overlay = *uncleared;
+        }
         replaced.into_iter().rev().for_each(|(row, was)| overlay.set_row(key, row, was));
     }
     // A step may delete the last row before it adds another, and the key then keeps its expiry.
@@ -159,7 +160,7 @@ impl Rows for OverlaidRows<'_> {
     }
 
     fn set(&mut self, row: FieldKey, value: Option<Blob>) -> Result<Option<Blob>, Reason> {
-        if self.access == Access::Read {
+        if !self.access.writes() {
             return Err(Reason::Error);
         }
         if value.as_ref().is_some_and(|value| value.len() > MAX_VALUE_BYTES) {
@@ -187,7 +188,7 @@ impl Rows for OverlaidRows<'_> {
     }
 
     fn deduce(&mut self, row: &FieldKey, value: Option<&[u8]>) {
-        if self.access != Access::Read && self.overlay.known_row(self.key, row).is_none() {
+        if self.access.writes() && self.overlay.known_row(self.key, row).is_none() {
             coverage::reached("a step deduces a row that is not in memory");
             self.overlay.fields.insert(row.clone(), value.map(Blob::new));
             self.work.deduced.extend(value.map(|value| (row.clone(), value.into())));
@@ -195,7 +196,7 @@ impl Rows for OverlaidRows<'_> {
     }
 
     fn can_clear(&self) -> bool {
-        self.access != Access::Read && self.overlay.huge
+        self.access.writes() && self.overlay.huge
     }
 
     fn clear(&mut self) {

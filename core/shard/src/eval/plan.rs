@@ -353,7 +353,7 @@ impl Plan {
             overlays,
             outputs: RequestOutputs::default(),
             edited_bytes: spent.built as u32,
- deduced,
+            deduced,
         };
         Ok((evaluation, outputs))
     }

@@ -202,16 +202,17 @@ fn key_changes(
     allowance: &mut usize,
 ) -> KeyChanges {
     let mut changes = Vec::new();
-    let mut push = |target: Target, before: Option<&[u8]>, after: Option<&Blob>, is_counter: bool| {
- // Nobody is shown a private row, and a restore needs only its new value.
- let allowance = if target.is_private() { &mut 0 } else { &mut *allowance };
-        let amount = is_counter.then(|| difference(before, after)).flatten();
-        let edit = amount.map(Edit::Add).unwrap_or_else(|| Edit::Replace {
-            before: old_value(before, allowance),
-            after: after.cloned(),
-        });
-        changes.push(Change { target, edit });
-    };
+    let mut push =
+        |target: Target, before: Option<&[u8]>, after: Option<&Blob>, is_counter: bool| {
+            // Nobody is shown a private row, and a restore needs only its new value.
+            let allowance = if target.is_private() { &mut 0 } else { &mut *allowance };
+            let amount = is_counter.then(|| difference(before, after)).flatten();
+            let edit = amount.map(Edit::Add).unwrap_or_else(|| Edit::Replace {
+                before: old_value(before, allowance),
+                after: after.cloned(),
+            });
+            changes.push(Change { target, edit });
+        };
 
     // A string that is only given a new expiry time has not been written.
     let (old_text, new_text) = (key.get(None), new.value.text());

@@ -77,6 +77,11 @@ impl Fields {
         }
     }
 
+    /// Whether only some of them are in memory.
+    pub fn is_partial(&self) -> bool {
+        matches!(self, Fields::Tree(tree) if !tree.complete)
+    }
+
     /// Whether the field's value, or its absence, is in memory.
     #[inline]
     pub fn knows(&self, name: &Blob) -> bool {

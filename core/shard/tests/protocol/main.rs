@@ -36,5 +36,6 @@ mod restores;
 mod script;
 mod shard;
 mod slow_log;
+mod sorted_sets;
 mod transferee;
 mod whole_keyspace;

@@ -34,7 +34,7 @@ fn put(member: u32, score: u32) -> LadderStep {
     Put(i64::from(member).into(), Some(score))
 }
 
-fn steps(name: &str, ops: impl IntoIterator<Item = Op>) -> Vec<Step> {
+pub fn steps(name: &str, ops: impl IntoIterator<Item = Op>) -> Vec<Step> {
     let key = script::key(name);
     ops.into_iter().map(|op| Step { key: key.clone(), op, position: 1, answered: true }).collect()
 }
@@ -45,20 +45,20 @@ fn on_ladder(ladder_steps: impl IntoIterator<Item = LadderStep>) -> Vec<Step> {
 }
 
 /// With a step on shard `a`, which becomes the anchor, so that the others are an intent's.
-fn with_anchor(mut steps: Vec<Step>) -> Vec<Step> {
+pub fn with_anchor(mut steps: Vec<Step>) -> Vec<Step> {
     let op = Op::Set { field: None, value: Blob::new(&[7; 4000]) };
     steps.push(Step { key: script::key("a"), op, position: 2, answered: false });
     steps
 }
 
-fn send(harness: &mut Harness, steps: Vec<Step>) -> Ticket {
+pub fn send(harness: &mut Harness, steps: Vec<Step>) -> Ticket {
     harness.submit(match steps.iter().any(|step| step.op.writes()) {
         true => Request::Write { steps, idempotency_key: None },
         false => Request::Read(steps),
     })
 }
 
-fn outputs(harness: &mut Harness, ticket: Ticket) -> Vec<Output> {
+pub fn outputs(harness: &mut Harness, ticket: Ticket) -> Vec<Output> {
     match harness.wait_for_answer(ticket) {
         Answer::Snapshot { outputs, .. } | Answer::Final(Outcome::Committed { outputs, .. }) => {
             outputs
@@ -68,7 +68,7 @@ fn outputs(harness: &mut Harness, ticket: Ticket) -> Vec<Output> {
     }
 }
 
-fn run(harness: &mut Harness, steps: Vec<Step>) -> Vec<Output> {
+pub fn run(harness: &mut Harness, steps: Vec<Step>) -> Vec<Output> {
     let ticket = send(harness, steps);
     outputs(harness, ticket)
 }
@@ -155,7 +155,7 @@ fn a_read_and_a_write_wait_for_an_intent_that_a_new_leader_replays_from_cold_row
 }
 
 /// Pins a snapshot, and runs the steps after its timestamp and before its view is made.
-fn pin_across(harness: &mut Harness, later: Vec<Step>) {
+pub fn pin_across(harness: &mut Harness, later: Vec<Step>) {
     harness.shard('b').stalls.engine = true;
     let pin = harness.send("PIN");
     harness.pass(30);
@@ -164,7 +164,7 @@ fn pin_across(harness: &mut Harness, later: Vec<Step>) {
     assert_eq!(harness.wait(pin), "pinned");
 }
 
-fn read_pinned(harness: &mut Harness, steps: Vec<Step>) -> Vec<Output> {
+pub fn read_pinned(harness: &mut Harness, steps: Vec<Step>) -> Vec<Output> {
     let ticket = harness.submit(Request::ReadPinned(harness.last_pin().unwrap(), steps));
     outputs(harness, ticket)
 }
@@ -254,7 +254,7 @@ fn history_has_every_row_and_shows_only_the_members() {
     harness.pass(6000);
 }
 
-fn restore(entries: Vec<Entry>) -> Harness {
+pub fn restore(entries: Vec<Entry>) -> Harness {
     let mut harness = harness();
     assert_eq!(harness.run("DEL b"), "ok");
     let keys = entries.iter().filter(|entry| entry.is_key()).count() as u64;

@@ -170,14 +170,16 @@ impl Tree<'_> {
         }
     }
 
+    pub fn is_plain_set(&self) -> bool {
+        self.rows.kind() == Some(CollectionKind::SET)
+    }
+
     pub fn operand(&mut self, among: Option<Vec<Blob>>) -> Result<Vec<Blob>, Reason> {
-        let is_set = self.rows.kind() == Some(CollectionKind::SET);
-        let one = Score::new(1.0).expect("it is a number");
-        let mut entries = Vec::new();
+        let (is_set, mut entries) = (self.is_plain_set(), Vec::new());
         match among {
             Some(members) => try_each(members, |member| {
                 let score = match is_set {
-                    true => self.rows.get(&FieldKey::of(member.clone()))?.map(|_| one),
+                    true => self.rows.get(&FieldKey::of(member.clone()))?.map(|_| Score::ONE),
                     false => self.score(&node::member_row(member.clone()))?,
                 };
                 entries.extend(score.map(|score| node::entry(score, &member)));
@@ -186,7 +188,7 @@ impl Tree<'_> {
             None if is_set => {
                 let (start, end) = (FieldKey::at(0), FieldKey::at(FieldKey::END));
                 let rows = self.rows.range(&start..&end, self.rows.count() as usize)?;
-                entries.extend(rows.iter().map(|(row, _)| node::entry(one, &row.name)));
+                entries.extend(rows.iter().map(|(row, _)| node::entry(Score::ONE, &row.name)));
             }
             None => entries = self.size().and_then(|size| self.entries(0..size, End::Lowest))?,
         }

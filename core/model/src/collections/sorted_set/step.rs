@@ -74,6 +74,8 @@ pub enum SortedSetStep {
         /// If this is given, it returns only those of these that it has.
         among: Option<Vec<Blob>>,
     },
+    /// How many members that set or sorted set has.
+    OperandSize,
     /// Fails as a guard unless the test holds for this member.
     Guard(Blob, ScoreTest),
 }

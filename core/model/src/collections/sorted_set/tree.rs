@@ -200,7 +200,8 @@ impl Tree<'_> {
             };
             counts[*index] = *count;
         }
-        self.rows.set(NodeRow::Counts.of(number), Some(node::pack_counts(counts.iter().copied())))?;
+        self.rows
+            .set(NodeRow::Counts.of(number), Some(node::pack_counts(counts.iter().copied())))?;
         Ok(Edited::Resized(node::total(counts.into_iter())))
     }
 
@@ -248,7 +249,8 @@ impl Tree<'_> {
     ) -> Result<impl Iterator<Item = Child<Blob>> + use<>, Reason> {
         coverage::reached("two nodes of a sorted set are joined");
         let nodes = if height == 0 {
-            let [first, second] = [elder.number, younger.number].map(|it| self.row(NodeRow::Leaf, it));
+            let [first, second] =
+                [elder.number, younger.number].map(|it| self.row(NodeRow::Leaf, it));
             let (first, second) = (first?, second?);
             let entries: Vec<_> = node::entries(&first).chain(node::entries(&second)).collect();
             self.store_leaves(elder.number, &entries)?

@@ -89,6 +89,13 @@ pub enum ReadOp {
         /// The offset of the last byte.
         last: i64,
     },
+    /// Fails as a guard unless the set has this member, or unless it lacks it.
+    MemberGuard {
+        /// The member.
+        member: Blob,
+        /// Whether it must be there.
+        exists: bool,
+    },
 }
 
 /// A write. Only `Store` and the two sums can act on a field.

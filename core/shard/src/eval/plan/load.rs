@@ -191,7 +191,7 @@ impl Plan {
                         bytes += need::memory_for_all(&key.value);
                         key.has(&Part::LongString) && key.fields.is_complete()
                     }
-                    Need::Rows => key.fields.is_complete(),
+                    Need::Rows { .. } => key.fields.is_complete(),
                     _ => false,
                 }
             })
@@ -358,8 +358,9 @@ impl Loader<'_> {
     /// Tries the steps on each large collection that has ordered rows or is drawn from, to learn which rows they lack.
     /// All else that the plan needs must be in memory.
     fn missing_rows(&self, limits: Limits, cache: &Cache) -> Vec<(KeyId, Part)> {
-        let on_rows =
-            self.needs_from(0).filter(|(.., need)| matches!(need, Need::Rows | Need::Draw(_)));
+        let on_rows = self
+            .needs_from(0)
+            .filter(|(.., need)| matches!(need, Need::Rows { .. } | Need::Draw(_)));
         let keys = on_rows.map(|(_, place, _)| self.plan.keys[place]);
         let partial: BTreeSet<_> = keys.filter(|&id| !cache[id].fields.is_complete()).collect();
         let mut wave = Vec::new();
@@ -451,7 +452,7 @@ impl Loader<'_> {
                 demand.reply += need.reply_bytes(value);
             }
             match need {
-                Need::Field(_) | Need::Rows if cache.is_huge(id) => {
+                Need::Field(_) | Need::Rows { .. } if cache.is_huge(id) => {
                     demand.guessed_memory += need::memory_for_fields(value, 1);
                 }
                 Need::Draw(count) if cache.is_huge(id) => {
@@ -516,7 +517,7 @@ fn memory_for(need: Need, id: KeyId, in_bulk: bool, cache: &Cache) -> usize {
     let is_whole = match need {
         Need::Nothing | Need::Draw(_) | Need::StringToEdit(_) => false,
         Need::String | Need::StringInside => value.fields() == 0,
-        Need::AllFields | Need::Rows => value.fields() > 0,
+        Need::AllFields | Need::Rows { .. } => value.fields() > 0,
         Need::Contents => edit::can_copy(value),
         Need::Deletion => part_to_delete(id, in_bulk, cache) != Part::Head,
         // Any one field of a hash that is not large may be nearly all of it.
@@ -540,13 +541,14 @@ fn missing_part(need: Need, id: KeyId, in_bulk: bool, cache: &Cache) -> Option<P
         Need::String | Need::StringInside | Need::StringToEdit(_) => Part::LongString,
         Need::Field(name) if key.fields.knows(name) => return None,
         Need::Field(name) => return Some(Part::Field(FieldKey::of(name.clone()))),
-        Need::Rows if cache.is_huge(id) => return None,
+        // One that has shrunk from a large size lies among deleted rows, which a whole load would pass.
+        Need::Rows { .. } if cache.is_huge(id) || key.fields.is_partial() => return None,
         Need::Contents if key.value.fields() == 0 => Part::LongString,
         Need::Contents if !edit::can_copy(&key.value) => return None,
         Need::Slice { from, count, .. } if cache.is_huge(id) => {
             return missing_from_slice(key, from.into(), count);
         }
-        Need::AllFields | Need::Contents | Need::Slice { .. } | Need::Rows => {
+        Need::AllFields | Need::Contents | Need::Slice { .. } | Need::Rows { .. } => {
             rest_of_hash(id, cache)
         }
         Need::Deletion => part_to_delete(id, in_bulk, cache),

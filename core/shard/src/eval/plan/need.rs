@@ -2,6 +2,7 @@
 
 use tallyport_model::{
     Blob,
+    collections::Access,
     step::{Lifetime, MAX_VALUE_BYTES, Op, ReadOp, Test, WriteOp},
 };
 
@@ -38,7 +39,9 @@ pub enum Need<'a> {
     /// What deleting or replacing the key needs.
     Deletion,
     /// Whichever [ordered rows](crate::eval::ordered) the step turns out to read.
-    Rows,
+    Rows {
+        returns_all: bool,
+    },
 }
 
 impl Need<'_> {
@@ -59,7 +62,7 @@ impl Need<'_> {
             Op::Fields => Need::AllFields,
             Op::ReadOp(look) => Need::of_look(look),
             Op::WriteOp { edit, .. } => Need::of_edit(edit),
-            Op::Collection(_) => Need::Rows,
+            Op::Collection(op) => Need::Rows { returns_all: op.access() == Access::ReadAll },
         }
     }
 
@@ -71,7 +74,9 @@ impl Need<'_> {
             | ReadOp::Weight
             | ReadOp::Length => Need::Nothing,
             ReadOp::Substring { .. } => Need::StringInside,
-            ReadOp::IsMember(ref member) => Need::Field(member),
+            ReadOp::IsMember(ref member) | ReadOp::MemberGuard { ref member, .. } => {
+                Need::Field(member)
+            }
             ReadOp::Members => Need::AllFields,
             ReadOp::Contents => Need::Contents,
             ReadOp::Sample { count, .. } => Need::Draw(count),
@@ -119,6 +124,8 @@ impl Need<'_> {
                 value.bytes()
             }
             (Need::AllFields, Value::Hash { .. }) => value.bytes() + 2 * value.fields(),
+            // An index may repeat each member.
+            (Need::Rows { returns_all: true }, _) => packed(usize::MAX) / 2,
             (Need::Contents, _) if edit::can_copy(value) => packed(usize::MAX),
             (Need::Draw(count @ 0..), _) => packed(count as usize),
             (Need::Draw(_), _) => packed(1) * self.returned_fields(value),
