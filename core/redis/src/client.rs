@@ -104,6 +104,7 @@ impl From<Ending> for Awaited {
         match ending {
             Ending::Single(reply_format) => Awaited::Single(reply_format),
             Ending::Exec(reply_formats) => Awaited::Exec(reply_formats),
+            Ending::Txn => Awaited::Outcome,
         }
     }
 }

@@ -29,6 +29,8 @@ pub const MAX_LISTED_KEYS: u32 = 50_000;
 pub const MAX_SCAN_COUNT: u32 = 10_000;
 /// A longer transaction ID is refused.
 pub const MAX_ID_BYTES: usize = 128;
+/// So is a longer note, since it is kept with the ID's outcome.
+pub const MAX_NOTE_BYTES: usize = 1024;
 /// A longer inline command ends the connection, as in Redis.
 pub const MAX_INLINE_BYTES: usize = 64 << 10;
 

@@ -12,6 +12,7 @@
 //! | a participant | only the intent's resolution | repaired from the record in the anchor's log |
 
 mod later_writes;
+mod member_clauses;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -30,7 +31,10 @@ use tallyport_model::{
     step::{Op, Step},
 };
 
-use self::later_writes::{LaterWrites, Lifetime};
+use self::{
+    later_writes::{LaterWrites, Lifetime},
+    member_clauses::member_clause,
+};
 use crate::{
     Leader,
     ids::BatchId,
@@ -782,6 +786,9 @@ fn as_clause(step: &Step) -> String {
         Op::Set { value, .. } => ("SET", format!(" {}", show(value))),
         Op::Add { amount, .. } => ("ADD", format!(" {amount}")),
         Op::Delete { .. } => ("DEL", String::new()),
+        op if let Some((verb, operands)) = member_clause(op) => {
+            (verb, operands.iter().map(|word| format!(" {}", show(word))).collect())
+        }
         _ => return format!("WRITE {}", show(&step.key)),
     };
     match step.op.field() {

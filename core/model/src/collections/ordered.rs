@@ -57,6 +57,17 @@ pub trait OrderedKind {
         value.clone()
     }
 
+    /// The step that [`OrderedKind::op`] made into this operation, if it did.
+    fn step(op: &Op) -> Option<Self::Step> {
+        let Op::Collection(op) = op else { return None };
+        match &**op {
+            CollectionOp::Step { kind, step, .. } if *kind == Self::KIND => {
+                codec::decode(step).ok()
+            }
+            _ => None,
+        }
+    }
+
     /// The step as an operation on a key.
     fn op(step: &Self::Step) -> Op {
         let (access, step) = (Self::access(step), Blob::new(&codec::encode(step)));

@@ -42,6 +42,8 @@ pub struct Block {
     /// How many arguments those have between them. The place of each is kept.
     deferred_words: usize,
     id: Option<Blob>,
+    /// If it stands for a `TXN` that must ask something first, that transaction's ID.
+    pub txn: Option<Box<IdempotencyKey>>,
     /// Of the commands alone: a client that reconnects to resend a block has lost its watches.
     fingerprint: Fingerprint,
     size: Size,
@@ -147,6 +149,9 @@ impl Block {
     }
 
     pub fn idempotency_key(&self, reply_formats: &[ReplyFormat]) -> Option<IdempotencyKey> {
+        if let Some(txn) = &self.txn {
+            return Some((**txn).clone());
+        }
         let (id, fingerprint) = (self.id.clone()?, self.fingerprint.0);
         Some(IdempotencyKey { id, fingerprint, memo: Blob::new(&codec::encode(reply_formats)) })
     }

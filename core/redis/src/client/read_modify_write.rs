@@ -28,6 +28,7 @@ pub enum Ending {
     /// One command, outside any block.
     Single(ReplyFormat),
     Exec(Vec<ReplyFormat>),
+    Txn,
 }
 
 /// What the connection must do next for a read-modify-write.
@@ -193,7 +194,9 @@ impl ReadModifyWrite {
     }
 
     fn ending(&self, mut reply_formats: Vec<ReplyFormat>) -> Ending {
-        if self.block.open {
+        if self.block.txn.is_some() {
+            Ending::Txn
+        } else if self.block.open {
             Ending::Exec(reply_formats)
         } else {
             Ending::Single(reply_formats.remove(0))
@@ -217,7 +220,7 @@ impl ReadModifyWrite {
         let fault = StepError { reason: Reason::Error, position: self.plan.position };
         match self.block.idempotency_key(&[]) {
             Some(idempotency_key) => {
-                let ending = Ending::Exec(Vec::new());
+                let ending = self.ending(Vec::new());
                 self.ask(Request::Abort { idempotency_key, fault }, Some(ending))
             }
             None if self.block.open => Err(error.aborting(Some(number as u32))),

@@ -114,7 +114,7 @@ fn compile(
         _ => return Err(UNFIT.into()),
     };
     let Call::Request(request) = client.authorize(call)? else {
-        unreachable!("all three are requests")
+        return Err(UNFIT.into());
     };
     Ok((request, awaited))
 }

@@ -63,8 +63,8 @@ pub struct Unit {
 
 pub const EX: Unit = Unit { millis: 1000, from_now: true };
 pub const PX: Unit = Unit { millis: 1, from_now: true };
-const EXAT: Unit = Unit { millis: 1000, from_now: false };
-const PXAT: Unit = Unit { millis: 1, from_now: false };
+pub const EXAT: Unit = Unit { millis: 1000, from_now: false };
+pub const PXAT: Unit = Unit { millis: 1, from_now: false };
 
 impl Unit {
     pub fn named(option: &[u8]) -> Option<Unit> {
@@ -80,7 +80,7 @@ impl Unit {
         }
     }
 
-    fn lifetime(self, command: &str, amount: i64, plan: &Plan) -> Result<Lifetime> {
+    pub fn lifetime(self, command: &str, amount: i64, plan: &Plan) -> Result<Lifetime> {
         let millis = amount.checked_mul(self.millis).ok_or_else(|| invalid(command))?;
         // The time is not known as a block is queued, and a later refusal would use up its ID.
         if self.from_now && millis.checked_add(LATEST_ORIGIN).is_none() {

@@ -9,6 +9,7 @@ use super::{
 use crate::{
     client::Client,
     error::{Error, Result},
+    plan::Plan,
     resp::{Arguments, Replies},
 };
 
@@ -110,7 +111,7 @@ fn getkeys(
         .resolve(words)
         .map_err(|_| "ERR Invalid number of arguments specified for command")?;
     let arguments = words.skip(1);
-    let steps;
+    let mut plan = Plan::default();
     let keys: Vec<&[u8]> = match keys_of(command) {
         Keys::None => return Err("ERR The command has no key arguments".into()),
         Keys::First => vec![&arguments[0]],
@@ -123,8 +124,8 @@ fn getkeys(
         Keys::All => arguments.iter().collect(),
         Keys::EveryOther => arguments.iter().step_by(2).collect(),
         Keys::Clauses => {
-            (steps, _) = txn_clauses::compile(arguments)?;
-            steps.iter().map(|step| &*step.key).collect()
+            txn_clauses::compile(arguments, &mut plan)?;
+            plan.steps.iter().map(|step| &*step.key).collect()
         }
     };
     replies.array(keys.len());

@@ -90,7 +90,7 @@ pub fn insert(member: Blob) -> Op {
     Op::WriteOp { field: None, edit: Box::new(WriteOp::Insert(member)) }
 }
 
-fn remove(member: Blob) -> Op {
+pub fn remove(member: Blob) -> Op {
     Op::WriteOp { field: None, edit: Box::new(WriteOp::Remove(member)) }
 }
 

@@ -9,12 +9,13 @@ use super::{
         Command, Keys,
         Run::{Alone, Control},
     },
-    keys, txn_clauses,
+    keys,
+    txn_clauses::{self, Compiled},
 };
 use crate::{
     client::{Awaited, Client, multi::Block},
     error::{Limit, Result},
-    plan::{Plan, transaction_id},
+    plan::{Compile, Plan, transaction_id},
     reply::ReplyFormat,
     resp::Arguments,
 };
@@ -47,7 +48,16 @@ const UNWATCH: Command =
     Command::new("unwatch", 1, Keys::None, Control(unwatch)).doc("", "Drops all watches.");
 
 fn run_txn(client: &mut Client, arguments: Arguments) -> Result {
-    let (steps, idempotency_key) = txn_clauses::compile(arguments)?;
+    let mut plan = Plan::default();
+    let Compiled { idempotency_key, needs_time } = txn_clauses::compile(arguments, &mut plan)?;
+    if needs_time {
+        let compile: Compile =
+            |words, plan| txn_clauses::compile(words, plan).map(|_| ReplyFormat::Ok);
+        let mut block = Block::of_one(compile, arguments);
+        block.txn = Some(Box::new(idempotency_key));
+        return client.start_read_modify_write(block);
+    }
+    let steps = plan.steps;
     client
         .request(Request::Write { steps, idempotency_key: Some(idempotency_key) }, Awaited::Outcome)
 }

@@ -1,17 +1,26 @@
-//! `TXN`'s clauses. Each becomes one step, in one pass that also takes the fingerprint.
+//! `TXN`'s clauses. Each but a note becomes one step, in one pass that also takes the fingerprint.
 //!
 //! A clause's keyword fixes how many words follow it, so no value is ever mistaken for a keyword.
 
 use tallyport_model::{
     Blob,
+    collections::{
+        OrderedKind, SortedSet,
+        sorted_set::{Only, Score, ScoreTest, SortedSetStep},
+    },
     request::IdempotencyKey,
-    step::{Op, Step, Test},
+    step::{Conditions, Lifetime, Op, ReadOp, Test},
 };
 
+use super::{
+    expiry::{self, Unit},
+    sets,
+};
 use crate::{
     error::{Error, Limit, Result, quote},
-    limits::MAX_CLAUSES,
+    limits::{MAX_CLAUSES, MAX_NOTE_BYTES},
     plan::{Fingerprint, Plan, transaction_id},
+    reply::outcome,
     resp::{Arguments, is},
 };
 
@@ -19,10 +28,15 @@ pub const SYNTAX: &str = "id (\
     IF key (EXISTS | ABSENT | (EQ | NE | LT | LE | GT | GE) value) | \
     HIF key field (EXISTS | ABSENT | (EQ | NE | LT | LE | GT | GE) value) | \
     SET key value | DEL key | ADD key n | GET key | \
-    HSET key field value | HDEL key field | HADD key field n | HGET key field)...";
+    HSET key field value | HDEL key field | HADD key field n | HGET key field | \
+    SIF key member (EXISTS | ABSENT) | SADD key member | SREM key member | \
+    ZIF key member (EXISTS | ABSENT | (EQ | NE | LT | LE | GT | GE) score) | \
+    ZADD key score member | ZINCRBY key increment member | ZREM key member | ZSCORE key member | \
+    (EXPIRE | EXPIREAT) key seconds | (PEXPIRE | PEXPIREAT) key milliseconds | PERSIST key | \
+    NOTE text)...";
 
-/// What a clause does, and whether to a field.
-const CLAUSES: [(&str, (Verb, bool)); 10] = [
+/// What a clause does, and whether it names a field or a member.
+const CLAUSES: [(&str, (Verb, bool)); 24] = [
     ("IF", (Verb::If, false)),
     ("ADD", (Verb::Add, false)),
     ("SET", (Verb::Set, false)),
@@ -33,6 +47,20 @@ const CLAUSES: [(&str, (Verb, bool)); 10] = [
     ("HSET", (Verb::Set, true)),
     ("HGET", (Verb::Get, true)),
     ("HDEL", (Verb::Delete, true)),
+    ("SIF", (Verb::IfMember, true)),
+    ("SADD", (Verb::OnSet(sets::insert), true)),
+    ("SREM", (Verb::OnSet(sets::remove), true)),
+    ("ZIF", (Verb::IfScore, true)),
+    ("ZADD", (Verb::SetScore, true)),
+    ("ZINCRBY", (Verb::AddScore, true)),
+    ("ZREM", (Verb::RemoveScore, true)),
+    ("ZSCORE", (Verb::GetScore, true)),
+    ("EXPIRE", (Verb::Expire(expiry::EX), false)),
+    ("PEXPIRE", (Verb::Expire(expiry::PX), false)),
+    ("EXPIREAT", (Verb::Expire(expiry::EXAT), false)),
+    ("PEXPIREAT", (Verb::Expire(expiry::PXAT), false)),
+    ("PERSIST", (Verb::Persist, false)),
+    ("NOTE", (Verb::Note, false)),
 ];
 
 const TESTS: [(&str, ReadTest); 8] = [
@@ -46,7 +74,18 @@ const TESTS: [(&str, ReadTest); 8] = [
     ("NE", |words| words.blob().map(Test::NotEqual)),
 ];
 
-type ReadTest = fn(&mut Words) -> Result<Test>;
+const SCORE_TESTS: [(&str, ReadTest<ScoreTest>); 8] = [
+    ("EXISTS", |_| Ok(ScoreTest::Exists)),
+    ("ABSENT", |_| Ok(ScoreTest::Absent)),
+    ("GE", |words| words.score().map(ScoreTest::AtLeast)),
+    ("GT", |words| words.score().map(ScoreTest::Greater)),
+    ("LE", |words| words.score().map(ScoreTest::AtMost)),
+    ("LT", |words| words.score().map(ScoreTest::Less)),
+    ("EQ", |words| words.score().map(ScoreTest::Equal)),
+    ("NE", |words| words.score().map(ScoreTest::NotEqual)),
+];
+
+type ReadTest<T = Test> = fn(&mut Words) -> Result<T>;
 
 #[derive(Clone, Copy)]
 enum Verb {
@@ -55,23 +94,46 @@ enum Verb {
     Set,
     Get,
     Delete,
+    IfMember,
+    OnSet(fn(Blob) -> Op),
+    IfScore,
+    SetScore,
+    AddScore,
+    RemoveScore,
+    GetScore,
+    Expire(Unit),
+    Persist,
+    Note,
 }
 
-pub fn compile(arguments: Arguments) -> Result<(Vec<Step>, IdempotencyKey)> {
+/// What a `TXN` comes to, besides its steps.
+pub struct Compiled {
+    pub idempotency_key: IdempotencyKey,
+    /// Whether its expiries are placeholders, so that it must be compiled again once the time is known.
+    pub needs_time: bool,
+}
+
+pub fn compile(arguments: Arguments, plan: &mut Plan) -> Result<Compiled> {
     let id = transaction_id(&arguments[0])?;
-    let mut words = Words { rest: arguments.skip(1), clause: 0, fingerprint: Default::default() };
+    let mut words = Words {
+        rest: arguments.skip(1),
+        clause: 0,
+        fingerprint: Default::default(),
+        memo: Blob::default(),
+        needs_time: false,
+    };
     // Nearly every clause has three words or more, so this is nearly always the only allocation.
-    let steps = Vec::with_capacity(MAX_CLAUSES.min(arguments.len() / 3 + 1));
-    let mut plan = Plan { steps, ..Plan::default() };
+    plan.steps.reserve_exact(MAX_CLAUSES.min(arguments.len() / 3 + 1));
     while !words.rest.is_empty() {
-        if plan.steps.len() == MAX_CLAUSES {
+        if words.clause as usize == MAX_CLAUSES {
             return Err(Limit::Clauses.into());
         }
         words.clause += 1;
         plan.position = words.clause;
-        clause(&mut words, &mut plan)?;
+        clause(&mut words, plan)?;
     }
-    Ok((plan.steps, IdempotencyKey { id, fingerprint: words.fingerprint.0, memo: Blob::default() }))
+    let idempotency_key = IdempotencyKey { id, fingerprint: words.fingerprint.0, memo: words.memo };
+    Ok(Compiled { idempotency_key, needs_time: words.needs_time })
 }
 
 /// Finds the keys that the clauses name, without compiling them. It stops at a malformed clause.
@@ -81,15 +143,18 @@ pub fn find_keys<'a>(arguments: Arguments<'a>, keys: &mut Vec<&'a [u8]>) -> Opti
         let &(_, (verb, on_field)) =
             CLAUSES.iter().find(|(name, _)| word.eq_ignore_ascii_case(name.as_bytes()))?;
         let key = arguments.get(place + 1)?;
-        if keys.last() != Some(&key) {
+        if keys.last() != Some(&key) && !matches!(verb, Verb::Note) {
             keys.push(key);
         }
         place += 2 + usize::from(on_field);
         place += match verb {
-            Verb::Get | Verb::Delete => 0,
-            Verb::Add | Verb::Set => 1,
+            Verb::Get | Verb::Delete | Verb::Persist | Verb::Note => 0,
+            Verb::OnSet(_) | Verb::RemoveScore | Verb::GetScore => 0,
+            Verb::Add | Verb::Set | Verb::SetScore | Verb::AddScore | Verb::Expire(_) => 1,
             // Every comparison's name has two letters, and the other tests take no operand.
-            Verb::If => 1 + usize::from(arguments.get(place)?.len() == 2),
+            Verb::If | Verb::IfMember | Verb::IfScore => {
+                1 + usize::from(arguments.get(place)?.len() == 2)
+            }
         };
     }
     Some(())
@@ -98,13 +163,38 @@ pub fn find_keys<'a>(arguments: Arguments<'a>, keys: &mut Vec<&'a [u8]>) -> Opti
 fn clause(words: &mut Words, plan: &mut Plan) -> Result {
     let (verb, on_field) = words.keyword(&CLAUSES)?;
     let key = words.operand()?;
-    let field = if on_field { Some(words.blob()?) } else { None };
+    let mut field = || if on_field { words.blob().map(Some) } else { Ok(None) };
+    let only = Only::default();
     let op = match verb {
-        Verb::Get => return plan.ask(key, Op::Get { field }),
-        Verb::If => Op::Guard { field, test: words.keyword(&TESTS)?(words)? },
-        Verb::Add => Op::Add { field, amount: words.integer()? },
-        Verb::Set => Op::Set { field, value: words.blob()? },
-        Verb::Delete => Op::Delete { field },
+        Verb::Get => return plan.ask(key, Op::Get { field: field()? }),
+        Verb::If => Op::Guard { field: field()?, test: words.keyword(&TESTS)?(words)? },
+        Verb::Add => Op::Add { field: field()?, amount: words.integer()? },
+        Verb::Set => Op::Set { field: field()?, value: words.blob()? },
+        Verb::Delete => Op::Delete { field: field()? },
+        Verb::IfMember => Op::ReadOp(ReadOp::MemberGuard {
+            member: words.member()?,
+            exists: words.keyword(&[("EXISTS", true), ("ABSENT", false)])?,
+        }),
+        Verb::OnSet(op) => op(words.member()?),
+        Verb::IfScore => SortedSet::op(&SortedSetStep::Guard(
+            words.member()?,
+            words.keyword(&SCORE_TESTS)?(words)?,
+        )),
+        Verb::SetScore => {
+            let members = vec![(words.score()?, words.member()?)];
+            SortedSet::op(&SortedSetStep::Add { members, only, counts_changes: false })
+        }
+        Verb::AddScore => {
+            let (amount, member) = (words.score()?, words.member()?);
+            SortedSet::op(&SortedSetStep::Increment { member, amount, only })
+        }
+        Verb::RemoveScore => SortedSet::op(&SortedSetStep::Remove(vec![words.member()?])),
+        Verb::GetScore => {
+            return plan.ask(key, SortedSet::op(&SortedSetStep::Score(words.member()?)));
+        }
+        Verb::Expire(unit) => expiry::change(words.lifetime(unit, plan)?, Conditions::default()),
+        Verb::Persist => expiry::removal(),
+        Verb::Note => return words.note(key),
     };
     plan.apply(key, op)
 }
@@ -114,6 +204,8 @@ struct Words<'a> {
     rest: Arguments<'a>,
     clause: u32,
     fingerprint: Fingerprint,
+    memo: Blob,
+    needs_time: bool,
 }
 
 impl<'a> Words<'a> {
@@ -145,6 +237,32 @@ impl<'a> Words<'a> {
     fn integer(&mut self) -> Result<i64> {
         tallyport_model::integer(&self.blob()?)
             .ok_or_else(|| self.fault("value is not an integer or out of range"))
+    }
+
+    fn member(&mut self) -> Result<Blob> {
+        sets::member(self.operand()?)
+    }
+
+    fn score(&mut self) -> Result<Score> {
+        Score::parse(self.operand()?).ok_or_else(|| self.fault("value is not a valid float"))
+    }
+
+    /// Without the time it goes on, since a later clause may be malformed and must leave the ID unused.
+    fn lifetime(&mut self, unit: Unit, plan: &Plan) -> Result<Lifetime> {
+        let lifetime = unit.lifetime("txn", self.integer()?, plan);
+        self.needs_time |= lifetime == Err(Error::Deferred);
+        if lifetime == Err(Error::Deferred) { Ok(Lifetime::Unchanged) } else { lifetime }
+    }
+
+    fn note(&mut self, text: &[u8]) -> Result {
+        if !self.memo.is_empty() {
+            return Err(self.fault("a transaction can have only one NOTE"));
+        }
+        if text.len() > MAX_NOTE_BYTES {
+            return Err(self.fault(&format!("note too large: the limit is {MAX_NOTE_BYTES} bytes")));
+        }
+        self.memo = outcome::memo_of_note(text);
+        Ok(())
     }
 
     #[cold]

@@ -4,7 +4,7 @@
 //! A final reply is made from the stored outcome alone, so it is the same from any node for ever.
 
 use tallyport_model::{
-    codec,
+    Blob, codec,
     request::{Answer, Outcome},
     step::{Output, Reason, StepError},
 };
@@ -58,11 +58,10 @@ pub fn settled(answer: Answer) -> Result<Outcome> {
     Err(error.into())
 }
 
-/// The reply to `TXN` and `OUTCOME`. An empty memo means a `TXN`, and any other a block's reply
-/// formats.
+/// The reply to `TXN` and `OUTCOME`. A block's memo has its reply formats, and a `TXN`'s at most a note.
 pub fn reply_to_id(outcome: &Outcome, replies: &mut Replies) -> Result {
     match outcome {
-        Outcome::Committed { outputs, memo } if memo.is_empty() => {
+        Outcome::Committed { outputs, memo } if memo.is_empty() || note(outcome).is_some() => {
             committed(replies);
             ReplyFormat::Values(outputs.len()).reply(outputs, replies);
         }
@@ -80,6 +79,17 @@ pub fn reply_to_id(outcome: &Outcome, replies: &mut Replies) -> Result {
         }
     }
     Ok(())
+}
+
+/// A note follows an empty list of reply formats, which no block that commits can have.
+pub fn memo_of_note(text: &[u8]) -> Blob {
+    Blob::new(&[&[0], text].concat())
+}
+
+/// The note of a `TXN` that has committed with one.
+pub fn note(outcome: &Outcome) -> Option<&[u8]> {
+    let Outcome::Committed { memo, .. } = outcome else { return None };
+    memo.strip_prefix(&[0])
 }
 
 /// Why a transaction aborted, as clients are told, and the clause or command at fault.

@@ -102,6 +102,7 @@ fn removing_a_range_costs_what_goes_or_what_stays_and_is_refused_at_once_if_both
         assert_eq!(harness.run("TTL b1"), format!("integer({})", i64::MAX));
         harness.fail_over('b');
     }
+    harness.run("DEL b1");
 }
 
 #[test]
@@ -123,6 +124,7 @@ fn a_backup_that_is_taken_while_it_changes_restores_it_whole() {
             let last = if is_rebuilt && next == 12_400 { 11_000 } else { 90 };
             run(&mut harness, on_set([RemoveSpan(Span::Ranks(5, last)), add(next..next + 200)]));
             next += 200;
+            harness.fail_over('b');
         }
         let entries = backup.entries(&mut harness);
         harness.pass(6000);

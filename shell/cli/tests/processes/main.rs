@@ -29,6 +29,7 @@ mod session;
 mod settings;
 mod slow_nodes;
 mod slowlog;
+mod sorted_sets;
 mod tls;
 mod upgrades;
 mod users;

@@ -12,7 +12,7 @@ use tallyport_model::{
     step::UnixMillis,
 };
 
-use crate::resp::Source;
+use crate::{reply::outcome, resp::Source};
 
 /// A value of this size is written in base64 if it has many control characters.
 const LONG_BYTES: usize = 1024;
@@ -91,6 +91,11 @@ impl Line {
         match piece {
             Piece::Head => {
                 json.raw(r#"{"id":"#).text(receipt.as_ref().map(|(id, _)| &**id));
+                // A note may speak of keys that the user is not allowed to read.
+                let note = receipt.as_ref().and_then(|(_, it)| outcome::note(&it.outcome));
+                if note.is_some() && !self.is_redacted {
+                    json.raw(r#","note":"#).text(note);
+                }
                 json.raw(r#","time":""#).raw(&time(self.transaction.time));
                 json.raw(r#"","cursor":""#).raw(&self.cursor.to_text());
                 json.raw(r#"","changes":["#);
