@@ -18,6 +18,7 @@ pub mod server;
 mod sets;
 pub mod slowlog;
 pub mod snapshots;
+mod sorted_sets;
 mod strings;
 mod syntax;
 pub mod table;
