@@ -55,6 +55,9 @@ A third was a leader whose only other clock was a year slow. It reported that no
 was wrong too, since a pin then named a time a year ahead. So a leader that was elected during such a dispute could miss its predecessor's last expiries.
 I had hoped to store nothing, but no clock can stand in for that. An expiry that is the latest so far logs its time in one row, of about ten bytes, and the next leader reads it (mutant `expiries_are_inherited`).
 
+A fourth was a block that counted while its shard's only two clocks were a year apart. It waited for a key that could not be expired, with every gate closed, so other shards took no writes for a second at a time.
+I first blamed a lingering intent. A count is refused in a dispute, as a request for the key itself is (mutant `count_refuses_dispute`).
+
 ## Measurements
 
 On three nodes of one busy machine, `DBSIZE` took 0.2 ms with 2,000,000 keys, and `RANDOMKEY` 3 ms. With 50,000 keys, `KEYS` and `FLUSHALL` each took 0.2 to 0.3 s.

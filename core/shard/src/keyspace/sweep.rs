@@ -2,6 +2,7 @@
 
 use tallyport_model::{
     Clock, coverage,
+    protocol::Refusal,
     step::{KeyspaceOp, UnixMillis},
 };
 
@@ -11,7 +12,12 @@ use super::{
     polled::Polled,
     steps::keyspace_ops,
 };
-use crate::{Effect, context::Context, txn::job::table::Jobs, wait::Wait};
+use crate::{
+    Effect,
+    context::Context,
+    txn::job::table::Jobs,
+    wait::{Halt, Wait},
+};
 
 impl Expirer {
     /// If the plan counts keys, sees that those which were overdue when it came are deleted first.
@@ -26,7 +32,7 @@ impl Expirer {
         jobs: &Jobs,
         clock: &Clock,
         ctx: &mut Context,
-    ) -> Result<Option<UnixMillis>, Wait> {
+    ) -> Result<Option<UnixMillis>, Halt> {
         if !ctx.cache.expiry_index.may_have_rows() {
             return Ok(None);
         }
@@ -35,7 +41,7 @@ impl Expirer {
         {
             coverage::reached("a read waits for a key whose twin has expired");
             polled.add(request.name, clock.now());
-            return Err(Wait::Expiry);
+            return Err(Wait::Expiry.into());
         }
         if !keyspace_ops(&request.plan.steps).any(|op| op == KeyspaceOp::Count) {
             return Ok(None);
@@ -45,9 +51,15 @@ impl Expirer {
         if is_far_off(time, clock) || self.sweep_until(time, jobs, clock, ctx) {
             return Ok(Some(time));
         }
+        // A dispute can last, and a transaction would keep the gate of every shard closed meanwhile.
+        let is_disputed = |at| (clock.wall_reached()..time).contains(&at) && clock.is_disputed(at);
+        if ctx.cache.expiry_index.earliest().is_some_and(is_disputed) {
+            coverage::reached("clocks differ about a key that a count must see or leave out");
+            return Err(Refusal::Blocked.into());
+        }
         coverage::reached("a count waits for overdue keys to be deleted");
         polled.add(request.name, clock.now());
-        Err(Wait::Expiry)
+        Err(Wait::Expiry.into())
     }
 
     /// Whether every key whose time is before this has been deleted. If not, that is hurried.

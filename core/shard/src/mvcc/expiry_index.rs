@@ -77,6 +77,11 @@ impl ExpiryIndex {
         self.earliest.is_some() || self.is_loading
     }
 
+    /// The time of the row that is expected next.
+    pub fn earliest(&self) -> Option<UnixMillis> {
+        self.earliest
+    }
+
     /// Notes a row that this batch adds.
     pub fn add(&mut self, at: UnixMillis, batch: BatchId) {
         self.expect(at);

@@ -1,10 +1,13 @@
 //! Counts, listings and flushes are of one snapshot, and keys that expire together go together.
 
+use std::time::Duration;
+
 use tallyport_model::{
-    Slot, Timestamp,
+    NodeId, Slot, Timestamp,
     key_scan::{Cursor, KeyScan, Scope},
     request::{Answer, Request, Ticket},
     step::{KeyspaceOp, Op, Output, Step},
+    wall_time,
 };
 
 use crate::{
@@ -337,4 +340,39 @@ fn no_read_or_write_waits_for_a_time_that_only_another_leader_takes_to_have_pass
     set_ahead(&mut harness, 'd');
     harness.pass(2000);
     assert_eq!(harness.run("GET d"), "nil");
+}
+
+#[test]
+fn a_transaction_that_counts_a_disputed_key_is_refused_and_opens_the_gates() {
+    let mut harness = Harness::new();
+    let later = harness.shard('d').clock.wall() + 8000;
+    assert_eq!(harness.run(&format!("SET d 1, EXPIRE d {later}")), "ok");
+    let mut steps = counting(&mut harness);
+    steps.extend(crate::large_values::steps([("a", Op::Add { field: None, amount: 1 })]));
+    let mut witnesses = wall_time::Witnesses::default();
+    let mut pass_in_dispute = |harness: &mut Harness, millis| {
+        for _ in 0..millis {
+            let clock = &mut harness.shard('d').clock;
+            let (asked, own, stamp) = (clock.now(), clock.own_wall(), clock.reading());
+            let (node, time) = (NodeId(2), own + Duration::from_secs(15));
+            let reading = wall_time::Reading {
+                node,
+                time,
+                stamp,
+                asked,
+                own_when_asked: own,
+                answered: asked,
+            };
+            witnesses.add(reading, own);
+            clock.set_wall(asked, own);
+            clock.set_witnesses(witnesses.clone());
+            harness.pass(1);
+        }
+    };
+    pass_in_dispute(&mut harness, 3000);
+    let ticket = harness.submit(Request::Write { steps, idempotency_key: None });
+    pass_in_dispute(&mut harness, 100);
+    let other = harness.send("SET e 1");
+    pass_in_dispute(&mut harness, 100);
+    assert_eq!([harness.answer(ticket), harness.answer(other)], ["Unavailable", "ok"]);
 }
