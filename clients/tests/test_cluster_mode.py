@@ -109,22 +109,17 @@ def test_clients_leave_a_node_that_is_cut_off_and_come_back_to_it(all_refresh, m
         await_routing_by_id(traders)
         cut_off(traders, 0)
         await_routing_to_leaders(traders, ROUTE_TRADES if all_refresh else REFRESH_BY_DEFAULT)
-        have_returned = True
         if not all_refresh:
-            # The others fetch a map only when a node fails them.
+            # The others fetch a map only when a node fails them. ioredis does not notice one that
+            # leaves with no command unanswered, so only its periodic refresh is sure to bring it back.
             cut_off(traders, 1)
-            on_first = {(program, cluster.hosts[0]) for program in ROUTE_TRADES}
-            try:
-                eventually(lambda: on_first <= {(program, host) for program, _, host in routes(traders, ROUTE_TRADES)})
-            except AssertionError:
-                have_returned = False
+            on_first = {(program, cluster.hosts[0]) for program in ROUTE_TRADES - {"ioredis"}}
+            eventually(lambda: on_first <= {(program, host) for program, _, host in routes(traders, ROUTE_TRADES)})
         with Client(cluster.hosts) as client:
             for program in set(PROGRAMS) - set(PACKAGES):
                 for log in client.insist("MGET", *[f"{program}:{it}:payer:{{p{it}}}:log" for it in CALLERS]):
                     entries = [int(entry) for entry in re.findall(r"\d+", str(log))]
                     assert entries and entries == sorted(set(entries)), program
-    if not have_returned:
-        pytest.xfail("an open bug: a client with default settings may never use a node that has returned")
 
 
 def test_redis_py_runs_pipelines_and_blocks(cluster):

@@ -37,7 +37,7 @@ A returned node is in the map again within seconds, but a client must fetch that
 |---|---|
 | go-redis 9.14.1 | when its map is 10 seconds old |
 | redis-py 8.1.0 | after a connection error, `MOVED` or `CLUSTERDOWN`, and on the push message `SMIGRATED` |
-| ioredis 6.2.0 | after a closed connection, `MOVED`, `TRYAGAIN` or `CLUSTERDOWN`. It turns push messages off in cluster mode. |
+| ioredis 6.2.0 | after a connection closes with a command unanswered, `MOVED`, `TRYAGAIN` or `CLUSTERDOWN`. It turns push messages off in cluster mode. |
 | Jedis 8.0.2 | after repeated connection errors, or `MOVED` |
 | Lettuce 7.9.0 | after repeated failures to connect, `MOVED`, `ASK` or a slot with no node |
 
@@ -45,7 +45,11 @@ So a healthy node could prompt the last three only by an error that makes client
 `SMIGRATED` would serve redis-py alone, and was not built. redis-py fetches the map while it is reading another command's reply, so a frozen node would delay or fail a write that has committed.
 A stale map costs a hop and nothing else. The test shows that the four come back with a periodic refresh.
 
-**A claim that was withdrawn.** The test also demanded that they come back at the next failure of any node. That held in three runs, and failed in one on four busy cores, whose log does not say for which client. Such a client fetches a map once, and nothing makes that map name the returned node, which may have handed its shards on for seeming slow. That cause is a guess: three runs at once, to reproduce it, did not finish.
+**A claim that was withdrawn for ioredis.** The test also demanded that they come back at the next failure of any node. That held in three runs, and failed in one on four busy cores, whose log does not say for which client.
+The guess was that the one map which the client fetched did not name the returned node. It was wrong. In eight runs on two cores each, with every node's map polled, ioredis alone stayed away, twice, while every map named that node.
+ioredis had fetched none. It drops a closed connection from its pool in silence, fetches a map only if a command failed with it, and sends that node's slots to any node that is left. A node that is cut off answers all that it has read, so sometimes no command fails.
+An idle ioredis shows this with no race: after a kill and a restart it had made no refresh, and had two of three nodes in its pool. A node could force one only by leaving a command unanswered, which the client would resend.
+So the test demands it again of redis-py, Jedis and Lettuce, which came back in all eight runs, and of ioredis only with a periodic refresh.
 
 **What went wrong.** With Jedis added, the test of a rolling restart hung in two of four runs. A thread dump showed one caller parked in commons-pool's `takeFirst`, on the pool of the node that had stopped. There were 24 callers for its 8 connections, and nothing wakes a waiter once those are destroyed. The program keeps to 8 commands at a time.
 
