@@ -83,6 +83,7 @@ impl Worker {
         *requests = (config.memory / IN_FLIGHT_DIVISOR).max(MIN_REQUEST_BYTES).min(*requests);
         let batch = &mut config.tuning.shard.max_batch_bytes;
         *batch = (config.memory / BATCH_DIVISOR).max(MIN_BATCH_BYTES).min(*batch);
+        config.tuning.shard.long_scripts = Default::default();
         let mut seeds = fastrand::Rng::with_seed(config.seed);
         let router = Router::new(&config, now);
         let coordinator_host = CoordinatorHost::new(&config, seeds.u64(..));
@@ -262,6 +263,11 @@ impl Worker {
     /// the cost of making it. Calling it is optional.
     pub fn refuses(&mut self, keys: &[&[u8]], is_read: bool, has_time: bool, now: Instant) -> bool {
         self.ctx.coordinator_host.coordinator.refuses(keys, is_read, has_time, now)
+    }
+
+    /// The same for a request that was refused before, which gets only the room that others leave.
+    pub fn refuses_resent(&mut self, keys: &[&[u8]], is_read: bool, now: Instant) -> bool {
+        self.ctx.coordinator_host.coordinator.refuses_resent(keys, is_read, now)
     }
 
     /// The driver has just written part of a [bulk](Envelope::is_bulk) message. Its neighbours will
