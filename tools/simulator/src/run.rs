@@ -340,14 +340,14 @@ impl Run {
     /// Reads every key, asks after every ID, and commits something new.
     fn audit(&mut self) -> Verdict {
         say!(self.cluster, "== audit");
-        // A client may not be reading yet, and a reply may be being withheld.
-        self.pass_until(seconds(15), |run| run.connections.unanswered(&run.cluster).is_none())?;
         self.eventually(|run| {
             let processes =
                 run.cluster.machines.iter().filter_map(|machine| machine.process.as_ref());
             let open = processes.flat_map(|process| process.calls.keys()).next();
             Ok(open.map(|call| format!("call {call} is open")))
         })?;
+        // A client may not be reading yet, and a reply may be being withheld.
+        self.pass_until(seconds(15), |run| run.connections.unanswered(&run.cluster).is_none())?;
         let stranded = self.connections.unanswered(&self.cluster);
         ensure!(stranded.is_none(), Answered, "exchange {stranded:?} has no call and no reply");
         for call in self.cluster.pinners.keys().copied().collect::<Vec<_>>() {
