@@ -94,4 +94,5 @@ def check():
     restore(stopped_together)
 
 
-judge(check)
+if __name__ == "__main__":
+    judge(check)
