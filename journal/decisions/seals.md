@@ -1,7 +1,7 @@
 # Sealing a disk at a clean stop
 
 **Conclusion.** A clean stop writes a seal, which says that the disk holds all that its run acknowledged, and which runs of its peers it had heard from. A seal stands in for evidence once something has shown that only one copy of the disk will use it.
-That is [the shard map](witnessed-runs.md) from five nodes up, and otherwise a ticket in one peer's memory. The seals of a whole cluster show whether its copies form one cut. [The manual](../../docs/internals/restarts.md) has the rules.
+That is [the shard map](witnessed-runs.md) from five nodes up, and otherwise a ticket in one peer's memory. The seals of a whole cluster show whether its copies form one cut. The vector clock that is rejected below was [built after all](sync-clock.md), for the cases that seals miss. [The manual](../../docs/internals/restarts.md) has the rules.
 
 ## The problems
 

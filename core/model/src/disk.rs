@@ -25,6 +25,7 @@ use crate::{
     last_run::{LastRun, RebootTicket},
     replication::KnownIncarnations,
     rows::{Query, Row},
+    sync_clock::SyncClock,
 };
 
 /// A position in a group's log.
@@ -532,6 +533,10 @@ pub struct Recovered {
     pub last_run: Option<LastRun>,
     /// The machine remembers that the last run ended with the files as they are, here or in another place.
     pub is_latest: bool,
+    /// The clock of the log's last write, with this run begun.
+    pub sync_clock: SyncClock,
+    /// A run has stopped as [`Stop::Staggered`], and no operator has accepted the files since.
+    pub is_staggered: bool,
 }
 
 impl Recovered {
@@ -609,6 +614,8 @@ pub enum Stop {
     Relocated,
     /// The same, in a new cluster that begins with these files: trust them at that start.
     Separated,
+    /// The files depend on writes that other nodes have lost: record that, and start again to say so.
+    Staggered,
     /// The files are a copy of a running node's: exit with an error.
     Duplicate,
     /// These bytes are intact but make no sense, so another version wrote them: exit with an error,

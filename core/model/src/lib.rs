@@ -21,6 +21,7 @@ pub mod rows;
 mod simulation;
 #[cfg(test)]
 mod stored_types;
+pub mod sync_clock;
 mod txn;
 mod types;
 pub mod users;

@@ -19,6 +19,7 @@ use tallyport_model::{
 use tallyport_placement::{
     self as placement, Agent,
     slow_nodes::{self, SlowNodeDetector},
+    sync_check::{self, SyncCheck},
 };
 
 use crate::{
@@ -38,6 +39,10 @@ pub(crate) struct Supervisor {
     detector: SlowNodeDetector,
     samples: WorkerSamples,
     pub wall_clocks: WallClocks,
+    pub sync_check: SyncCheck,
+    /// The agent's newest view and its messages, while that check holds the node back.
+    held_view: Option<placement::PlacementView>,
+    held_messages: Vec<placement::Effect>,
     /// What the workers were last told.
     slow_nodes: Vec<NodeId>,
     /// For each worker, whether its last status said that it has drained.
@@ -72,6 +77,16 @@ impl Supervisor {
             detector: SlowNodeDetector::new(config.node, !seed, &config.tuning.placement, now),
             samples: WorkerSamples::new(config.workers),
             wall_clocks: WallClocks::new(seed),
+            sync_check: SyncCheck::new(
+                config.node,
+                &config.identity,
+                recovered,
+                seed,
+                &config.tuning.placement,
+                now,
+            ),
+            held_view: None,
+            held_messages: Vec::new(),
             slow_nodes: Vec::new(),
             drained,
             drain: Drain::NotAsked,
@@ -195,13 +210,19 @@ impl Supervisor {
             self.detector.tick(self.samples.total(now), now);
         }
         self.wall_clocks.tick(router);
+        self.sync_check.tick(now);
         if matches!(self.drain, Drain::Until(limit) if limit <= now) {
             self.end_drain(router);
         }
     }
 
     pub fn deadline(&self, now: Instant) -> Instant {
-        let timers = [self.links.deadline(), self.detector.deadline(), self.wall_clocks.deadline()];
+        let timers = [
+            self.links.deadline(),
+            self.detector.deadline(),
+            self.wall_clocks.deadline(),
+            self.sync_check.deadline(),
+        ];
         let due = timers.into_iter().flatten().fold(self.agent.deadline(), Instant::min);
         match self.drain {
             _ if self.may_have_changed => now,
@@ -214,12 +235,19 @@ impl Supervisor {
     /// anything since last time, in which case its planner may have something to log.
     pub fn route_effects(&mut self, router: &mut Router) -> bool {
         self.route_detector_effects(router);
+        self.route_sync_check_effects(router);
         if !std::mem::take(&mut self.may_have_changed) {
             return false;
         }
         self.end_drain_if_done(router);
-        for effect in self.agent.effects() {
+        for effect in
+            std::mem::take(&mut self.held_messages).into_iter().chain(self.agent.effects())
+        {
             match effect {
+                placement::Effect::Send { .. } if self.sync_check.is_refusing() => {}
+                placement::Effect::Send { .. } if self.sync_check.holds_back() => {
+                    self.held_messages.push(effect);
+                }
                 placement::Effect::Send { to, message } => {
                     router.send(
                         Endpoint::Agent,
@@ -244,10 +272,9 @@ impl Supervisor {
                 }
                 placement::Effect::Publish(view) => {
                     self.links.set_map(view.map.clone());
-                    self.detector.set_view(&view, router.now());
-                    self.wall_clocks.set_view(&view, router);
+                    self.sync_check.set_map(view.map.clone(), router.now());
                     router.emit(Effect::Map(view.map.clone()));
-                    router.tell_workers(SupervisorCommand::Adopt(Arc::new(view)));
+                    self.held_view = Some(view);
                 }
                 placement::Effect::Run(status) => {
                     router.tell_workers(SupervisorCommand::Run(status))
@@ -259,6 +286,7 @@ impl Supervisor {
                         let reading = (router.clock.reading().0 / 1_000_000) as i64;
                         report.clock_lead_ms = reading - router.clock.wall();
                     }
+                    self.sync_check.amend(&mut answer, router.now());
                     router.emit(Effect::Admin(ticket, answer));
                 }
                 placement::Effect::CompareQuarantined(cluster, cuts) => {
@@ -270,7 +298,29 @@ impl Supervisor {
                 placement::Effect::Stop(why) => router.emit(Effect::Stop(why)),
             }
         }
+        if let Some(view) = self.held_view.take_if(|_| !self.sync_check.holds_back()) {
+            self.detector.set_view(&view, router.now());
+            self.wall_clocks.set_view(&view, router);
+            router.tell_workers(SupervisorCommand::Adopt(Arc::new(view)));
+        }
         true
+    }
+
+    fn route_sync_check_effects(&mut self, router: &mut Router) {
+        for effect in self.sync_check.effects() {
+            match effect {
+                sync_check::Effect::Send(to, message) => {
+                    router.send(
+                        Endpoint::Agent,
+                        agent_of(to),
+                        Message::SyncCheck(Box::new(message)),
+                    );
+                }
+                sync_check::Effect::Event(event) => router.record(event),
+                sync_check::Effect::Stop => router.emit(Effect::Stop(Stop::Staggered)),
+            }
+        }
+        self.may_have_changed |= self.held_view.is_some() && !self.sync_check.holds_back();
     }
 
     fn route_detector_effects(&mut self, router: &mut Router) {

@@ -581,6 +581,10 @@ impl Worker {
                 let (supervisor, router) = ctx.supervisor();
                 supervisor.receive_link_message(from.node, return_path, message, router);
             }
+            (Endpoint::Agent, Endpoint::Agent, Message::SyncCheck(message)) => {
+                let (supervisor, router) = ctx.supervisor();
+                supervisor.sync_check.receive(from.node, *message, router.now());
+            }
             (Endpoint::Agent, Endpoint::Agent, Message::Health(message)) => {
                 let (supervisor, router) = ctx.supervisor();
                 supervisor.receive_health(from.node, *message, router.now());

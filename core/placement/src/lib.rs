@@ -42,5 +42,5 @@ mod worker_loads;
 pub use agent::Agent;
 pub use api::{Effect, Identity, PlacementView, ReplicaAssignment, RunStatus, Tuning};
 pub use planner::map_query;
-pub use startup::relocation::has_moved;
+pub use startup::{relocation::has_moved, sync_check};
 pub use tallyport_model::disk::Stop;

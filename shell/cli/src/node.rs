@@ -102,7 +102,7 @@ pub struct Args {
     /// of their own. Give each the same NAME
     #[arg(long, value_name = "NAME", value_parser = values::optional_name)]
     new_cluster: Option<String>,
-    /// Start a cluster at new addresses even if its files may have been copied at different moments.
+    /// Start a cluster even if its files may have been copied at different moments.
     /// If they were, it holds parts of transactions, so coins can have been made or lost
     #[arg(long)]
     accept_partial_transactions: bool,

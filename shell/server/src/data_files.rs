@@ -170,7 +170,7 @@ impl DataFiles {
                  here; empty it to add a node, or leave the original cluster out of --join and \
                  give --new-cluster to start a separate one"
             ),
-            Stop::Relocated | Stop::Separated => {}
+            Stop::Relocated | Stop::Separated | Stop::Staggered => {}
             Stop::OldDisk(Some(group)) => {
                 self.mark_bad("old", &format!("{group:?} has lost writes that it had synced"))?;
             }

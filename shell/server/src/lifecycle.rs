@@ -67,6 +67,9 @@ pub fn run_once(
         tallyport_placement::has_moved(recovered.node.as_deref(), &config.peer_advertise);
     let name = if has_moved { NodeId::from_random(random()) } else { disk.node() };
     let run = begin_run(&disk, &recovered, has_moved);
+    if recovered.is_staggered && config.accepts_partial_transactions {
+        disk.set_staggered(false).context("cannot write to --dir")?;
+    }
     let tls_handshaker = MailboxReceiver::new()?;
     let chunk_bytes = node::Tuning::default().replication.message_bytes;
     let (clients, spool_jobs) = ClientLoad::new(config.threads, shares.clients);
@@ -76,6 +79,7 @@ pub fn run_once(
         address_book: Arc::new(
             AddressBook::new(name, config.peer_advertise.clone(), config.memory)
                 .with_packet_rate(config.packet_rate)
+                .with_sync_counts(disk.sync_counts().clone())
                 .with_run(run.as_ref().map_or(0, |run| run.number)),
         ),
         copying: CopyBudget::new(config.copy_rate, chunk_bytes),
@@ -239,6 +243,7 @@ fn supervise(shared: &Arc<Shared>, acceptor: &mut Acceptor) -> Option<Stop> {
                     Stop::OldDisk(_) | Stop::Replaceable(_) | Stop::Fenced(_) => {
                         shared.disk.discard_evidence()
                     }
+                    Stop::Staggered => shared.disk.set_staggered(true),
                     _ => Ok(()),
                 };
                 if let Err(error) = recorded {

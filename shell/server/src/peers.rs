@@ -19,6 +19,7 @@ mod link;
 mod names;
 mod receive_budget;
 mod send_queue;
+mod sync_gossip;
 #[cfg(test)]
 mod tests;
 

@@ -8,6 +8,7 @@
 //! LAST_RUN                  the last run, and whether it stopped cleanly: see `last_run.rs`
 //! UNUSED                    present until the first write: see `fresh_marker.rs`
 //! DIVERGED                  present once a replica holds writes that its group has lost
+//! STAGGERED                 present if the files depend on writes that others have lost: see `sync_clock.rs`
 //! RECOVERY_KEY              a secret that the server writes at each start, for `tallyport recover`
 //! migration-*/              a converted log and engine, while an older format is opened: see `migration.rs`
 //! quarantine/               earlier nodes' files: see `quarantine.rs`

@@ -46,6 +46,7 @@ pub mod set_aside;
 mod space;
 #[cfg(test)]
 mod stored_files;
+mod sync_clock;
 mod watermarks;
 
 use std::{
@@ -72,6 +73,7 @@ pub use crate::{
     evidence::default_run_dir,
     fresh_marker::discard_if_unused,
     salvage::{Salvaged, salvage},
+    sync_clock::SyncCounts,
 };
 use crate::{
     directory::Directory, engine::Engine, error::DiskError, evidence::EvidenceFile, log::Log,
@@ -145,6 +147,7 @@ struct Shared {
     /// How many files of entries were set aside, when the maintenance thread last looked.
     set_aside_files: AtomicUsize,
     holds_lost_writes: AtomicBool,
+    sync_counts: Arc<SyncCounts>,
     /// The run that is to be sealed when the disk closes.
     seal: std::sync::OnceLock<(LastRun, Option<RebootTicket>)>,
     /// An error says why there is none.

@@ -7,6 +7,7 @@ mod continuity;
 mod files;
 mod replay;
 mod scan;
+mod stamp;
 mod writer;
 
 use std::{ops::RangeInclusive, sync::RwLock};
@@ -22,6 +23,7 @@ pub(crate) use self::{
     files::Files,
     replay::{create, recover, recover_with},
     scan::{SurvivingState, scan},
+    stamp::Stamper,
     writer::{Job, Writer},
 };
 use crate::error::DiskError;

@@ -64,6 +64,7 @@ pub struct Packet {
     /// Without one, it is for whichever node has the address.
     node: Option<NodeId>,
     bytes: Vec<u8>,
+    sync_counts: Vec<(NodeId, u64)>,
 }
 
 pub struct Cluster {
@@ -269,7 +270,7 @@ impl Cluster {
             self.leaps.allow_start(wall_fault);
         }
         let workers = rng.pick(&setup.workers);
-        let mut recovered = machine.open_disk(|| NodeId::from_random(rng.bits()));
+        let mut recovered = machine.open_disk(wall, || NodeId::from_random(rng.bits()));
         // Every copy is a snapshot of a volume, which is the hardest kind to notice.
         recovered.fingerprint.machine = machine.id;
         let tuning = &setup.tuning;
@@ -518,13 +519,14 @@ impl Cluster {
         self.now + TURN + self.rng.up_to(self.setup.wake_up)
     }
 
-    fn deliver(&mut self, Packet { from, to, node, bytes }: Packet) {
+    fn deliver(&mut self, Packet { from, to, node, bytes, sync_counts }: Packet) {
         let turn = self.soon();
         let machine = &mut self.machines[to];
         let Some(process) = &mut machine.process else { return };
         if node.is_some_and(|node| node != machine.node) {
             return;
         }
+        machine.disk.hear(&sync_counts);
         self.trace.absorb((self.now, from, to, &bytes));
         let mut envelope: Envelope = codec::decode(&bytes).expect("what was encoded decodes");
         if self.network.storm.as_ref().is_some_and(|storm| storm.hides_clocks) {
@@ -754,6 +756,7 @@ impl Cluster {
                 (machine.condition, machine.is_proved_old) = (worse, true);
             }
             Stop::Damaged(_) => (machine.condition, machine.is_proved_old) = (worse, false),
+            Stop::Staggered => machine.disk.contents.is_staggered = true,
             // Nothing is ever taken out of quarantine here, so a node that goes too soon loses data.
             Stop::Replaceable(cluster) | Stop::Fenced(cluster) => {
                 let kept = machine.disk.contents.quarantine(cluster);
@@ -821,8 +824,16 @@ impl Cluster {
             let owner = usize::from(process.owner(envelope.from.endpoint));
             process.threads[owner].worker.note_bulk_transfer();
         }
+        let counts = &self.machines[from].disk.sync_clock.counts;
+        let sync_counts: Vec<_> = counts.iter().map(|(&node, &count)| (node, count)).collect();
         if let Some(metered) = &mut self.network.metered {
-            metered.send((from, to), envelope, size, Packet { from, to, node, bytes }, self.now);
+            metered.send(
+                (from, to),
+                envelope,
+                size,
+                Packet { from, to, node, bytes, sync_counts },
+                self.now,
+            );
             return Ok(());
         }
         if self.network.is_too_large((from, to), size)
@@ -834,7 +845,8 @@ impl Cluster {
         let arrivals = self.network.carry((from, to), envelope, &bytes, self.now);
         for arrival in arrivals.into_iter().flatten() {
             self.serial += 1;
-            let packet = Packet { from, to, node, bytes: bytes.clone() };
+            let packet =
+                Packet { from, to, node, bytes: bytes.clone(), sync_counts: sync_counts.clone() };
             self.packets.insert((arrival, self.serial), packet);
         }
         Ok(())

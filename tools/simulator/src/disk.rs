@@ -9,13 +9,14 @@ use std::{
 };
 
 use tallyport_model::{
-    ClusterId, GroupId, NodeId, ReplicaId,
+    ClusterId, GroupId, NodeId, ReplicaId, Timestamp,
     disk::{
         DiskCompletion, DiskEvent, DiskOp, DiskRequest, Entry, Evidence, LastSyncSeq, Position,
         Recovered, RecoveredReplica, ShardCuts,
     },
     last_run::{LastRun, RebootTicket, Seal},
     rows::{Query, Row},
+    sync_clock::SyncClock,
 };
 
 pub use self::engine::Rows;
@@ -69,6 +70,7 @@ pub struct Contents {
     engines: BTreeMap<GroupId, Engine>,
     /// A check fails when the files are opened.
     pub unreadable: bool,
+    pub is_staggered: bool,
     /// The clusters from which files have been set aside.
     pub quarantined: Vec<ClusterId>,
     pub last_run: Option<LastRun>,
@@ -141,6 +143,12 @@ impl Contents {
         self.log.sync_seq
     }
 
+    /// Makes the log like one that an earlier release wrote.
+    #[cfg(test)]
+    pub fn forget_sync_clock(&mut self) {
+        self.log.sync_clock = SyncClock::default();
+    }
+
     pub fn node_record(&mut self) -> Option<&mut bytes::Bytes> {
         self.log.node.as_mut()
     }
@@ -166,6 +174,8 @@ pub struct Disk {
     pub contents: Contents,
     /// What the machine remembers of each node's disk, until it loses power.
     pub last_marks: BTreeMap<NodeId, LastSyncSeq>,
+    /// The running node's clock, which each append stores.
+    pub sync_clock: SyncClock,
     /// The node for which the disk is open.
     owner: Option<NodeId>,
     log_queue: VecDeque<(Time, DiskRequest)>,
@@ -191,6 +201,7 @@ impl Disk {
             profile,
             contents: Contents::default(),
             last_marks: BTreeMap::new(),
+            sync_clock: SyncClock::default(),
             owner: None,
             log_queue: VecDeque::new(),
             engine_queue: VecDeque::new(),
@@ -376,6 +387,21 @@ impl Disk {
         }
     }
 
+    /// Begins a run of the node for which the disk has been opened.
+    pub fn begin_run(&mut self, owner: NodeId, wall: Timestamp) -> SyncClock {
+        self.sync_clock = self.contents.log.sync_clock.clone();
+        self.sync_clock.begin_run(owner, wall);
+        self.sync_clock.clone()
+    }
+
+    /// Learns the counts that a packet carries.
+    pub fn hear(&mut self, counts: &[(NodeId, u64)]) {
+        for &(node, count) in counts {
+            let known = self.sync_clock.counts.entry(node).or_default();
+            *known = count.max(*known);
+        }
+    }
+
     /// Seals the disk, which has been closed. A ticket takes the place of the evidence.
     pub fn seal(&mut self, node: NodeId, ticket: Option<RebootTicket>) {
         if let Some(run) = &mut self.contents.last_run {
@@ -416,6 +442,11 @@ impl Disk {
             DiskRequest::Replica { group, replica, work: DiskOp::Append(append) } => {
                 let done = DiskCompletion::Appended { write: append.write, sync_seq };
                 log.append(group, append);
+                if let Some((owner, gap)) = self.owner.zip(self.sync_clock.gaps.last()) {
+                    let count = self.sync_clock.counts.entry(owner).or_default();
+                    *count = gap.end.max(*count + 1);
+                    log.sync_clock.clone_from(&self.sync_clock);
+                }
                 Some(DiskEvent::Replica { group, replica, done })
             }
             DiskRequest::Replica { group, .. } => {

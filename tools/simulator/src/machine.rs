@@ -152,7 +152,11 @@ impl Machine {
 
     /// Opens the disk as a server does: if its files are unusable, an empty one takes their place.
     /// Bad files that have never held anything are discarded.
-    pub fn open_disk(&mut self, mut new_name: impl FnMut() -> NodeId) -> Recovered {
+    pub fn open_disk(
+        &mut self,
+        wall: Timestamp,
+        mut new_name: impl FnMut() -> NodeId,
+    ) -> Recovered {
         let contents = &mut self.disk.contents;
         let is_bad = contents.unreadable || self.condition != DiskCondition::Sound;
         if is_bad && contents.node_record().is_none() {
@@ -169,6 +173,8 @@ impl Machine {
             self.node = new_name();
         }
         let mut recovered = Recovered { condition: self.condition, ..self.disk.recover(self.node) };
+        recovered.sync_clock = self.disk.begin_run(self.node, wall);
+        recovered.is_staggered = self.disk.contents.is_staggered;
         recovered.evidence.is_rolled_back |=
             self.is_proved_old && self.condition != DiskCondition::Sound;
         if tallyport_placement::has_moved(recovered.node.as_deref(), &peer_address(self.address)) {

@@ -74,7 +74,10 @@ impl Kind {
             | Message::LeaderTransfer(_)
             | Message::Link(_) => Kind::Routing,
             Message::Replication(_) => Kind::Replication,
-            Message::Placement(_) | Message::Health(_) | Message::WallTime(_) => Kind::Placement,
+            Message::Placement(_)
+            | Message::Health(_)
+            | Message::WallTime(_)
+            | Message::SyncCheck(_) => Kind::Placement,
         }
     }
 }

@@ -7,7 +7,7 @@ use crate::{
     link::{self, RelayPath},
     placement,
     protocol::{ToCoordinator, ToShard},
-    replication, wall_time,
+    replication, sync_clock, wall_time,
 };
 
 /// The sender or the receiver of a message.
@@ -110,6 +110,8 @@ pub enum Message {
     Health(Box<health::Message>),
     /// A reading of another node's wall clock.
     WallTime(wall_time::Message),
+    /// Whether the disks of a cluster that has started are from one moment.
+    SyncCheck(Box<sync_clock::Message>),
 }
 
 impl Envelope {

@@ -12,6 +12,17 @@ use tallyport_model::{
     last_run::{LastRun, Provenance},
 };
 
+const STAGGERED: &str = "the nodes' files may be COPIES FROM DIFFERENT MOMENTS, which would hold \
+    parts of transactions";
+const REMEDY: &str = "restore a backup, or stop every node of the original before you copy any; if \
+    these are the nodes' own latest files, or you accept that coins may have been made or lost, start \
+    each node with --accept-partial-transactions";
+
+/// What an operator is told of copies that are refused for this reason.
+pub(super) fn advice(why: &str) -> String {
+    format!("{STAGGERED}, since {why}; {REMEDY}")
+}
+
 /// Why the copies may be from different moments.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Doubt {

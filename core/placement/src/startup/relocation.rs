@@ -33,11 +33,6 @@ use crate::{Effect, Identity, Stop, Tuning, local_map_store::Record, outbox::Out
 
 /// Members that greet this node are asked too, up to this many addresses in all.
 const MAX_CONTACTS: usize = 64;
-const STAGGERED: &str = "the nodes' files may be COPIES FROM DIFFERENT MOMENTS, which would hold \
-    parts of transactions";
-const REMEDY: &str = "restore a backup, or stop every node of the original before you copy any; if \
-    these are the nodes' own latest files, or you accept that coins may have been made or lost, start \
-    each node with --accept-partial-transactions";
 
 /// Whether a node with this record must establish who it is before it runs at `peer`. If so, its
 /// [`Agent`](crate::Agent) must be given a temporary name, and not the one that belongs to the disk.
@@ -265,7 +260,7 @@ impl Relocation {
         if let Some(doubt) = cut.err().filter(|_| !self.accepts_partial && self.refusal.is_none()) {
             let address = |node| self.moved.get(&node).map_or(&out.me.peer, |it| &it.address);
             let why = doubt.describe(|node| format!("the node at {}", address(node)));
-            let advice = format!("{STAGGERED}, since {why}; {REMEDY}");
+            let advice = cut::advice(&why);
             self.refusal = Some(format!("WAITING: {advice}"));
             out.effects.push(Effect::Event(Event::CopiesStaggered { advice }));
         }

@@ -1,10 +1,11 @@
 //! Frames: how bytes between two nodes are delimited and checked.
 //!
 //! ```text
-//! "TP" | format: u16 | length: u24 | kind: u8 | cluster: u64 | checksum: u64 | payload
+//! "TP" | format: u16 | length: u24 | kind: u8 | cluster: u64 | checksum: u64 | payload | gossip | its length: u16
 //! ```
 //!
-//! A frame holds any number of whole messages, or one fragment of a large message.
+//! A frame holds any number of whole messages, or one fragment of a large message. Only a frame whose
+//! kind has the bit [`HAS_GOSSIP`] ends with [gossip](super::sync_gossip).
 //!
 //! Nothing is decoded before its checksum has passed, and memory is spent only on bytes that have
 //! really arrived, whatever length a header claims.
@@ -13,15 +14,18 @@ use serde::Serialize;
 use tallyport_model::{ClusterId, codec, transport::QueueLimits};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::LinkError;
+use super::{LinkError, sync_gossip::GossipSender};
 
 const MAGIC: [u8; 2] = *b"TP";
 /// Rises whenever older nodes could misread what newer ones send.
 pub const FORMAT: u16 = 17;
 const HEADER_BYTES: usize = 24;
+const HAS_GOSSIP: u8 = 0x80;
+const MAX_GOSSIP_BYTES: usize = u16::MAX as usize;
 /// The largest payload. A frame that is nearly full has room for any message that is not large.
 pub const MAX_PAYLOAD: usize = 1 << 20;
-const _: () = assert!(FULL_FRAME_BYTES + QueueLimits::SERVER.large_message <= MAX_PAYLOAD);
+const _: () =
+    assert!(FULL_FRAME_BYTES + QueueLimits::SERVER.large_message + MAX_GOSSIP_BYTES <= MAX_PAYLOAD);
 /// The size of the pieces into which a large message is cut.
 pub const FRAGMENT_BYTES: usize = 128 << 10;
 /// A frame that has grown this large takes no more messages.
@@ -44,6 +48,7 @@ pub struct Frame<'a> {
     /// Missing until the sender has joined one.
     pub cluster: Option<ClusterId>,
     pub payload: &'a [u8],
+    pub gossip: &'a [u8],
 }
 
 /// Takes one frame from the front of `bytes`, if it is all there.
@@ -58,19 +63,30 @@ pub fn take<'a>(bytes: &mut &'a [u8], max_payload: usize) -> Result<Option<Frame
         return Err(LinkError::Format(format));
     }
     let kinds = [Kind::Messages, Kind::Fragment, Kind::LastFragment];
-    let Some(&kind) = kinds.get(usize::from(header[7])).filter(|_| length <= max_payload) else {
+    let Some(&kind) =
+        kinds.get(usize::from(header[7] & !HAS_GOSSIP)).filter(|_| length <= max_payload)
+    else {
         return Err(LinkError::Malformed);
     };
     let Some((payload, rest)) = rest.split_at_checked(length) else { return Ok(None) };
-    if checksum(payload, kind, word(8)) != word(16) {
+    if checksum(payload, header[7], word(8)) != word(16) {
         return Err(LinkError::Checksum);
     }
+    let (payload, gossip) = match header[7] & HAS_GOSSIP {
+        0 => (payload, &[][..]),
+        _ => split_gossip(payload).ok_or(LinkError::Malformed)?,
+    };
     *bytes = rest;
-    Ok(Some(Frame { kind, cluster: (word(8) != 0).then(|| ClusterId(word(8))), payload }))
+    Ok(Some(Frame { kind, cluster: (word(8) != 0).then(|| ClusterId(word(8))), payload, gossip }))
 }
 
-fn checksum(payload: &[u8], kind: Kind, cluster: u64) -> u64 {
-    xxh3_64_with_seed(payload, cluster ^ kind as u64)
+fn split_gossip(body: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (body, length) = body.split_last_chunk()?;
+    Some(body.split_at(body.len().checked_sub(u16::from_le_bytes(*length).into())?))
+}
+
+fn checksum(payload: &[u8], kind: u8, cluster: u64) -> u64 {
+    xxh3_64_with_seed(payload, cluster ^ u64::from(kind))
 }
 
 /// Bytes that have arrived, and do not yet make a whole frame.
@@ -130,9 +146,15 @@ pub struct Outbound {
     written: usize,
     /// Where the open frame's header is.
     open: Option<usize>,
+    gossip: Option<GossipSender>,
 }
 
 impl Outbound {
+    /// Every later frame ends with what `gossip` has to say.
+    pub fn with_gossip(self, gossip: GossipSender) -> Outbound {
+        Outbound { gossip: Some(gossip), ..self }
+    }
+
     /// Adds a small message to the open frame.
     pub fn push(&mut self, message: &impl Serialize, cluster: Option<ClusterId>) {
         self.encode(message);
@@ -192,12 +214,19 @@ impl Outbound {
 
     fn seal_as(&mut self, kind: Kind, cluster: Option<ClusterId>) {
         let Some(start) = self.open.take() else { return };
+        let (mut kind, end) = (kind as u8, self.bytes.len());
+        self.gossip.iter_mut().for_each(|gossip| gossip.append_to(&mut self.bytes));
+        if self.bytes.len() > end {
+            let length = u16::try_from(self.bytes.len() - end).expect("there are only 256 counts");
+            self.bytes.extend_from_slice(&length.to_le_bytes());
+            kind |= HAS_GOSSIP;
+        }
         let (header, payload) = self.bytes[start..].split_at_mut(HEADER_BYTES);
         let cluster = cluster.map_or(0, |cluster| cluster.0);
         header[..2].copy_from_slice(&MAGIC);
         header[2..4].copy_from_slice(&FORMAT.to_le_bytes());
         header[4..8].copy_from_slice(&(payload.len() as u32).to_le_bytes());
-        header[7] = kind as u8;
+        header[7] = kind;
         header[8..16].copy_from_slice(&cluster.to_le_bytes());
         header[16..].copy_from_slice(&checksum(payload, kind, cluster).to_le_bytes());
     }

@@ -7,13 +7,14 @@
 use std::{
     collections::BTreeMap,
     sync::{
-        OnceLock, RwLock,
+        Arc, OnceLock, RwLock,
         atomic::{AtomicUsize, Ordering},
     },
 };
 
 use serde::{Deserialize, Serialize};
 use tallyport_model::{ClusterId, HashMap, NodeId, codec, transport::DEFAULT_PACKET_RATE};
+use tallyport_storage::SyncCounts;
 
 use super::{
     DialBudget, Lane, LinkError,
@@ -67,6 +68,7 @@ pub struct AddressBook {
     pub(super) page_budget: ReceiveBudget,
     pub(super) dial_budget: DialBudget,
     pub(super) names: KnownNames,
+    pub(super) sync_counts: Arc<SyncCounts>,
 }
 
 struct PeerAddress {
@@ -100,11 +102,16 @@ impl AddressBook {
             page_budget,
             dial_budget: DialBudget::default(),
             names: KnownNames::default(),
+            sync_counts: Arc::new(SyncCounts::new(node, [])),
         }
     }
 
     pub fn with_packet_rate(self, packet_rate: u32) -> AddressBook {
         AddressBook { packet_rate, ..self }
+    }
+
+    pub fn with_sync_counts(self, sync_counts: Arc<SyncCounts>) -> AddressBook {
+        AddressBook { sync_counts, ..self }
     }
 
     pub fn with_run(self, run: u64) -> AddressBook {

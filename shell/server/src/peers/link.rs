@@ -15,6 +15,7 @@ use super::{
     handshake::AcceptedPeer,
     receive_budget::{Reassembly, Reservation},
     send_queue::SendQueue,
+    sync_gossip::{GossipReceiver, GossipSender},
 };
 use crate::net::socket::Socket;
 
@@ -44,6 +45,7 @@ pub struct Link {
     pub listed_to_flush: bool,
     inbound: Inbound,
     inbound_memory: Reservation,
+    gossip: GossipReceiver,
     /// The fragments so far of the large message that is arriving.
     fragments: Reassembly,
     outbound: SendQueue,
@@ -90,11 +92,14 @@ impl Link {
         Link {
             socket: None,
             outbound: SendQueue::new(
-                address_book.greet(to, lane),
+                address_book
+                    .greet(to, lane)
+                    .with_gossip(GossipSender::new(address_book.sync_counts.clone())),
                 address_book.page_budget.clone(),
             ),
             inbound_memory: address_book.frame_budget.empty_reservation(),
             fragments: Reassembly::new(&address_book.fragment_budget),
+            gossip: GossipReceiver::default(),
             sent_to: None,
             dialled: None,
             peer: None,
@@ -173,6 +178,9 @@ impl Link {
                 return Ok(());
             }
             address_book.admit(&frame)?;
+            self.gossip
+                .receive(frame.gossip, &address_book.sync_counts)
+                .map_err(|_| LinkError::Malformed)?;
             if frame.kind != Kind::Messages {
                 self.fragments.push(frame.payload);
                 if frame.kind == Kind::LastFragment

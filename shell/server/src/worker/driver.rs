@@ -466,6 +466,7 @@ impl Dispatcher {
             Effect::Map(map) => {
                 self.supersede_other_directories(map.cluster);
                 self.node.events.set_map(map.clone());
+                self.node.disk.sync_counts().track(&map, self.node.address_book.node);
                 self.update_addresses(map);
             }
             Effect::Users(users) => self.node.authenticator.update(&users),

@@ -16,10 +16,10 @@ use tallyport_model::{
 };
 
 use super::{
-    Header, Log, NODE, RECORD, SPARE_RECORD, Stored, Trailer, digest, files::TRIM_PERIODS,
+    Header, Log, NODE, RECORD, SPARE_RECORD, Stamper, Stored, Trailer, digest, files::TRIM_PERIODS,
 };
 use crate::{
-    Requester, Shared, error::DiskError, fresh_marker, maintenance::MaintenanceTask,
+    Requester, Shared, SyncCounts, error::DiskError, fresh_marker, maintenance::MaintenanceTask,
     notifier::Notifier, quarantine, queue::Queue, send,
 };
 
@@ -57,6 +57,7 @@ pub(crate) struct Writer {
     /// write after the one that saves it, and into each trim period.
     node: Option<Bytes>,
     is_spare_due: bool,
+    pub stamper: Stamper,
 }
 
 impl Writer {
@@ -74,6 +75,7 @@ impl Writer {
             must_mark_diverged: false,
             node: None,
             is_spare_due: false,
+            stamper: Stamper::default(),
         }
     }
 
@@ -176,8 +178,14 @@ impl Writer {
             // If this fails, the next write tries again.
             self.must_mark_diverged = quarantine::mark_diverged(&shared.config.dir).is_err();
         }
+        // A node saves its record before it has compared its clock with the others', which must not change that.
+        let has_append = events.iter().any(|event| matches!(event, DiskEvent::Replica { .. }));
+        let (counts, node) = (&shared.sync_counts, shared.directory.node());
+        let count =
+            has_append.then(|| self.stamper.stamp(&mut self.batch, counts, node)).transpose()?;
         let began = Instant::now();
         self.commit(&shared.log, &shared.notifier)?;
+        count.into_iter().for_each(|count| counts.raise(SyncCounts::OWN, count));
         self.was_last_write_slow = began.elapsed() >= SLOW_WRITE;
         // This precedes the answers, so that the evidence never certifies a copy that lacks this write.
         let Ok(evidence) = &shared.evidence else { return Ok(()) };

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use tallyport_model::{
     GroupId,
     disk::{Append, Discard, Entry, ReplicaRecord},
+    sync_clock::SyncClock,
 };
 
 #[derive(Clone)]
@@ -25,6 +26,7 @@ pub struct Log {
     pub replicas: BTreeMap<GroupId, ReplicaLog>,
     pub node: Option<Bytes>,
     pub sync_seq: u64,
+    pub sync_clock: SyncClock,
 }
 
 impl Log {

@@ -133,7 +133,7 @@ fn expects_reply(message: &Message) -> bool {
                 | DeclaredLost { .. }
         ),
         // The slow-node detector's traffic alone is not worth a relay.
-        Message::Health(_) | Message::WallTime(_) => false,
+        Message::Health(_) | Message::WallTime(_) | Message::SyncCheck(_) => false,
         _ => true,
     }
 }

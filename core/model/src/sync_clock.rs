@@ -1,0 +1,76 @@
+//! A vector clock of the nodes' synced log writes, by which disks from different moments are found.
+//!
+//! Each node counts its synced writes to the replicas' logs. The links pass on all the counts that a
+//! node knows, and each such write stores them. So a disk that holds the effect of another node's write
+//! also holds that write's count, by whatever path the cause came.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{GroupId, NodeId, Timestamp};
+
+/// A disk remembers how this many of its runs ended.
+const KEPT_GAPS: usize = 32;
+/// A run's counts begin at least this far above the last run's, even if the wall clock has gone back.
+const MIN_GAP: u64 = 1 << 28;
+
+/// The vector clock as a disk holds it.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct SyncClock {
+    /// The highest count that the last write knew for each node, this one included.
+    pub counts: BTreeMap<NodeId, u64>,
+    /// The counts that this disk has skipped between its runs. It is empty if the log has no clock.
+    pub gaps: Vec<Range<u64>>,
+}
+
+impl SyncClock {
+    /// Begins a run of `node`, and returns the count of its first write. That is the wall time, and so
+    /// is above the counts of any runs that the disk has forgotten.
+    pub fn begin_run(&mut self, node: NodeId, wall: Timestamp) -> u64 {
+        let next = self.counts.get(&node).map_or(0, |last| last + 1);
+        let first = wall.0.max(next + MIN_GAP);
+        self.gaps.drain(..(self.gaps.len() + 1).saturating_sub(KEPT_GAPS));
+        self.gaps.push(next..first);
+        first
+    }
+
+    /// Whether this disk lacks the write that its node once announced with this count.
+    pub fn has_lost(&self, count: u64) -> bool {
+        self.gaps.iter().any(|gap| gap.contains(&count))
+    }
+}
+
+/// Between a node that has started without evidence, and the other members.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// Asks whether the receiver still has the writes on which the sender's disk depends.
+    Query {
+        /// Tells the answers for this run from those for an earlier one.
+        nonce: u64,
+        /// The receiver's count on the sender's disk.
+        count: Option<u64>,
+        /// If that disk has no clock, its commit index in each group that the two share.
+        commits: Vec<(GroupId, u64)>,
+        /// That disk is known to have been rolled back.
+        is_known_old: bool,
+    },
+    /// The answer to a `Query`.
+    Response {
+        /// Copied from the query.
+        nonce: u64,
+        /// What the sender lacks.
+        loss: Loss,
+    },
+    /// The sender serves nothing, because of the answers. It repeats this, so that `status` can say why.
+    Refusing,
+}
+
+/// What a node lacks of the writes that it was asked about.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// It has lost the write with that count.
+    pub has_lost_write: bool,
+    /// The groups in which its log ended before that commit index when it started.
+    pub behind_in: Vec<GroupId>,
+}

@@ -1,0 +1,140 @@
+//! Every machine reboots, from its own disk or from a snapshot.
+
+use tallyport_model::{
+    GroupId,
+    placement::{AdminAnswer, AdminRequest},
+    request::{Answer, Outcome},
+};
+
+use super::{SHARDS, cluster};
+use crate::{
+    disk::Contents,
+    faults::single::{read, write},
+    rng::seconds,
+    run::Run,
+};
+
+impl Run {
+    fn disks(&self) -> Vec<Contents> {
+        self.cluster.machines.iter().map(|machine| machine.disk.contents.clone()).collect()
+    }
+
+    /// Returns the disks as they were before and after a transaction on every shard.
+    fn around_a_transaction(&mut self) -> [Vec<Contents>; 2] {
+        let before = self.disks();
+        let keys: Vec<_> = (0..SHARDS).map(|shard| self.unused_key(GroupId(shard))).collect();
+        let answer = self.call(0, write(&keys)).unwrap();
+        assert!(matches!(answer, Some(Answer::Final(Outcome::Committed { .. }))), "{answer:?}");
+        [before, self.disks()]
+    }
+
+    /// Cuts the power, and gives the `early` machines their first disks and the others their second.
+    fn restore(&mut self, disks: &[Vec<Contents>; 2], early: &[usize]) {
+        for index in self.cluster.in_service() {
+            self.cluster.crash(index);
+            let machine = &mut self.cluster.machines[index];
+            machine.disk.contents = disks[usize::from(!early.contains(&index))][index].clone();
+            machine.disk.last_marks.clear();
+            machine.disk_spoiled = true;
+        }
+        self.pass(seconds(1)).unwrap();
+    }
+
+    fn start_all(&mut self, machines: impl IntoIterator<Item = usize>) {
+        machines.into_iter().for_each(|machine| self.cluster.start(machine));
+        self.pass(seconds(5)).unwrap();
+    }
+
+    fn check_refused(&mut self) {
+        let keys: Vec<_> = (0..SHARDS).map(|shard| self.unused_key(GroupId(shard))).collect();
+        for machine in self.cluster.running() {
+            let answer = self.ask(machine, AdminRequest::Status).unwrap();
+            let Some(AdminAnswer::Status(status)) = answer else { panic!("{answer:?}") };
+            assert!(status.verdict.contains("DIFFERENT MOMENTS"), "m{machine}: {}", status.verdict);
+            let answer = self.call(machine, read(&keys)).unwrap();
+            assert!(matches!(answer, None | Some(Answer::Unavailable { .. })), "{answer:?}");
+        }
+    }
+}
+
+#[test]
+fn a_disk_that_is_later_than_a_majority_is_refused_until_the_right_disks_are_back() {
+    let mut run = cluster(3);
+    let disks = run.around_a_transaction();
+    run.restore(&disks, &[1, 2]);
+    run.start_all(0..3);
+    run.check_refused();
+    (0..3).for_each(|machine| run.cluster.crash(machine));
+    run.start_all(0..3);
+    run.check_refused();
+
+    for machine in [1, 2] {
+        run.cluster.crash(machine);
+        let disk = &mut run.cluster.machines[machine].disk;
+        (disk.contents, disk.last_marks) = (disks[1][machine].clone(), Default::default());
+    }
+    run.start_all([1, 2]);
+    run.commit_on_every_shard().unwrap();
+}
+
+#[test]
+fn a_shard_whose_replicas_were_all_copied_just_before_a_transaction_is_found() {
+    let mut run = cluster(9);
+    let nodes = run.cluster.map.as_ref().unwrap().nodes_of(GroupId(0));
+    let early: Vec<_> = nodes.into_iter().map(|node| run.cluster.home(node)).collect();
+    let disks = run.around_a_transaction();
+    run.restore(&disks, &early);
+    run.start_all(0..9);
+    run.check_refused();
+}
+
+#[test]
+fn a_later_disk_that_has_started_alone_stops_when_the_earlier_ones_come() {
+    let mut run = cluster(3);
+    let disks = run.around_a_transaction();
+    run.restore(&disks, &[1, 2]);
+    (0..3).for_each(|machine| run.start_all([machine]));
+    run.check_refused();
+    run.cluster.crash(0);
+    run.start_all([0]);
+    run.check_refused();
+}
+
+#[test]
+fn disks_that_have_no_clock_are_compared_by_their_logs() {
+    let mut run = cluster(3);
+    let [before, _] = run.around_a_transaction();
+    (0..3).for_each(|_| run.commit_on_every_shard().unwrap());
+    let mut disks = [before, run.disks()];
+    disks.iter_mut().flatten().for_each(Contents::forget_sync_clock);
+    run.restore(&disks, &[1, 2]);
+    run.start_all(0..3);
+    run.check_refused();
+
+    run.restore(&disks, &[]);
+    run.start_all(0..3);
+    run.commit_on_every_shard().unwrap();
+}
+
+#[test]
+fn one_old_disk_in_a_power_cut_stops_nothing() {
+    let mut run = cluster(3);
+    let disks = run.around_a_transaction();
+    run.restore(&disks, &[1]);
+    run.start_all(0..3);
+    run.commit_on_every_shard().unwrap();
+}
+
+#[test]
+fn machines_that_lose_power_in_turn_recover_by_themselves() {
+    let mut run = cluster(6);
+    run.run_clients_for(seconds(6));
+    for machine in 0..6 {
+        run.pass(seconds(1)).unwrap();
+        run.cluster.crash(machine);
+        run.cluster.machines[machine].disk.last_marks.clear();
+    }
+    (0..6).rev().for_each(|machine| run.start_all([machine]));
+    run.commit_on_every_shard().unwrap();
+    assert!(run.status().healthy);
+}
