@@ -278,3 +278,33 @@ fn a_disk_below_its_reserve_says_so_and_still_takes_a_vote() {
     }
     harness.append(1, Discard::Nothing, vec![]);
 }
+
+#[test]
+fn a_disk_stores_the_counts_that_it_has_heard_and_knows_which_of_its_own_it_lacks() {
+    let dir = scratch();
+    let mut harness = Harness::open(dir.path());
+    let (node, counts) = (harness.disk.node(), harness.disk.sync_counts().clone());
+    let append = |harness: &mut Harness, index| {
+        harness.append(1, Discard::Nothing, vec![entry(1, index, 50)]);
+        harness.disk.sync_counts().iter().next().unwrap().2
+    };
+    let heard = append(&mut harness, 1) + 10;
+    counts.raise(0, heard);
+    let kept = append(&mut harness, 2);
+    assert_eq!(kept, heard + 1);
+    // Saving the node's record leaves the stored clock alone.
+    counts.raise(0, kept + 10);
+    harness.disk.submit([DiskRequest::SaveNode { save: 1, record: "node".into() }]);
+    harness.next_event();
+    let image = harness.crash_image();
+    let lost = append(&mut harness, 3);
+
+    let mut copy = Harness::open(image.path());
+    assert_eq!(copy.recovered.sync_clock.counts, [(node, kept)].into());
+    let later = append(&mut copy, 3);
+    copy.disk.set_staggered(true).unwrap();
+    drop(copy);
+    let Recovered { sync_clock, is_staggered, .. } = Harness::open(image.path()).recovered.clone();
+    assert_eq!([kept, lost, later].map(|count| sync_clock.has_lost(count)), [false, true, false]);
+    assert!(is_staggered);
+}

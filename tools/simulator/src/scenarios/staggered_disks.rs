@@ -138,3 +138,13 @@ fn machines_that_lose_power_in_turn_recover_by_themselves() {
     run.commit_on_every_shard().unwrap();
     assert!(run.status().healthy);
 }
+
+#[test]
+fn copies_that_will_be_trusted_are_refused_for_one_early_disk() {
+    let mut run = cluster(3);
+    let disks = run.around_a_transaction();
+    run.restore(&disks, &[1]);
+    run.cluster.setup.tuning.placement.is_separating = true;
+    run.start_all([0, 1]);
+    run.check_refused();
+}
