@@ -52,7 +52,7 @@ impl Run {
             let Some(AdminAnswer::Status(status)) = answer else { panic!("{answer:?}") };
             assert!(status.verdict.contains("DIFFERENT MOMENTS"), "m{machine}: {}", status.verdict);
             let answer = self.call(machine, read(&keys)).unwrap();
-            assert!(matches!(answer, None | Some(Answer::Unavailable { .. })), "{answer:?}");
+            assert!(matches!(answer, None | Some(Answer::Unavailable)), "{answer:?}");
         }
     }
 }
