@@ -4,13 +4,13 @@
 //! A final reply is made from the stored outcome alone, so it is the same from any node for ever.
 
 use tallyport_model::{
-    codec,
+    Blob, codec,
     request::{Answer, Outcome},
-    step::{Output, Reason, StepError},
+    step::{Output, Reason, StepError, Stop},
 };
 
 use crate::{
-    error::Result,
+    error::{Error, Result},
     limits::MAX_CLAUSES,
     reply::{self, ReplyFormat},
     resp::Replies,
@@ -58,11 +58,10 @@ pub fn settled(answer: Answer) -> Result<Outcome> {
     Err(error.into())
 }
 
-/// The reply to `TXN` and `OUTCOME`. An empty memo means a `TXN`, and any other a block's reply
-/// formats.
+/// The reply to `TXN` and `OUTCOME`. A block's memo has its reply formats, and a `TXN`'s at most a note.
 pub fn reply_to_id(outcome: &Outcome, replies: &mut Replies) -> Result {
     match outcome {
-        Outcome::Committed { outputs, memo } if memo.is_empty() => {
+        Outcome::Committed { outputs, memo } if memo.is_empty() || note(outcome).is_some() => {
             committed(replies);
             ReplyFormat::Values(outputs.len()).reply(outputs, replies);
         }
@@ -78,8 +77,20 @@ pub fn reply_to_id(outcome: &Outcome, replies: &mut Replies) -> Result {
             replies.bulk(reason);
             replies.integer(clause.into());
         }
+        Outcome::Stopped(stop) => return reply_to_id(&Outcome::Aborted(stop.fault()), replies),
     }
     Ok(())
+}
+
+/// A note follows an empty list of reply formats, which no block that commits can have.
+pub fn memo_of_note(text: &[u8]) -> Blob {
+    Blob::new(&[&[0], text].concat())
+}
+
+/// The note of a `TXN` that has committed with one.
+pub fn note(outcome: &Outcome) -> Option<&[u8]> {
+    let Outcome::Committed { memo, .. } = outcome else { return None };
+    memo.strip_prefix(&[0])
 }
 
 /// Why a transaction aborted, as clients are told, and the clause or command at fault.
@@ -107,6 +118,9 @@ pub fn reply_to_exec(
 ) -> Result {
     let (reason, command) = match outcome {
         Outcome::Aborted(fault) => (fault.reason, command_at_fault(fault)),
+        Outcome::Stopped(stop) => {
+            return Err(error_of(stop).aborting(command_at_fault(&stop.fault())));
+        }
         Outcome::Committed { outputs, memo } if !memo.is_empty() => {
             reply_to_each(&recall(memo, outputs)?, outputs, replies);
             return Ok(());
@@ -131,6 +145,11 @@ pub fn reply_to_exec(
         .and_then(|number| reply_formats.get(number as usize - 1))
         .unwrap_or(&ReplyFormat::Ok);
     Err(reply_format.error(reason).aborting(command))
+}
+
+/// The error with which a script stopped its transaction.
+pub fn error_of(stop: &Stop) -> Error {
+    String::from_utf8_lossy(&stop.text).into_owned().into()
 }
 
 /// Which command of a block is at fault, counted from 1.
