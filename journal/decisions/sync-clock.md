@@ -1,0 +1,57 @@
+# A vector clock of synced writes
+
+**Conclusion.** Every write of a replica stores how far the node has heard each node's synced log go, directly or through others. A node that starts without evidence serves nothing if most nodes of some group have lost those writes.
+That tells snapshots of different moments from a power cut, at any address, for about 0.1% of the CPU on three nodes. It is incomplete above 64 nodes and for the files of `fd0a86f8`. [The manual](../../docs/internals/restarts.md#disks-from-different-moments) has the rules.
+
+## The problem
+
+[Seals](seals.md) are checked only when a whole cluster moves, since a power cut leaves none. So snapshots that were rolled back in place passed for a power cut. In `staggered_in_place`, a healthy cluster held 7,782 of 8,000 coins.
+
+## Why the rule is enough
+
+A transaction is torn if one shard has an entry whose cause, a committed entry of another shard, is gone. A majority had synced the cause before they acknowledged it, and each raised its count first.
+Each frame on the way from those acknowledgements to the effect carried the counts, and the effect's write stored them. A group that restarts elects the best log of its voters, so the cause is gone only if all of that majority have lost it.
+Every disk that has the effect therefore finds a majority that has lost writes. After a power cut no disk has lost a count that it announced, in whatever order the machines died.
+
+A node judges only itself. So no clock is sent at a start, and a stray copy cannot stop a running cluster.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Scan the logs for torn transactions, as `recover` does. | Argued. It costs a trade nothing and reads old files. But every power cut would wait for a scan of every log, and trimmed logs hide the answer. |
+| Have each shard log the latest commit that it shares with each other shard. | Argued. It is exact at any size, but adds a row for each partner to most entries, and leaders would have to be elected and then kept from serving. It is the design to try for more than 64 nodes. |
+| Store only what a node has heard directly. | Argued. A coordinator passes on a cause without writing, and a follower hears only its leader. |
+| Put the clock in each envelope. | Argued. Envelopes may be lost, so each would need the whole clock. |
+| **Put the rises at the end of each frame.** | Built. A link loses no frame, so a count that has risen takes two bytes. |
+| Call each disk that has lost a write rolled back. | Argued. One old disk in a power cut would then stop its shards, which recover by themselves. |
+| Wait until every group has answered. | Argued. A dead shard would stop all the others after a power cut. |
+
+## The cost
+
+Three nodes had one core each on a busy machine, and ran `peak` at 3,000 trades a second, in turn. Three of the six runs were void because the generator fell behind, and the rest missed the read budget, so only the CPU figure says anything.
+
+| build | µs of CPU a commit | p99, ms |
+|---|---|---|
+| before | 766, 735, 848 | 20.9, 50.7, 12.7 |
+| with the clock | 736, 791, 861 | 27.3, 16.3, 10.4 |
+
+That is within the noise. In a profile the clock's own functions had 0.11% of the samples, which leaves out raft-engine's time for one more record in each write. Larger clusters were not measured. At 64 nodes a frame would grow by about 130 bytes, and a write by about 1.2 KB.
+
+## What it leaves
+
+- **No node can tell** while the later disks cannot reach the earlier ones. A later node then has the same disk, and hears the same silence, as after a power cut that the others did not survive, in which case it must serve. It asks every 100 ms, so the two sides can serve together for about that long when they meet.
+- **Above 64 nodes** a node keeps only its neighbours' counts, and **a log of `fd0a86f8`** has only commit indexes. Both miss sets of nodes that share no shard and were each copied at one moment. The logs could often tell, so this stays a known bug.
+- Disks that know that they are old admit no loss to one that does not. Their shards wait for an operator already, who must be able to run `trust-disk` on a current node that has rebooted.
+- A node learns another's count only once its map names that member. A disk remembers the ends of 32 runs. A restore under a wall clock that is behind the start of a lost run misses that run.
+
+## How it was checked
+
+The simulator's packets and disks carry the clock in every seed. No node refused in 1,800 seeds and 200 disasters, so those show only that it raises no false alarm. The scenarios in `staggered_disks.rs` make the refusals, and five of the seven fail when the rule that each is about is taken out.
+Snapshots that `fd0a86f8` wrote in turn were refused on three and six nodes, and those from one moment served.
+
+## What went wrong
+
+- The [first look](seals.md#copies-of-a-whole-cluster) rejected a vector clock as costing every trade. It costs every frame and every sync, and each of those serves many trades.
+- As first designed, any write stored the clock. A node that has moved saves its record before it asks, and would have overwritten the old counts with those of the others' new runs.
+- `moved_original` failed once on overloaded cores: nothing was lost, but one shard did not serve while the leftover ran. It then held in 12 of 12 runs with the clock and 12 of 12 without. The cause was not found. A guess is that the leftover's connection took over the route to its successor.
