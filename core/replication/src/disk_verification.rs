@@ -32,7 +32,7 @@ use tallyport_model::{
     disk::{Membership, Position},
     event::Event,
     placement::Participation,
-    replication::{Body, Credibility, Health, RecoveryState},
+    replication::{Body, Credibility, Health, RecoveryState, TERMS_PER_GENERATION},
 };
 
 use crate::{context::Context, incarnation::Incarnations, quorum};
@@ -155,7 +155,10 @@ impl DiskStatus {
 
     /// Whether we may help to elect a log that ends at `last`, our own included.
     pub fn may_support(&self, ctx: &Context, last: Position) -> bool {
-        self.votes_from(ctx).is_some_and(|least| last >= least)
+        // Only a rebuild begins a generation of terms, and it commits an entry as it does. A log
+        // without that entry would be elected by the voters that the rebuild has replaced.
+        let lacks_rebuild = last.term / TERMS_PER_GENERATION < ctx.raft.term / TERMS_PER_GENERATION;
+        !lacks_rebuild && self.votes_from(ctx).is_some_and(|least| last >= least)
     }
 
     /// The end of the worst log that we may help to elect, if there is any.

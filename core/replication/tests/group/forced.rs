@@ -194,3 +194,25 @@ fn the_other_survivors_vote_again_without_a_snapshot() {
         assert!(harness.chunks_sent == 0 && (1..3).all(|node| harness.report(node).verified));
     }
 }
+
+#[test]
+fn survivors_that_learn_only_the_forced_term_elect_nobody_in_it() {
+    let mut harness = Harness::new();
+    harness.write(5);
+    harness.run(100);
+    harness.kill(0);
+    harness.kill(1);
+    harness.group(2).force_sole_voter(TERMS_PER_GENERATION);
+    harness.set_target(&[2], None);
+    harness.within(2000, |harness| harness.leader() == Some(2));
+    harness.write(1);
+    harness.restart(0);
+    harness.within(5000, |harness| harness.report(0).term >= TERMS_PER_GENERATION);
+    harness.restart(1);
+    for _ in 0..500 {
+        harness.run(10);
+        assert!(!harness.report(0).elected && !harness.report(1).elected);
+    }
+    harness.set_target(&[0, 1, 2], None);
+    harness.within(5000, |harness| harness.is_settled());
+}
