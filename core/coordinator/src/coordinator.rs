@@ -6,6 +6,7 @@
 
 mod admit;
 mod races;
+mod read_batches;
 mod timing;
 
 use std::{
@@ -28,7 +29,10 @@ use tallyport_model::{
     step::{Op, ReadOp, Step, Test, weigh},
 };
 
-use self::admit::{CallAdmission, SheddingLog};
+use self::{
+    admit::{CallAdmission, SheddingLog},
+    read_batches::{ReadBatches, Reply},
+};
 use crate::{
     Counters, Directory, Effect, Tuning,
     admission::Admission,
@@ -48,6 +52,8 @@ const MAX_BULKY_COPIES: usize = 8;
 pub struct Coordinator {
     context: TaskContext,
     calls: Slab<Call>,
+    /// The simple reads, which need no call while all goes well.
+    read_batches: ReadBatches,
     /// Which call each current attempt or round belongs to. Replies to any other are stale.
     current: HashMap<RequestId, usize>,
     /// The call for each ID and fingerprint, so that a resent request can join it.
@@ -108,6 +114,7 @@ impl Coordinator {
             admission: Admission::new(&tuning),
             context: TaskContext::new(incarnation, tuning),
             calls: Slab::new(),
+            read_batches: ReadBatches::default(),
             current: HashMap::default(),
             by_id: HashMap::default(),
             joined: 0,
@@ -125,6 +132,9 @@ impl Coordinator {
 
     /// Until this is called, every request is `Unavailable`.
     pub fn set_routes(&mut self, directory: Arc<dyn Directory>) {
+        if directory.slots() != self.context.routes.slots {
+            self.promote_all_reads();
+        }
         let shards = directory.slots().shard_count();
         for shard in (self.context.routes.shards()..shards).map(GroupId) {
             self.admission.add_shard(shard, &self.context.tuning);
@@ -176,6 +186,12 @@ impl Coordinator {
         let is_late = Deadline::after(submitted, &self.context.tuning).has_passed(clock.now());
         if is_late || !self.has_memory_for(bulk) {
             return self.context.answer(ticket, Answer::Overloaded);
+        }
+
+        if bulk == 0 {
+            let waited = (submitted, admission.is_pipelined);
+            let Some(other) = self.batch_new_read((ticket, request), waited, clock) else { return };
+            request = other;
         }
 
         // A request that was sent again shares the call of its first copy.
@@ -235,12 +251,15 @@ impl Coordinator {
     fn has_memory_for(&self, bulk: usize) -> bool {
         let tuning = &self.context.tuning;
         let too_large = bulk > 0 && self.bulk > 0 && self.bulk + bulk > tuning.max_request_bytes;
-        !too_large && self.calls.len() - self.admission.queued() < tuning.max_requests
+        !too_large
+            && self.calls.len() + self.read_batches.len() - self.admission.queued()
+                < tuning.max_requests
     }
 
     /// The requests with these tickets were let in under rights that may be gone. They ask no shard
     /// for anything more, and end as they would at their deadline. What they have sent may finish.
     pub fn revoke(&mut self, is_revoked: impl Fn(Ticket) -> bool) {
+        self.promote_all_reads();
         for (_, call) in &mut self.calls {
             call.is_revoked |= is_revoked(call.ticket);
         }
@@ -300,6 +319,11 @@ impl Coordinator {
             self.next_sweep = now;
             self.note_new_leader(shard, from.node, now);
         }
+        if let ToCoordinator::Read { request_id, .. } | ToCoordinator::Waiting { request_id, .. } =
+            message
+        {
+            self.promote_if_batched(request_id);
+        }
         let TaskContext { routes, hot_keys, recent_attempts, tuning, effects, .. } =
             &mut self.context;
         match message {
@@ -347,6 +371,15 @@ impl Coordinator {
                 if let Some(&index) = self.current.get(&attempt.into()) {
                     self.drive(index, Some((shard, message)), clock);
                 }
+            }
+            ToCoordinator::ReadBatch { request_id, result } => {
+                routes.heard(shard, from.node, false, now);
+                self.receive_batch((request_id, shard), Reply { pressure, result }, clock);
+            }
+            ToCoordinator::LeaderAck { request_id, ack }
+                if let Some(batch) = self.read_batches.find_batch(request_id, shard) =>
+            {
+                self.receive_batch_ack(batch, ack, clock);
             }
             ToCoordinator::LeaderAck { request_id, ack } => {
                 let Some(&index) = self.current.get(&request_id) else { return };
@@ -411,6 +444,7 @@ impl Coordinator {
         self.next_sweep = now + tuning.sweep_interval;
         routes.sweep(now, tuning, effects);
         recent_attempts.trim(routes, tuning, now);
+        self.sweep_read_batches(clock);
 
         for (index, serial) in std::mem::take(&mut self.to_poll) {
             let Some(call) = self.calls.get_mut(index).filter(|it| it.serial == serial) else {
@@ -428,8 +462,10 @@ impl Coordinator {
 
     /// When [`Coordinator::tick`] is next needed.
     pub fn deadline(&self) -> Option<Instant> {
-        let busy =
-            self.in_flight() > 0 || !self.context.routes.is_idle() || !self.is_admission_idle();
+        let busy = self.in_flight() > 0
+            || !self.read_batches.is_idle()
+            || !self.context.routes.is_idle()
+            || !self.is_admission_idle();
         let dues = self.context.pins.values().copied().chain(self.context.download.deadline());
         busy.then_some(self.next_sweep).or_else(|| Some(dues.min()?.max(self.next_sweep)))
     }
@@ -484,7 +520,7 @@ impl Coordinator {
 
     /// How many requests have yet to be answered.
     pub fn in_flight(&self) -> usize {
-        self.calls.len() + self.joined
+        self.calls.len() + self.read_batches.len() + self.joined
     }
 
     /// Those that were sent again and share the call of an earlier copy, so that they hold no steps.

@@ -17,7 +17,7 @@ pub mod download;
 mod finalize_outcome;
 mod history;
 mod key_scan;
-mod read;
+pub mod read;
 pub mod write;
 
 use tallyport_model::{

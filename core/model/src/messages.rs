@@ -8,5 +8,6 @@ pub mod link;
 pub mod placement;
 pub mod protocol;
 pub mod quorum_recovery;
+pub mod read_batch;
 pub mod replication;
 pub mod transport;

@@ -69,7 +69,8 @@ impl CoordinatorHost {
         let endpoint = Endpoint::Coordinator(config.index);
         let timeout = config.tuning.coordinator.deadline;
         CoordinatorHost {
-            coordinator: Coordinator::new(incarnation, config.tuning.coordinator.clone()),
+            coordinator: Coordinator::new(incarnation, config.tuning.coordinator.clone())
+                .with_read_batches(),
             lifetime_check: LifetimeCheck::new(endpoint, timeout, incarnation),
             script_time: ScriptTime::new(config.tuning.shard.long_scripts.clone()),
             node: config.node,
@@ -174,6 +175,7 @@ impl CoordinatorHost {
     /// Passes the coordinator's effects to the router.
     pub fn route_effects(&mut self, router: &mut Router) {
         self.answer_pending_locates(router);
+        self.coordinator.send_reads(&mut router.clock);
         for effect in self.coordinator.effects() {
             match effect {
                 coordinator::Effect::Send { to, message } => {

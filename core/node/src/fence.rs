@@ -48,7 +48,8 @@ impl Fence {
 
     /// A read's coordinator may not know that the follower which it has asked is lost.
     pub fn distrust_lost_follower(&self, message: &mut ToShard) {
-        if let ToShard::Read { confirmation, .. } = message
+        if let ToShard::Read { confirmation, .. } | ToShard::ReadBatch { confirmation, .. } =
+            message
             && matches!(confirmation, Confirmation::FollowerAsked(node) if self.lost.contains(node))
         {
             *confirmation = Confirmation::ReadIndex;

@@ -212,7 +212,9 @@ impl Replica {
         self.note_caller(from);
         let can_date_commits = self.can_date_commits(ctx);
         if let Some(leader) = self.leader_state.leader_mut().filter(|_| can_date_commits) {
-            if let ToShard::Read { confirmation, .. } = &mut message {
+            if let ToShard::Read { confirmation, .. } | ToShard::ReadBatch { confirmation, .. } =
+                &mut message
+            {
                 let required = match *confirmation {
                     Confirmation::FollowerAsked(node) => self.raft.required_ack(node),
                     Confirmation::ReadIndex | Confirmation::AckRequired(_) => None,

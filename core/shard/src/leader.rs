@@ -224,6 +224,9 @@ impl Leader {
                     ReadRequest { from, request_id, at, pass, large, confirmation, deadline };
                 self.read_in_order(request, steps, clock);
             }
+            ToShard::ReadBatch { request_id, confirmation, members, steps } => {
+                self.read_batch((from, request_id), confirmation, (members, steps), clock);
+            }
             // The worker answers this for any replica.
             ToShard::LeaderAckRequest { .. } => {}
             ToShard::Release { attempt } => self.abort(attempt, clock),

@@ -162,7 +162,7 @@ pub fn can_name_keys_of(message: &ToShard, range: SlotRange) -> bool {
             }
             (&decide.steps[..], id.filter(|_| decide.receipt_at.is_none()))
         }
-        ToShard::Read { steps, .. } => (&steps[..], None),
+        ToShard::Read { steps, .. } | ToShard::ReadBatch { steps, .. } => (&steps[..], None),
         ToShard::FinalizeOutcome { id, .. } | ToShard::CheckReceipt { id, .. } => {
             (&[][..], Some(id))
         }

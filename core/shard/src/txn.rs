@@ -9,6 +9,7 @@ pub mod delegation;
 pub mod intents;
 pub mod job;
 mod read;
+mod read_batch;
 pub mod readers;
 pub mod receipt_gc;
 pub mod records;

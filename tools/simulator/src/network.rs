@@ -60,13 +60,15 @@ impl Kind {
             Message::Shard(ToShard::FinalizeOutcome { .. } | ToShard::ReceiptWanted { .. }) => {
                 Kind::FinalizeOutcome
             }
-            Message::Shard(ToShard::Read { .. }) => Kind::Read,
+            Message::Shard(ToShard::Read { .. } | ToShard::ReadBatch { .. }) => Kind::Read,
             Message::Coordinator(ToCoordinator::Prepared { .. }) => Kind::Prepared,
             Message::Coordinator(ToCoordinator::Decided { .. }) => Kind::Decided,
             Message::Coordinator(
                 ToCoordinator::OutcomeFinalized { .. } | ToCoordinator::ReceiptLogged { .. },
             ) => Kind::OutcomeFinalized,
-            Message::Coordinator(ToCoordinator::Read { .. }) => Kind::Reading,
+            Message::Coordinator(ToCoordinator::Read { .. } | ToCoordinator::ReadBatch { .. }) => {
+                Kind::Reading
+            }
             Message::Shard(ToShard::LeaderAckRequest { .. }) => Kind::LeaderAckRequest,
             Message::Coordinator(ToCoordinator::LeaderAck { .. }) => Kind::LeaderAck,
             Message::Shard(_)

@@ -17,7 +17,7 @@ use tallyport_model::{
 
 use super::{Call, Coordinator};
 use crate::{
-    Effect,
+    Effect, Tuning,
     admission::{Admission, LimiterId, Limiters, Permit, QueuedRequest, Resource},
     context::TaskContext,
     progress::Progress,
@@ -30,10 +30,12 @@ const MAX_WAIT_PRESSURE: f32 = 2.0;
 /// The size of the cluster changes the first windows by at most this factor.
 const MAX_INITIAL_SCALE: f32 = 4.0;
 
+pub(super) type Permits = SmallVec<[Permit; 4]>;
+
 /// What a call holds of admission control, or waits for.
 #[derive(Default)]
 pub(super) struct CallAdmission {
-    permits: SmallVec<[Permit; 4]>,
+    permits: Permits,
     granted: Instant,
     queued: Option<(LimiterId, QueuedRequest)>,
     first_queued: Option<Instant>,
@@ -50,6 +52,11 @@ pub(super) struct CallAdmission {
 }
 
 impl CallAdmission {
+    /// For a call that names no hot key, and was given these permits before it was made.
+    pub fn holding(permits: Permits, granted: Instant, is_pipelined: bool) -> CallAdmission {
+        CallAdmission { permits, granted, is_pipelined, ..CallAdmission::default() }
+    }
+
     pub fn is_queued(&self) -> bool {
         self.queued.is_some()
     }
@@ -260,13 +267,10 @@ impl Coordinator {
         let was_locked = locked_on.take_if(|it| *it == shard).is_some();
         let id = Admission::shard(shard, call.is_hot);
         call.workers = pressure;
-        // Nobody can measure a queue in the network, so a reply that is nearly overdue counts too.
         let at = call.permits.iter().position(|permit| permit.limiter == id);
         let latency = at.and(task.sent_to(shard)).map_or(Duration::ZERO, |sent| now - sent);
-        let overdue = if was_locked { Duration::ZERO } else { latency }
-            .div_duration_f32(tuning.resend_timeout)
-            .min(MAX_WAIT_PRESSURE);
-        self.admission.adjust(id, pressure.ratio().max(overdue), tuning, now);
+        let waited = if was_locked { Duration::ZERO } else { latency };
+        self.admission.adjust(id, reply_pressure(pressure, waited, tuning), tuning, now);
         if let Some(at) = at.filter(|_| is_done || !call.is_hot) {
             self.admission.complete(call.permits.swap_remove(at), latency, tuning, now);
         }
@@ -451,9 +455,16 @@ impl Coordinator {
             self.racers.checks_due.iter().all(is_listed),
             "a call that has left is to be checked"
         );
-        let permits = calls().flat_map(|call| &call.admission.permits);
+        let permits =
+            calls().flat_map(|call| &call.admission.permits).chain(self.read_batches.permits());
         self.admission.verify(permits, calls().filter_map(|call| call.admission.queued))
     }
+}
+
+/// Nobody can measure a queue in the network, so a reply that is nearly overdue counts as pressure too.
+pub(super) fn reply_pressure(workers: Pressure, latency: Duration, tuning: &Tuning) -> f32 {
+    let overdue = latency.div_duration_f32(tuning.resend_timeout).min(MAX_WAIT_PRESSURE);
+    workers.ratio().max(overdue)
 }
 
 /// For how long a shard has been pinged in vain, if it has no leader or one that has gone quiet.

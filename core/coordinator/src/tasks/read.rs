@@ -11,7 +11,7 @@
 //! A first pass is good only if its leaders had no successors when it began. The coordinator
 //! [asks a follower](follower_checks) of each shard while it asks the leader, so that costs no time.
 
-mod follower_checks;
+pub mod follower_checks;
 
 use tallyport_model::{
     Clock, GroupId, SlotMap, Timestamp, coverage,
@@ -19,13 +19,13 @@ use tallyport_model::{
         Confirmation, LeaderAck, ReadPass, ReadResult, Refusal, RequestId, ToCoordinator, ToShard,
     },
     request::Answer,
-    step::{Lifetimes, Op, Output, Reason, Step},
+    step::{Lifetimes, Op, Output, Reason, Step, UnixMillis},
 };
 
-use self::follower_checks::FollowerChecks;
+use self::follower_checks::{Asked, FollowerChecks};
 use crate::{
     admission::Resource, context::TaskContext, deadline::Deadline, progress::Progress,
-    shard_batches::ShardBatches,
+    routes::Sent, shard_batches::ShardBatches,
 };
 
 /// One read, over all of its passes.
@@ -64,6 +64,21 @@ impl Read {
             sizes: Vec::new(),
             large_bytes: None,
             max_large_bytes,
+        }
+    }
+
+    /// Takes over a first pass that began in a batch, and what its shards have said of expiry.
+    pub fn resume_first_pass(&mut self, request_id: RequestId, expired: Option<UnixMillis>) {
+        (self.request_id, self.at) = (Some(request_id), request_id.issued_at);
+        self.lifetimes.expired = expired;
+    }
+
+    /// That pass has asked this shard, and perhaps a follower, and has no outputs from it yet.
+    pub fn resume_waiting(&mut self, shard: GroupId, sent: Option<Sent>, follower: Option<Asked>) {
+        let index = self.shard_batches.find(shard).expect("a read is promoted before slots move");
+        self.shard_batches.batches[index].sent = sent;
+        if let Some(asked) = follower {
+            self.follower_checks.add(index, shard, asked);
         }
     }
 

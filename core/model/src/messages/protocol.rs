@@ -27,6 +27,7 @@ use crate::{
     Blob, NodeId, Pressure, ReplicaId, Slot, TimeLeft, Timestamp,
     control::{ControlRequest, ControlResponse},
     key_scan::{KeyScan, Scope},
+    read_batch::{BatchResult, Member},
     step::{Lifetimes, Output, Step, StepError, UnixMillis},
     txn::receipt::{IdempotencyKey, Receipt},
 };
@@ -123,6 +124,17 @@ pub enum ToShard {
         /// How long the coordinator will still wait.
         time_left: TimeLeft,
     },
+    /// The first passes of [several reads](crate::read_batch), at the timestamp of `request_id`.
+    ReadBatch {
+        /// Matches the reply to the request.
+        request_id: RequestId,
+        /// How it is shown that the leader still leads.
+        confirmation: Confirmation,
+        /// The reads.
+        members: Vec<Member>,
+        /// Their steps on this shard.
+        steps: Vec<Step>,
+    },
     /// To a follower, at the same moment as a `Read` goes to its leader. Any node answers with a
     /// [`ToCoordinator::LeaderAck`].
     LeaderAckRequest {
@@ -215,6 +227,17 @@ pub enum Confirmation {
     /// The leader and that follower are a majority. So the leader replies at once, and the
     /// coordinator may use the reply only when it has this ack too.
     AckRequired(LeaderAck),
+}
+
+impl Confirmation {
+    /// The ack for which the coordinator will wait, in place of a round.
+    #[inline]
+    pub fn required_ack(self) -> Option<LeaderAck> {
+        match self {
+            Confirmation::AckRequired(ack) => Some(ack),
+            Confirmation::ReadIndex | Confirmation::FollowerAsked(_) => None,
+        }
+    }
 }
 
 /// A follower's statement that it knows of no later term.
@@ -342,6 +365,13 @@ pub enum ToCoordinator {
         /// The values at the snapshot.
         result: Result<ReadResult, Refusal>,
     },
+    /// The answer to those members of a `ReadBatch` that did not have to wait.
+    ReadBatch {
+        /// Matches the reply to the request.
+        request_id: RequestId,
+        /// Their values at the snapshot.
+        result: BatchResult,
+    },
     /// The answer to a `LeaderAckRequest`.
     LeaderAck {
         /// The ID of the read.
@@ -445,6 +475,7 @@ impl ToShard {
             ToShard::CheckStatus(lookup) => lookup.attempt.start_ts.max(lookup.at),
             ToShard::Read { request_id, at, .. } => request_id.issued_at.max(*at),
             ToShard::FinalizeOutcome { request_id, .. }
+            | ToShard::ReadBatch { request_id, .. }
             | ToShard::KeyScan { request_id, .. }
             | ToShard::LeaderAckRequest { request_id } => request_id.issued_at,
             ToShard::Control { request_id, control } => {

@@ -192,11 +192,14 @@ impl Message {
             Message::Shard(
                 ToShard::Prepare { .. }
                 | ToShard::Read { .. }
+                | ToShard::ReadBatch { .. }
                 | ToShard::LeaderAckRequest { .. }
                 | ToShard::KeyScan { .. },
             ) => true,
             // A slow link makes its reads be sent again, and each copy of a reply may be megabytes.
-            Message::Coordinator(ToCoordinator::Read { .. }) => true,
+            Message::Coordinator(ToCoordinator::Read { .. } | ToCoordinator::ReadBatch { .. }) => {
+                true
+            }
             Message::Shard(ToShard::Decide(decide)) => decide.participants.is_empty(),
             _ => false,
         }
@@ -212,6 +215,7 @@ impl ToShard {
                 | ToShard::Decide(_)
                 | ToShard::FinalizeOutcome { .. }
                 | ToShard::Read { .. }
+                | ToShard::ReadBatch { .. }
                 | ToShard::KeyScan { .. }
                 | ToShard::Control { .. }
         )

@@ -29,6 +29,15 @@ impl TurnBudget {
         (!self.deferred.is_empty()).then(|| self.resumed + Duration::from_nanos(1))
     }
 
+    /// Whether this turn may do no more.
+    #[inline]
+    pub fn is_spent(&mut self, cost: &mut Cost, now: Instant) -> bool {
+        if self.renewed != now {
+            self.renew(cost, now);
+        }
+        cost.is_over_budget()
+    }
+
     /// Keeps a request for a later turn, if it must wait for one.
     #[inline]
     pub fn defer_if_spent(
@@ -37,10 +46,7 @@ impl TurnBudget {
         cost: &mut Cost,
         now: Instant,
     ) -> Result<(), Wait> {
-        if self.renewed != now {
-            self.renew(cost, now);
-        }
-        if cost.is_over_budget() {
+        if self.is_spent(cost, now) {
             coverage::reached("a request is deferred to a later turn");
             self.deferred.push_back(blocked_request);
             return Err(Wait::Turn);

@@ -168,6 +168,14 @@ impl Cache {
         id
     }
 
+    /// As [`Cache::find`] for a key of data, but it adds none.
+    #[inline]
+    pub fn find_if_present(&mut self, name: &Blob) -> Option<KeyId> {
+        let id = self.data.find(NameHash::of(name), |id| self[id].name == *name)?;
+        self[id].recently_used = true;
+        Some(id)
+    }
+
     /// A key's version, if its head is in memory. Otherwise the engine's copy is current.
     pub fn version_of(&self, name: &Blob) -> Option<Timestamp> {
         let id = self.data.find(NameHash::of(name), |id| self[id].name == *name)?;

@@ -50,7 +50,7 @@ impl Leader {
             _ => (Arrival::of_request(request.from.node, self.node, clock, &self.outbox), None),
         };
         let mut reader = Reader::new(request, plan, arrival, expired_through);
-        if self.readers.len() + self.outbox.unconfirmed() >= self.tuning.max_parked {
+        if self.is_too_busy_to_read() {
             coverage::reached("a shard is too busy to read");
             return reader.refuse(Refusal::Busy, txn_context!(self));
         }
@@ -63,6 +63,10 @@ impl Leader {
             reader.round = self.outbox.ask_for_round();
         }
         self.serve(reader, clock);
+    }
+
+    pub(super) fn is_too_busy_to_read(&self) -> bool {
+        self.readers.len() + self.outbox.unconfirmed() >= self.tuning.max_parked
     }
 
     /// Loads its keys, and sees that expiry and the turn are ready for it. If it counts keys and any may

@@ -36,10 +36,7 @@ pub struct ReadRequest {
 impl ReadRequest {
     /// The ack for which the coordinator will wait, in place of a round here.
     pub(super) fn required_ack(&self) -> Option<LeaderAck> {
-        match self.confirmation {
-            Confirmation::AckRequired(ack) => Some(ack),
-            Confirmation::ReadIndex | Confirmation::FollowerAsked(_) => None,
-        }
+        self.confirmation.required_ack()
     }
 }
 

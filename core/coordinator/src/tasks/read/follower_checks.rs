@@ -31,20 +31,46 @@ struct Check {
     /// The shard's place among the read's batches.
     index: usize,
     shard: GroupId,
-    follower: NodeId,
-    asked_at: Instant,
-    /// The follower's answer, once it has come.
-    answer: Option<Option<LeaderAck>>,
+    follower: Asked,
     /// The leader's reply, while it waits for the ack, and until when.
     held: Option<Box<(ReadResult, Instant)>>,
     /// Whether the read has been sent again, to be confirmed by a round.
     has_failed: bool,
 }
 
+/// A follower that has been asked for its ack.
+#[derive(Clone, Copy)]
+pub struct Asked {
+    pub node: NodeId,
+    at: Instant,
+    /// Its answer, once that has come.
+    pub answer: Option<Option<LeaderAck>>,
+}
+
+impl Asked {
+    /// Asks one of the shard's followers, if any is worth asking.
+    pub fn ask(
+        shard: GroupId,
+        request_id: RequestId,
+        context: &mut TaskContext,
+        now: Instant,
+    ) -> Option<Asked> {
+        let node = context.routes.follower_to_ask(shard, &context.tuning, now)?;
+        let to = Address { node, endpoint: Endpoint::Group(shard) };
+        let message = ToShard::LeaderAckRequest { request_id };
+        context.effects.push(Effect::Send { to, message });
+        Some(Asked { node, at: now, answer: None })
+    }
+
+    /// Whether its answer is the one that a leader has required.
+    pub fn gave(self, required: LeaderAck) -> bool {
+        self.answer.flatten().is_some_and(|it| it.satisfies(required))
+    }
+}
+
 impl Check {
     fn confirms(&self, reading: &ReadResult) -> bool {
-        let is_satisfied =
-            |required| self.answer.flatten().is_some_and(|it| it.satisfies(required));
+        let is_satisfied = |required| self.follower.gave(required);
         reading.required_ack.is_none_or(is_satisfied)
     }
 }
@@ -63,16 +89,16 @@ impl FollowerChecks {
             check.has_failed = true;
             return Confirmation::ReadIndex;
         }
-        let Some(follower) = context.routes.follower_to_ask(shard, &context.tuning, now) else {
+        let Some(follower) = Asked::ask(shard, request_id, context, now) else {
             return Confirmation::ReadIndex;
         };
-        let to = Address { node: follower, endpoint: Endpoint::Group(shard) };
-        context
-            .effects
-            .push(Effect::Send { to, message: ToShard::LeaderAckRequest { request_id } });
-        let (answer, held, has_failed) = (None, None, false);
-        self.0.push(Check { index, shard, follower, asked_at: now, answer, held, has_failed });
-        Confirmation::FollowerAsked(follower)
+        self.add(index, shard, follower);
+        Confirmation::FollowerAsked(follower.node)
+    }
+
+    /// Notes that a follower has been asked since this pass began.
+    pub fn add(&mut self, index: usize, shard: GroupId, follower: Asked) {
+        self.0.push(Check { index, shard, follower, held: None, has_failed: false });
     }
 
     /// Takes a leader's reply, and gives it back if it may be used now.
@@ -88,13 +114,13 @@ impl FollowerChecks {
         };
         if reading.required_ack.is_none() && !check.has_failed {
             coverage::reached("a leader does not rely on the follower that a read asked");
-            context.routes.avoid_follower(check.shard, check.follower, now);
+            context.routes.avoid_follower(check.shard, check.follower.node, now);
         }
         if check.confirms(&reading) {
             check.held = None;
             return Some(reading);
         }
-        let until = now + MIN_ACK_TIMEOUT.max(now - check.asked_at);
+        let until = now + MIN_ACK_TIMEOUT.max(now - check.follower.at);
         check.held = Some(Box::new((reading, until)));
         None
     }
@@ -104,7 +130,7 @@ impl FollowerChecks {
         let Some(check) = self.0.iter_mut().find(|check| check.shard == shard) else {
             return false;
         };
-        check.answer = Some(ack);
+        check.follower.answer = Some(ack);
         check.held.is_some()
     }
 
@@ -119,15 +145,15 @@ impl FollowerChecks {
     /// The index of a batch whose ack is late or of no use. A late ack may still confirm its reply.
     pub fn take_failed(&mut self, routes: &mut Routes, now: Instant) -> Option<usize> {
         let is_hopeless = |check: &Check| {
-            check.held.as_ref().is_some_and(|held| check.answer.is_some() || held.1 <= now)
+            check.held.as_ref().is_some_and(|held| check.follower.answer.is_some() || held.1 <= now)
         };
         let check = self.0.iter_mut().find(|check| !check.has_failed && is_hopeless(check))?;
-        match check.answer {
+        match check.follower.answer {
             Some(_) => coverage::reached("a follower does not confirm a read's leader"),
             None => coverage::reached("a follower's ack is late"),
         }
         check.has_failed = true;
-        routes.avoid_follower(check.shard, check.follower, now);
+        routes.avoid_follower(check.shard, check.follower.node, now);
         Some(check.index)
     }
 }
