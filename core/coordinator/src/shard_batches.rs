@@ -90,6 +90,14 @@ impl ShardBatches {
         runs.map(|run| &*run[0].key)
     }
 
+    /// The request's steps in their order, if every one of them is answered.
+    pub fn answered_steps(&self) -> Option<Vec<Step>> {
+        let mut steps: SmallVec<[_; 4]> = self.batches.iter().map(|it| it.steps.iter()).collect();
+        let count: usize = steps.iter().map(ExactSizeIterator::len).sum();
+        let in_order = self.order.iter().map(|&index| steps[usize::from(index)].next().cloned());
+        (count == self.order.len()).then(|| in_order.collect())?
+    }
+
     /// How many outputs the whole request has.
     pub fn answered(&self) -> usize {
         self.order.len()

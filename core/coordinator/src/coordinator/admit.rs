@@ -57,6 +57,16 @@ impl CallAdmission {
         CallAdmission { permits, granted, is_pipelined, ..CallAdmission::default() }
     }
 
+    /// When it began to queue, if it now holds the ordinary permits of its shards and no others.
+    pub fn ordinary_wait_began(&self) -> Option<Instant> {
+        let is_ordinary = !self.is_hot && self.large.is_none() && !self.permits.is_empty();
+        self.first_queued.filter(|_| is_ordinary)
+    }
+
+    pub fn take_permits(&mut self) -> Permits {
+        std::mem::take(&mut self.permits)
+    }
+
     pub fn is_queued(&self) -> bool {
         self.queued.is_some()
     }
@@ -223,7 +233,9 @@ impl Coordinator {
             let passed = &mut self.calls[index].admission.queues_passed;
             *passed = passed.saturating_add(1);
             let progress = self.admit(index, clock);
-            self.proceed(index, progress, clock);
+            if !self.batch_admitted_read(index, clock) {
+                self.proceed(index, progress, clock);
+            }
         }
         self.check_for_winners(clock);
     }

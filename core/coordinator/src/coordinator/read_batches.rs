@@ -160,6 +160,11 @@ impl BatchedRead {
     }
 }
 
+/// A bit for each of these steps.
+fn all_of(steps: &[Step]) -> u64 {
+    u64::MAX >> (MAX_STEPS - steps.len())
+}
+
 fn distinct(shards: &[GroupId]) -> impl Iterator<Item = GroupId> {
     shards.iter().enumerate().filter(|(at, it)| !shards[..*at].contains(it)).map(|(_, it)| *it)
 }
@@ -235,7 +240,7 @@ impl Coordinator {
             admitted: now,
             is_pipelined,
             max_large_bytes,
-            unanswered: u64::MAX >> (MAX_STEPS - steps.len()),
+            unanswered: all_of(steps),
             steps: std::mem::take(steps),
             shards,
             outputs: Vec::new(),
@@ -244,6 +249,37 @@ impl Coordinator {
         };
         self.join_wave(read, clock);
         None
+    }
+
+    /// Takes a call that has just left its queue, if it is a simple read that has its permits.
+    pub(super) fn batch_admitted_read(&mut self, index: usize, clock: &mut Clock) -> bool {
+        let (call, now) = (&self.calls[index], clock.now());
+        let Task::Read(task) = &call.task else { return false };
+        let Some(queued) = call.admission.ordinary_wait_began() else { return false };
+        if !self.read_batches.is_enabled || call.is_revoked || call.bulk > 0 {
+            return false;
+        }
+        let Some(steps) = task.shard_batches.answered_steps() else { return false };
+        let Some(shards) = self.shards_for_batch(&steps, call.submitted, now) else { return false };
+        coverage::reached("a read that has queued joins a batch");
+        let (max_large_bytes, call) = (task.max_large_bytes, &mut self.calls[index]);
+        let read = BatchedRead {
+            ticket: call.ticket,
+            submitted: call.submitted,
+            queued,
+            admitted: now,
+            is_pipelined: call.admission.is_pipelined,
+            max_large_bytes,
+            permits: call.admission.take_permits(),
+            unanswered: all_of(&steps),
+            steps,
+            shards,
+            outputs: Vec::new(),
+            expired: None,
+        };
+        self.calls.remove(index);
+        self.join_wave(read, clock);
+        true
     }
 
     #[inline]
@@ -401,6 +437,10 @@ impl Coordinator {
                 if self.slow_threshold.is_some_and(|threshold| age >= threshold) {
                     let stages = read.timer().times_until(now);
                     self.context.effects.push(Effect::Slow { ticket, stages });
+                }
+                // One that queued during a split holds permits of the shards that it had before.
+                while let Some(permit) = read.permits.pop() {
+                    self.admission.release(permit);
                 }
                 let outputs = std::mem::take(&mut read.outputs);
                 self.context.counters.read_latency.record(age);

@@ -46,7 +46,7 @@ pub struct Read {
     sizes: Vec<(GroupId, usize)>,
     /// Their sum, once every shard has answered. It may not exceed `max_large_bytes`.
     large_bytes: Option<usize>,
-    max_large_bytes: usize,
+    pub max_large_bytes: usize,
 }
 
 impl Read {
