@@ -9,14 +9,14 @@ use tallyport_coordinator::{self as coordinator, Coordinator, Directory};
 use tallyport_model::{
     Address, ClusterId, Endpoint, GroupId, Instant, Message, NodeId, Pressure, Slot, SlotMap,
     placement::ShardMap,
-    protocol::{ToCoordinator, ToShard},
+    protocol::{RequestId, ToCoordinator, ToShard},
     request::{Request, Ticket},
     wall_time,
 };
 
 use crate::{
-    Config, Effect, Location, admission::script_time::ScriptTime, lifetime_check::LifetimeCheck,
-    router::Router,
+    Config, Effect, Location, admission::script_time::ScriptTime, leader_acks::LocalAcks,
+    lifetime_check::LifetimeCheck, router::Router,
 };
 
 /// How long `LOCATE` waits for a shard that has not been heard from lately to answer a leader ping.
@@ -26,6 +26,9 @@ pub(crate) struct CoordinatorHost {
     pub coordinator: Coordinator,
     pub lifetime_check: LifetimeCheck,
     script_time: ScriptTime,
+    pub local_acks: LocalAcks,
+    /// The requests for those, between being made and being answered.
+    ack_requests: Vec<(GroupId, RequestId)>,
     node: NodeId,
     endpoint: Endpoint,
     map: Option<Arc<ShardMap>>,
@@ -73,6 +76,8 @@ impl CoordinatorHost {
                 .with_read_batches(),
             lifetime_check: LifetimeCheck::new(endpoint, timeout, incarnation),
             script_time: ScriptTime::new(config.tuning.shard.long_scripts.clone()),
+            local_acks: LocalAcks::default(),
+            ack_requests: Vec::new(),
             node: config.node,
             endpoint,
             map: None,
@@ -175,9 +180,28 @@ impl CoordinatorHost {
     /// Passes the coordinator's effects to the router.
     pub fn route_effects(&mut self, router: &mut Router) {
         self.answer_pending_locates(router);
-        self.coordinator.send_reads(&mut router.clock);
+        loop {
+            self.coordinator.send_reads(&mut router.clock);
+            self.pass_on_effects(router);
+            if self.ack_requests.is_empty() {
+                return;
+            }
+            for (shard, request_id) in self.ack_requests.drain(..) {
+                let from = Address { node: self.node, endpoint: Endpoint::Group(shard) };
+                let reply =
+                    ToCoordinator::LeaderAck { request_id, ack: self.local_acks.get(shard) };
+                self.coordinator.receive(from, reply, router.pressure, &mut router.clock);
+            }
+        }
+    }
+
+    fn pass_on_effects(&mut self, router: &mut Router) {
         for effect in self.coordinator.effects() {
             match effect {
+                coordinator::Effect::Send {
+                    to: Address { node, endpoint: Endpoint::Group(shard) },
+                    message: ToShard::LeaderAckRequest { request_id },
+                } if node == self.node => self.ack_requests.push((shard, request_id)),
                 coordinator::Effect::Send { to, message } => {
                     router.send(self.endpoint, to, Message::Shard(message));
                 }

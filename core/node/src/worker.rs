@@ -212,6 +212,8 @@ impl Worker {
 
     /// What the driver must now do, in order.
     pub fn effects(&mut self) -> Drain<'_, Effect> {
+        let ack = |replica: &Replica| Some((replica.group, replica.raft.leader_ack()?));
+        self.ctx.coordinator_host.local_acks.publish(|| self.replica_set.iter().filter_map(ack));
         self.ctx.router.effects()
     }
 
@@ -296,6 +298,12 @@ impl Worker {
     /// Gives it the gate that all of its node's workers share. Until then it has one of its own.
     pub fn set_giant_gate(&mut self, gate: crate::GiantGate) {
         self.ctx.step_limiter.set_gate(gate);
+    }
+
+    /// Gives it the table that all of its node's workers share. Without that, its reads learn nothing
+    /// from the other workers' followers.
+    pub fn set_ack_table(&mut self, table: crate::AckTable) {
+        self.ctx.coordinator_host.local_acks = crate::leader_acks::LocalAcks::new(table);
     }
 
     /// Changes what the leaders' caches may hold between them, which at first is `Config::memory`.

@@ -16,7 +16,7 @@ use tallyport_model::{
     disk::{DiskCondition, DiskEvent, Recovered},
     last_run::LastRun,
 };
-use tallyport_node::{self as node, GiantGate, Input, Stop, Worker};
+use tallyport_node::{self as node, AckTable, GiantGate, Input, Stop, Worker};
 use tallyport_placement::Identity;
 use tallyport_storage::Disk;
 
@@ -103,12 +103,14 @@ pub fn run_once(
 
     // Rebuild each worker from what the disk held. Only then may clients connect.
     let (mut drivers, giant_gate) = (Vec::new(), GiantGate::default());
+    let ack_table = AckTable::default();
     for (index, receiver) in (0..).zip(receivers) {
         let memory = shares.caches / usize::from(config.threads);
         let worker_config = worker_config(&shared, index, memory, files.is_separating());
         match Worker::new(worker_config, &recovered, shared.now()) {
             Ok(mut worker) => {
                 worker.set_giant_gate(giant_gate.clone());
+                worker.set_ack_table(ack_table.clone());
                 drivers.push(Driver::new(shared.clone(), index, worker, receiver)?);
             }
             Err(error) => return Ok(Some(Stop::Foreign(format!("the node's record ({error})")))),

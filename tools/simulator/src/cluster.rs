@@ -274,6 +274,7 @@ impl Cluster {
         // Every copy is a snapshot of a volume, which is the hardest kind to notice.
         recovered.fingerprint.machine = machine.id;
         let tuning = &setup.tuning;
+        let ack_table = tallyport_node::AckTable::default();
         let thread = |worker| {
             let config = Config {
                 node: machine.node,
@@ -287,7 +288,8 @@ impl Cluster {
                 tuning: tuning.clone(),
             };
             let worker = Worker::new(config, &recovered, clock.read(self.now));
-            let worker = worker.expect("a node can read what it wrote");
+            let mut worker = worker.expect("a node can read what it wrote");
+            worker.set_ack_table(ack_table.clone());
             Thread {
                 worker,
                 inbox: Vec::new(),

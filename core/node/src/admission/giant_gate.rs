@@ -5,7 +5,7 @@
 //! few of them would be answered late. So a node runs one giant at a time. A turn that is longer than
 //! a giant needs shows that processor time is short, and the node then takes no other for a while.
 //!
-//! This is the only state that a node's workers share in the core. Only a giant ever touches it.
+//! A node's workers share this state. Only a giant ever touches it.
 
 use std::{
     sync::{Arc, Mutex},
